@@ -7,6 +7,6 @@
 **Cause.** The server stops reading at 16 kB, and the close waits behind the unread bytes.
 
 **Fix.** While it does not read, the server sends an unchanged ParameterStatus every 0.5 s, which a closed socket answers with a reset. HTTP
-has no such message: a client that pipelines more requests than the sockets hold is noticed only at the next response line.
+had [the same bug](bug-http-pipeline-hides-disconnect.md).
 
 **Test.** `regression/hangs/disconnect_with_pipeline_keeps_query.py`.

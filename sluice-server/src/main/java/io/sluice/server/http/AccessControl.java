@@ -42,14 +42,13 @@ final class AccessControl {
     }
     String credentials = decodeCredentials(header);
     int separator = credentials.indexOf(':');
-    if (separator <= 0) {
+    if (separator < 0 || (separator == 0 && security == null)) {
       throw new QueryException(
           SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "the request needs Basic credentials");
     }
-    String name = credentials.substring(0, separator);
     return security == null
-        ? CompletableFuture.completedFuture(new User(name, null))
-        : security.users().authenticateUser(name, credentials.substring(separator + 1));
+        ? CompletableFuture.completedFuture(new User(credentials.substring(0, separator), null))
+        : security.users().authenticateUser(credentials);
   }
 
   /**

@@ -43,6 +43,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
   private static final long SCHEMA_DELAY_MILLIS = 20;
 
   private static final int MAX_IDLE_CHECK_COUNT = 10;
+  private static final int PROBE_INTERVAL_MILLIS = 500;
 
   private final Channel channel;
   private final ClientLimits limits;
@@ -65,6 +66,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
   private int remainingIdleCheckCount = 1;
   private boolean isSchemaTimerStarted;
   private boolean isProcessing;
+  private boolean isProbing;
 
   /** Creates the handler of {@code channel}; one over the connection limit may not run queries. */
   public HttpConnection(Channel channel, HttpContext context, boolean isOverLimit) {
@@ -191,6 +193,22 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
       dropInput();
     }
     channel.config().setAutoRead(backlog.isEmpty());
+    if (!backlog.isEmpty() && query != null && !isProbing) {
+      isProbing = true;
+      channel.eventLoop().schedule(this::probeClient, PROBE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  /**
+   * While the socket is not read, a client's close waits behind its pipelined requests. A write to
+   * a closed socket reveals it.
+   */
+  private void probeClient() {
+    isProbing = false;
+    if (channel.isActive() && query != null && !backlog.isEmpty()) {
+      query.sendWhitespace();
+      processInput();
+    }
   }
 
   private void consumeMessage(HttpObject message) {

@@ -39,6 +39,14 @@ final class QueryResponder {
     stream.awaitSchema();
   }
 
+  /** Sends a space, which JSON permits at the start of the next line, unless a write is pending. */
+  void sendWhitespace() {
+    if (response.getSocket().checkCapacity()) {
+      response.appendLines(output -> output.writeByte(' '));
+      response.getSocket().flushOutput();
+    }
+  }
+
   void cancelQuery(QueryException reason) {
     stream.cancelQuery(reason);
   }

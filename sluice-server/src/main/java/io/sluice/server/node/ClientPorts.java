@@ -1,5 +1,9 @@
 package io.sluice.server.node;
 
+import java.util.stream.StreamSupport;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
@@ -85,7 +89,11 @@ public final class ClientPorts implements AutoCloseable {
     this.security =
         securityDirectory == null
             ? null
-            : ClusterSecurity.loadSecurity(new SecurityDirectory(securityDirectory));
+            : ClusterSecurity.loadSecurity(
+                new SecurityDirectory(securityDirectory),
+                (int) StreamSupport.stream(eventLoops.getGroup().spliterator(), false).count(),
+                // A queued handshake keeps its state after its connection has closed.
+                Math.ceilDiv(options.getMaxConnections(), 4));
   }
 
   /** Starts listening. {@code service} is null on a worker, which opens only the HTTP port. */
@@ -171,13 +179,22 @@ public final class ClientPorts implements AutoCloseable {
             (channel, isOverLimit) -> {
               if (security != null) {
                 // Health checks may come without TLS; all other requests are then refused.
-                channel.pipeline().addLast(new OptionalSslHandler(security.tlsContext()));
+                channel.pipeline().addLast(createOptionalTlsHandler(security));
               }
               channel
                   .pipeline()
                   .addLast(
                       new HttpRequestDecoder(), new HttpConnection(channel, http, isOverLimit));
             });
+  }
+
+  private static OptionalSslHandler createOptionalTlsHandler(ClusterSecurity security) {
+    return new OptionalSslHandler(security.tlsContext()) {
+      @Override
+      protected SslHandler newSslHandler(ChannelHandlerContext context, SslContext tlsContext) {
+        return security.createTlsHandler(context.alloc());
+      }
+    };
   }
 
   private int bindPort(String optionName, int port, PipelineBuilder pipelineBuilder) {

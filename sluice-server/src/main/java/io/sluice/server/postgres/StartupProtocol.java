@@ -3,7 +3,6 @@ package io.sluice.server.postgres;
 import static io.sluice.server.postgres.MessageBody.createProtocolError;
 
 import io.netty.channel.Channel;
-import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.Future;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
@@ -109,10 +108,7 @@ final class StartupProtocol {
     connection.getWriter().socket().flushOutput();
     if (security != null) {
       Channel channel = connection.getChannel();
-      SslHandler tls = security.tlsContext().newHandler(channel.alloc());
-      // The deadline for authentication covers the handshake.
-      tls.setHandshakeTimeoutMillis(0);
-      channel.pipeline().addFirst(tls);
+      channel.pipeline().addFirst(security.createTlsHandler(channel.alloc()));
     }
   }
 
@@ -134,7 +130,7 @@ final class StartupProtocol {
           "this server requires TLS; connect with sslmode=verify-full");
     }
     login = new Login(packet, security.users().findAccount(packet.user()), security);
-    String mechanisms = String.join("\0", ScramExchange.MECHANISMS) + "\0\0";
+    String mechanisms = String.join("\0", ScramExchange.listMechanisms(security.certificateHash())) + "\0\0";
     connection.getWriter().writeAuthentication(AUTHENTICATION_SASL, mechanisms);
   }
 

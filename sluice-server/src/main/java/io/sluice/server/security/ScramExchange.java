@@ -3,6 +3,7 @@ package io.sluice.server.security;
 import static com.ongres.scram.common.ScramMechanism.SCRAM_SHA_256;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.Objects;
 import com.ongres.scram.common.ScramFunctions;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
@@ -17,7 +18,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The server's side of one SCRAM-SHA-256 authentication (RFC 5802 and 7677) over TLS. */
 public final class ScramExchange {
-  public static final List<String> MECHANISMS = List.of("SCRAM-SHA-256-PLUS", "SCRAM-SHA-256");
 
   private static final String BINDING_HEADER = "p=tls-server-end-point,,";
   private static final Pattern CLIENT_FIRST =
@@ -34,29 +34,35 @@ public final class ScramExchange {
   /**
    * Accepts the client's first message. Its user name is ignored, as in PostgreSQL.
    *
-   * @param certificateHash the tls-server-end-point data of the connection
+   * @param certificateHash the tls-server-end-point data of the connection, if it has any
    */
   public ScramExchange(
-      ScramVerifier verifier, String mechanism, String clientFirst, byte[] certificateHash) {
+      ScramVerifier verifier, String mechanism, String clientFirst, byte @Nullable [] certificateHash) {
     Matcher matcher = CLIENT_FIRST.matcher(clientFirst);
-    if (!MECHANISMS.contains(mechanism) || !matcher.matches()) {
+    if (!listMechanisms(certificateHash).contains(mechanism) || !matcher.matches()) {
       throw createMalformedError("invalid mechanism or first message");
     }
-    // The flag y claims that the server offered no binding, which shows a downgrade attack.
+    // The flag y claims that the server offered no binding. If it did, that shows a downgrade attack.
     boolean isBound = mechanism.endsWith("-PLUS");
     String header = matcher.group(1);
-    if (!header.equals(isBound ? BINDING_HEADER : "n,,")) {
+    if (!header.equals(isBound ? BINDING_HEADER : "n,,")
+        && !(header.equals("y,,") && certificateHash == null)) {
       throw createMalformedError("channel binding flag does not fit mechanism " + mechanism);
     }
-    byte[] binding =
-        Arrays.copyOf(
-            header.getBytes(UTF_8), header.length() + (isBound ? certificateHash.length : 0));
-    System.arraycopy(
-        certificateHash, 0, binding, header.length(), binding.length - header.length());
+    byte[] bindingData = isBound ? Objects.requireNonNull(certificateHash) : new byte[0];
+    byte[] binding = Arrays.copyOf(header.getBytes(UTF_8), header.length() + bindingData.length);
+    System.arraycopy(bindingData, 0, binding, header.length(), bindingData.length);
     this.verifier = verifier;
     this.expectedBinding = Base64.getEncoder().encodeToString(binding);
     this.nonce = matcher.group(3) + ScramFunctions.nonce(24, RANDOM);
     this.clientFirstBare = matcher.group(2);
+  }
+
+  /** Returns the mechanisms to offer. Channel binding needs {@code certificateHash}. */
+  public static List<String> listMechanisms(byte @Nullable [] certificateHash) {
+    return certificateHash == null
+        ? List.of("SCRAM-SHA-256")
+        : List.of("SCRAM-SHA-256-PLUS", "SCRAM-SHA-256");
   }
 
   public String createServerFirst() {

@@ -2,6 +2,9 @@ package io.sluice.server.security;
 
 import static com.ongres.scram.common.ScramMechanism.SCRAM_SHA_256;
 
+import java.security.GeneralSecurityException;
+import javax.crypto.SecretKeyFactory;
+import javax.crypto.spec.PBEKeySpec;
 import com.ongres.scram.common.ScramFunctions;
 import com.ongres.scram.common.StringPreparation;
 import java.security.MessageDigest;
@@ -56,18 +59,31 @@ public record ScramVerifier(int iterationCount, byte[] salt, byte[] storedKey, b
   }
 
   private static ScramVerifier deriveVerifier(String password, byte[] salt, int iterationCount) {
-    byte[] saltedPassword =
-        ScramFunctions.saltedPassword(
-            SCRAM_SHA_256,
-            StringPreparation.POSTGRESQL_PREPARATION,
-            password.toCharArray(),
-            salt,
-            iterationCount);
+    byte[] saltedPassword;
+    try {
+      saltedPassword =
+          SecretKeyFactory.getInstance("PBKDF2WithHmacSHA256")
+              .generateSecret(
+                  new PBEKeySpec(
+                      normalizePassword(password), salt, iterationCount, KEY_LENGTH * Byte.SIZE))
+              .getEncoded();
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException(e);
+    }
     byte[] clientKey = ScramFunctions.clientKey(SCRAM_SHA_256, saltedPassword);
     return new ScramVerifier(
         iterationCount,
         salt,
         ScramFunctions.storedKey(SCRAM_SHA_256, clientKey),
         ScramFunctions.serverKey(SCRAM_SHA_256, saltedPassword));
+  }
+
+  /** As in PostgreSQL, a password of which SASLprep leaves nothing is used unchanged. */
+  private static char[] normalizePassword(String password) {
+    try {
+      return StringPreparation.POSTGRESQL_PREPARATION.normalize(password.toCharArray());
+    } catch (IllegalArgumentException _) {
+      return password.toCharArray();
+    }
   }
 }

@@ -1,5 +1,14 @@
 package io.sluice.server.security;
 
+import java.util.List;
+import java.util.Base64;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.security.KeyFactory;
+import java.security.PrivateKey;
+import java.security.spec.PKCS8EncodedKeySpec;
+import java.security.spec.InvalidKeySpecException;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.DecoderException;
@@ -27,6 +36,8 @@ import javax.net.ssl.TrustManagerFactory;
  * what makes a process a node.
  */
 public record SecurityDirectory(Path directory) {
+  private static final Pattern PRIVATE_KEY_PEM = Pattern.compile("BEGIN PRIVATE KEY-+([^-]+)-");
+
   public Path getAuthorityCertificate() {
     return directory.resolve("ca.crt");
   }
@@ -74,7 +85,7 @@ public record SecurityDirectory(Path directory) {
         certificate.equals(getNodeCertificate()) ? getNodeKey() : directory.resolve("server.key");
     SslContext context =
         buildContext(() ->
-            SslContextBuilder.forServer(certificate.toFile(), key.toFile())
+            createServerBuilder(certificate, key)
                 // The JDK keeps each client's state in the heap, and so within the memory cap.
                 .sslProvider(SslProvider.JDK)
                 .protocols("TLSv1.3", "TLSv1.2"));
@@ -86,6 +97,32 @@ public record SecurityDirectory(Path directory) {
       }
     }
     return context;
+  }
+
+  /** Netty's own reader of key files knows only RSA, DSA and EC. */
+  private static SslContextBuilder createServerBuilder(Path certificateFile, Path keyFile) {
+    try (InputStream input = Files.newInputStream(certificateFile)) {
+      List<X509Certificate> chain =
+          CertificateFactory.getInstance("X.509").generateCertificates(input).stream()
+              .map(X509Certificate.class::cast)
+              .toList();
+      Matcher pem = PRIVATE_KEY_PEM.matcher(Files.readString(keyFile, ISO_8859_1));
+      if (chain.isEmpty() || !pem.find()) {
+        throw new ConfigurationException(
+            "%s must hold a certificate, and %s an unencrypted PKCS #8 key in PEM"
+                .formatted(certificateFile, keyFile));
+      }
+      PrivateKey key =
+          KeyFactory.getInstance(chain.getFirst().getPublicKey().getAlgorithm())
+              .generatePrivate(new PKCS8EncodedKeySpec(Base64.getMimeDecoder().decode(pem.group(1))));
+      return SslContextBuilder.forServer(key, chain);
+    } catch (InvalidKeySpecException e) {
+      throw new ConfigurationException(
+          "%s is not the key of %s".formatted(keyFile, certificateFile), e);
+    } catch (IOException | GeneralSecurityException e) {
+      throw new ConfigurationException(
+          "cannot load %s and %s".formatted(certificateFile, keyFile), e);
+    }
   }
 
   /**

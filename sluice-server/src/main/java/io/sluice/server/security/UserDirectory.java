@@ -3,6 +3,8 @@ package io.sluice.server.security;
 import static com.ongres.scram.common.ScramMechanism.SCRAM_SHA_256;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.List;
+import java.util.stream.Stream;
 import com.ongres.scram.common.ScramFunctions;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
@@ -42,6 +44,8 @@ public final class UserDirectory implements AutoCloseable {
   /** An account stays the same instance for as long as every version of the file has it. */
   private volatile Map<String, Account> accounts = Map.of();
 
+  private volatile List<String> namesWithColon = List.of();
+
   /** Creates a directory; {@code secret} is a key that all nodes share and clients do not know. */
   UserDirectory(Path file, byte[] secret) {
 
@@ -63,6 +67,7 @@ public final class UserDirectory implements AutoCloseable {
           : loaded;
     });
     accounts = loadedAccounts;
+    namesWithColon = loadedAccounts.keySet().stream().filter(name -> name.contains(":")).toList();
     checkedPasswords.keySet().retainAll(loadedAccounts.keySet());
   }
 
@@ -82,15 +87,26 @@ public final class UserDirectory implements AutoCloseable {
         new ScramVerifier(ScramVerifier.DEFAULT_ITERATION_COUNT, salt, key, key));
   }
 
-  /** Checks a plaintext password. A password that matched before is recognized at once. */
-  public CompletableFuture<User> authenticateUser(String name, String password) {
-    Account account = findAccount(name);
-    byte[] digest = computeDigest("password:" + password);
-    CheckedPassword checked = checkedPasswords.get(name);
-    if (checked != null
-        && checked.account() == account
-        && MessageDigest.isEqual(checked.digest(), digest)) {
-      return CompletableFuture.completedFuture(account.user());
+  /**
+   * Checks {@code credentials} of the form {@code name:password}, in which both parts may contain
+   * colons. Credentials that matched before are recognized at once.
+   */
+  public CompletableFuture<User> authenticateUser(String credentials) {
+    String shortestName = credentials.substring(0, credentials.indexOf(':'));
+    List<Account> candidates =
+        Stream.concat(
+                Stream.of(shortestName),
+                namesWithColon.stream().filter(name -> credentials.startsWith(name + ":")))
+            .map(this::findAccount)
+            .toList();
+    byte[] digest = computeDigest("password:" + credentials);
+    for (Account account : candidates) {
+      CheckedPassword checked = checkedPasswords.get(account.user().name());
+      if (checked != null
+          && checked.account() == account
+          && MessageDigest.isEqual(checked.digest(), digest)) {
+        return CompletableFuture.completedFuture(account.user());
+      }
     }
     if (!checkPermits.tryAcquire()) {
       return CompletableFuture.failedFuture(
@@ -101,12 +117,15 @@ public final class UserDirectory implements AutoCloseable {
     return CompletableFuture.supplyAsync(
         () -> {
           checkPermits.release();
-          if (!account.verifier().matchesPassword(password)) {
-            throw createPasswordError(name);
+          for (Account account : candidates) {
+            String name = account.user().name();
+            if (account.verifier().matchesPassword(credentials.substring(name.length() + 1))) {
+              checkStillValid(account);
+              checkedPasswords.put(name, new CheckedPassword(account, digest));
+              return account.user();
+            }
           }
-          checkStillValid(account);
-          checkedPasswords.put(name, new CheckedPassword(account, digest));
-          return account.user();
+          throw createPasswordError(shortestName);
         },
         checkExecutor);
   }

@@ -4,6 +4,11 @@ import static io.sluice.server.node.TestServer.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.BufferedReader;
+import java.io.InputStreamReader;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.channels.SocketChannel;
 import io.sluice.server.node.TestServer;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -47,7 +52,10 @@ class HttpApiTest {
   }
 
   private Socket sendBytes(byte[] request) throws IOException {
-    Socket socket = new Socket(InetAddress.getLoopbackAddress(), server.getHttpPort());
+    Socket socket =
+        SocketChannel.open(
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), server.getHttpPort()))
+            .socket();
     socket.setSoTimeout(60_000);
     socket.getOutputStream().write(request);
     return socket;
@@ -90,6 +98,13 @@ class HttpApiTest {
     assertThat(server.service.getLastRequest().session().tenant()).isEqualTo("7");
     sendRequest(createQuery("{\"sql\": \"SELECT rows(1)\"}"));
     assertThat(server.service.getLastRequest().session().tenant()).isNull();
+  }
+
+  @Test
+  void bindsNumbersBeyondTheRangeOfDecimals() throws Exception {
+    String body = "{\"sql\": \"SELECT echo $1 $2\", \"parameters\": [1e100, -1e-100]}";
+    assertThat(sendRequest(createQuery(body)).body())
+        .contains("[[\"1%s\",\"-0.%s1\"]]".formatted("0".repeat(100), "0".repeat(99)));
   }
 
   @Test
@@ -163,6 +178,24 @@ class HttpApiTest {
       waitUntil(() -> server.service.getRunningCount() == 1);
     }
     waitUntil(() -> server.service.getRunningCount() == 0);
+  }
+
+  @Test
+  void cancelsQueryOnDisconnectBehindPipelinedRequests() throws Exception {
+    ByteBuffer nextRequest = UTF_8.encode(formatPost("", "{\"sql\": \"SELECT rows(1)\"}"));
+    try (Socket socket = sendBytes(formatPost("", "{\"sql\": \"SELECT wait\"}").getBytes(UTF_8))) {
+      // A close with unread input would reset the connection, which the server notices at once.
+      BufferedReader input =
+          new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
+      assertThat(input.lines().anyMatch(line -> line.contains("schema"))).isTrue();
+      SocketChannel channel = socket.getChannel();
+      channel.configureBlocking(false);
+      while (channel.write(nextRequest) > 0) {
+        nextRequest.position(nextRequest.position() % nextRequest.limit());
+      }
+    }
+    waitUntil(() -> server.service.getRunningCount() == 0);
+    assertThat(server.service.getStartedCount()).isOne();
   }
 
   @Test

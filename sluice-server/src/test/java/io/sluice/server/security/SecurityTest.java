@@ -5,6 +5,12 @@ import static io.sluice.server.node.TestServer.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.ssl.SslHandler;
+import java.util.concurrent.CountDownLatch;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
 import io.sluice.server.cli.CommandResult;
 import io.sluice.server.node.TestServer;
 import java.io.IOException;
@@ -159,6 +165,56 @@ class SecurityTest {
   private void waitForReload(String newUser, String passwordOption) throws InterruptedException {
     runSecurityCommand("set-user", newUser, passwordOption);
     waitUntil(() -> queryOverHttps(newUser, passwordOption).exitStatus() == 0);
+  }
+
+  @Test
+  void authenticatesUserWithColonOverHttp() throws Exception {
+    Path passwordFile = Files.writeString(directory.resolve("colon.password"), "pass:word");
+    String passwordOption = "--password-file=" + passwordFile;
+    for (String name : List.of("acme:eu", "acme:eu:west", ":")) {
+      waitForReload(name, passwordOption);
+      assertThat(server.service.getLastRequest().session().user()).isEqualTo(name);
+    }
+    assertThat(queryOverHttps("acme", passwordOption).errorOutput()).contains("28P01");
+    assertThat(queryOverHttps("acme:us", passwordOption).errorOutput()).contains("28P01");
+  }
+
+  @Test
+  void acceptsPasswordThatNormalizationRemoves() throws Exception {
+    Path passwordFile = Files.writeString(directory.resolve("hyphen.password"), "\u00AD");
+    String passwordOption = "--password-file=" + passwordFile;
+    assertThat(queryOverHttps("acme", passwordOption).errorOutput()).contains("28P01");
+    waitForReload("hyphen", passwordOption);
+    Files.writeString(passwordFile, "\u200B");
+    assertThat(queryOverHttps("hyphen", passwordOption).errorOutput()).contains("28P01");
+  }
+
+  @Test
+  void runsHandshakeOnAnotherThread() throws Exception {
+    SecurityDirectory files = new SecurityDirectory(directory);
+    try (ClusterSecurity security = ClusterSecurity.loadSecurity(files, 1, 1)) {
+      EmbeddedChannel client =
+          new EmbeddedChannel(
+              new SslHandler(createClientEngine(files.createTrustingContext())));
+      EmbeddedChannel accepted =
+          new EmbeddedChannel(security.createTlsHandler(ByteBufAllocator.DEFAULT));
+      CountDownLatch isOccupied = new CountDownLatch(1);
+      security.handshakeExecutor().submit(() -> {
+        isOccupied.countDown();
+        Thread.sleep(Long.MAX_VALUE);
+        return null;
+      });
+      isOccupied.await();
+      accepted.writeInbound(client.<Object>readOutbound());
+      assertThat(accepted.outboundMessages()).isEmpty();
+      assertThat(security.handshakeExecutor().shutdownNow()).hasSize(1);
+    }
+  }
+
+  private static SSLEngine createClientEngine(SSLContext context) {
+    SSLEngine engine = context.createSSLEngine();
+    engine.setUseClientMode(true);
+    return engine;
   }
 
   @Test
