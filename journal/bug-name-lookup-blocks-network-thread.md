@@ -8,4 +8,4 @@
 
 **Fix.** Names are resolved on threads of their own, within the timeout for a connection.
 
-**Test.** Checked on real processes with a name server in a private network namespace, which needs root. The suite has no test of it.
+**Test.** `NettyTransportTest.blockedNameLookupDelaysNoOtherLinkAndTimesOut`. Also checked on real processes with a name server in a private network namespace.

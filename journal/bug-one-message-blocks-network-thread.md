@@ -9,4 +9,4 @@
 **Fix.** Statements, parameters and HTTP bodies whose parsing needs over 128 kB go to two threads of their own, and a simple query yields
 every 32 statements. The cost is two thread hand-offs for such a message.
 
-**Test.** `QueryGatewayTest`. The latency of other tenants was checked on real processes; the suite has no timed test of it.
+**Test.** `QueryGatewayTest` and `SimpleQueryYieldTest`. The latency of other tenants was checked on real processes; the suite has no timed test of it.

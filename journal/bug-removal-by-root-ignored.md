@@ -11,5 +11,5 @@ thread also ran up to 1,024 queued password checks, which could delay a reload.
 **Fix.** The new file keeps the owner, group, permissions, access control list and symbolic link of the old one, or the command fails. A
 failed load is tried again every 0.5 s and logged once. Password checks have their own thread, and check the account again when they end.
 
-**Test.** `SecurityCommandTest.keepsPermissionsAndSymbolicLink` and `FileReloaderTest`. The change of owner needs root, and was checked on
-real processes.
+**Test.** `SecurityCommandTest.keepsPermissionsAndSymbolicLink` and `FileReloaderTest`. `SecurityCommandTest.keepsOwnerOfFilesThatRootChanges`
+needs root, as CI has.

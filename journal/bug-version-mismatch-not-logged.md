@@ -8,4 +8,4 @@
 
 **Fix.** After an invalid handshake the link stays open, unused, for another second.
 
-**Test.** Checked on real processes of two releases with TLS; the test suite has no second release.
+**Test.** `regression/operation/version_mismatch_not_logged.py` is a peer of another version. Also checked with a node of 05161f3.

@@ -3,9 +3,8 @@ package io.sluice.cluster;
 import static io.sluice.cluster.SimulatedCluster.createSession;
 import static io.sluice.cluster.SimulatedCluster.getAddress;
 import static org.assertj.core.api.Assertions.assertThat;
-
-import io.sluice.cluster.api.TenantSnapshot;
 import static org.assertj.core.api.Assertions.within;
+
 import io.sluice.cluster.api.AccessScope;
 import io.sluice.cluster.api.ClusterReport;
 import io.sluice.cluster.api.Inspection;
@@ -14,6 +13,7 @@ import io.sluice.cluster.api.QueryFilter;
 import io.sluice.cluster.api.QueryService;
 import io.sluice.cluster.api.QuerySnapshot;
 import io.sluice.cluster.api.SessionState;
+import io.sluice.cluster.api.TenantSnapshot;
 import io.sluice.cluster.config.NodeRole;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
@@ -72,7 +72,8 @@ class MonitoringTest {
           idle.getService("c0")
               .inspectCluster(new Inspection(OPERATOR.getScope(), null, true, false), false);
       idle.runUntil(report::isDone);
-      assertThat(report.join().mergeTenants().stream().mapToDouble(TenantSnapshot::queuedMillis).sum())
+      assertThat(
+              report.join().mergeTenants().stream().mapToDouble(TenantSnapshot::queuedMillis).sum())
           .isCloseTo(step[1], within(500.0));
     }
   }

@@ -58,8 +58,8 @@ final class TenantRegistry {
   List<Metric> collectMetrics() {
     long nowNanos = clock.getNanos();
     return Arrays.stream(TenantCounters.Counter.values())
-        .flatMap(
-            counter -> tenants.values().stream().map(counters -> counters.createMetric(counter, nowNanos)))
+        .flatMap(counter ->
+            tenants.values().stream().map(counters -> counters.createMetric(counter, nowNanos)))
         .toList();
   }
 

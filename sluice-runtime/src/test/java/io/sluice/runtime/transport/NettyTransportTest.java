@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -118,6 +119,22 @@ class NettyTransportTest {
           .transport()
           .send(new NodeAddress("127.0.0.1", silent.getLocalPort()), new Numbered(1, 0));
       assertThat(sender.failures().take()).containsAnyOf("no handshake", "timed out");
+    }
+  }
+
+  @Test
+  void blockedNameLookupDelaysNoOtherLinkAndTimesOut() throws Exception {
+    Peer sender = startPeer(TransportConfig.createLoopback());
+    Peer receiver = startPeer(TransportConfig.createLoopback());
+    NodeAddress silentAddress = new NodeAddress(SilentResolverProvider.SILENT_HOST, 1);
+    sender.transport().send(silentAddress, new Numbered(1, 0));
+    SilentResolverProvider.STARTED_LOOKUPS.acquire();
+    try {
+      sender.transport().send(receiver.getAddress(), new Numbered(2, 0));
+      assertThat(receiver.messages().poll(1, TimeUnit.MINUTES)).isEqualTo(new Numbered(2, 0));
+      assertThat(sender.failures().poll(1, TimeUnit.MINUTES)).contains("cannot resolve host");
+    } finally {
+      SilentResolverProvider.LOOKUP_FAILURES.release();
     }
   }
 

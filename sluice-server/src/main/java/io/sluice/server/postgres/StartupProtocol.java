@@ -130,7 +130,8 @@ final class StartupProtocol {
           "this server requires TLS; connect with sslmode=verify-full");
     }
     login = new Login(packet, security.users().findAccount(packet.user()), security);
-    String mechanisms = String.join("\0", ScramExchange.listMechanisms(security.certificateHash())) + "\0\0";
+    String mechanisms =
+        String.join("\0", ScramExchange.listMechanisms(security.certificateHash())) + "\0\0";
     connection.getWriter().writeAuthentication(AUTHENTICATION_SASL, mechanisms);
   }
 

@@ -3,7 +3,6 @@ package io.sluice.server.security;
 import static com.ongres.scram.common.ScramMechanism.SCRAM_SHA_256;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.Objects;
 import com.ongres.scram.common.ScramFunctions;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
@@ -12,6 +11,7 @@ import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -37,12 +37,16 @@ public final class ScramExchange {
    * @param certificateHash the tls-server-end-point data of the connection, if it has any
    */
   public ScramExchange(
-      ScramVerifier verifier, String mechanism, String clientFirst, byte @Nullable [] certificateHash) {
+      ScramVerifier verifier,
+      String mechanism,
+      String clientFirst,
+      byte @Nullable [] certificateHash) {
     Matcher matcher = CLIENT_FIRST.matcher(clientFirst);
     if (!listMechanisms(certificateHash).contains(mechanism) || !matcher.matches()) {
       throw createMalformedError("invalid mechanism or first message");
     }
-    // The flag y claims that the server offered no binding. If it did, that shows a downgrade attack.
+    // The flag y claims that the server offered no binding. If it did, that shows a downgrade
+    // attack.
     boolean isBound = mechanism.endsWith("-PLUS");
     String header = matcher.group(1);
     if (!header.equals(isBound ? BINDING_HEADER : "n,,")

@@ -2,16 +2,16 @@ package io.sluice.server.security;
 
 import static com.ongres.scram.common.ScramMechanism.SCRAM_SHA_256;
 
-import java.security.GeneralSecurityException;
-import javax.crypto.SecretKeyFactory;
-import javax.crypto.spec.PBEKeySpec;
 import com.ongres.scram.common.ScramFunctions;
 import com.ongres.scram.common.StringPreparation;
+import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.Base64;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import javax.crypto.SecretKeyFactory;
+import javax.crypto.spec.PBEKeySpec;
 
 /** What a server stores to check a SCRAM-SHA-256 password (RFC 5802), in PostgreSQL's notation. */
 public record ScramVerifier(int iterationCount, byte[] salt, byte[] storedKey, byte[] serverKey) {

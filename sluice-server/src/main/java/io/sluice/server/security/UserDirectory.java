@@ -3,8 +3,6 @@ package io.sluice.server.security;
 import static com.ongres.scram.common.ScramMechanism.SCRAM_SHA_256;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.List;
-import java.util.stream.Stream;
 import com.ongres.scram.common.ScramFunctions;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
@@ -13,6 +11,7 @@ import io.sluice.server.security.UserFile.Account;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -20,6 +19,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
+import java.util.stream.Stream;
 
 /**
  * The users of a coordinator. One background thread reloads their file when it changes. Another

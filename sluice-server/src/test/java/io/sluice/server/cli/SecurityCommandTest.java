@@ -2,6 +2,7 @@ package io.sluice.server.cli;
 
 import static io.sluice.server.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.sluice.server.security.SecurityDirectory;
 import io.sluice.server.security.UserFile;
@@ -95,6 +96,23 @@ class SecurityCommandTest {
     assertThat(UserFile.readAccounts(target)).containsOnlyKeys("acme");
     assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(target)))
         .isEqualTo("r--r-----");
+  }
+
+  @Test
+  void keepsOwnerOfFilesThatRootChanges() throws IOException {
+    assumeTrue(Files.getAttribute(directory, "unix:uid").equals(0), "needs root");
+    for (Path file :
+        List.of(createUserFile(), Files.writeString(directory.resolve("sluice.password"), "x"))) {
+      Files.setAttribute(file, "unix:uid", 1234);
+      Files.setAttribute(file, "unix:gid", 5678);
+    }
+    assertThat(runCommand("security", "set-user", "sluice", getOption()).exitStatus()).isZero();
+    assertThat(runCommand("security", "remove-user", "sluice", getOption()).exitStatus()).isZero();
+    for (String name : List.of("users.json", "sluice.password", ".users.json.lock")) {
+      assertThat(Files.readAttributes(directory.resolve(name), "unix:uid,gid"))
+          .as(name)
+          .isEqualTo(Map.of("uid", 1234, "gid", 5678));
+    }
   }
 
   @Test

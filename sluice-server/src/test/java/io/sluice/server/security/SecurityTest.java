@@ -8,9 +8,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.ssl.SslHandler;
-import java.util.concurrent.CountDownLatch;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLEngine;
 import io.sluice.server.cli.CommandResult;
 import io.sluice.server.node.TestServer;
 import java.io.IOException;
@@ -28,6 +25,9 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -194,16 +194,17 @@ class SecurityTest {
     SecurityDirectory files = new SecurityDirectory(directory);
     try (ClusterSecurity security = ClusterSecurity.loadSecurity(files, 1, 1)) {
       EmbeddedChannel client =
-          new EmbeddedChannel(
-              new SslHandler(createClientEngine(files.createTrustingContext())));
+          new EmbeddedChannel(new SslHandler(createClientEngine(files.createTrustingContext())));
       EmbeddedChannel accepted =
           new EmbeddedChannel(security.createTlsHandler(ByteBufAllocator.DEFAULT));
       CountDownLatch isOccupied = new CountDownLatch(1);
-      security.handshakeExecutor().submit(() -> {
-        isOccupied.countDown();
-        Thread.sleep(Long.MAX_VALUE);
-        return null;
-      });
+      security
+          .handshakeExecutor()
+          .submit(() -> {
+            isOccupied.countDown();
+            Thread.sleep(Long.MAX_VALUE);
+            return null;
+          });
       isOccupied.await();
       accepted.writeInbound(client.<Object>readOutbound());
       assertThat(accepted.outboundMessages()).isEmpty();
