@@ -1,11 +1,11 @@
 package io.sluice.execution.aggregate;
 
+import io.sluice.execution.ReferenceDivision;
 import io.sluice.columnar.ArrayCodec;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.Values;
 import io.sluice.columnar.decimal.Decimals;
-import io.sluice.columnar.decimal.NumericRounding;
 import io.sluice.columnar.order.ValueOrder;
 import io.sluice.function.aggregate.AggregateCatalog;
 import io.sluice.plan.AggregateCall;
@@ -117,7 +117,7 @@ final class ReferenceAggregates {
       return Value.fromLong(sum.longValueExact());
     }
     return Decimals.fromBigDecimal(
-        average ? NumericRounding.divideNumbers(sum, BigDecimal.valueOf(divisor)) : sum,
+        average ? ReferenceDivision.divideNumbers(sum, BigDecimal.valueOf(divisor)) : sum,
         resultType);
   }
 }

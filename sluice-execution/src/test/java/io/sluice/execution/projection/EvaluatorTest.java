@@ -3,6 +3,7 @@ package io.sluice.execution.projection;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.sluice.execution.ReferenceDivision;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.BatchBuilder;
 import io.sluice.columnar.ColumnVector;
@@ -15,7 +16,6 @@ import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.Values;
 import io.sluice.columnar.decimal.Decimals;
-import io.sluice.columnar.decimal.NumericRounding;
 import io.sluice.columnar.text.FormatSettings;
 import io.sluice.columnar.text.TextParser;
 import io.sluice.columnar.time.Dates;
@@ -397,7 +397,7 @@ class EvaluatorTest {
             case "/" ->
                 type.isInteger()
                     ? first.divide(second, 0, RoundingMode.DOWN)
-                    : NumericRounding.divideNumbers(first, second);
+                    : ReferenceDivision.divideNumbers(first, second);
             default -> first.remainder(second).setScale(Math.max(first.scale(), second.scale()));
           };
       return Optional.of(

@@ -80,6 +80,18 @@ class DerivedColumnTest {
     assertSameResult(sql.formatted(path, "id > 3 AND (" + path + ") IS NOT NULL"), "(\\['|->')");
   }
 
+  /** Such a path has no derived column, because it may continue in any member of a repeated key. */
+  @Test
+  void readsAJsonPathOfSeveralKeysLikeNestedOperators() throws SQLException {
+    String sql =
+        "SELECT count(%1$s) || md5(string_agg(concat(id, ':', %1$s), ',' ORDER BY id)) FROM t WHERE id > 3";
+    try (Connection connection = node.openConnection("")) {
+      assertThat(runStatement(connection, sql.formatted("json_extract_path(j::json, 'a', 'c')")))
+          .startsWith("19998")
+          .isEqualTo(runStatement(connection, sql.formatted("j::json->'a'->'c'")));
+    }
+  }
+
   @Test
   void readsAJoinKeyUnderTheNameOfItsPartner() throws SQLException {
     assertSameResult(
