@@ -16,6 +16,6 @@ The comparison with PostgreSQL found another: `0.9999999999999995::float8::numer
 and the conversion then tried 14 digits without checking that rounding. A cast of a decimal or `bigint` to `real` also rounded twice, through a double; it now rounds once.
 
 In 21,000 random statements, two results still differed, both in the last digit of an exponential that is almost halfway between two values, such as
-`exp(-0.000000000000000067000000000000000000)`. Sluice rounds correctly there, and PostgreSQL rounds a result of a few more digits a second time.
+`exp(-0.000000000000000067000000000000000000)`. That was [fixed later](bug-exponential-differs-near-ties.md).
 
 **Cost.** See [the first bug](bug-quotient-loses-cents.md). **Tests.** `numeric_values.test` and `regression/wrong_answers/numeric_matches_postgresql.py`.

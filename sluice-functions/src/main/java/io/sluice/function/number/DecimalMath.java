@@ -9,15 +9,12 @@ import io.sluice.function.kernel.Row;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import java.math.BigDecimal;
-import java.math.MathContext;
 import java.math.RoundingMode;
 import java.util.List;
-import java.util.function.Function;
 
 /**
- * Roots, logarithms and powers of decimals, correctly rounded to the scales of {@link
- * ResultScales}. Each is estimated as a {@link DoubleDouble}, and computed again in arbitrary
- * precision if the estimate's error bound leaves the last digit open.
+ * Roots, logarithms and powers of decimals, rounded to the scales of {@link ResultScales}. Each is
+ * estimated as a {@link DoubleDouble}, and computed again in {@link ArbitraryPrecision} if the estimate's error bound leaves the last digit open.
  */
 public final class DecimalMath {
   /**
@@ -25,9 +22,6 @@ public final class DecimalMath {
    * magnitudes.
    */
   private static final double RELATIVE_ERROR = 1e-30;
-
-  /** The digits beyond the last one, twice: for the function, and for {@link #returnRounded}. */
-  private static final int GUARD_DIGITS = 20;
 
   /** The natural logarithm of every estimated result is smaller in magnitude. */
   private static final double MAX_ESTIMATED_LOGARITHM = 100;
@@ -41,7 +35,7 @@ public final class DecimalMath {
   /** The work of the few products of a whole power. */
   private static final int SQUARED_DIGITS_PER_STEP = 16;
 
-  /** A whole power of at most this many digits is computed exactly. */
+  /** A whole power of at most this many digits is multiplied without an estimate. */
   private static final int MAX_MULTIPLIED_DIGITS = 64;
 
   private static final DoubleDouble LN_10 = DoubleDouble.fromLong(10).computeLogarithm();
@@ -84,11 +78,7 @@ public final class DecimalMath {
     int scale = ResultScales.chooseExponentialScale(logarithm, value.scale());
     if (!DoubleDouble.canConvert(value)
         || !tryReturnExponential(row, DoubleDouble.fromDecimal(value), 1, false, scale)) {
-      returnRounded(
-          row,
-          logarithm / LN_10.high(),
-          scale,
-          digits -> computePreciseExponential(row, value, digits));
+      row.returnDecimal(computePreciseExponential(row, value, scale));
     }
   }
 
@@ -98,7 +88,7 @@ public final class DecimalMath {
     int scale = NumericRounding.chooseScale(exponent, value.scale());
     if (!DoubleDouble.canConvert(value)
         || !tryReturnEstimate(row, estimateLogarithm(value), MAX_ESTIMATED_LOGARITHM, scale)) {
-      returnRounded(row, exponent, scale, digits -> computeLogarithm(row, value, digits));
+      row.returnDecimal(computeLogarithm(row, value, scale));
     }
   }
 
@@ -122,13 +112,9 @@ public final class DecimalMath {
         return;
       }
     }
-    returnRounded(
-        row,
-        exponent,
-        scale,
-        digits ->
-            computeLogarithm(row, value, digits)
-                .divide(computeLogarithm(row, base, digits), digits));
+    row.returnDecimal(
+        computeLogarithmDigits(row, value, scale + exponent)
+            .divide(computeLogarithmDigits(row, base, scale + exponent), scale, RoundingMode.HALF_UP));
   }
 
   private static void computePower(Row row) {
@@ -152,47 +138,44 @@ public final class DecimalMath {
       throw createOverflowError(resultExponent);
     }
     int scale = ResultScales.chooseScale(resultExponent, Math.max(base.scale(), exponent.scale()));
-    if (isInteger && Math.abs(trimmed.longValue()) * base.precision() <= MAX_MULTIPLIED_DIGITS) {
-      BigDecimal product = base.pow(Math.abs(trimmed.intValue()));
-      row.returnDecimal(
-          exponent.signum() < 0
-              ? BigDecimal.ONE.divide(product, scale, RoundingMode.HALF_UP)
-              : product.setScale(scale, RoundingMode.HALF_UP));
-    } else if (base.signum() == 0) {
+    boolean negative = base.signum() < 0 && trimmed.unscaledValue().testBit(0);
+    boolean isShort =
+        isInteger && Math.abs(trimmed.longValue()) * base.precision() <= MAX_MULTIPLIED_DIGITS;
+    if (resultExponent + scale < -1 || (base.signum() == 0 && exponent.signum() != 0)) {
       row.returnDecimal(BigDecimal.valueOf(0, scale));
-    } else {
-      boolean negative = base.signum() < 0 && trimmed.unscaledValue().testBit(0);
-      returnPower(row, base.abs(), trimmed, negative, resultExponent, scale);
+    } else if (isShort || !tryReturnPower(row, base.abs(), trimmed, negative, scale)) {
+      row.returnDecimal(
+          isInteger
+              ? computeIntegerPower(row, base, trimmed.intValue(), resultExponent, scale)
+              : computeRealPower(row, base.abs(), exponent, resultExponent, scale)
+                  .multiply(BigDecimal.valueOf(negative ? -1 : 1)));
     }
   }
 
-  /** Returns a power of a positive {@code base}, of about ten to the {@code resultExponent}. */
-  private static void returnPower(
-      Row row,
-      BigDecimal base,
-      BigDecimal exponent,
-      boolean negative,
-      double resultExponent,
-      int scale) {
-    if (DoubleDouble.canConvert(base) && DoubleDouble.canConvert(exponent)) {
-      DoubleDouble factor = DoubleDouble.fromDecimal(exponent);
-      DoubleDouble logarithm = estimateLogarithm(base).multiply(factor);
-      if (tryReturnExponential(row, logarithm, Math.abs(factor.high()), negative, scale)) {
-        return;
-      }
+  /** Returns a power of a positive {@code base}, if an estimate decides its digits. */
+  private static boolean tryReturnPower(
+      Row row, BigDecimal base, BigDecimal exponent, boolean negative, int scale) {
+    if (!DoubleDouble.canConvert(base) || !DoubleDouble.canConvert(exponent)) {
+      return false;
     }
-    returnRounded(
-        row,
-        resultExponent,
-        scale,
-        digits -> {
-          BigDecimal magnitude =
-              exponent.scale() == 0 && exponent.precision() < 10
-                  ? base.pow(exponent.intValue(), digits)
-                  : computePreciseExponential(
-                      row, computeLogarithm(row, base, digits).multiply(exponent, digits), digits);
-          return negative ? magnitude.negate() : magnitude;
-        });
+    DoubleDouble factor = DoubleDouble.fromDecimal(exponent);
+    DoubleDouble logarithm = estimateLogarithm(base).multiply(factor);
+    return tryReturnExponential(row, logarithm, Math.abs(factor.high()), negative, scale);
+  }
+
+  private static BigDecimal computeIntegerPower(
+      Row row, BigDecimal base, int exponent, double resultExponent, int scale) {
+    long digitCount = (long) Math.abs(resultExponent) + scale;
+    row.getCall().chargeWork(digitCount * digitCount / SQUARED_DIGITS_PER_STEP);
+    return ArbitraryPrecision.computeIntegerPower(base, exponent, resultExponent, scale);
+  }
+
+  private static BigDecimal computeRealPower(
+      Row row, BigDecimal base, BigDecimal exponent, double resultExponent, int scale) {
+    BigDecimal logarithm =
+        computeLogarithmDigits(row, base, Math.max(scale + (int) resultExponent, 0));
+    return computePreciseExponential(
+        row, ArbitraryPrecision.roundTo(logarithm.multiply(exponent), logarithm.scale()), scale);
   }
 
   /**
@@ -221,36 +204,27 @@ public final class DecimalMath {
     return rounded != null;
   }
 
-  /** Returns a result of about ten to the power of {@code exponent}, in arbitrary precision. */
-  private static void returnRounded(
-      Row row, double exponent, int scale, Function<MathContext, BigDecimal> function) {
-    if (exponent + scale < -GUARD_DIGITS) {
-      row.returnDecimal(BigDecimal.valueOf(0, scale));
-      return;
-    }
-    int reliableCount = (int) Math.max(exponent + scale, 0) + GUARD_DIGITS;
-    int digitCount = reliableCount + GUARD_DIGITS;
-    row.getCall().chargeWork((long) digitCount * digitCount / SQUARED_DIGITS_PER_STEP);
-    // Rounding to fewer digits first restores a result that is exactly a half.
-    row.returnDecimal(
-        function
-            .apply(new MathContext(digitCount))
-            .round(new MathContext(reliableCount))
-            .setScale(scale, RoundingMode.HALF_UP));
+  /** Returns a logarithm with {@code digitCount} significant digits, and guard digits. */
+  private static BigDecimal computeLogarithmDigits(Row row, BigDecimal value, int digitCount) {
+    int scale =
+        digitCount
+            - ResultScales.estimateLogarithmExponent(value)
+            + ArbitraryPrecision.GUARD_DIGITS;
+    return computeLogarithm(row, value, Math.max(scale, 0));
   }
 
-  /** Near 1, a logarithm has zeros before its significant digits. */
-  private static BigDecimal computeLogarithm(Row row, BigDecimal value, MathContext digits) {
-    int zeroCount = Math.max(-ResultScales.estimateLogarithmExponent(value), 0);
-    int scale = digits.getPrecision() + zeroCount;
+  private static BigDecimal computeLogarithm(Row row, BigDecimal value, int scale) {
     chargeDigits(row, scale);
     return ArbitraryPrecision.computeLogarithm(value, scale);
   }
 
-  private static BigDecimal computePreciseExponential(
-      Row row, BigDecimal value, MathContext digits) {
-    chargeDigits(row, digits.getPrecision());
-    return ArbitraryPrecision.computeExponential(value, digits);
+  private static BigDecimal computePreciseExponential(Row row, BigDecimal value, int scale) {
+    double digitCount = value.doubleValue() / LN_10.high() + scale;
+    if (digitCount < -1) {
+      return BigDecimal.valueOf(0, scale);
+    }
+    chargeDigits(row, (long) digitCount + ArbitraryPrecision.GUARD_DIGITS);
+    return ArbitraryPrecision.computeExponential(value, scale);
   }
 
   private static void chargeDigits(Row row, long digitCount) {

@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The exact sum of two doubles, which has about 31 significant digits. */
 record DoubleDouble(double high, double low) {
+  /** In units of the last digit: how near a tie PostgreSQL's own error can decide the rounding. */
+  private static final double TIE_MARGIN = 1e-4;
+
   private static final DoubleDouble ONE = new DoubleDouble(1, 0);
   private static final DoubleDouble STEP =
       new DoubleDouble(
@@ -115,7 +118,7 @@ record DoubleDouble(double high, double low) {
     DoubleDouble rest = scaled.add(-leading);
     double trailing = Math.rint(rest.high);
     double scaledError = maxError * unit.high + Math.abs(scaled.high) * 1e-30;
-    return Math.abs(rest.add(-trailing).high) + scaledError < 0.499_999
+    return Math.abs(rest.add(-trailing).high) + scaledError < 0.5 - TIE_MARGIN
         ? new BigDecimal(leading).add(BigDecimal.valueOf((long) trailing)).scaleByPowerOfTen(-scale)
         : null;
   }

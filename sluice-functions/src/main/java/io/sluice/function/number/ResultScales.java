@@ -13,7 +13,7 @@ import java.math.RoundingMode;
  */
 final class ResultScales {
   /** PostgreSQL's approximation of the decimal logarithm of e. */
-  private static final double LOG10_E = 0.434294481903252;
+  static final double LOG10_E = 0.434294481903252;
 
   private static final double LN_10 = StrictMath.log(10);
   private static final BigDecimal TENTH = new BigDecimal("0.1");
@@ -77,7 +77,7 @@ final class ResultScales {
   }
 
   /** Estimates the natural logarithm of a positive {@code value}, with an absolute error. */
-  static double estimateLogarithm(BigDecimal value) {
+  private static double estimateLogarithm(BigDecimal value) {
     return estimateLog10(value, 4) * LN_10;
   }
 
