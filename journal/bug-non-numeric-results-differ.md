@@ -9,6 +9,6 @@
 compared.
 
 **Fix.** `pg_typeof` of a string after a cast to `varchar` is 0A000. WAT at UTC+2 is CAT. The constructor raises 2202E, and decodes its subarrays for that; the
-cost was not measured. Text input and `array_agg` still accept ragged arrays, because Parquet lists are. The year is compared as written.
+cost was not measured. Text input and `array_agg` [followed later](bug-ragged-array-is-accepted.md). The year is compared as written.
 
 **Test.** `logic/functions_postgresql_details.test` and `logic/differences.test`.

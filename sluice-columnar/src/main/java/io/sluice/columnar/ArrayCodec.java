@@ -48,6 +48,25 @@ public final class ArrayCodec {
     return readInt(arrays.getData(), arrays.getOffset(row));
   }
 
+  /**
+   * Returns the lengths of the array of {@code type} in {@code row}, of its first element if that
+   * is an array, and so on. A NULL or empty array has no dimension.
+   */
+  public static List<Integer> listDimensions(DataType type, FlatVector arrays, int row) {
+    List<Integer> lengths = new ArrayList<>();
+    byte[] data = ((BytesVector) arrays).getData();
+    int position = ((BytesVector) arrays).getOffset(row);
+    boolean isNull = arrays.isNull(row);
+    for (DataType level = type.element();
+        level != null && !isNull && readInt(data, position) > 0;
+        level = level.element()) {
+      lengths.add(readInt(data, position));
+      isNull = readInt(data, position + Integer.BYTES) == NULL_LENGTH;
+      position += 2 * Integer.BYTES;
+    }
+    return lengths;
+  }
+
   /** Appends the elements of the non-NULL array in {@code row} to {@code target}. */
   public static void appendElements(BytesVector arrays, int row, FlatVector target) {
     appendElements(arrays.getData(), arrays.getOffset(row), target);

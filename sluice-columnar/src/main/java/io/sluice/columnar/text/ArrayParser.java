@@ -1,5 +1,6 @@
 package io.sluice.columnar.text;
 
+import java.util.List;
 import io.sluice.columnar.ArrayCodec;
 import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.DataType;
@@ -48,6 +49,18 @@ final class ArrayParser {
         elements.appendValue(readElement(type.getElementType()));
       } while (skipDelimiter(','));
       requireSyntax(skipDelimiter('}'));
+    }
+    DataType elementType = type.getElementType();
+    if (elementType.kind() == TypeKind.ARRAY && elements.getRowCount() > 0) {
+      List<Integer> dimensions = ArrayCodec.listDimensions(elementType, elements, 0);
+      for (int row = 0; row < elements.getRowCount(); row++) {
+        requireSyntax(
+            !elements.isNull(row)
+                && ArrayCodec.listDimensions(elementType, elements, row).equals(dimensions));
+      }
+      if (dimensions.isEmpty()) {
+        elements.clear();
+      }
     }
     BytesVector array = new BytesVector();
     ArrayCodec.appendArray(elements, 0, elements.getRowCount(), array);

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.sluice.columnar.ArrayCodec;
 import io.airlift.compress.v3.xxhash.XxHash64JavaHasher;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.BatchBuilder;
@@ -139,8 +140,14 @@ class ResultEncoderTest {
                 + "0000000200000001".repeat(2)
                 + "000000020001000000020002000000020003ffffffff");
     assertThat(encode.apply("{}")).endsWith("0000000c" + "00000000" + "00000000" + "00000015");
-    for (String text : List.of("{{1},{2,3}}", "{{1},NULL}", "{{}}")) {
-      assertThatThrownBy(() -> encode.apply(text)).hasMessageContaining("sub-arrays");
+    DataType subarrayType = type.getElementType();
+    Value one = TextParser.parseValue(subarrayType, "{1}", ZoneOffset.UTC);
+    Value two = TextParser.parseValue(subarrayType, "{2,3}", ZoneOffset.UTC);
+    Value empty = TextParser.parseValue(subarrayType, "{}", ZoneOffset.UTC);
+    for (List<Value> subarrays : List.of(List.of(one, two), List.of(one, Values.NULL), List.of(empty))) {
+      Value ragged = ArrayCodec.encodeArray(subarrayType, subarrays);
+      assertThatThrownBy(() -> encodeRow(FIRST_COLUMN_BINARY, List.of(type), ragged))
+          .hasMessageContaining("sub-arrays");
     }
   }
 }

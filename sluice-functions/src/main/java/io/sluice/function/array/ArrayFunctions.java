@@ -42,9 +42,9 @@ public final class ArrayFunctions {
     registry.addRowFunction("array.flatten(T[]) T", ArrayFunctions::flattenArray);
     registry.addNonStrictFunction("||; array_cat(T[], T[]) T[]", ArrayFunctions::concatenateArrays);
     registry.addNonStrictFunction(
-        "||; array_append(T[], T) T[]", row -> joinArguments(row, index -> index == 0));
+        "||; array_append(T[], T) T[]", row -> concatenateArguments(row, index -> index == 0));
     registry.addNonStrictFunction(
-        "||; array_prepend(T, T[]) T[]", row -> joinArguments(row, index -> index == 1));
+        "||; array_prepend(T, T[]) T[]", row -> concatenateArguments(row, index -> index == 1));
     for (String index : List.of("int4", "int8")) {
       registry.addRowFunction("subscript(T[], " + index + ") T", ArrayFunctions::getElement);
       registry.addRowFunction(
@@ -57,7 +57,7 @@ public final class ArrayFunctions {
     registry.addRowFunction(
         "array_ndims(T[]) int4",
         row -> {
-          int count = listLengths(row).size();
+          int count = listDimensions(row, 0).size();
           row.returnValue(count == 0 ? Values.NULL : Value.fromLong(count));
         });
     registry.addRowFunction(
@@ -66,7 +66,7 @@ public final class ArrayFunctions {
             row.returnText(
                 countElements(row) == 0
                     ? null
-                    : listLengths(row).stream()
+                    : listDimensions(row, 0).stream()
                         .map(length -> "[1:" + length + "]")
                         .collect(Collectors.joining())));
     registry.addRowFunction("trim_array(T[], int4) T[]", ArrayFunctions::trimArray);
@@ -143,32 +143,42 @@ public final class ArrayFunctions {
   private static void constructArray(Row row) {
     if (row.getCall().getResultType().getElementType().kind() == TypeKind.ARRAY) {
       for (int index = 1; index < row.getArgumentCount(); index++) {
-        if (!listDimensions(row, index).equals(listDimensions(row, 0))) {
-          throw new QueryException(
-              SqlState.ARRAY_SUBSCRIPT_ERROR,
-              "multidimensional arrays must have array expressions with matching dimensions: %s and %s"
-                  .formatted(listDimensions(row, 0), listDimensions(row, index)));
-        }
+        checkDimensions(
+            "multidimensional arrays must have array expressions with matching dimensions",
+            listDimensions(row, 0),
+            listDimensions(row, index));
       }
     }
     joinArguments(row, _ -> false);
   }
 
-  /** Returns the lengths of an array argument and of its first elements; none if it is empty. */
   private static List<Integer> listDimensions(Row row, int index) {
-    List<Integer> lengths = new ArrayList<>();
-    Value array = row.getValue(index);
-    for (DataType type = row.getType(index).element();
-        type != null && !array.isNull();
-        type = type.element()) {
-      List<Value> elements = ArrayCodec.decodeArray(type, array);
-      if (elements.isEmpty()) {
-        break;
+    return ArrayCodec.listDimensions(row.getType(index), row.getVector(index), row.getPosition(index));
+  }
+
+  /**
+   * Concatenates like {@link #joinArguments}, if the subarrays of both arguments have the same
+   * dimensions. An array without elements adds nothing.
+   */
+  private static void concatenateArguments(Row row, IntPredicate expands) {
+    if (row.getCall().getResultType().getElementType().kind() == TypeKind.ARRAY) {
+      List<Integer> left = listDimensions(row, 0);
+      List<Integer> right = listDimensions(row, 1);
+      if (!left.isEmpty() && !right.isEmpty()) {
+        checkDimensions(
+            "cannot concatenate arrays whose subarrays have different dimensions",
+            left.subList(expands.test(0) ? 1 : 0, left.size()),
+            right.subList(expands.test(1) ? 1 : 0, right.size()));
       }
-      lengths.add(elements.size());
-      array = elements.getFirst();
     }
-    return lengths;
+    joinArguments(row, expands);
+  }
+
+  private static void checkDimensions(String message, List<Integer> left, List<Integer> right) {
+    if (!left.equals(right)) {
+      throw new QueryException(
+          SqlState.ARRAY_SUBSCRIPT_ERROR, "%s: %s and %s".formatted(message, left, right));
+    }
   }
 
   private static void flattenArray(Row row) {
@@ -189,7 +199,7 @@ public final class ArrayFunctions {
     if (row.isNull(0) && row.isNull(1)) {
       row.returnNull();
     } else {
-      joinArguments(row, _ -> true);
+      concatenateArguments(row, _ -> true);
     }
   }
 
@@ -202,7 +212,7 @@ public final class ArrayFunctions {
     int dimension = row.getInt(1);
     return dimension == 1
         ? countElements(row)
-        : dimension < 1 ? 0 : listLengths(row).stream().skip(dimension - 1L).findFirst().orElse(0);
+        : dimension < 1 ? 0 : listDimensions(row, 0).stream().skip(dimension - 1L).findFirst().orElse(0);
   }
 
   private static void returnBound(Row row, boolean upper) {
@@ -212,24 +222,6 @@ public final class ArrayFunctions {
     } else {
       row.returnLong(upper ? length : 1);
     }
-  }
-
-  /** Returns the lengths of an array, of its first element if that is an array, and so on. */
-  private static List<Integer> listLengths(Row row) {
-    List<Integer> lengths = new ArrayList<>();
-    FlatVector elements = row.getElements(0);
-    for (DataType type = row.getType(0).getElementType();
-        elements.getRowCount() > 0;
-        type = type.getElementType()) {
-      lengths.add(elements.getRowCount());
-      if (type.kind() != TypeKind.ARRAY || elements.isNull(0)) {
-        break;
-      }
-      FlatVector inner = type.getElementType().createVector();
-      ArrayCodec.appendElements((BytesVector) elements, 0, inner);
-      elements = inner;
-    }
-    return lengths;
   }
 
   private static void trimArray(Row row) {
@@ -360,6 +352,12 @@ public final class ArrayFunctions {
       if (!isSought(row, elements, index)) {
         replaced.appendRow(elements, index);
       } else if (row.getArgumentCount() > 2) {
+        if (row.getType(2).kind() == TypeKind.ARRAY) {
+          checkDimensions(
+              "array_replace cannot change the dimensions of a subarray",
+              listDimensions(row, 1),
+              listDimensions(row, 2));
+        }
         replaced.appendRow(row.getVector(2), row.getPosition(2));
       }
     }

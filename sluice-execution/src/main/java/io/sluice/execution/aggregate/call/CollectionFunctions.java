@@ -66,7 +66,7 @@ final class CollectionFunctions {
     BiFunction<QueryContext, StateArena, Finisher> finisher =
         switch (function) {
           case STRING_AGG -> (_, _) -> new StringJoiner();
-          case ARRAY_AGG -> (_, _) -> new ArrayBuilder(types.getFirst().createVector());
+          case ARRAY_AGG -> (_, _) -> new ArrayBuilder(types.getFirst(), types.getFirst().createVector());
           default -> compileJsonBuilder(call);
         };
     DataType valueType = types.getFirst();
@@ -192,7 +192,7 @@ final class CollectionFunctions {
     }
   }
 
-  private record ArrayBuilder(FlatVector values) implements Finisher {
+  private record ArrayBuilder(DataType elementType, FlatVector values) implements Finisher {
 
     @Override
     public long @Nullable [] startGroup(long rowCount) {
@@ -210,7 +210,27 @@ final class CollectionFunctions {
 
     @Override
     public void appendResult(FlatVector target) {
+      for (int row = 0; elementType.element() != null && row < values.getRowCount(); row++) {
+        checkSubarray(row);
+      }
       ArrayCodec.appendArray(values, 0, values.getRowCount(), (BytesVector) target);
+    }
+
+    private void checkSubarray(int row) {
+      if (values.isNull(row)) {
+        throw new QueryException(
+            SqlState.NULL_VALUE_NOT_ALLOWED, "cannot accumulate null arrays; use json_agg");
+      }
+      List<Integer> expected = ArrayCodec.listDimensions(elementType, values, 0);
+      List<Integer> actual = ArrayCodec.listDimensions(elementType, values, row);
+      if (actual.isEmpty() || !actual.equals(expected)) {
+        throw new QueryException(
+            SqlState.ARRAY_SUBSCRIPT_ERROR,
+            actual.isEmpty()
+                ? "cannot accumulate empty arrays; use json_agg"
+                : "cannot accumulate arrays of different dimensions, %s and %s; use json_agg"
+                    .formatted(expected, actual));
+      }
     }
 
     @Override
