@@ -1,11 +1,7 @@
-# Nested subqueries are not decorrelated
+# Nested subqueries were not decorrelated
 
-**Found by** a model that tested the later SQL fixes independently.
-
-**Symptom.** A valid statement with nested, correlated `IN` subqueries and several scalar subqueries fails with XX000, "plan is not decorrelated", as in the release.
-
-**Cause.** Not confirmed. A subquery with more than `Decorrelator.MAX_INNER_FIRST_SUBQUERY_COUNT` subqueries is decorrelated before them, and the plan is then decorrelated again.
-
-**Open.** No fix was tried.
-
-**Test.** `regression/errors/nested_subqueries_are_not_decorrelated.py`, which is expected to fail.
+- **Found by.** A model that tested the later SQL fixes independently.
+- **Symptom.** A valid statement with nested, correlated `IN` subqueries and several scalar subqueries failed with XX000, "plan is not decorrelated", as in the release.
+- **Cause.** A subquery with many subqueries of its own is decorrelated before them. A three-valued `IN` then spooled its first join, which still had them, and nothing decorrelated a spool.
+- **Fix.** The source of a spool passes through decorrelation too.
+- **Test.** `regression/errors/nested_subqueries_are_not_decorrelated.py` and `logic/subqueries.test`.

@@ -17,6 +17,18 @@ JOIN = "events e JOIN limits l ON e.region = l.region"
 STATEMENTS = {
     "scalar subquery": f"""SELECT count(*) FROM {JOIN}
         WHERE e.tenant_id = (SELECT min(tenant_id) FROM tenants) AND e.amount::bigint > l.minimum""",
+    "join key": """SELECT count(*) FROM events e JOIN limits l ON e.amount::bigint = l.minimum + 4
+        WHERE e.tenant_id = (SELECT tenant_id FROM tenants WHERE name = 'acme')""",
+    "key of a left join": """SELECT count(e.region) FROM limits l LEFT JOIN events e
+        ON e.tenant_id = (SELECT min(tenant_id) FROM tenants) AND e.amount::bigint = l.minimum + 4""",
+    "derived table": """SELECT count(*) FROM limits l, (SELECT * FROM events
+        WHERE tenant_id = (SELECT min(tenant_id) FROM tenants)) e WHERE e.amount::bigint = l.minimum + 4""",
+    "narrowed left join": """SELECT count(*) FROM limits l LEFT JOIN events e ON e.region = l.region
+        WHERE e.tenant_id = (SELECT min(tenant_id) FROM tenants) AND e.amount::bigint > l.minimum""",
+    "copied test": """WITH selected AS MATERIALIZED (SELECT * FROM events
+          WHERE tenant_id IN (SELECT min(tenant_id) FROM tenants))
+        SELECT count(*) FROM (SELECT * FROM selected WHERE amount::bigint > 0) e JOIN limits l ON e.region = l.region
+          AND l.region < 3""",
     "MATERIALIZED": f"""WITH selected AS MATERIALIZED (SELECT amount, minimum FROM {JOIN}
           WHERE e.tenant_id = (SELECT min(tenant_id) FROM tenants))
         SELECT count(*) FROM selected WHERE amount::bigint > minimum""",

@@ -1,5 +1,6 @@
 package io.sluice.function;
 
+import io.sluice.columnar.time.Dates;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.PostgresType;
 import io.sluice.columnar.TypeKind;
@@ -22,6 +23,9 @@ final class InputValidation {
   private static final Pattern TYPE_NAME =
       Pattern.compile(
           "(?:pg_catalog\\.)?([\\w ]+?) ?(?:\\( ?(\\d{1,8}) ?(?:, ?(\\d{1,4}) ?)?\\)([\\w ]*))?(\\[\\d*])?");
+
+  private static final Pattern LONG_YEAR = Pattern.compile("(?<![\\d.])(\\d{6,7})-\\d");
+  private static final int MAX_POSTGRES_YEAR = 5_874_897;
 
   /** A type, and the most characters that a value of a text type may have. */
   private record InputType(DataType type, int maxLength) {}
@@ -54,8 +58,25 @@ final class InputValidation {
       if (!exception.getSqlState().getCode().startsWith("22")) {
         throw exception;
       }
+      if (exceedsOnlyOwnLimits(input.type().getScalarType(), text, exception)) {
+        throw QueryException.createUnsupported(
+            "validation of a value beyond the range of Sluice (%s)".formatted(exception.getMessage()));
+      }
       return false;
     }
+  }
+
+  /** Returns whether {@code error} may stem from a range that is narrower than PostgreSQL's. */
+  private static boolean exceedsOnlyOwnLimits(DataType type, String text, QueryException error) {
+    return type.isDateOrTimestamp()
+        ? error.getSqlState() == SqlState.DATETIME_FIELD_OVERFLOW
+            && LONG_YEAR
+                .matcher(text)
+                .results()
+                .mapToInt(year -> Integer.parseInt(year.group(1)))
+                .anyMatch(year -> year > Dates.MAX_YEAR && year <= MAX_POSTGRES_YEAR)
+        : type.kind() == TypeKind.NUMERIC
+            && error.getSqlState() == SqlState.NUMERIC_VALUE_OUT_OF_RANGE;
   }
 
   private static InputType parseType(String text) {

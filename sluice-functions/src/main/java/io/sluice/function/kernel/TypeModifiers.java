@@ -1,5 +1,7 @@
 package io.sluice.function.kernel;
 
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.text.TextFormatter;
 import io.sluice.columnar.text.Utf8;
@@ -13,6 +15,9 @@ import java.util.List;
 public final class TypeModifiers {
   /** Rounds a time, timestamp or interval to a number of fractional digits. */
   public static final String ROUND_SECONDS = "cast.precision";
+
+  /** Applies a precision above that of a decimal, and a scale, to a {@code numeric}. */
+  public static final String TO_WIDE_NUMERIC = "cast.numeric";
 
   public static final String TO_NAME = "cast.name";
   public static final String TO_BYTE = "cast.char";
@@ -58,6 +63,8 @@ public final class TypeModifiers {
             "timetz(time) time")) {
       registry.addOverload(DECLARE_PREFIX + signature, null, new Implementation.Identity());
     }
+    registry.addRowFunction(
+        TO_WIDE_NUMERIC + "(numeric, int4, int4) numeric", TypeModifiers::roundNumeric);
     registry.addRowFunction(TO_NAME + "(text) text", TypeModifiers::truncateName);
     registry.addRowFunction(
         TO_NAME + "(text[]) text[]",
@@ -75,6 +82,17 @@ public final class TypeModifiers {
     registry.addRowFunction(
         REQUIRE_UNPADDED + "(text[]) text[]",
         row -> row.returnElementResults(new RowKernel(TypeModifiers::requireUnpadded)));
+  }
+
+  private static void roundNumeric(Row row) {
+    BigDecimal rounded = row.getDecimal(0).setScale(row.getInt(2), RoundingMode.HALF_UP);
+    if (rounded.precision() > row.getInt(1)) {
+      throw new QueryException(
+          SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+          "numeric field overflow: a value of type numeric(%d,%d) must round to an absolute value less than 10^%d"
+              .formatted(row.getInt(1), row.getInt(2), row.getInt(1) - row.getInt(2)));
+    }
+    row.returnDecimal(rounded);
   }
 
   private static void requireUnpadded(Row row) {

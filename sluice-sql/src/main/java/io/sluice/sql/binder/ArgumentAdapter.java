@@ -1,5 +1,6 @@
 package io.sluice.sql.binder;
 
+import java.util.regex.Pattern;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.TypeKind;
 import io.sluice.function.kernel.TypeModifiers;
@@ -36,7 +37,7 @@ final class ArgumentAdapter {
           FunctionNames.IN,
           "nullif");
 
-  private static final Set<String> INEQUALITIES =
+  static final Set<String> INEQUALITIES =
       Set.of(
           FunctionNames.LESS,
           FunctionNames.LESS_OR_EQUAL,
@@ -79,6 +80,8 @@ final class ArgumentAdapter {
   /** The functions of two arguments that have no overload for doubles in PostgreSQL. */
   private static final Set<String> NUMERIC_ONLY_FUNCTIONS = Set.of("round", "trunc", "log");
 
+  private static final Pattern LOCAL_TIME = Pattern.compile("(?i)[\\d:. ]+(?:[ap]m *)?");
+
   private final TypeResolver types;
 
   ArgumentAdapter(TypeResolver types) {
@@ -97,6 +100,9 @@ final class ArgumentAdapter {
             && arguments.stream().anyMatch(types.getDisplayForms()::hasForm)
             && arguments.stream().anyMatch(this::isObjectName);
     List<Expression> adapted = new ArrayList<>(arguments);
+    if (arguments.stream().anyMatch(this::isZonedTime)) {
+      checkZonedTimeOperands(operator, arguments);
+    }
     if (formats || comparesWithName || JSON_FUNCTIONS.contains(name)) {
       adapted.replaceAll(types.getDisplayForms()::formatValue);
     }
@@ -109,10 +115,14 @@ final class ArgumentAdapter {
           0, TypeResolver.isUntyped(number) ? types.convertType(number, DataType.NUMERIC) : number);
     }
     boolean meetsJsonb =
-        COMPARISONS.contains(operator)
+        (COMPARISONS.contains(operator) || ELEMENT_FUNCTIONS.contains(name))
             && arguments.stream()
                 .anyMatch(value -> value.type().getScalarType().kind() == TypeKind.JSONB);
-    if (INEQUALITIES.contains(operator) || JSONB_OPERATORS.contains(name) || meetsJsonb) {
+    // The operators of arrays compare their elements as = does.
+    boolean isJsonbOperator =
+        JSONB_OPERATORS.contains(name)
+            && arguments.stream().anyMatch(value -> value.type().kind() == TypeKind.JSON);
+    if (INEQUALITIES.contains(operator) || isJsonbOperator || meetsJsonb) {
       adapted.replaceAll(value ->
           ObjectTypes.containsJson(value)
               ? types.convertType(value, value.type().withScalarType(DataType.JSONB))
@@ -156,6 +166,28 @@ final class ArgumentAdapter {
               : value);
     }
     return adapted;
+  }
+
+  private boolean isZonedTime(Expression value) {
+    return types.getDisplayForms().getDeclaredType(value).kind() == TypeKind.TIMETZ;
+  }
+
+  /** {@code current_time} computes without its offset, so no result may depend on that. */
+  private void checkZonedTimeOperands(String operator, List<Expression> arguments) {
+    if (operator.equals("+") && arguments.stream().anyMatch(value -> value.type().equals(DataType.DATE))) {
+      throw QueryException.createUnsupported("the sum of a date and current_time");
+    }
+    if (COMPARISONS.contains(operator) || SELECTING_FUNCTIONS.contains(operator)) {
+      for (Expression argument : arguments) {
+        if (TypeResolver.isUntyped(argument)
+            && !(argument instanceof Expression.Constant constant && constant.value().isNull())
+            && !(types.readLiteral(argument) instanceof String text
+                && LOCAL_TIME.matcher(text).matches())) {
+          throw QueryException.createUnsupported(
+              "current_time with an untyped operand that may have a time zone");
+        }
+      }
+    }
   }
 
   private Expression flattenArray(Expression value) {

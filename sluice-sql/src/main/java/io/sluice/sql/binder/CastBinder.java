@@ -2,6 +2,7 @@ package io.sluice.sql.binder;
 
 import static io.sluice.sql.binder.BindErrors.createError;
 
+import io.sluice.columnar.decimal.DecimalTypes;
 import io.sluice.columnar.ArrayCodec;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.PostgresType;
@@ -28,6 +29,7 @@ import java.util.Objects;
 /** Binds explicit casts. Type modifiers other than a decimal's apply to the value, not the type. */
 final class CastBinder {
   private static final int MAX_REAL_PRECISION_BITS = 24;
+  private static final int MAX_NUMERIC_PRECISION = 1_000;
   private static final int MICROSECOND_DIGIT_COUNT = 6;
 
   /** Bounds the spaces that the output of a batch adds. */
@@ -95,8 +97,12 @@ final class CastBinder {
       // The identity call distinguishes the result from the name.
       operand = Expressions.createCall(FunctionNames.CAST, DataType.TEXT, operand);
     }
+    if (baseType == PostgresType.OID || baseType == PostgresType.CHAR) {
+      types.declareAliasCast(name.name(), baseType.getDataType());
+    }
     if (baseType == PostgresType.VARCHAR) {
-      types.getPaddedText().declareVarcharCast();
+      types.declareAliasCast("varchar", DataType.TEXT);
+      types.getPaddedText().declareVarchar();
     }
     if (baseType == PostgresType.NUMERIC
         && name.modifiers().isEmpty()
@@ -209,19 +215,22 @@ final class CastBinder {
     if (modifiers.isEmpty()) {
       return TypeCoercion.getUnconstrainedDecimal(source);
     }
-    // A value that needs more digits than a decimal has is an overflow at run time.
-    int precision = Math.min(modifiers.getFirst(), DataType.MAX_DECIMAL_PRECISION);
+    // An element that needs more digits than a decimal has is an overflow at run time.
+    int precision =
+        name.array()
+            ? Math.min(modifiers.getFirst(), DataType.MAX_DECIMAL_PRECISION)
+            : modifiers.getFirst();
     int scale = modifiers.size() > 1 ? modifiers.getLast() : 0;
-    if (precision < 1 || scale > precision) {
+    if (precision < 1 || precision > MAX_NUMERIC_PRECISION || scale > precision) {
       throw createError(
           SqlState.INVALID_PARAMETER_VALUE,
           name.position(),
-          "numeric(%d,%d) needs a positive precision and a scale of at most the precision and %d",
-          modifiers.getFirst(),
+          "numeric(%d,%d) needs a precision from 1 to %d and a scale of at most the precision",
+          precision,
           scale,
-          DataType.MAX_DECIMAL_PRECISION);
+          MAX_NUMERIC_PRECISION);
     }
-    return DataType.createDecimal(precision, scale);
+    return DecimalTypes.createExactType(precision - scale, scale);
   }
 
   private Expression applyModifier(Expression value, TypeName name, PostgresType baseType) {
@@ -247,7 +256,16 @@ final class CastBinder {
           MAX_PADDED_LENGTH);
     }
     return switch (baseType) {
-      case NUMERIC, FLOAT8 -> value;
+      case FLOAT8 -> value;
+      case NUMERIC ->
+          value.type().kind() == TypeKind.DECIMAL
+              ? value
+              : types.resolveCall(
+                  TypeModifiers.TO_WIDE_NUMERIC,
+                  value,
+                  TypeResolver.createInteger(modifier),
+                  TypeResolver.createInteger(
+                      name.modifiers().size() > 1 ? name.modifiers().getLast() : 0));
       case VARCHAR -> types.resolveCall("left", value, TypeResolver.createInteger(modifier));
       case BPCHAR -> padText(value, modifier);
       case TIMESTAMP, TIMESTAMPTZ, TIME, INTERVAL -> roundTimestamp(types, value, modifier);

@@ -36,6 +36,9 @@ final class CatalogFunctions {
 
   private static final Set<String> REGPROC_COLUMNS =
       Set.of("typinput", "typoutput", "typreceive", "typsend");
+  /** The OID of the session's user in {@code pg_roles}. */
+  private static final Expression USER_OID = Expressions.createBigint(10);
+
   private static final Expression UNKNOWN_SIZE = Expressions.createNull(DataType.BIGINT);
 
   private final BindContext context;
@@ -63,8 +66,10 @@ final class CatalogFunctions {
     return switch (name) {
       case "format_type" -> formatType(first, arguments.getLast());
       case "pg_typeof" -> {
-        if (types.getPaddedText().mayBeVarchar(first)) {
-          throw QueryException.createUnsupported("pg_typeof of a string after a cast to varchar");
+        if (!types.getDisplayForms().hasForm(first)
+            && types.findAliasName(first) instanceof String alias) {
+          throw QueryException.createUnsupported(
+              "pg_typeof of type %s after a cast to %s".formatted(first.type(), alias));
         }
         yield displayAsName(
             Expressions.createBigint(
@@ -146,7 +151,19 @@ final class CatalogFunctions {
     Expression value =
         types.requireType(operand, isOid ? DataType.BIGINT : DataType.TEXT, typeName);
     if (typeName.equals("regproc") || typeName.equals("regrole")) {
-      return isOid ? findName(value, typeName) : value;
+      types.declareAliasCast(typeName, DataType.TEXT);
+      if (!isOid) {
+        return value;
+      }
+      Expression name = findName(value, typeName);
+      return typeName.equals("regproc")
+          ? name
+          : Expressions.createCall(
+              FunctionNames.CASE,
+              DataType.TEXT,
+              types.resolveCall(FunctionNames.EQUAL, context.copyExpression(value), USER_OID),
+              context.getParameters().addParameter(SessionValue.USER, DataType.TEXT),
+              name);
     }
     return displayAsName(isOid ? value : requireOid(value, typeName), typeName);
   }

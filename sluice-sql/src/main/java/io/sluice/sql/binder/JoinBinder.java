@@ -2,6 +2,7 @@ package io.sluice.sql.binder;
 
 import static io.sluice.sql.binder.BindErrors.createUnsupported;
 
+import java.util.Collections;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.Call;
 import io.sluice.plan.Expression.ColumnReference;
@@ -71,7 +72,13 @@ final class JoinBinder {
     PlanBuilder rightBuilder = builder.createSibling(right.plan());
     for (ColumnReference subquery : subqueries) {
       Set<ColumnReference> inputs = builder.collectInputColumns(subquery);
-      if (inputs.stream().noneMatch(rightBuilder::hasColumn)) {
+      if (leftBuilder.hasColumn(subquery) || rightBuilder.hasColumn(subquery)) {
+        continue;
+      }
+      if (inputs.stream().noneMatch(leftBuilder::hasColumn)
+          && testsOnlyRight(condition, subquery, builder)) {
+        rightBuilder.prepareExpression(subquery);
+      } else if (inputs.stream().noneMatch(rightBuilder::hasColumn)) {
         leftBuilder.prepareExpression(subquery);
       } else if (inputs.stream().noneMatch(leftBuilder::hasColumn)) {
         rightBuilder.prepareExpression(subquery);
@@ -91,6 +98,20 @@ final class JoinBinder {
     }
     return new FromItem(
         createJoin(leftBuilder.buildPlan(), rightBuilder.buildPlan(), condition), scope);
+  }
+
+  /**
+   * Returns whether the conjuncts with {@code subquery} read the right input, and not the left one.
+   * They can then filter that input, and guard its join keys.
+   */
+  private boolean testsOnlyRight(
+      Expression condition, ColumnReference subquery, PlanBuilder builder) {
+    Set<ColumnReference> columns = new HashSet<>();
+    Expressions.splitConjuncts(condition).stream()
+        .filter(conjunct -> Expressions.collectColumns(conjunct).contains(subquery))
+        .forEach(conjunct -> columns.addAll(builder.collectInputColumns(conjunct)));
+    return Collections.disjoint(columns, left.plan().getOutputs())
+        && !Collections.disjoint(columns, right.plan().getOutputs());
   }
 
   /** Joins on equal columns, each pair of which merges into one. No names give a cross join. */

@@ -14,7 +14,6 @@ final class PaddedText {
 
   private final TypeResolver types;
   private boolean hasVarchar;
-  private boolean hasVarcharCast;
 
   PaddedText(TypeResolver types) {
     this.types = types;
@@ -23,16 +22,6 @@ final class PaddedText {
   /** Notes that from here on, a text value of the statement may be {@code varchar}. */
   void declareVarchar() {
     hasVarchar = true;
-  }
-
-  void declareVarcharCast() {
-    declareVarchar();
-    hasVarcharCast = true;
-  }
-
-  /** Returns whether {@code value} is text that may be the result of a cast to {@code varchar}. */
-  boolean mayBeVarchar(Expression value) {
-    return hasVarcharCast && value.type().getScalarType().equals(DataType.TEXT);
   }
 
   /** Returns the string {@code value} as text, with its padding. */

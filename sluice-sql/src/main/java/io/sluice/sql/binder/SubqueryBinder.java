@@ -31,12 +31,13 @@ final class SubqueryBinder {
   private final QueryBlock block;
   private final BindContext context;
   private final OuterScope outerScope;
-  private final SubqueryGuard guard = new SubqueryGuard(this::createFlag);
+  private final SubqueryGuard guard;
 
   SubqueryBinder(ExpressionBinder binder) {
     this.binder = binder;
     this.block = binder.getBlock();
     this.context = binder.getContext();
+    this.guard = new SubqueryGuard(context, this::createFlag);
     this.outerScope = new OuterScope(block.scope(), block.environment().outerScope(), binder);
   }
 

@@ -1,5 +1,7 @@
 package io.sluice.sql.binder;
 
+import java.util.HashMap;
+import java.util.Map;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.Value;
@@ -27,6 +29,7 @@ final class TypeResolver {
 
   private final UnaryOperator<Expression> copier;
 
+  private final Map<DataType, String> aliasNames = new HashMap<>();
   private final NameValues nameValues = new NameValues();
   private final PaddedText paddedText = new PaddedText(this);
   private final DisplayForms displayForms = new DisplayForms(this);
@@ -46,6 +49,16 @@ final class TypeResolver {
 
   DisplayForms getDisplayForms() {
     return displayForms;
+  }
+
+  /** Notes a cast to the type {@code name}, whose values have {@code representation}. */
+  void declareAliasCast(String name, DataType representation) {
+    aliasNames.putIfAbsent(representation, name);
+  }
+
+  /** Returns the name of a type that {@code value} may have although its data type is another. */
+  @Nullable String findAliasName(Expression value) {
+    return aliasNames.get(value.type().getScalarType());
   }
 
   /** Gives {@code column} the part of the SQL type of {@code source} that a data type omits. */

@@ -307,6 +307,11 @@ public sealed interface LogicalPlan {
       return new DependentJoin(kind, newLeft, newRight, condition, mark);
     }
 
+    /** Returns whether this is a join in FROM. Any other returns each row of {@code left} once. */
+    public boolean isLateral() {
+      return kind == SubqueryKind.INNER_LATERAL || kind == SubqueryKind.LEFT_LATERAL;
+    }
+
     @Override
     public List<LogicalPlan> getInputs() {
       return List.of(left, right);

@@ -253,6 +253,7 @@ final class Decorrelator {
           Plans.addFilter(
               liftCorrelatedFilters(input, outerColumns, lifted),
               liftConjuncts(predicate, outerColumns, lifted));
+      case Project project when PartialCalls.hasPartialCall(project) -> project;
       case Project _, Sort _ ->
           PlanRewriter.mapInputs(plan, input -> liftCorrelatedFilters(input, outerColumns, lifted));
       case Join join when join.type() == JoinType.INNER ->

@@ -5,6 +5,7 @@ import static io.sluice.plan.Expressions.createBigint;
 import static io.sluice.plan.Expressions.createCall;
 import static io.sluice.plan.Expressions.createPredicate;
 
+import java.util.function.Predicate;
 import io.sluice.columnar.DataType;
 import io.sluice.plan.AggregateCall;
 import io.sluice.plan.Expression;
@@ -111,6 +112,7 @@ final class DomainPushdown {
    * Adds the results of the correlated {@code aggregate}, which has no keys, to the outer input.
    */
   LogicalPlan joinGlobalAggregate(Aggregate aggregate) {
+    needsExactDomain |= PartialCalls.hasPartialCall(aggregate);
     Result input = pushDomain(aggregate.input());
     return joinGlobalAggregate(outer, UnaryOperator.identity(), aggregate, input);
   }
@@ -120,12 +122,7 @@ final class DomainPushdown {
       Result domain = createDomain();
       return domain.withPlan(new Join(JoinType.INNER, plan, domain.plan(), Expressions.TRUE));
     }
-    if (plan instanceof Project project) {
-      needsExactDomain |=
-          project.assignments().stream()
-              .map(Assignment::value)
-              .anyMatch(PartialCalls::failsOnOrdinaryValues);
-    }
+    needsExactDomain |= !(plan instanceof Filter) && PartialCalls.hasPartialCall(plan);
     return switch (plan) {
       case ValuesList values -> {
         Result domain = createDomain();
@@ -174,10 +171,14 @@ final class DomainPushdown {
   }
 
   private Result createDomain() {
-    if (Reevaluation.needsSpool(findDomainSource())) {
+    if (Reevaluation.needsSpool(findDomainSource(this::removesRows))) {
       outer = reevaluation.trySpool(outer);
     }
-    LogicalPlan source = findDomainSource();
+    LogicalPlan source = findDomainSource(this::removesRows);
+    if (Reevaluation.needsSpool(source)) {
+      // The outer input has no spool, so a superset is the only alternative to a large copy.
+      source = findDomainSource(node -> node instanceof Filter && !Plans.isNondeterministic(node));
+    }
     if (Plans.isNondeterministic(source)) {
       throw QueryException.createUnsupported(
           "a subquery of this form that is correlated with a volatile function or an unordered LIMIT");
@@ -189,11 +190,21 @@ final class DomainPushdown {
         new Aggregate(copy.plan(), List.copyOf(domain.values()), List.of()), domain, true);
   }
 
-  private LogicalPlan findDomainSource() {
+  private LogicalPlan findDomainSource(Predicate<LogicalPlan> isFinal) {
     return Plans.findSource(
-        Plans.addFilter(outer, Expressions.splitConjuncts(guard)),
-        outerColumns,
-        node -> node instanceof Filter && !Plans.isNondeterministic(node));
+        Plans.addFilter(outer, Expressions.splitConjuncts(guard)), outerColumns, isFinal);
+  }
+
+  /** Returns whether an input of {@code node} can have outer values that its result lacks. */
+  private boolean removesRows(LogicalPlan node) {
+    return switch (node) {
+      case Filter _, Limit _ -> true;
+      case LogicalPlan.TableFunction _ -> needsExactDomain;
+      case Join join ->
+          join.type() == JoinType.INNER
+              && !(join.condition().equals(Expressions.TRUE) && Plans.hasExactlyOneRow(join.right()));
+      default -> false;
+    };
   }
 
   private Result pushThroughFilter(Filter filter) {
@@ -304,7 +315,7 @@ final class DomainPushdown {
                     checkRowCount("limit", limit.limit())))));
   }
 
-  private static Expression checkRowCount(String clause, @Nullable Expression count) {
+  static Expression checkRowCount(String clause, @Nullable Expression count) {
     return createCall(
         "check." + clause,
         DataType.BIGINT,

@@ -44,7 +44,7 @@ final class JoinOrderer {
       double relationRowCount = estimator.estimateRowCount(relation);
       if (relationRowCount <= estimator.estimateRowCount(join.left())
           || estimator.estimateRowCount(lowered) <= SELECTIVE_SHARE * relationRowCount) {
-        return replaceNode(join.left(), relation, lowered);
+        return PlanRewriter.replaceNode(join.left(), relation, lowered);
       }
     }
     return rewritten;
@@ -115,12 +115,5 @@ final class JoinOrderer {
         node ->
             !(node instanceof Project
                 || (node instanceof Join join && join.type() == JoinType.INNER)));
-  }
-
-  private static LogicalPlan replaceNode(
-      LogicalPlan plan, LogicalPlan target, LogicalPlan replacement) {
-    return plan == target
-        ? replacement
-        : PlanRewriter.mapInputs(plan, input -> replaceNode(input, target, replacement));
   }
 }

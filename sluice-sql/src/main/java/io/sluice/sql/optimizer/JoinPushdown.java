@@ -97,22 +97,29 @@ final class JoinPushdown {
     return keepsRight ? JoinType.RIGHT : JoinType.INNER;
   }
 
-  /** Narrows the outer joins in an input whose rows matter only if they meet the condition. */
   private LogicalPlan narrowInput(LogicalPlan input) {
+    return narrowJoins(input, combineConjuncts(condition));
+  }
+
+  /** Narrows the outer joins in an input whose rows matter only if they meet {@code predicate}. */
+  static LogicalPlan narrowJoins(LogicalPlan input, Expression predicate) {
+    if (input instanceof LogicalPlan.DependentJoin lower) {
+      return lower.withInputs(narrowJoins(lower.left(), predicate), lower.right());
+    }
     if (input instanceof Join lower && lower.mark() == null) {
       Join narrowed =
           new Join(
-              narrowOuterJoin(lower, combineConjuncts(condition)),
+              narrowOuterJoin(lower, predicate),
               lower.left(),
               lower.right(),
               lower.condition());
       List<LogicalPlan> sides = Plans.getSidesWithoutNullExtension(narrowed);
       return PlanRewriter.mapInputs(
           narrowed,
-          side -> sides.stream().anyMatch(each -> each == side) ? narrowInput(side) : side);
+          side -> sides.stream().anyMatch(each -> each == side) ? narrowJoins(side, predicate) : side);
     }
     return input instanceof LogicalPlan.Project || input instanceof LogicalPlan.Filter
-        ? PlanRewriter.mapInputs(input, this::narrowInput)
+        ? PlanRewriter.mapInputs(input, child -> narrowJoins(child, predicate))
         : input;
   }
 
@@ -140,7 +147,7 @@ final class JoinPushdown {
     if (!type.keepsUnmatchedLeftRows()) {
       Set<Expression> copied = copyTests(rightTests, leftTests, rightColumns, leftColumns);
       copied.removeAll(leftTests);
-      left = copied.isEmpty() ? left : pushConjuncts(left, copied);
+      left = PredicatePushdown.pushAgain(left, copied);
       leftTests.addAll(copied);
     }
     condition.removeIf(conjunct -> isImplied(conjunct, leftTests, rightTests));

@@ -35,6 +35,7 @@ public final class LogicalOptimizer {
     plan = DistinctRepresentatives.filterRepresentatives(plan, allocator);
     plan = NondeterministicSharing.shareSubplans(plan, allocator, this::decorrelatePlan);
     if (appliesRewrites) {
+      plan = SubqueryPostponement.postponeSubqueries(plan, allocator);
       plan = JoinKeyAliasing.aliasKeys(plan, catalog, derivedColumnAdmission);
       plan =
           new PathPushdown(plan, query.constantReader(), derivedColumnAdmission, allocator)
@@ -47,9 +48,10 @@ public final class LogicalOptimizer {
   }
 
   private LogicalPlan decorrelatePlan(LogicalPlan plan) {
+    // A subquery may be decorrelated before its own subqueries, which a spool can then contain.
     return optimizeDecorrelated(
-        new Decorrelator(allocator, new Reevaluation(allocator, this::optimizeDecorrelated))
-            .decorrelatePlan(plan));
+        new Decorrelator(allocator, new Reevaluation(allocator, this::decorrelatePlan))
+            .decorrelatePlan(appliesRewrites ? GuardPlacement.placeGuards(plan) : plan));
   }
 
   private LogicalPlan optimizeDecorrelated(LogicalPlan plan) {

@@ -1,5 +1,6 @@
 package io.sluice.sql.optimizer;
 
+import java.util.IdentityHashMap;
 import io.sluice.columnar.DataType;
 import io.sluice.plan.AggregateCall;
 import io.sluice.plan.Expression;
@@ -41,6 +42,9 @@ final class OrderDerivation {
   private final Function<LogicalPlan, @Nullable InputOrder> fixedOrders;
   private final @Nullable List<ColumnReference> groupKeys;
 
+  /** Whether the plan is the anchor or the step of a recursion. */
+  private boolean isInRecursion;
+
   /**
    * @param fixedOrders the order of the result of each window whose input has one, and of each
    *     reference to a WITH query that must not change
@@ -72,6 +76,8 @@ final class OrderDerivation {
       case Join join -> deriveJoinOrder(join);
       case Union union -> numberBranches(union);
       case Recursion recursion -> numberIterations(recursion);
+      case Aggregate distinct when isInRecursion && distinct.calls().isEmpty() ->
+          keepFirstPosition(distinct);
       default -> InputOrder.createUnordered(plan);
     };
   }
@@ -182,9 +188,26 @@ final class OrderDerivation {
     return columns;
   }
 
+  /**
+   * Orders by iteration, and then by a position within it. The step reads the previous iteration in
+   * that order.
+   */
   private InputOrder numberIterations(Recursion recursion) {
+    Map<LogicalPlan, InputOrder> scanOrders = new IdentityHashMap<>();
     List<ColumnReference> scannedOrdinals = new ArrayList<>();
-    LogicalPlan step = addScanOrdinals(recursion.step(), scannedOrdinals);
+    OrderDerivation inner =
+        new OrderDerivation(
+            allocator,
+            plan -> scanOrders.containsKey(plan) ? scanOrders.get(plan) : fixedOrders.apply(plan),
+            groupKeys == null ? null : List.of());
+    inner.isInRecursion = true;
+    InputOrder anchor = inner.deriveOrder(recursion.anchor());
+    InputOrder stepOrder =
+        inner.deriveOrder(
+            addScanOrdinals(recursion.step(), scannedOrdinals, scanOrders));
+    ColumnReference firstPosition = allocateOrdinal();
+    ColumnReference nextPosition = allocateOrdinal();
+    LogicalPlan step = addPosition(stepOrder, nextPosition);
     scannedOrdinals.retainAll(step.getOutputs());
     ColumnReference previous =
         scannedOrdinals.isEmpty() ? allocateOrdinal() : scannedOrdinals.getFirst();
@@ -195,33 +218,80 @@ final class OrderDerivation {
     }
     ColumnReference first = allocateOrdinal();
     ColumnReference next = allocateOrdinal();
-    ColumnReference ordinal = allocateOrdinal();
+    List<ColumnReference> ordinals = List.of(allocateOrdinal(), allocateOrdinal());
     Recursion numbered =
         new Recursion(
-            Plans.addColumn(recursion.anchor(), first, Expressions.createBigint(0)),
-            appendElement(recursion.anchorColumns(), first),
+            Plans.addColumn(addPosition(anchor, firstPosition), first, Expressions.createBigint(0)),
+            Plans.concatenateLists(recursion.anchorColumns(), List.of(firstPosition, first)),
             Plans.addColumn(
                 step,
                 next,
                 Expressions.createCall(
                     "+", DataType.BIGINT, previous, Expressions.createBigint(1))),
-            appendElement(recursion.stepColumns(), next),
-            appendElement(recursion.outputs(), ordinal));
-    return new InputOrder(numbered, List.of(SortKey.createAscending(ordinal)), false, false);
+            Plans.concatenateLists(recursion.stepColumns(), List.of(nextPosition, next)),
+            Plans.concatenateLists(recursion.outputs(), ordinals));
+    return new InputOrder(
+        numbered, Plans.appendAscending(List.of(), ordinals.reversed()), false, false);
   }
 
-  /** Adds a column to each scan of a step, and lists those that read the previous iteration. */
-  private LogicalPlan addScanOrdinals(LogicalPlan plan, List<ColumnReference> ordinals) {
+  /**
+   * Adds a position and an iteration number to each scan of a step. For the scans of the previous
+   * iteration, it lists the latter in {@code ordinals}, and their orders in {@code scanOrders}.
+   */
+  private LogicalPlan addScanOrdinals(
+      LogicalPlan plan,
+      List<ColumnReference> ordinals,
+      Map<LogicalPlan, InputOrder> scanOrders) {
     if (plan instanceof RecursionScan scan) {
+      ColumnReference position = allocateOrdinal();
       ColumnReference ordinal = allocateOrdinal();
+      RecursionScan numbered =
+          new RecursionScan(
+              scan.readsAllRows(),
+              Plans.concatenateLists(scan.outputs(), List.of(position, ordinal)));
       if (!scan.readsAllRows()) {
         ordinals.add(ordinal);
+        scanOrders.put(
+            numbered,
+            new InputOrder(numbered, List.of(SortKey.createAscending(position)), false, true));
       }
-      return new RecursionScan(scan.readsAllRows(), appendElement(scan.outputs(), ordinal));
+      return numbered;
     }
-    return plan instanceof Recursion
+    return plan instanceof Recursion || !Plans.dependsOnIteration(plan)
         ? plan
-        : PlanRewriter.mapInputs(plan, input -> addScanOrdinals(input, ordinals));
+        : PlanRewriter.mapInputs(plan, input -> addScanOrdinals(input, ordinals, scanOrders));
+  }
+
+  /** Expresses {@code order} as the one ascending column {@code position}, with the same ties. */
+  private static LogicalPlan addPosition(InputOrder order, ColumnReference position) {
+    if (order.keys().isEmpty()) {
+      return Plans.addColumn(order.plan(), position, Expressions.createBigint(0));
+    }
+    ColumnReference key = order.keys().getFirst().column();
+    return key.type().equals(DataType.BIGINT)
+            && order.keys().equals(List.of(SortKey.createAscending(key)))
+        ? Plans.addColumn(order.plan(), position, key)
+        : Window.createRanking(order.plan(), List.of(), order.keys(), "rank", position);
+  }
+
+  /** A recursive UNION returns each row where it first occurs. */
+  private InputOrder keepFirstPosition(Aggregate distinct) {
+    InputOrder input = deriveOrder(distinct.input());
+    if (input.keys().isEmpty()) {
+      return InputOrder.createUnordered(distinct);
+    }
+    ColumnReference position = allocateOrdinal();
+    ColumnReference first = allocateOrdinal();
+    return new InputOrder(
+        new Aggregate(
+            addPosition(input, position),
+            distinct.keys(),
+            List.of(
+                new Assignment<>(
+                    first, AggregateCall.createPlain("min", DataType.BIGINT, position)))),
+        List.of(SortKey.createAscending(first)),
+        input.isUnique(),
+        input.isGuaranteed());
   }
 
   private LogicalPlan readPreviousOrdinal(Recursion recursion, ColumnReference result) {
@@ -231,7 +301,8 @@ final class OrderDerivation {
             .map(column -> allocator.allocateColumn(column.type()))
             .toList();
     return new Aggregate(
-        new RecursionScan(false, appendElement(columns, ordinal)),
+        new RecursionScan(
+            false, Plans.concatenateLists(columns, List.of(allocateOrdinal(), ordinal))),
         List.of(),
         List.of(
             new Assignment<>(result, AggregateCall.createPlain("max", DataType.BIGINT, ordinal))));

@@ -55,12 +55,25 @@ public final class PartialCalls {
   private PartialCalls() {}
 
   /** Returns whether {@code expression} has a partial call that depends on the row. */
-  static boolean failsOnOrdinaryValues(Expression expression) {
+  public static boolean failsOnOrdinaryValues(Expression expression) {
     return expression instanceof Call call
         && !call.name().equals(FunctionNames.PREFILTER)
         && !Expressions.isRowIndependent(call)
         && (isPartial(call)
             || call.arguments().stream().anyMatch(PartialCalls::failsOnOrdinaryValues));
+  }
+
+  /** Returns whether {@code node} itself can fail on the ordinary values of its input. */
+  static boolean hasPartialCall(LogicalPlan node) {
+    if (node instanceof LogicalPlan.Aggregate aggregate) {
+      // The arrays that array_agg collects must have equal dimensions.
+      return aggregate.calls().stream()
+          .map(call -> call.value().type().element())
+          .anyMatch(element -> element != null && element.kind() == TypeKind.ARRAY);
+    }
+    List<Expression> expressions = new ArrayList<>();
+    PlanRewriter.visitExpressions(node, expressions::add);
+    return expressions.stream().anyMatch(PartialCalls::failsOnOrdinaryValues);
   }
 
   /** Returns whether {@code call} itself is partial, whatever its arguments are computed from. */
@@ -191,9 +204,16 @@ public final class PartialCalls {
     return Expressions.createPredicate(FunctionNames.PREFILTER, conjunct);
   }
 
-  /** Returns the argument of {@code conjunct} if it is a prefilter, and otherwise the conjunct. */
+  /** Returns a prefilter as one that {@link #unwrapPrefilter} keeps, or any other conjunct. */
+  static Expression sealPrefilter(Expression conjunct) {
+    return unwrapPrefilter(conjunct).equals(conjunct) ? conjunct : createPrefilter(conjunct);
+  }
+
+  /** Returns the argument of a prefilter that is not sealed, or any other conjunct. */
   static Expression unwrapPrefilter(Expression conjunct) {
-    return conjunct instanceof Call call && call.name().equals(FunctionNames.PREFILTER)
+    return conjunct instanceof Call call
+            && call.name().equals(FunctionNames.PREFILTER)
+            && !Expressions.isCall(call.getArgument(0), FunctionNames.PREFILTER)
         ? call.getArgument(0)
         : conjunct;
   }

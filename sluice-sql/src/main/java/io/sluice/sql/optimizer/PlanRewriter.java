@@ -54,6 +54,13 @@ public final class PlanRewriter {
         .rewriteNode(plan);
   }
 
+  /** Returns {@code plan} with {@code replacement} in place of the instance {@code target}. */
+  public static LogicalPlan replaceNode(LogicalPlan plan, LogicalPlan target, LogicalPlan replacement) {
+    return plan == target
+        ? replacement
+        : mapInputs(plan, input -> replaceNode(input, target, replacement));
+  }
+
   /** Rewrites the expressions of {@code plan} itself, not those of its inputs. */
   public static LogicalPlan mapExpressions(LogicalPlan plan, UnaryOperator<Expression> mapper) {
     return new PlanRewriter(UnaryOperator.identity(), mapper, UnaryOperator.identity())

@@ -281,6 +281,31 @@ public final class Plans {
     }
   }
 
+  /** Returns the smallest input of a join in {@code plan} that has {@code columns} and is not extended with NULLs, or else {@code plan}. */
+  public static LogicalPlan findJoinInput(LogicalPlan plan, Set<ColumnReference> columns) {
+    LogicalPlan relation = plan;
+    for (LogicalPlan node = plan; node != null; ) {
+      boolean isJoin = node instanceof Join || node instanceof LogicalPlan.DependentJoin;
+      List<LogicalPlan> inputs =
+          switch (node) {
+            case Join join -> getSidesWithoutNullExtension(join);
+            case LogicalPlan.DependentJoin join -> List.of(join.left());
+            case Project project when project.assignments().isEmpty() -> List.of();
+            case Filter _, Project _ -> node.getInputs();
+            default -> List.of();
+          };
+      node =
+          inputs.stream()
+              .filter(input -> getOutputSet(input).containsAll(columns))
+              .findFirst()
+              .orElse(null);
+      if (isJoin && node != null) {
+        relation = node;
+      }
+    }
+    return relation;
+  }
+
   /** Returns the inputs of {@code join} whose columns it never fills with NULLs. */
   static List<LogicalPlan> getSidesWithoutNullExtension(Join join) {
     return switch (join.type()) {

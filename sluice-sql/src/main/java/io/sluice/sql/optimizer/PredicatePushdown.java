@@ -71,6 +71,23 @@ final class PredicatePushdown {
     };
   }
 
+  /**
+   * Pushes further {@code conjuncts} into a result of {@link #pushConjuncts}. The partial conjuncts
+   * in it stay where they are, because their guards may since have become parts of joins.
+   */
+  static LogicalPlan pushAgain(LogicalPlan plan, Collection<Expression> conjuncts) {
+    return conjuncts.isEmpty() ? plan : pushConjuncts(fixPartialConjuncts(plan), conjuncts);
+  }
+
+  private static LogicalPlan fixPartialConjuncts(LogicalPlan plan) {
+    LogicalPlan node = PlanRewriter.mapInputs(plan, PredicatePushdown::fixPartialConjuncts);
+    return node instanceof Filter(LogicalPlan input, Expression predicate)
+            && !(input instanceof LogicalPlan.Leaf)
+            && PartialCalls.failsOnOrdinaryValues(predicate)
+        ? new Filter(new Filter(input, Expressions.TRUE), predicate)
+        : node;
+  }
+
   static List<Expression> simplifyConjuncts(Expression predicate) {
     return splitConjuncts(ExpressionSimplifier.simplifyExpression(predicate));
   }
@@ -86,7 +103,9 @@ final class PredicatePushdown {
         conjunct -> !isVolatile(conjunct),
         pushed,
         kept);
-    kept.remove(Expressions.TRUE);
+    if (kept.remove(Expressions.TRUE)) {
+      pushed.replaceAll(PartialCalls::sealPrefilter);
+    }
     return Plans.addFilter(pushConjuncts(filter.input(), pushed), kept);
   }
 

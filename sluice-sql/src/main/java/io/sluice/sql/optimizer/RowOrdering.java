@@ -1,5 +1,6 @@
 package io.sluice.sql.optimizer;
 
+import io.sluice.sql.logical.LogicalPlan.Recursion;
 import io.sluice.function.aggregate.AggregateCatalog;
 import io.sluice.plan.AggregateCall;
 import io.sluice.plan.Expression.ColumnReference;
@@ -79,6 +80,13 @@ final class RowOrdering {
       case Window window -> orderWindow(window);
       case Aggregate aggregate -> orderCollections(aggregate);
       case Limit limit -> Plans.replaceInput(limit, orderLimitInput(limit.input()));
+      case Recursion recursion ->
+          new Recursion(
+              sortAnchor(recursion.anchor()),
+              recursion.anchorColumns(),
+              recursion.step(),
+              recursion.stepColumns(),
+              recursion.outputs());
       case WithReference reference
           when referenceCounts.getOrDefault(reference.queryId(), 0) > 1
               && Plans.isNondeterministic(reference) ->
@@ -112,6 +120,23 @@ final class RowOrdering {
     return order.isGuaranteed() && !order.keys().isEmpty()
         ? new Sort(order.plan(), order.keys(), tieBreakers)
         : plan;
+  }
+
+  /**
+   * A recursion may be endless, so a limit or the result reads it without a sort. OFFSET 0 keeps
+   * the order in which its rows arrive.
+   */
+  private LogicalPlan sortAnchor(LogicalPlan anchor) {
+    if (anchor instanceof Aggregate distinct && distinct.calls().isEmpty()) {
+      return Plans.replaceInput(distinct, sortAnchor(distinct.input()));
+    }
+    if (Plans.isCorrelated(anchor)) {
+      return anchor;
+    }
+    LogicalPlan sorted = sortIfOrdered(anchor, List.of());
+    return isProducedInOrder(sorted) && Plans.countNodes(sorted, Sort.class) > 0
+        ? new Limit(sorted, Expressions.createBigint(0), null)
+        : anchor;
   }
 
   /** A correlated limit becomes a window, which always sorts. */

@@ -39,7 +39,7 @@ final class SelectivityEstimator {
   /** Conjuncts count as independent, except the bounds of one column, which form a range. */
   double estimateSelectivity(Expression predicate) {
     if (Expressions.isCall(predicate, FunctionNames.PREFILTER)) {
-      return estimateSelectivity(PartialCalls.unwrapPrefilter(predicate));
+      return estimateSelectivity(((Call) predicate).getArgument(0));
     }
     double selectivity = 1;
     Map<ColumnReference, Range> ranges = new LinkedHashMap<>();

@@ -2,6 +2,7 @@ package io.sluice.sql.stage;
 
 import static io.sluice.plan.Expressions.combineConjuncts;
 
+import io.sluice.plan.Expressions;
 import io.sluice.columnar.Layout;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.ColumnReference;
@@ -73,7 +74,7 @@ final class JoinPlanner {
   }
 
   Fragment planJoin(Join logicalJoin, Set<ColumnReference> required) {
-    Join join = PartialCalls.addNullTestKeys(logicalJoin);
+    Join join = PartialCalls.addNullTestKeys(limitExistenceTest(logicalJoin));
     List<Equality> equalities = Equality.listEqualities(join);
     Set<ColumnReference> kept =
         StagePlanner.addRequired(required, Equality.listResidualConjuncts(join));
@@ -98,6 +99,19 @@ final class JoinPlanner {
       }
     }
     return joinSides(join, left, right, required);
+  }
+
+  /** An uncorrelated EXISTS needs only one row of its subquery, which may be endless. */
+  private static Join limitExistenceTest(Join join) {
+    boolean testsExistence =
+        join.type() == JoinType.SEMI || join.type() == JoinType.ANTI || join.type() == JoinType.MARK;
+    if (!testsExistence
+        || Expressions.isVolatile(join.condition())
+        || !Plans.readsOnly(join.condition(), Plans.getOutputSet(join.left()))) {
+      return join;
+    }
+    LogicalPlan firstRow = new LogicalPlan.Limit(join.right(), null, Expressions.createBigint(1));
+    return new Join(join.type(), join.left(), firstRow, join.condition(), join.mark());
   }
 
   private Fragment joinSides(Join join, Side left, Side right, Set<ColumnReference> required) {
