@@ -51,7 +51,8 @@ public final class TypeWidening {
   static boolean isConvertible(DataType source, DataType target) {
     DataType commonType = findCommonType(source, target);
     return (commonType != null && hasSameRepresentation(commonType, target))
-        || (source.isFloatingPoint() && holdsBigints(target));
+        || (source.isFloatingPoint() && holdsBigints(target))
+        || ((source.isInteger() || holdsBigints(source)) && target.isInteger());
   }
 
   /** Unsigned 64-bit integers are decimals without a fraction. */
@@ -74,10 +75,14 @@ public final class TypeWidening {
             <= EXACT_DOUBLE_DIGITS;
   }
 
-  /** Returns whether widening {@code source} to {@code target} changes no bits. */
+  /** Returns whether values of {@code source} are values of {@code target} with the same bits. */
   static boolean hasSameRepresentation(DataType source, DataType target) {
-
-    return source.getLayout() == target.getLayout()
+    boolean narrowsInteger =
+        source.isInteger()
+            && target.isInteger()
+            && countIntegerDigits(source) > countIntegerDigits(target);
+    return !narrowsInteger
+        && source.getLayout() == target.getLayout()
         && source.scale() == target.scale()
         && source.isFloatingPoint() == target.isFloatingPoint()
         && (source.kind() == TypeKind.DATE) == (target.kind() == TypeKind.DATE);
@@ -101,7 +106,12 @@ public final class TypeWidening {
     }
     boolean isExact =
         switch (target.kind()) {
-          case BIGINT -> isExactInteger(value.toDouble(), source);
+          case SMALLINT -> value.toUnscaled().bitLength() < Short.SIZE;
+          case INTEGER -> value.toUnscaled().bitLength() < Integer.SIZE;
+          case BIGINT ->
+              source.isFloatingPoint()
+                  ? isExactInteger(value.toDouble(), source)
+                  : value.toUnscaled().bitLength() < Long.SIZE;
           case DOUBLE -> fitsDouble(value, source);
           case UUID -> value.toBytes().length == UUID_BYTES;
           case DECIMAL ->
@@ -117,7 +127,9 @@ public final class TypeWidening {
               .formatted(source, target));
     }
     return switch (target.kind()) {
-      case BIGINT -> Value.fromLong((long) value.toDouble());
+      case SMALLINT, INTEGER, BIGINT ->
+          Value.fromLong(
+              source.isFloatingPoint() ? (long) value.toDouble() : value.toUnscaled().longValue());
       case DOUBLE ->
           Value.fromDouble(
               source.isInteger()

@@ -6,7 +6,6 @@ import io.sluice.columnar.VectorHasher;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.regex.Pattern;
 
@@ -21,6 +20,7 @@ record LocalVolume(String origin) {
   private static final Pattern NETWORK_TYPE =
       Pattern.compile("nfs.*|cifs|smb.*|lustre|ceph|gpfs|beegfs|9p|virtiofs|fuse(\\..*)?");
   private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
+  private static final Path MOUNT_TABLE = Path.of("/proc/self/mountinfo");
   private static final int ORIGIN_LENGTH = 7;
 
   /** Identifies the file system of {@code dataLocation}. Only a local directory has one. */
@@ -36,13 +36,33 @@ record LocalVolume(String origin) {
       if (NETWORK_TYPE.matcher(Files.getFileStore(directory).type()).matches()) {
         return new LocalVolume(NETWORK_ORIGIN);
       }
-      String identity =
-          String.valueOf(Files.getAttribute(directory, "fileKey", LinkOption.NOFOLLOW_LINKS));
+      String identity = describeMount(directory.toRealPath());
       String hash = LocalVersion.hashBytes(identity.getBytes(StandardCharsets.UTF_8));
       return new LocalVolume(hash.substring(Math.max(0, hash.length() - ORIGIN_LENGTH)));
     } catch (IOException exception) {
       throw ObjectStore.createIoError(dataLocation, exception);
     }
+  }
+
+  /**
+   * Returns the device, root and mount point of the mount that holds {@code directory}. Unlike the
+   * directory's inode, they survive its replacement by a rename or by a new symbolic link.
+   */
+  private static String describeMount(Path directory) throws IOException {
+    String description = "";
+    int longestLength = 0;
+    String mountTable = new String(Files.readAllBytes(MOUNT_TABLE), StandardCharsets.UTF_8);
+    for (String line : mountTable.lines().toList()) {
+      String[] fields = line.split(" ", -1);
+      String mountPoint = fields[4].translateEscapes();
+      // A later mount hides an earlier one at the same mount point.
+      if (mountPoint.length() >= longestLength
+          && (mountPoint.equals("/") || (directory + "/").startsWith(mountPoint + "/"))) {
+        longestLength = mountPoint.length();
+        description = String.join(" ", fields[2], fields[3], mountPoint);
+      }
+    }
+    return description;
   }
 
   /** Returns a value that is equal only on the nodes that see the same status of each file. */

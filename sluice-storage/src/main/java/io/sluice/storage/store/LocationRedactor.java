@@ -1,8 +1,6 @@
 package io.sluice.storage.store;
 
 import io.sluice.runtime.error.QueryException;
-import io.sluice.runtime.error.SqlState;
-import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -13,23 +11,11 @@ public final class LocationRedactor {
       Pattern.compile(
           "(?s)\\b(file|read|table|lists|in|location) \"(/|file:|[a-z0-9]+://).*\"([^:\"]*)(:.*)?");
 
-  private static final Set<SqlState> STORAGE_STATES =
-      Set.of(
-          SqlState.IO_ERROR,
-          SqlState.UNDEFINED_FILE,
-          SqlState.UNDEFINED_TABLE,
-          SqlState.INSUFFICIENT_PRIVILEGE,
-          SqlState.DATA_CORRUPTED,
-          SqlState.DATATYPE_MISMATCH,
-          SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
-          SqlState.FEATURE_NOT_SUPPORTED,
-          SqlState.SNAPSHOT_TOO_OLD);
-
   private LocationRedactor() {}
 
   public static QueryException redactFailure(QueryException failure) {
     Matcher matcher = LOCATION.matcher(failure.getMessage());
-    return STORAGE_STATES.contains(failure.getSqlState()) && matcher.find()
+    return matcher.find()
         ? new QueryException(failure.getSqlState(), matcher.replaceFirst("$1 (location hidden)$3"))
         : failure;
   }

@@ -19,6 +19,7 @@ import software.amazon.awssdk.auth.credentials.ProfileCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.WebIdentityTokenFileCredentialsProvider;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
+import software.amazon.awssdk.core.SdkSystemSetting;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.RetryableException;
 import software.amazon.awssdk.core.exception.SdkClientException;
@@ -309,11 +310,17 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
     if (config.credentials() != null) {
       return config.credentials();
     }
-    return config.usesInstanceRole()
-        ? DefaultCredentialsProvider.builder().build()
-        : AwsCredentialsProviderChain.of(
-            EnvironmentVariableCredentialsProvider.create(),
-            WebIdentityTokenFileCredentialsProvider.create(),
-            ProfileCredentialsProvider.create());
+    // Web identities and profiles with a role build their own STS client, which reads only these.
+    if (config.region() != null && System.getenv("AWS_REGION") == null) {
+      System.setProperty(SdkSystemSetting.AWS_REGION.property(), config.region());
+    }
+    if (config.usesInstanceRole()) {
+      return DefaultCredentialsProvider.builder().build();
+    }
+    System.setProperty(SdkSystemSetting.AWS_EC2_METADATA_DISABLED.property(), "true");
+    return AwsCredentialsProviderChain.of(
+        EnvironmentVariableCredentialsProvider.create(),
+        WebIdentityTokenFileCredentialsProvider.create(),
+        ProfileCredentialsProvider.create());
   }
 }
