@@ -1,6 +1,5 @@
 package io.sluice.function;
 
-import io.sluice.columnar.time.Dates;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.PostgresType;
 import io.sluice.columnar.TypeKind;
@@ -8,6 +7,7 @@ import io.sluice.columnar.Value;
 import io.sluice.columnar.text.ParsingMemory;
 import io.sluice.columnar.text.TextParser;
 import io.sluice.columnar.text.Utf8;
+import io.sluice.columnar.time.Dates;
 import io.sluice.function.json.JsonFunctions;
 import io.sluice.function.kernel.Registry;
 import io.sluice.function.kernel.Row;
@@ -60,7 +60,8 @@ final class InputValidation {
       }
       if (exceedsOnlyOwnLimits(input.type().getScalarType(), text, exception)) {
         throw QueryException.createUnsupported(
-            "validation of a value beyond the range of Sluice (%s)".formatted(exception.getMessage()));
+            "validation of a value beyond the range of Sluice (%s)"
+                .formatted(exception.getMessage()));
       }
       return false;
     }

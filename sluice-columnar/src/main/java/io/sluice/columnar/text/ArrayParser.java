@@ -1,6 +1,5 @@
 package io.sluice.columnar.text;
 
-import java.util.List;
 import io.sluice.columnar.ArrayCodec;
 import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.DataType;
@@ -11,6 +10,7 @@ import io.sluice.columnar.Values;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import java.time.ZoneId;
+import java.util.List;
 
 /** Reads the text form of an array in one pass. An instance parses one value. */
 final class ArrayParser {

@@ -1,12 +1,12 @@
 package io.sluice.execution.aggregate;
 
-import io.sluice.execution.ReferenceDivision;
 import io.sluice.columnar.ArrayCodec;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.Values;
 import io.sluice.columnar.decimal.Decimals;
 import io.sluice.columnar.order.ValueOrder;
+import io.sluice.execution.ReferenceDivision;
 import io.sluice.function.aggregate.AggregateCatalog;
 import io.sluice.plan.AggregateCall;
 import io.sluice.plan.Expression;

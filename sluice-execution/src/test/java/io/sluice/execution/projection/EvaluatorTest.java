@@ -3,7 +3,6 @@ package io.sluice.execution.projection;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.sluice.execution.ReferenceDivision;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.BatchBuilder;
 import io.sluice.columnar.ColumnVector;
@@ -19,6 +18,7 @@ import io.sluice.columnar.decimal.Decimals;
 import io.sluice.columnar.text.FormatSettings;
 import io.sluice.columnar.text.TextParser;
 import io.sluice.columnar.time.Dates;
+import io.sluice.execution.ReferenceDivision;
 import io.sluice.expression.CompiledExpression;
 import io.sluice.expression.ConstantEvaluator;
 import io.sluice.expression.EvaluationContext;

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.sluice.columnar.ArrayCodec;
 import io.airlift.compress.v3.xxhash.XxHash64JavaHasher;
+import io.sluice.columnar.ArrayCodec;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.BatchBuilder;
 import io.sluice.columnar.ColumnVector;
@@ -144,7 +144,8 @@ class ResultEncoderTest {
     Value one = TextParser.parseValue(subarrayType, "{1}", ZoneOffset.UTC);
     Value two = TextParser.parseValue(subarrayType, "{2,3}", ZoneOffset.UTC);
     Value empty = TextParser.parseValue(subarrayType, "{}", ZoneOffset.UTC);
-    for (List<Value> subarrays : List.of(List.of(one, two), List.of(one, Values.NULL), List.of(empty))) {
+    for (List<Value> subarrays :
+        List.of(List.of(one, two), List.of(one, Values.NULL), List.of(empty))) {
       Value ragged = ArrayCodec.encodeArray(subarrayType, subarrays);
       assertThatThrownBy(() -> encodeRow(FIRST_COLUMN_BINARY, List.of(type), ragged))
           .hasMessageContaining("sub-arrays");

@@ -21,7 +21,6 @@ import io.sluice.function.kernel.SetFunction;
 import io.sluice.function.string.StringFunctions;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -153,7 +152,8 @@ public final class ArrayFunctions {
   }
 
   private static List<Integer> listDimensions(Row row, int index) {
-    return ArrayCodec.listDimensions(row.getType(index), row.getVector(index), row.getPosition(index));
+    return ArrayCodec.listDimensions(
+        row.getType(index), row.getVector(index), row.getPosition(index));
   }
 
   /**
@@ -212,7 +212,9 @@ public final class ArrayFunctions {
     int dimension = row.getInt(1);
     return dimension == 1
         ? countElements(row)
-        : dimension < 1 ? 0 : listDimensions(row, 0).stream().skip(dimension - 1L).findFirst().orElse(0);
+        : dimension < 1
+            ? 0
+            : listDimensions(row, 0).stream().skip(dimension - 1L).findFirst().orElse(0);
   }
 
   private static void returnBound(Row row, boolean upper) {

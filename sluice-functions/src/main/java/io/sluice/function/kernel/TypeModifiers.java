@@ -1,13 +1,13 @@
 package io.sluice.function.kernel;
 
-import java.math.BigDecimal;
-import java.math.RoundingMode;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.text.TextFormatter;
 import io.sluice.columnar.text.Utf8;
 import io.sluice.columnar.time.Dates;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.time.ZoneOffset;
 import java.util.List;
 

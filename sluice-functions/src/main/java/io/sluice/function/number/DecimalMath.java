@@ -14,7 +14,8 @@ import java.util.List;
 
 /**
  * Roots, logarithms and powers of decimals, rounded to the scales of {@link ResultScales}. Each is
- * estimated as a {@link DoubleDouble}, and computed again in {@link ArbitraryPrecision} if the estimate's error bound leaves the last digit open.
+ * estimated as a {@link DoubleDouble}, and computed again in {@link ArbitraryPrecision} if the
+ * estimate's error bound leaves the last digit open.
  */
 public final class DecimalMath {
   /**
@@ -114,7 +115,8 @@ public final class DecimalMath {
     }
     row.returnDecimal(
         computeLogarithmDigits(row, value, scale + exponent)
-            .divide(computeLogarithmDigits(row, base, scale + exponent), scale, RoundingMode.HALF_UP));
+            .divide(
+                computeLogarithmDigits(row, base, scale + exponent), scale, RoundingMode.HALF_UP));
   }
 
   private static void computePower(Row row) {

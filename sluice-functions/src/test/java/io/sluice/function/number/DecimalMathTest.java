@@ -2,8 +2,6 @@ package io.sluice.function.number;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import ch.obermuhlner.math.big.BigDecimalMath;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Value;
@@ -19,6 +17,8 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Compares with arbitrary precision, which checks the error bounds of the estimates. */
 class DecimalMathTest {

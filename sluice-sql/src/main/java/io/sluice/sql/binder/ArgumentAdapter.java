@@ -1,6 +1,5 @@
 package io.sluice.sql.binder;
 
-import java.util.regex.Pattern;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.TypeKind;
 import io.sluice.function.kernel.TypeModifiers;
@@ -14,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /** Converts the arguments of which a function sees another form than the stored one. */
 final class ArgumentAdapter {
@@ -174,7 +174,8 @@ final class ArgumentAdapter {
 
   /** {@code current_time} computes without its offset, so no result may depend on that. */
   private void checkZonedTimeOperands(String operator, List<Expression> arguments) {
-    if (operator.equals("+") && arguments.stream().anyMatch(value -> value.type().equals(DataType.DATE))) {
+    if (operator.equals("+")
+        && arguments.stream().anyMatch(value -> value.type().equals(DataType.DATE))) {
       throw QueryException.createUnsupported("the sum of a date and current_time");
     }
     if (COMPARISONS.contains(operator) || SELECTING_FUNCTIONS.contains(operator)) {

@@ -2,11 +2,11 @@ package io.sluice.sql.binder;
 
 import static io.sluice.sql.binder.BindErrors.createError;
 
-import io.sluice.columnar.decimal.DecimalTypes;
 import io.sluice.columnar.ArrayCodec;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.PostgresType;
 import io.sluice.columnar.TypeKind;
+import io.sluice.columnar.decimal.DecimalTypes;
 import io.sluice.function.MissingFeatures;
 import io.sluice.function.cast.Casts;
 import io.sluice.function.kernel.TypeCoercion;

@@ -36,6 +36,7 @@ final class CatalogFunctions {
 
   private static final Set<String> REGPROC_COLUMNS =
       Set.of("typinput", "typoutput", "typreceive", "typsend");
+
   /** The OID of the session's user in {@code pg_roles}. */
   private static final Expression USER_OID = Expressions.createBigint(10);
 

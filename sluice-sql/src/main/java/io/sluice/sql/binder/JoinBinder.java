@@ -2,7 +2,6 @@ package io.sluice.sql.binder;
 
 import static io.sluice.sql.binder.BindErrors.createUnsupported;
 
-import java.util.Collections;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.Call;
 import io.sluice.plan.Expression.ColumnReference;
@@ -17,6 +16,7 @@ import io.sluice.sql.ast.TableNode.JoinKind;
 import io.sluice.sql.logical.LogicalPlan;
 import io.sluice.sql.optimizer.Predicates;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;

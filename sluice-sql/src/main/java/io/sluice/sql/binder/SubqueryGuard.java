@@ -1,6 +1,5 @@
 package io.sluice.sql.binder;
 
-import java.util.Iterator;
 import io.sluice.columnar.DataType;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.Call;
@@ -12,6 +11,7 @@ import io.sluice.sql.optimizer.PartialCalls;
 import io.sluice.sql.optimizer.PlanRewriter;
 import io.sluice.sql.optimizer.Plans;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -102,7 +102,9 @@ final class SubqueryGuard {
     }
     if (!PartialCalls.isPartial(call)) {
       return new Call(
-          call.name(), call.arguments().stream().map(argument -> guardExpression(argument, guardsKeys)).toList(), call.type());
+          call.name(),
+          call.arguments().stream().map(argument -> guardExpression(argument, guardsKeys)).toList(),
+          call.type());
     }
     return addFlag(call);
   }
@@ -120,7 +122,9 @@ final class SubqueryGuard {
                         part instanceof Call call && mayBeJoinKey(call)
                             ? new Call(
                                 call.name(),
-                                call.arguments().stream().map(key -> guardKey(key, inputs)).toList(),
+                                call.arguments().stream()
+                                    .map(key -> guardKey(key, inputs))
+                                    .toList(),
                                 call.type())
                             : part));
     Iterator<LogicalPlan> replacements = inputs.iterator();
@@ -164,7 +168,8 @@ final class SubqueryGuard {
 
   /** An outer column in an operand of a key or a range would turn its join into a nested loop. */
   private static boolean mayBeJoinKey(Call call) {
-    return (call.name().equals(FunctionNames.EQUAL) || ArgumentAdapter.INEQUALITIES.contains(call.name()))
+    return (call.name().equals(FunctionNames.EQUAL)
+            || ArgumentAdapter.INEQUALITIES.contains(call.name()))
         && call.arguments().stream().noneMatch(Expressions::isRowIndependent);
   }
 }

@@ -5,7 +5,6 @@ import static io.sluice.plan.Expressions.createBigint;
 import static io.sluice.plan.Expressions.createCall;
 import static io.sluice.plan.Expressions.createPredicate;
 
-import java.util.function.Predicate;
 import io.sluice.columnar.DataType;
 import io.sluice.plan.AggregateCall;
 import io.sluice.plan.Expression;
@@ -39,6 +38,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -202,7 +202,8 @@ final class DomainPushdown {
       case LogicalPlan.TableFunction _ -> needsExactDomain;
       case Join join ->
           join.type() == JoinType.INNER
-              && !(join.condition().equals(Expressions.TRUE) && Plans.hasExactlyOneRow(join.right()));
+              && !(join.condition().equals(Expressions.TRUE)
+                  && Plans.hasExactlyOneRow(join.right()));
       default -> false;
     };
   }

@@ -109,14 +109,12 @@ final class JoinPushdown {
     if (input instanceof Join lower && lower.mark() == null) {
       Join narrowed =
           new Join(
-              narrowOuterJoin(lower, predicate),
-              lower.left(),
-              lower.right(),
-              lower.condition());
+              narrowOuterJoin(lower, predicate), lower.left(), lower.right(), lower.condition());
       List<LogicalPlan> sides = Plans.getSidesWithoutNullExtension(narrowed);
       return PlanRewriter.mapInputs(
           narrowed,
-          side -> sides.stream().anyMatch(each -> each == side) ? narrowJoins(side, predicate) : side);
+          side ->
+              sides.stream().anyMatch(each -> each == side) ? narrowJoins(side, predicate) : side);
     }
     return input instanceof LogicalPlan.Project || input instanceof LogicalPlan.Filter
         ? PlanRewriter.mapInputs(input, child -> narrowJoins(child, predicate))

@@ -1,6 +1,5 @@
 package io.sluice.sql.optimizer;
 
-import java.util.IdentityHashMap;
 import io.sluice.columnar.DataType;
 import io.sluice.plan.AggregateCall;
 import io.sluice.plan.Expression;
@@ -29,6 +28,7 @@ import io.sluice.sql.logical.LogicalPlan.Window;
 import io.sluice.sql.logical.LogicalPlan.WithReference;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -193,7 +193,7 @@ final class OrderDerivation {
    * that order.
    */
   private InputOrder numberIterations(Recursion recursion) {
-    Map<LogicalPlan, InputOrder> scanOrders = new IdentityHashMap<>();
+    IdentityHashMap<LogicalPlan, InputOrder> scanOrders = new IdentityHashMap<>();
     List<ColumnReference> scannedOrdinals = new ArrayList<>();
     OrderDerivation inner =
         new OrderDerivation(
@@ -203,8 +203,7 @@ final class OrderDerivation {
     inner.isInRecursion = true;
     InputOrder anchor = inner.deriveOrder(recursion.anchor());
     InputOrder stepOrder =
-        inner.deriveOrder(
-            addScanOrdinals(recursion.step(), scannedOrdinals, scanOrders));
+        inner.deriveOrder(addScanOrdinals(recursion.step(), scannedOrdinals, scanOrders));
     ColumnReference firstPosition = allocateOrdinal();
     ColumnReference nextPosition = allocateOrdinal();
     LogicalPlan step = addPosition(stepOrder, nextPosition);
@@ -241,7 +240,7 @@ final class OrderDerivation {
   private LogicalPlan addScanOrdinals(
       LogicalPlan plan,
       List<ColumnReference> ordinals,
-      Map<LogicalPlan, InputOrder> scanOrders) {
+      IdentityHashMap<LogicalPlan, InputOrder> scanOrders) {
     if (plan instanceof RecursionScan scan) {
       ColumnReference position = allocateOrdinal();
       ColumnReference ordinal = allocateOrdinal();

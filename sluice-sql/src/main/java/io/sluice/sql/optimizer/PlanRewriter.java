@@ -55,7 +55,8 @@ public final class PlanRewriter {
   }
 
   /** Returns {@code plan} with {@code replacement} in place of the instance {@code target}. */
-  public static LogicalPlan replaceNode(LogicalPlan plan, LogicalPlan target, LogicalPlan replacement) {
+  public static LogicalPlan replaceNode(
+      LogicalPlan plan, LogicalPlan target, LogicalPlan replacement) {
     return plan == target
         ? replacement
         : mapInputs(plan, input -> replaceNode(input, target, replacement));

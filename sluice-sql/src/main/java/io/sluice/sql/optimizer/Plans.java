@@ -281,7 +281,10 @@ public final class Plans {
     }
   }
 
-  /** Returns the smallest input of a join in {@code plan} that has {@code columns} and is not extended with NULLs, or else {@code plan}. */
+  /**
+   * Returns the smallest input of a join in {@code plan} that has {@code columns} and is not
+   * extended with NULLs, or else {@code plan}.
+   */
   public static LogicalPlan findJoinInput(LogicalPlan plan, Set<ColumnReference> columns) {
     LogicalPlan relation = plan;
     for (LogicalPlan node = plan; node != null; ) {

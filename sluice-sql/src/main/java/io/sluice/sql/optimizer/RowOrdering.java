@@ -1,6 +1,5 @@
 package io.sluice.sql.optimizer;
 
-import io.sluice.sql.logical.LogicalPlan.Recursion;
 import io.sluice.function.aggregate.AggregateCatalog;
 import io.sluice.plan.AggregateCall;
 import io.sluice.plan.Expression.ColumnReference;
@@ -14,6 +13,7 @@ import io.sluice.sql.logical.LogicalPlan.Aggregate;
 import io.sluice.sql.logical.LogicalPlan.Filter;
 import io.sluice.sql.logical.LogicalPlan.Limit;
 import io.sluice.sql.logical.LogicalPlan.Project;
+import io.sluice.sql.logical.LogicalPlan.Recursion;
 import io.sluice.sql.logical.LogicalPlan.Scan;
 import io.sluice.sql.logical.LogicalPlan.Sort;
 import io.sluice.sql.logical.LogicalPlan.TableFunction;

@@ -2,10 +2,10 @@ package io.sluice.sql.stage;
 
 import static io.sluice.plan.Expressions.combineConjuncts;
 
-import io.sluice.plan.Expressions;
 import io.sluice.columnar.Layout;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.ColumnReference;
+import io.sluice.plan.Expressions;
 import io.sluice.plan.JoinKey;
 import io.sluice.plan.JoinType;
 import io.sluice.plan.PlanNode;
@@ -104,7 +104,9 @@ final class JoinPlanner {
   /** An uncorrelated EXISTS needs only one row of its subquery, which may be endless. */
   private static Join limitExistenceTest(Join join) {
     boolean testsExistence =
-        join.type() == JoinType.SEMI || join.type() == JoinType.ANTI || join.type() == JoinType.MARK;
+        join.type() == JoinType.SEMI
+            || join.type() == JoinType.ANTI
+            || join.type() == JoinType.MARK;
     if (!testsExistence
         || Expressions.isVolatile(join.condition())
         || !Plans.readsOnly(join.condition(), Plans.getOutputSet(join.left()))) {

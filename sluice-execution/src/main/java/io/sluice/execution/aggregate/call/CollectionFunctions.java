@@ -66,7 +66,8 @@ final class CollectionFunctions {
     BiFunction<QueryContext, StateArena, Finisher> finisher =
         switch (function) {
           case STRING_AGG -> (_, _) -> new StringJoiner();
-          case ARRAY_AGG -> (_, _) -> new ArrayBuilder(types.getFirst(), types.getFirst().createVector());
+          case ARRAY_AGG ->
+              (_, _) -> new ArrayBuilder(types.getFirst(), types.getFirst().createVector());
           default -> compileJsonBuilder(call);
         };
     DataType valueType = types.getFirst();
