@@ -52,6 +52,9 @@ final class MixedLoadOptions {
   @Option(names = "--export-clients", description = "Clients that read a large result slowly.")
   int exportClientCount = 2;
 
+  @Option(names = "--stalled-clients", description = "Clients that stop reading a large result.")
+  int stalledClientCount;
+
   @Option(names = "--cancel-clients", description = "Clients whose heavy queries are canceled.")
   int cancelClientCount = 1;
 
@@ -84,7 +87,7 @@ final class MixedLoadOptions {
       References references = new References(database);
       List<Reference> light = references.confirmQueries(connector, workload, false, bindingCount);
       List<Reference> heavy =
-          heavyClientCount + exportClientCount + cancelClientCount == 0
+          heavyClientCount + exportClientCount + cancelClientCount + stalledClientCount == 0
               ? List.of()
               : references.confirmQueries(connector, workload, true, 1);
       List<Reference> largest =
@@ -105,6 +108,14 @@ final class MixedLoadOptions {
           urls.size(),
           ledgerProbes,
           () -> System.nanoTime() + PROBE_PAUSE.toNanos());
+      clients.startClients(
+          RequestClass.STALLED,
+          stalledClientCount,
+          heavy.stream()
+              .max(Comparator.comparingLong(reference -> reference.result().rowCount()))
+              .stream()
+              .toList(),
+          System::nanoTime);
       Thread.sleep(Duration.ofSeconds(warmupSeconds));
       if (longQuerySeconds > 0) {
         try (QueryClient longClient =
@@ -150,7 +161,7 @@ final class MixedLoadOptions {
             target.user,
             settings,
             Duration.ofSeconds(timeoutSeconds),
-            requestClass == RequestClass.EXPORT ? EXPORT_FETCH_SIZE : target.fetchSize,
+            requestClass == RequestClass.EXPORT || requestClass == RequestClass.STALLED ? EXPORT_FETCH_SIZE : target.fetchSize,
             true,
             credentials);
     return new Target(List.of(url), null, clientSettings).createClient(0, null);

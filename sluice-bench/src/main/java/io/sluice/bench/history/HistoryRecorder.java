@@ -22,6 +22,7 @@ import java.util.function.LongSupplier;
 public final class HistoryRecorder {
   private static final Duration ERROR_BACKOFF = Duration.ofMillis(100);
   private static final Duration EXPORT_READ_TIME = Duration.ofSeconds(8);
+  private static final Duration MAX_STALL = Duration.ofSeconds(15);
   private static final Duration MAX_CANCEL_DELAY = Duration.ofSeconds(2);
   private static final int ROWS_PER_OBSERVATION = 1024;
 
@@ -87,7 +88,7 @@ public final class HistoryRecorder {
           scheduleCancellation(requestId, random);
         }
         Reference reference = client.references.get(random.nextInt(client.references.size()));
-        HistoryEntry entry = sendRequest(client, reference, requestId, dueNanos);
+        HistoryEntry entry = sendRequest(client, reference, requestId, dueNanos, random);
         entries.add(entry);
         if (entry.error() != null) {
           LockSupport.parkNanos(ERROR_BACKOFF.toNanos());
@@ -99,13 +100,16 @@ public final class HistoryRecorder {
   }
 
   private static HistoryEntry sendRequest(
-      Client client, Reference reference, long requestId, long dueNanos) {
+      Client client, Reference reference, long requestId, long dueNanos, SplittableRandom random) {
     long pauseNanos =
         client.requestClass == RequestClass.EXPORT
             ? EXPORT_READ_TIME.toNanos()
                 * ROWS_PER_OBSERVATION
                 / Math.max(1, reference.result().rowCount())
             : 0;
+    boolean isStalled = client.requestClass == RequestClass.STALLED;
+    long stallRowCount = isStalled ? 1 + random.nextLong(1 + reference.result().rowCount() / 2) : -1;
+    long stallNanos = isStalled ? random.nextLong(MAX_STALL.toNanos()) : 0;
     List<Long> rowNanos = new ArrayList<>(0);
     ResultBuilder builder =
         new ResultBuilder(
@@ -114,6 +118,10 @@ public final class HistoryRecorder {
               if (rowCount % ROWS_PER_OBSERVATION == 0) {
                 rowNanos.add(System.nanoTime());
                 LockSupport.parkNanos(pauseNanos);
+              }
+              if (rowCount == stallRowCount) {
+                LockSupport.parkNanos(stallNanos);
+                rowNanos.add(System.nanoTime());
               }
             });
     QueryResult result = null;

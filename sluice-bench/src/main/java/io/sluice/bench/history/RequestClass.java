@@ -13,5 +13,7 @@ public enum RequestClass {
   /** A query that computes for minutes. */
   LONG,
   /** A light query of the table whose rows change. */
-  LEDGER
+  LEDGER,
+  /** The largest result, whose client stops reading once for up to 15 s. */
+  STALLED
 }
