@@ -2,6 +2,7 @@ package io.sluice.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sluice.runtime.memory.QueryMemory;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.sluice.columnar.Column;
@@ -154,13 +155,18 @@ public final class TestWorker implements Clock {
 
   public TableScan createScan(
       List<Split> splits, List<Column> columns, List<ColumnConstraint> constraints) {
+    return createScan(splits, columns, constraints, pool.createQueryMemory());
+  }
+
+  public TableScan createScan(
+      List<Split> splits, List<Column> columns, List<ColumnConstraint> constraints, QueryMemory memory) {
     ScanConditions conditions = new ScanConditions(columns, constraints);
     return new TableScan(
         storage.getSegmentCache(),
         splits,
         conditions,
         false,
-        pool.createQueryMemory(),
+        memory,
         executor,
         null);
   }
@@ -204,7 +210,7 @@ public final class TestWorker implements Clock {
     return rows;
   }
 
-  private static void readMorsel(
+  public static void readMorsel(
       TableScan scan, MorselCursor cursor, List<Column> columns, List<List<Value>> rows) {
     List<RowFilter> filters = new ArrayList<>();
     scan.getConditions().collectFilters(cursor.getRun(), filters);

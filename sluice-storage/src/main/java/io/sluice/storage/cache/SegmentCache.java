@@ -51,6 +51,7 @@ public final class SegmentCache {
   private final MergeScheduler merges;
   private final GroupReplacer replacer;
   private final WarmUp warmUp;
+  private final StreamQueue streamQueue;
   private final AtomicInteger coldScanCount = new AtomicInteger();
   private final Map<Long, CachedTable> tables = new ConcurrentHashMap<>();
 
@@ -77,6 +78,7 @@ public final class SegmentCache {
     this.resources =
         new CacheResources(
             queue, diskTier, new StoredGroups(diskTier, queue), footers, clock, blockingTimer);
+    this.streamQueue = new StreamQueue(pool, blockingTimer);
     this.ownership = new Ownership(queue);
     this.extractServer = new ExtractServer(resources);
 
@@ -290,6 +292,10 @@ public final class SegmentCache {
   /** Returns the size of the memory pool, which the cache shares with queries. */
   public long getCapacityBytes() {
     return resources.queue().getCapacityBytes();
+  }
+
+  public StreamQueue getStreamQueue() {
+    return streamQueue;
   }
 
   public Clock getClock() {

@@ -86,6 +86,8 @@ final class MissResolver {
       ScanConditions conditions,
       RunPinner pinner,
       MemoryBudget streamBudget,
+      StreamGate streamGate,
+      long maxQueryBytes,
       long estimatedRowCount,
       int streamCount,
       Supplier<ColdTenantScan> tenantScan) {}
@@ -334,20 +336,21 @@ final class MissResolver {
       queue.add(batch);
     }
     int taskCount = Math.min(context.streamCount(), queue.size());
-    MemoryBudget budget = context.streamBudget();
     // The streams retain the footers, which the group has not reserved if the cache is full.
     long footerBytes = group.findIndex() == index ? 0 : files.data().estimateRetainedBytes();
     List<ColdTask> tasks = new ArrayList<>();
     while (tasks.size() < taskCount) {
+      StreamBudget budget = new StreamBudget(context.streamBudget());
       RowGroupStream stream =
           new RowGroupStream(
               files.data(),
               CachedColumn.listIndexes(columns),
               tenantFilter,
               files.deletedRows(),
-              budget);
+              budget,
+              context.maxQueryBytes());
       stream.reserveBytes(footerBytes / taskCount);
-      tasks.add(new StreamTask(stream, queue, budget));
+      tasks.add(new StreamTask(stream, queue, budget, context.streamGate()));
     }
     return tasks;
   }

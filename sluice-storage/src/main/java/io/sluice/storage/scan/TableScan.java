@@ -3,7 +3,6 @@ package io.sluice.storage.scan;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.io.IoExecutor;
-import io.sluice.runtime.memory.MemoryPool;
 import io.sluice.runtime.memory.QueryMemory;
 import io.sluice.runtime.scheduler.TaskGroup;
 import io.sluice.runtime.scheduler.Waker;
@@ -52,7 +51,6 @@ public final class TableScan {
   private static final int TAKEN_SHARE_DIVISOR = 8;
 
   private static final int MIN_COLD_TASK_LIMIT = 4;
-  private static final long POOL_BYTES_PER_COLD_TASK = 96 << 20;
 
   /** While a file operation is stalled, a scan fails if no task ends in so many of its reports. */
   private static final int MAX_STALL_REPORT_COUNT = 18;
@@ -93,12 +91,9 @@ public final class TableScan {
   @GuardedBy("this")
   private int heldTaskCount;
 
-  /**
-   * Other queries may have taken the buffers that an idle scan has freed. So it continues with one
-   * task, and adds one after each that ends while queries hold under half of the pool.
-   */
+  /** Null until the scan misses the cache. */
   @GuardedBy("this")
-  private int resumedTaskLimit = Integer.MAX_VALUE;
+  private @Nullable StreamGate streamGate;
 
   @GuardedBy("this")
   private @Nullable QueryException failure;
@@ -279,6 +274,7 @@ public final class TableScan {
     List<ColdTask> discardedTasks;
     ColdTenantScan endedScan;
     ColdReads endedReads;
+    StreamGate endedGate;
     synchronized (this) {
       releaseRun(cursor);
       cursor.nextRuns.forEach(RowRun::release);
@@ -294,9 +290,13 @@ public final class TableScan {
       queuedTasks.clear();
       endedScan = tenantScan;
       endedReads = coldReads;
+      endedGate = streamGate;
       runningTaskCount++;
     }
     memory.removeIdleListener(idleListener);
+    if (endedGate != null) {
+      endedGate.close();
+    }
     streamBudget.refuseReservations();
     if (endedReads != null) {
       endedReads.close();
@@ -311,7 +311,7 @@ public final class TableScan {
     }
   }
 
-  /** Makes the queued streams of a scan whose consumer has stopped free their buffers. */
+  /** Makes the queued streams free their buffers, which other queries need. */
   private void releaseIdleBuffers() {
     List<ColdTask> tasks;
     synchronized (this) {
@@ -320,16 +320,16 @@ public final class TableScan {
         return;
       }
       queuedTasks.removeIf(ColdTask::hasBuffers);
-      resumedTaskLimit = 0;
       runningTaskCount++;
     }
-    ioExecutor.execute(taskGroup, () -> runTask(new BufferRelease(tasks)));
+    ioExecutor.execute(taskGroup, () -> runTask(new BufferRelease(tasks, openStreamGate())));
   }
 
   /** Frees the buffers of {@code tasks}, and queues them again. */
-  private record BufferRelease(List<ColdTask> tasks) implements ColdTask {
+  private record BufferRelease(List<ColdTask> tasks, StreamGate gate) implements ColdTask {
     @Override
     public void run(Output output) {
+      gate.recordYield();
       tasks.forEach(ColdTask::releaseBuffers);
       output.addTasks(tasks);
     }
@@ -353,10 +353,7 @@ public final class TableScan {
    */
   private void endTask(@Nullable QueryException taskFailure) {
     boolean isLast;
-    MemoryPool pool = memory.getPool();
-    boolean hasRoom = isLimited() && pool.getQueryBytes() < pool.getCapacityBytes() / 2;
     synchronized (this) {
-      resumedTaskLimit += hasRoom && isLimited() ? 1 : 0;
       stallReportCount = 0;
       isLast = --runningTaskCount == 0 && isClosed;
       failure = failure != null || isClosed ? failure : taskFailure;
@@ -450,13 +447,16 @@ public final class TableScan {
 
   private synchronized int getTaskLimit() {
     return Math.clamp(
-        cache.getCapacityBytes() / POOL_BYTES_PER_COLD_TASK,
+        cache.getCapacityBytes() / StreamGate.BYTES_PER_STREAM,
         1,
         Math.max(MIN_COLD_TASK_LIMIT, Math.max(ioExecutor.getThreadCount(), cursors.size())));
   }
 
-  private synchronized boolean isLimited() {
-    return resumedTaskLimit < Integer.MAX_VALUE;
+  private synchronized StreamGate openStreamGate() {
+    if (streamGate == null) {
+      streamGate = new StreamGate(memory, cache.getStreamQueue(), cache.getClock(), idleListener);
+    }
+    return streamGate;
   }
 
   private void startTasks() {
@@ -467,19 +467,27 @@ public final class TableScan {
   }
 
   private synchronized @Nullable ColdTask pollStartableTask() {
-    int activeCount = runningTaskCount + heldTaskCount;
     int limit = getTaskLimit();
     if (failure != null
         || queuedTasks.isEmpty()
-        || activeCount >= Math.clamp(resumedTaskLimit, 1, limit)
+        || runningTaskCount >= limit
         || readyRuns.size() > limit) {
+      return null;
+    }
+    // Held streams may wait for one that has buffers, so they must not keep it from running.
+    ColdTask task =
+        runningTaskCount + heldTaskCount < limit
+            ? queuedTasks.getFirst()
+            : queuedTasks.stream().filter(ColdTask::hasBuffers).findFirst().orElse(null);
+    if (task == null) {
       return null;
     }
     if (coldReads == null) {
       coldReads = new ColdReads();
     }
     runningTaskCount++;
-    return queuedTasks.remove();
+    queuedTasks.remove(task);
+    return task;
   }
 
   private void runTask(ColdTask task) {
@@ -571,6 +579,8 @@ public final class TableScan {
               conditions,
               pinner,
               streamBudget,
+              openStreamGate(),
+              memory.getMaxBytes(),
               estimatedRowCount,
               getTaskLimit(),
               TableScan.this::openTenantScan);

@@ -28,6 +28,9 @@ public final class RowGroupStream implements AutoCloseable {
    */
   private static final int MAX_CHUNK_STRING_BYTES = 8 << 20;
 
+  /** A scan holds several chunks, so each takes at most this fraction of its query's limit. */
+  private static final int QUERY_LIMIT_DIVISOR = 32;
+
   private static final int CHUNK_REDUCTION_FACTOR = 8;
 
   /** A selective filter reads up to this many times a chunk's rows in one call. */
@@ -42,11 +45,14 @@ public final class RowGroupStream implements AutoCloseable {
   private final BitSet queuedRowGroups = new BitSet();
   private final RoaringBitmap deletedRows;
   private final int stepRowCount;
+  private final long maxChunkStringBytes;
 
   /** The tenant column has a reader of its own, since it may also be one of the columns. */
   private final SourceReader tenantReader;
 
-  private final @Nullable Selector selector;
+  private final @Nullable Predicate<Value> tenantFilter;
+  private final ScopedBudget selectorBudget;
+  private @Nullable Selector selector;
   private int nextRow;
   private int endRow;
   private int maxChunkRowCount;
@@ -59,6 +65,9 @@ public final class RowGroupStream implements AutoCloseable {
   private int nextSelected;
 
   private record Selector(TenantCursor cursor, RowCollector collector) {}
+
+  /** The selected {@code rows} before {@code endRow}. */
+  private record Selection(int[] rows, int endRow) {}
 
   /** Decoded rows, with one column for each of the stream's columns. */
   public record Chunk(int rowCount, EncodedColumn[] columns, @Nullable RowMask mask) {
@@ -73,7 +82,8 @@ public final class RowGroupStream implements AutoCloseable {
       int[] columnIndexes,
       @Nullable Predicate<Value> tenantFilter,
       RoaringBitmap deletedRows,
-      MemoryBudget budget) {
+      MemoryBudget budget,
+      long maxQueryBytes) {
     this.deletedRows = deletedRows;
     this.index = data.getIndex();
     this.columnIndexes = columnIndexes;
@@ -82,27 +92,23 @@ public final class RowGroupStream implements AutoCloseable {
     this.selectionBudget = new ScopedBudget(this.budget);
     this.reader = data.createReader(this.budget);
     this.tenantReader = data.createReader(this.budget);
-    this.selector =
-        tenantFilter == null
-            ? null
-            : new Selector(
-                new TenantCursor(tenantReader, index),
-                new RowCollector(
-                    index.getLayout(), tenant -> tenantFilter.test(tenant) ? 0 : -1, this.budget));
+    this.tenantFilter = tenantFilter;
+    this.selectorBudget = new ScopedBudget(this.budget);
+    this.maxChunkStringBytes = Math.min(MAX_CHUNK_STRING_BYTES, maxQueryBytes / QUERY_LIMIT_DIVISOR);
 
     this.cursors = new SourceCursor[columnIndexes.length];
     Arrays.setAll(cursors, position -> new SourceCursor(reader, index, columnIndexes[position]));
     this.stepRowCount =
         Math.clamp(
-            TARGET_CHUNK_BYTES / index.estimateRowBytes(columnIndexes), 1, MAX_CHUNK_ROW_COUNT);
+            Math.min(TARGET_CHUNK_BYTES, maxChunkStringBytes / 2) / index.estimateRowBytes(columnIndexes), 1, MAX_CHUNK_ROW_COUNT);
   }
 
   /** Queues {@code rowGroups}, which follow every row group that the stream has been given. */
   public void addRowGroups(BitSet rowGroups) {
     queuedRowGroups.or(rowGroups);
     reader.announceReads(rowGroups, columnIndexes);
-    if (selector != null) {
-      selector.cursor().announceRowGroups(rowGroups);
+    if (tenantFilter != null) {
+      openSelector(tenantFilter).cursor().announceRowGroups(rowGroups);
     }
   }
 
@@ -115,8 +121,11 @@ public final class RowGroupStream implements AutoCloseable {
     return nextSelected < selectedRows.length || nextRow < endRow || !queuedRowGroups.isEmpty();
   }
 
-  /** Reads the next part of a row group, or returns null if none of its rows is selected. */
-  public @Nullable Chunk readChunk() {
+  /**
+   * Reads the next part of a row group, or returns null if none of its rows is selected. After a
+   * refused reservation, the call can be repeated once {@link #releaseBuffers} has been called.
+   */
+  public @Nullable Chunk peekChunk() {
     if (nextSelected == selectedRows.length) {
       if (nextRow == endRow) {
         int rowGroup = queuedRowGroups.nextSetBit(0);
@@ -125,8 +134,11 @@ public final class RowGroupStream implements AutoCloseable {
         endRow = index.getFirstRow(rowGroup + 1);
         maxChunkRowCount = Integer.MAX_VALUE;
       }
-      selectedRows = selector == null ? selectAll() : selectTenants(selector);
-      selectionBudget.reserveAtLeast(2L * Integer.BYTES * selectedRows.length);
+      Selection selection =
+          tenantFilter == null ? selectAll() : selectTenants(openSelector(tenantFilter));
+      selectionBudget.reserveAtLeast(2L * Integer.BYTES * selection.rows().length);
+      selectedRows = selection.rows();
+      nextRow = selection.endRow();
       nextSelected = 0;
     }
     while (nextSelected < selectedRows.length) {
@@ -134,7 +146,6 @@ public final class RowGroupStream implements AutoCloseable {
       Chunk chunk =
           tryReadRows(Arrays.copyOfRange(selectedRows, nextSelected, nextSelected + rowCount));
       if (chunk != null) {
-        nextSelected += rowCount;
         return chunk;
       }
       maxChunkRowCount = Math.ceilDiv(rowCount, CHUNK_REDUCTION_FACTOR);
@@ -142,10 +153,18 @@ public final class RowGroupStream implements AutoCloseable {
     return null;
   }
 
+  /** Advances past the {@code chunk} that {@link #peekChunk} has just returned. */
+  public void consumeChunk(Chunk chunk) {
+    nextSelected += chunk.rowCount();
+  }
+
   /** Frees the columns' buffers. The next chunk decodes its row group again as far as it needs. */
   public void releaseBuffers() {
     Arrays.stream(cursors).forEach(SourceCursor::dropReader);
     reader.releaseBuffers();
+    selector = null;
+    tenantReader.releaseBuffers();
+    selectorBudget.close();
   }
 
   @Override
@@ -162,7 +181,7 @@ public final class RowGroupStream implements AutoCloseable {
     int rowCount = sourceRows.length;
     try (ScopedBudget scratch = new ScopedBudget(budget)) {
       RowPlacement placement = RowPlacement.placeInOrder(sourceRows, rowCount, scratch);
-      long remainingBytes = rowCount == 1 ? Long.MAX_VALUE : MAX_CHUNK_STRING_BYTES;
+      long remainingBytes = rowCount == 1 ? Long.MAX_VALUE : maxChunkStringBytes;
       EncodedColumn[] columns = new EncodedColumn[cursors.length];
       for (int position = 0; position < columns.length; position++) {
         DataType type = index.getLayout().getType(columnIndexes[position]);
@@ -190,25 +209,34 @@ public final class RowGroupStream implements AutoCloseable {
     }
   }
 
-  private int[] selectAll() {
-    int[] rows = new int[Math.min(stepRowCount, endRow - nextRow)];
-    RowPlacement.fillAscending(rows, 0, nextRow, rows.length);
-    nextRow += rows.length;
-    return rows;
+  private Selector openSelector(Predicate<Value> filter) {
+    if (selector == null) {
+      selector =
+          new Selector(
+              new TenantCursor(tenantReader, index),
+              new RowCollector(
+                  index.getLayout(), tenant -> filter.test(tenant) ? 0 : -1, selectorBudget));
+    }
+    return selector;
   }
 
-  private int[] selectTenants(Selector selector) {
+  private Selection selectAll() {
+    int[] rows = new int[Math.min(stepRowCount, endRow - nextRow)];
+    RowPlacement.fillAscending(rows, 0, nextRow, rows.length);
+    return new Selection(rows, nextRow + rows.length);
+  }
+
+  private Selection selectTenants(Selector selector) {
     RowCollector collector = selector.collector();
     collector.clear();
+    int row = nextRow;
     for (int step = 0;
-        step < MAX_STEPS_PER_CHUNK
-            && nextRow < endRow
-            && 2 * collector.getRowCount() < stepRowCount;
+        step < MAX_STEPS_PER_CHUNK && row < endRow && 2 * collector.getRowCount() < stepRowCount;
         step++) {
-      int firstRow = nextRow;
-      nextRow += Math.min(stepRowCount, endRow - nextRow);
-      selector.cursor().readRows(firstRow, nextRow, collector);
+      int firstRow = row;
+      row += Math.min(stepRowCount, endRow - row);
+      selector.cursor().readRows(firstRow, row, collector);
     }
-    return Arrays.copyOf(collector.getRows(), collector.getRowCount());
+    return new Selection(Arrays.copyOf(collector.getRows(), collector.getRowCount()), row);
   }
 }
