@@ -1,5 +1,7 @@
 package io.sluice.runtime.stream;
 
+import io.sluice.runtime.memory.HeapRegions;
+
 /**
  * The unit of data in a stream. Immutable.
  *
@@ -8,4 +10,9 @@ package io.sluice.runtime.stream;
  */
 public record Frame(byte[] data, int length, int rowCount, long checksum) {
   public static final Frame EMPTY = new Frame(new byte[0], 0, 0, 0);
+
+  /** Returns what the content takes of the heap, which an endpoint reserves. */
+  long measureHeapBytes() {
+    return HeapRegions.measureArray(length);
+  }
 }

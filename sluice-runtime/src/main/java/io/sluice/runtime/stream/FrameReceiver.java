@@ -43,7 +43,7 @@ public final class FrameReceiver extends Endpoint implements AutoCloseable {
   public void releaseFrame(Frame frame) {
     synchronized (this) {
       if (!stopped) {
-        memory.release(frame.length());
+        memory.release(frame.measureHeapBytes());
         grantCredit();
       }
     }
@@ -108,7 +108,8 @@ public final class FrameReceiver extends Endpoint implements AutoCloseable {
       failStream(senderIndex, "sequence=" + message.sequence() + ", expected=" + stream.frameCount);
       return;
     }
-    if (message.onAllowance() && !tryReserve(frame.length())) {
+    // Credit covers the frame's length, but not the rounding of its array.
+    if (!tryReserve(frame.measureHeapBytes() - (message.onAllowance() ? 0 : frame.length()))) {
       return;
     }
     stream.frameCount++;

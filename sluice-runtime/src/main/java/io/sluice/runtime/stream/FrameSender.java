@@ -49,7 +49,7 @@ public final class FrameSender extends Endpoint implements AutoCloseable {
   public void sendFrame(int receiverIndex, Frame frame, boolean last) {
     synchronized (this) {
       if (!stopped && openPeers.get(receiverIndex)) {
-        memory.reserve(frame.length());
+        memory.reserve(frame.measureHeapBytes());
         queueFrame(receiverIndex, frame, last);
       }
     }
@@ -105,7 +105,7 @@ public final class FrameSender extends Endpoint implements AutoCloseable {
       openPeers.clear(receiverIndex);
       streams[receiverIndex] = null;
       if (stream != null) {
-        memory.release(stream.queuedOffset - stream.sentOffset);
+        stream.backlog.forEach(unsent -> memory.release(unsent.frame().measureHeapBytes()));
       }
       if (openPeers.isEmpty()) {
         deferCall(completionListener);
@@ -117,7 +117,7 @@ public final class FrameSender extends Endpoint implements AutoCloseable {
   }
 
   /** Called when the transport no longer holds a frame of {@code byteCount} bytes. */
-  void releaseSentBytes(int byteCount) {
+  void releaseSentBytes(long byteCount) {
     synchronized (this) {
       transportBytes -= byteCount;
       memory.release(byteCount);
@@ -179,7 +179,7 @@ public final class FrameSender extends Endpoint implements AutoCloseable {
    * The priority is read when the call runs; it never becomes more urgent, so frames stay in order.
    */
   private void deferData(int receiverIndex, DataMessage message) {
-    transportBytes += message.frame().length();
+    transportBytes += message.frame().measureHeapBytes();
     NodeAddress peer = end.peers().get(receiverIndex);
     deferCall(() -> service.getTransport().send(peer, priority.getAsInt(), message));
   }
