@@ -1,5 +1,7 @@
 package io.sluice.server.net;
 
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -18,6 +20,8 @@ import java.util.ArrayDeque;
  * therefore holds one write in direct memory.
  */
 public final class SocketWriter {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SocketWriter.class);
+
   /** Producers flush and wait for the socket once this many bytes have collected. */
   private static final int FLUSH_THRESHOLD_BYTES = 16 * 1024;
 
@@ -29,7 +33,7 @@ public final class SocketWriter {
 
   private final Channel channel;
   private final ClientLimits limits;
-  private final ReservedBytes bufferMemory;
+  private final BufferReservation bufferMemory;
 
   /** The bytes that precede those of {@code buffer}. */
   private final ArrayDeque<ByteBuf> segments = new ArrayDeque<>(0);
@@ -45,7 +49,7 @@ public final class SocketWriter {
   public SocketWriter(Channel channel, ClientLimits limits) {
     this.channel = channel;
     this.limits = limits;
-    this.bufferMemory = new ReservedBytes(limits.getRequestMemory());
+    this.bufferMemory = new BufferReservation(limits);
     channel.closeFuture().addListener(_ -> dropOutput());
   }
 
@@ -159,9 +163,9 @@ public final class SocketWriter {
   /** A client that does not read cannot be sent an error, so it loses its connection. */
   private void reserveBuffer() {
     try {
-      bufferMemory.resizeReservation(
-          ReservedBytes.NO_OWNER, channel.isActive() ? buffer.capacity() : 0);
-    } catch (QueryException _) {
+      bufferMemory.resizeReservation(channel.isActive() ? buffer.capacity() : 0);
+    } catch (QueryException e) {
+      LOGGER.atWarn().addKeyValue("cause", e.getMessage()).log("closing a connection whose client does not read");
       isClosing = true;
       channel.close();
     }

@@ -1,5 +1,6 @@
 package io.sluice.server.postgres;
 
+import io.sluice.server.net.BufferReservation;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.sluice.runtime.error.QueryException;
@@ -20,7 +21,7 @@ final class MessageReader {
 
   private final ClientLimits limits;
   private final ReservedBytes messageMemory;
-  private final ReservedBytes bufferMemory;
+  private final BufferReservation bufferMemory;
   private ByteBuf input = Unpooled.buffer(INITIAL_CAPACITY);
   private int reservedBytes;
 
@@ -30,7 +31,7 @@ final class MessageReader {
   MessageReader(ClientLimits limits) {
     this.limits = limits;
     this.messageMemory = new ReservedBytes(limits.getSessionMemory());
-    this.bufferMemory = new ReservedBytes(limits.getRequestMemory());
+    this.bufferMemory = new BufferReservation(limits);
   }
 
   /** Copies {@code bytes}. This invalidates the bodies that were returned before. */
@@ -102,8 +103,7 @@ final class MessageReader {
     } else if (!input.isReadable()) {
       input.clear();
     }
-    bufferMemory.resizeReservation(
-        ReservedBytes.NO_OWNER, reservedBytes == 0 ? input.capacity() : 0);
+    bufferMemory.resizeReservation(reservedBytes == 0 ? input.capacity() : 0);
   }
 
   /** Drops all input. */

@@ -5,6 +5,10 @@ import static io.sluice.server.postgres.WireClient.NONE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sluice.runtime.memory.MemoryAccount;
+import java.util.Arrays;
+import java.util.concurrent.FutureTask;
+import java.nio.ByteBuffer;
 import io.sluice.server.node.TestServer;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -89,6 +93,49 @@ class ClientMemoryTest {
     assertThat(client.synchronize()).contains("D " + value);
     client.runQuery("COMMIT");
     waitUntil(() -> server.pool.getQueryBytes() == 0);
+  }
+
+  @Test
+  void keepsAConnectionWithBufferedInputWhileThePoolIsFull() throws IOException {
+    WireClient client = openSession("innocent");
+    MemoryAccount query = fillPool();
+    byte[] message = WireClient.encodeMessage('C', 'S', "x".repeat(10_000));
+    client.sendBytes(ByteBuffer.allocate(9005).put(WireClient.encodeMessage('S')).put(message, 0, 9000).array());
+    client.readUntil('Z');
+    client.sendBytes(Arrays.copyOfRange(message, 9000, message.length));
+    client.synchronize();
+    query.releaseAll();
+    assertThat(client.runQuery("ROLLBACK; SELECT rows(1)")).contains("C SELECT 1");
+  }
+
+  @Test
+  void keepsAConnectionWithUnsentOutputWhileThePoolIsFull() throws Exception {
+    WireClient client = openSession("innocent");
+    MemoryAccount query = fillPool();
+    // The replies have 5 bytes each, and exceed the kernel's buffers.
+    int messageCount = 2_000_000;
+    byte[] message = WireClient.encodeMessage('C', 'S', "");
+    ByteBuffer messages = ByteBuffer.allocate(messageCount * message.length);
+    while (messages.hasRemaining()) {
+      messages.put(message);
+    }
+    FutureTask<Void> sender =
+        new FutureTask<>(() -> {
+          client.sendBytes(messages.array());
+          client.sendMessage('S');
+          return null;
+        });
+    Thread.startVirtualThread(sender);
+    waitUntil(() -> !server.isIdle() || sender.isDone());
+    assertThat(client.readUntil('Z')).hasSize(messageCount + 1);
+    sender.get();
+    query.releaseAll();
+  }
+
+  private MemoryAccount fillPool() {
+    MemoryAccount account = server.pool.createQueryMemory().createAccount();
+    account.reserve(server.pool.getCapacityBytes() - server.pool.getUsedBytes());
+    return account;
   }
 
   @Test
