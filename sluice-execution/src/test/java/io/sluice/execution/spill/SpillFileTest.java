@@ -3,6 +3,7 @@ package io.sluice.execution.spill;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.sluice.runtime.memory.QueryMemory;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DataType;
@@ -35,8 +36,8 @@ class SpillFileTest {
   private final SimulatedNode node = simulation.startNode(new NodeAddress("node", 1), 1);
   private final MemoryPool pool = new MemoryPool(64 << 20);
   private final SpillSpace space = new SpillSpace(node.getDisk(), node.getIoExecutor(), 8 << 20);
-  private final SpillContext context =
-      space.createContext(pool.createQueryMemory(), null, Long.MAX_VALUE);
+  private final QueryMemory memory = pool.createQueryMemory();
+  private final SpillContext context = space.createContext(memory, null, Long.MAX_VALUE);
   private final AtomicBoolean woken = new AtomicBoolean();
   private final Waker waker = () -> woken.set(true);
 
@@ -84,6 +85,21 @@ class SpillFileTest {
       assertThat(readValues(run)).containsExactly(1, 2, 3);
     }
     assertThat(directory).isEmptyDirectory();
+  }
+
+  @Test
+  void readerReservesPackedIntegersAtTheirDecodedSize() {
+    try (SpillFile file = context.createFile(waker)) {
+      SpillRun run = file.createRun(TYPES);
+      run.appendBatch(createBatch(LongStream.range(0, Batch.MAX_ROW_COUNT).map(row -> row % 2).toArray()));
+      try (SpillReader reader = run.openReader(waker)) {
+        Batch batch;
+        while ((batch = reader.pollBatch()) == null) {
+          waitForWakeUp();
+        }
+        assertThat(memory.getReservedBytes()).isGreaterThanOrEqualTo(batch.getRetainedBytes());
+      }
+    }
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.sluice.execution.spool;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sluice.columnar.Batch;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Value;
 import io.sluice.execution.RandomRows;
@@ -39,6 +40,19 @@ class SpoolTest {
     assertThat(rows.stream().mapToInt(row -> (int) row.getFirst().toLong()).sorted().toArray())
         .isEqualTo(IntStream.range(0, 2 * ROW_COUNT).map(index -> index / 2).toArray());
     assertThat(stage.getSpilledBytes() > 0).isEqualTo(spills);
+  }
+
+  /** The values take 100 kB, and the objects of their batches more than the spool's 512 kB. */
+  @Test
+  void spillsBatchesOfOneRow() {
+    List<Batch> batches =
+        IntStream.range(0, 2000)
+            .mapToObj(index -> List.of(List.of(Value.fromText("row"), Value.fromLong(index))))
+            .flatMap(rows -> RandomRows.createFlatBatches(STORED_TYPES, rows).stream())
+            .toList();
+    SimulatedStage stage = new SimulatedStage(1, 16 << 20).setInput(0, batches);
+    assertThat(stage.runPlan(new PlanNode.Union(List.of(WRITER, READER, READER)), 1)).hasSize(4000);
+    assertThat(stage.getSpilledBytes()).isPositive();
   }
 
   @Test
