@@ -83,6 +83,12 @@ final class AlternativeIndex implements JoinIndex {
       this.alternative = alternative;
     }
 
+    PairCursor createCursor(StateArena arena) {
+      return join.type.outputsLeftColumns()
+          ? new ChainCursors(nextRows, false, arena)
+          : new UnmatchedRowCursor(nextRows, table.getMatchedRows(), arena);
+    }
+
     void hashRows(AlternativeHasher hasher, int start, int end) {
       int[] rows = new int[end - start];
       int[] rowHashes = new int[end - start];
@@ -122,7 +128,7 @@ final class AlternativeIndex implements JoinIndex {
   private final class AlternativeCursor implements Finder, PairCursor {
     private final StateArena arena;
     private final List<AlternativeHasher> hashers;
-    private final List<ChainCursors> cursors;
+    private final List<PairCursor> cursors;
     private final int[][] leftHashes = new int[tables.size()][0];
     private int[] firstRows = {};
     private int leftRowCount;
@@ -135,7 +141,7 @@ final class AlternativeIndex implements JoinIndex {
               .map(chains -> new AlternativeHasher(chains.alternative.left(), query, arena))
               .toList();
       this.cursors =
-          tables.stream().map(chains -> new ChainCursors(chains.nextRows, false, arena)).toList();
+          tables.stream().map(chains -> chains.createCursor(arena)).toList();
     }
 
     /** A left row has several chains, so {@link #startChains} finds their first rows. */
@@ -161,7 +167,7 @@ final class AlternativeIndex implements JoinIndex {
 
     @Override
     public int listPairs(int[] pairLeftRows, int[] pairRightRows, int maxCount) {
-      ChainCursors cursor = cursors.get(tableIndex);
+      PairCursor cursor = cursors.get(tableIndex);
       int count = cursor.listPairs(pairLeftRows, pairRightRows, maxCount);
       for (int index = tableIndex; index >= 0; index--) {
         count = retainPairs(index, index == tableIndex, pairLeftRows, pairRightRows, count);

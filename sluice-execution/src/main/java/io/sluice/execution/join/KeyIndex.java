@@ -129,7 +129,9 @@ final class KeyIndex implements JoinIndex {
 
   @Override
   public PairCursor createCursor(Finder finder, StateArena arena) {
-    return new ChainCursors(nextRows, unique, arena);
+    return unique || join.type.outputsLeftColumns()
+        ? new ChainCursors(nextRows, unique, arena)
+        : new UnmatchedRowCursor(nextRows, table.getMatchedRows(), arena);
   }
 
   @Override

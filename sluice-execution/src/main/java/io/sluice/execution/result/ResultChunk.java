@@ -1,5 +1,6 @@
 package io.sluice.execution.result;
 
+import io.sluice.runtime.memory.HeapRegions;
 import io.netty.buffer.ByteBuf;
 
 /**
@@ -20,6 +21,11 @@ public record ResultChunk(byte[] data, int length, int rowCount, long checksum) 
     byte[] data = new byte[rows.readableBytes()];
     rows.readBytes(data);
     return new ResultChunk(data, data.length, rowCount, checksum);
+  }
+
+  /** Returns what {@code data} takes of the heap. */
+  public long measureHeapBytes() {
+    return HeapRegions.measureArray(data.length);
   }
 
   public void encode(ByteBuf output) {
