@@ -11,16 +11,14 @@ import os
 import resource
 import select
 import socket
-import subprocess
 import time
-import urllib.request
 from collections.abc import Callable
-from pathlib import Path
 
 import psycopg
 import pyarrow as pa
 import pyarrow.parquet as pq
 from harness import IS_CONTROL, Cluster, create_temp_directory, run_check
+from heap_probe import measure_live_heap, sum_metrics
 
 SCALE = int(os.environ.get("SCALE", "1"))
 FIXED_SLACK_BYTES = 10 << 20
@@ -71,19 +69,6 @@ SCENARIOS: dict[str, tuple[int, Scenario]] = {
 }
 
 
-def measure_live_heap(pid: int) -> int:
-    jcmd = Path(f"/proc/{pid}/exe").resolve().with_name("jcmd")
-    lines = subprocess.check_output([jcmd, str(pid), "GC.class_histogram"], text=True).splitlines()
-    # The collector leaves some dead objects in place as fillers.
-    return int(lines[-1].split()[2]) - sum(int(line.split()[2]) for line in lines if "jdk.internal.vm.Filler" in line)
-
-
-def read_reserved_bytes(cluster: Cluster) -> float:
-    with urllib.request.urlopen(f"http://127.0.0.1:{cluster.http_port}/metrics", timeout=60) as response:
-        lines = response.read().decode().splitlines()
-    return sum(float(line.split()[1]) for line in lines if line.startswith(RESERVATION_METRICS))
-
-
 def find_violations() -> list[str]:
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     violations = []
@@ -106,9 +91,9 @@ def find_violations() -> list[str]:
                         except (psycopg.errors.InsufficientResources, psycopg.errors.OutOfMemory):
                             refusal_count += 1
                     time.sleep(0.5)
-                    reserved_bytes = read_reserved_bytes(cluster)
+                    reserved_bytes = sum_metrics(cluster.http_port, *RESERVATION_METRICS)
                     heap_bytes = measure_live_heap(pid) - idle_bytes
-                    reserved_bytes = max(reserved_bytes, read_reserved_bytes(cluster))
+                    reserved_bytes = max(reserved_bytes, sum_metrics(cluster.http_port, *RESERVATION_METRICS))
                     summary = f"{name}: heap_bytes={heap_bytes} reserved_bytes={reserved_bytes:.0f} refusal_count={refusal_count}"
                     print(summary, flush=True)
                     if heap_bytes > reserved_bytes + FIXED_SLACK_BYTES + connection_count * CONNECTION_SLACK_BYTES:

@@ -1,5 +1,6 @@
 package io.sluice.cluster.coordinator;
 
+import io.sluice.runtime.memory.HeapRegions;
 import io.netty.buffer.ByteBuf;
 import io.sluice.cluster.api.ClientMemory;
 import io.sluice.cluster.api.QueryHandle;
@@ -83,7 +84,7 @@ final class ResultBuffer {
         reserveWindow(part.chunkBytes() + part.chunkBytes() / 8);
       }
       boolean isWhole = content.readableBytes() == part.chunkBytes();
-      reserveBytes(isWhole ? content.array().length : part.chunkBytes());
+      reserveBytes(HeapRegions.measureArray(isWhole ? content.array().length : part.chunkBytes()));
       data = isWhole ? content.array() : new byte[part.chunkBytes()];
     }
     if (data != content.array()) {
@@ -108,7 +109,7 @@ final class ResultBuffer {
     if (!received.equals(end.totals())) {
       throw createStreamError("received=" + received + ", expected=" + end.totals());
     }
-    reserveBytes(end.lastChunk().data().length);
+    reserveBytes(end.lastChunk().measureHeapBytes());
     completion = end;
   }
 
@@ -133,8 +134,8 @@ final class ResultBuffer {
 
   /** Passes the reservation of {@code chunk} to {@code receiver}. */
   void transferBytes(ResultChunk chunk, Runnable receiver) {
-    heldBytes -= chunk.data().length;
-    memory.transferBytes(chunk.data().length, receiver);
+    heldBytes -= chunk.measureHeapBytes();
+    memory.transferBytes(chunk.measureHeapBytes(), receiver);
   }
 
   /** Returns the verified end of the result once all chunks before it are taken, or else null. */

@@ -115,11 +115,11 @@ final class ResultSender {
   }
 
   private synchronized void reserveChunk(ResultChunk chunk) {
-    queueMemory.reserve(chunk.data().length);
+    queueMemory.reserve(chunk.measureHeapBytes());
   }
 
   private synchronized void releaseChunk(ResultChunk chunk) {
-    queueMemory.release(chunk.data().length);
+    queueMemory.release(chunk.measureHeapBytes());
   }
 
   private QueryException createResumeError() {

@@ -1,5 +1,6 @@
 package io.sluice.server.net;
 
+import io.sluice.runtime.memory.HeapRegions;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.buffer.UnpooledHeapByteBuf;
 import io.sluice.cluster.api.ClientMemory;
@@ -15,7 +16,7 @@ public final class ReservedBuffer extends UnpooledHeapByteBuf {
 
   /** Reserves {@code data}, of which {@code length} bytes are readable, or throws 53200. */
   public static ReservedBuffer wrapArray(ClientMemory.Account memory, byte[] data, int length) {
-    memory.addBytes(data.length);
+    memory.addBytes(HeapRegions.measureArray(data.length));
     ReservedBuffer buffer = new ReservedBuffer(memory, data);
     buffer.writerIndex(length);
     return buffer;
@@ -23,7 +24,7 @@ public final class ReservedBuffer extends UnpooledHeapByteBuf {
 
   /** Reserves and allocates an empty buffer of a fixed {@code capacity}, or throws 53200. */
   public static ReservedBuffer allocateBuffer(ClientMemory.Account memory, int capacity) {
-    memory.addBytes(capacity);
+    memory.addBytes(HeapRegions.measureArray(capacity));
     ReservedBuffer buffer = new ReservedBuffer(memory, new byte[capacity]);
     buffer.clear();
     return buffer;
@@ -31,7 +32,7 @@ public final class ReservedBuffer extends UnpooledHeapByteBuf {
 
   @Override
   protected void deallocate() {
-    memory.addBytes(-capacity());
+    memory.addBytes(-HeapRegions.measureArray(capacity()));
     super.deallocate();
   }
 }

@@ -1,5 +1,6 @@
 package io.sluice.server.session;
 
+import io.sluice.runtime.memory.HeapRegions;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.text.JsonTree;
 import java.util.List;
@@ -19,10 +20,10 @@ public final class RequestSizes {
   public static long estimateTextBytes(String text) {
     for (int index = 0; index < text.length(); index++) {
       if (text.charAt(index) > 0xFF) {
-        return 2L * text.length();
+        return HeapRegions.measureArray(2L * text.length());
       }
     }
-    return text.length();
+    return HeapRegions.measureArray(text.length());
   }
 
   /** Covers {@code sql} and the statements into which it is split. */
@@ -39,7 +40,7 @@ public final class RequestSizes {
     for (ParameterValue parameter : parameters) {
       byteCount +=
           OBJECT_BYTES
-              + (parameter.value() instanceof Value.Bytes(byte[] bytes) ? bytes.length : 0);
+              + (parameter.value() instanceof Value.Bytes(byte[] bytes) ? HeapRegions.measureArray(bytes.length) : 0);
     }
     return byteCount;
   }
