@@ -8,4 +8,4 @@ Found by a model that tested the system independently. `ntile` over 2 million na
 
 **Related.** `SpoolWriter` had the same omission. `SpilledRuns` did not, because a spill file reserves its index, but its readers reserved packed integers at their encoded size; they now reserve the decoded batch.
 
-**Test.** `HeapAccountingTest`, which compares the live objects of simulated nodes with their reservations throughout a query.
+**Test.** `HeapAccountingTest`, which compares the live objects of simulated nodes with their reservations throughout a query. `SpoolTest.spillsBatchesOfOneRow` and `SpillFileTest.readerReservesPackedIntegersAtTheirDecodedSize` cover the related cases.

@@ -2,7 +2,6 @@ package io.sluice.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sluice.runtime.memory.QueryMemory;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.sluice.columnar.Column;
@@ -14,6 +13,7 @@ import io.sluice.runtime.io.Clock;
 import io.sluice.runtime.io.IoExecutor;
 import io.sluice.runtime.memory.CacheMemory;
 import io.sluice.runtime.memory.MemoryPool;
+import io.sluice.runtime.memory.QueryMemory;
 import io.sluice.runtime.scheduler.TaskGroup;
 import io.sluice.storage.cache.ExtractServer;
 import io.sluice.storage.cache.SegmentCache;
@@ -159,16 +159,13 @@ public final class TestWorker implements Clock {
   }
 
   public TableScan createScan(
-      List<Split> splits, List<Column> columns, List<ColumnConstraint> constraints, QueryMemory memory) {
+      List<Split> splits,
+      List<Column> columns,
+      List<ColumnConstraint> constraints,
+      QueryMemory memory) {
     ScanConditions conditions = new ScanConditions(columns, constraints);
     return new TableScan(
-        storage.getSegmentCache(),
-        splits,
-        conditions,
-        false,
-        memory,
-        executor,
-        null);
+        storage.getSegmentCache(), splits, conditions, false, memory, executor, null);
   }
 
   public List<List<Value>> readTable(TableSnapshot table) {

@@ -161,7 +161,9 @@ final class MixedLoadOptions {
             target.user,
             settings,
             Duration.ofSeconds(timeoutSeconds),
-            requestClass == RequestClass.EXPORT || requestClass == RequestClass.STALLED ? EXPORT_FETCH_SIZE : target.fetchSize,
+            requestClass == RequestClass.EXPORT || requestClass == RequestClass.STALLED
+                ? EXPORT_FETCH_SIZE
+                : target.fetchSize,
             true,
             credentials);
     return new Target(List.of(url), null, clientSettings).createClient(0, null);

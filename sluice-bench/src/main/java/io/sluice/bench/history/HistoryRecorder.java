@@ -108,7 +108,8 @@ public final class HistoryRecorder {
                 / Math.max(1, reference.result().rowCount())
             : 0;
     boolean isStalled = client.requestClass == RequestClass.STALLED;
-    long stallRowCount = isStalled ? 1 + random.nextLong(1 + reference.result().rowCount() / 2) : -1;
+    long stallRowCount =
+        isStalled ? 1 + random.nextLong(1 + reference.result().rowCount() / 2) : -1;
     long stallNanos = isStalled ? random.nextLong(MAX_STALL.toNanos()) : 0;
     List<Long> rowNanos = new ArrayList<>(0);
     ResultBuilder builder =

@@ -1,6 +1,5 @@
 package io.sluice.cluster.coordinator;
 
-import io.sluice.runtime.memory.HeapRegions;
 import io.netty.buffer.ByteBuf;
 import io.sluice.cluster.api.ClientMemory;
 import io.sluice.cluster.api.QueryHandle;
@@ -12,6 +11,7 @@ import io.sluice.execution.result.ResultChunk;
 import io.sluice.execution.result.ResultEncoder;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
+import io.sluice.runtime.memory.HeapRegions;
 import io.sluice.runtime.memory.MemoryPool;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;

@@ -1,9 +1,9 @@
 package io.sluice.cluster.protocol;
 
-import io.sluice.runtime.memory.HeapRegions;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.text.FormatSettings;
 import io.sluice.execution.exchange.ScanPlacement;
+import io.sluice.runtime.memory.HeapRegions;
 import io.sluice.runtime.transport.NodeAddress;
 import java.util.List;
 
@@ -37,7 +37,8 @@ public record AttemptDefinition(
   public static long countValueBytes(List<Value> values) {
     long byteCount = 0;
     for (Value value : values) {
-      byteCount += value instanceof Value.Bytes(byte[] bytes) ? HeapRegions.measureArray(bytes.length) : 0;
+      byteCount +=
+          value instanceof Value.Bytes(byte[] bytes) ? HeapRegions.measureArray(bytes.length) : 0;
     }
     return byteCount;
   }

@@ -140,8 +140,7 @@ final class AlternativeIndex implements JoinIndex {
           tables.stream()
               .map(chains -> new AlternativeHasher(chains.alternative.left(), query, arena))
               .toList();
-      this.cursors =
-          tables.stream().map(chains -> chains.createCursor(arena)).toList();
+      this.cursors = tables.stream().map(chains -> chains.createCursor(arena)).toList();
     }
 
     /** A left row has several chains, so {@link #startChains} finds their first rows. */

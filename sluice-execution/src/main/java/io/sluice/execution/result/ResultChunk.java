@@ -1,7 +1,7 @@
 package io.sluice.execution.result;
 
-import io.sluice.runtime.memory.HeapRegions;
 import io.netty.buffer.ByteBuf;
+import io.sluice.runtime.memory.HeapRegions;
 
 /**
  * Consecutive whole rows of a result in a {@link ResultFormat}. Immutable.

@@ -3,7 +3,6 @@ package io.sluice.execution.spill;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.sluice.runtime.memory.QueryMemory;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DataType;
@@ -13,6 +12,7 @@ import io.sluice.runtime.error.SqlState;
 import io.sluice.runtime.io.DiskTemporaryStorage;
 import io.sluice.runtime.io.IoExecutor;
 import io.sluice.runtime.memory.MemoryPool;
+import io.sluice.runtime.memory.QueryMemory;
 import io.sluice.runtime.scheduler.Waker;
 import io.sluice.runtime.transport.NodeAddress;
 import io.sluice.simulation.SimulatedNode;
@@ -91,7 +91,8 @@ class SpillFileTest {
   void readerReservesPackedIntegersAtTheirDecodedSize() {
     try (SpillFile file = context.createFile(waker)) {
       SpillRun run = file.createRun(TYPES);
-      run.appendBatch(createBatch(LongStream.range(0, Batch.MAX_ROW_COUNT).map(row -> row % 2).toArray()));
+      run.appendBatch(
+          createBatch(LongStream.range(0, Batch.MAX_ROW_COUNT).map(row -> row % 2).toArray()));
       try (SpillReader reader = run.openReader(waker)) {
         Batch batch;
         while ((batch = reader.pollBatch()) == null) {

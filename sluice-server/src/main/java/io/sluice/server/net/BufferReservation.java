@@ -3,8 +3,8 @@ package io.sluice.server.net;
 import io.sluice.runtime.error.QueryException;
 
 /**
- * The reservation for bytes that a connection has already buffered, and cannot refuse. While queries
- * fill the pool it uses the limit on sessions, which is outside the pool. Confined to the
+ * The reservation for bytes that a connection has already buffered, and cannot refuse. While
+ * queries fill the pool it uses the limit on sessions, which is outside the pool. Confined to the
  * connection's event loop.
  */
 public final class BufferReservation {

@@ -1,9 +1,9 @@
 package io.sluice.server.net;
 
-import io.sluice.runtime.memory.HeapRegions;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.buffer.UnpooledHeapByteBuf;
 import io.sluice.cluster.api.ClientMemory;
+import io.sluice.runtime.memory.HeapRegions;
 
 /** An array that stays reserved until the buffer and all of its retained slices are released. */
 public final class ReservedBuffer extends UnpooledHeapByteBuf {

@@ -1,7 +1,5 @@
 package io.sluice.server.net;
 
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -10,6 +8,8 @@ import io.netty.channel.socket.DuplexChannel;
 import io.sluice.runtime.error.QueryException;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A connection's outgoing bytes. Confined to the channel's event loop.
@@ -165,7 +165,10 @@ public final class SocketWriter {
     try {
       bufferMemory.resizeReservation(channel.isActive() ? buffer.capacity() : 0);
     } catch (QueryException e) {
-      LOGGER.atWarn().addKeyValue("cause", e.getMessage()).log("closing a connection whose client does not read");
+      LOGGER
+          .atWarn()
+          .addKeyValue("cause", e.getMessage())
+          .log("closing a connection whose client does not read");
       isClosing = true;
       channel.close();
     }

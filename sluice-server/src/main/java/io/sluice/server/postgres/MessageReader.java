@@ -1,9 +1,9 @@
 package io.sluice.server.postgres;
 
-import io.sluice.server.net.BufferReservation;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.sluice.runtime.error.QueryException;
+import io.sluice.server.net.BufferReservation;
 import io.sluice.server.net.ClientLimits;
 import io.sluice.server.net.ReservedBytes;
 import org.jspecify.annotations.Nullable;

@@ -1,8 +1,8 @@
 package io.sluice.server.session;
 
-import io.sluice.runtime.memory.HeapRegions;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.text.JsonTree;
+import io.sluice.runtime.memory.HeapRegions;
 import java.util.List;
 import java.util.Map;
 
@@ -40,7 +40,9 @@ public final class RequestSizes {
     for (ParameterValue parameter : parameters) {
       byteCount +=
           OBJECT_BYTES
-              + (parameter.value() instanceof Value.Bytes(byte[] bytes) ? HeapRegions.measureArray(bytes.length) : 0);
+              + (parameter.value() instanceof Value.Bytes(byte[] bytes)
+                  ? HeapRegions.measureArray(bytes.length)
+                  : 0);
     }
     return byteCount;
   }

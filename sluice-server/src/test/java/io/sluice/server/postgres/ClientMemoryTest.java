@@ -6,13 +6,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.runtime.memory.MemoryAccount;
-import java.util.Arrays;
-import java.util.concurrent.FutureTask;
-import java.nio.ByteBuffer;
 import io.sluice.server.node.TestServer;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -100,7 +100,8 @@ class ClientMemoryTest {
     WireClient client = openSession("innocent");
     MemoryAccount query = fillPool();
     byte[] message = WireClient.encodeMessage('C', 'S', "x".repeat(10_000));
-    client.sendBytes(ByteBuffer.allocate(9005).put(WireClient.encodeMessage('S')).put(message, 0, 9000).array());
+    client.sendBytes(
+        ByteBuffer.allocate(9005).put(WireClient.encodeMessage('S')).put(message, 0, 9000).array());
     client.readUntil('Z');
     client.sendBytes(Arrays.copyOfRange(message, 9000, message.length));
     client.synchronize();

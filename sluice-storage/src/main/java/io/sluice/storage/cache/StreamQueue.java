@@ -15,7 +15,9 @@ import java.util.SequencedSet;
  * on another node. Thread-safe. Members are called through the timer, without locks.
  */
 public final class StreamQueue {
-  /** Waiting scans fill the pool up to this share, which leaves room for operators and admission. */
+  /**
+   * Waiting scans fill the pool up to this share, which leaves room for operators and admission.
+   */
   private static final double MAX_POOL_SHARE = 0.75;
 
   /** Together they may have this share however full the pool is, and one of them any amount. */
@@ -70,7 +72,9 @@ public final class StreamQueue {
     }
   }
 
-  /** Records that {@code member}, which had no buffers, has some and has waited for {@code bytes}. */
+  /**
+   * Records that {@code member}, which had no buffers, has some and has waited for {@code bytes}.
+   */
   public synchronized void addHolder(Member member, long bytes) {
     holders.put(member, bytes);
     grantedBytes += bytes;

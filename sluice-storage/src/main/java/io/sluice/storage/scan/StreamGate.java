@@ -1,6 +1,5 @@
 package io.sluice.storage.scan;
 
-import java.util.function.BooleanSupplier;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.io.Clock;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,7 +85,8 @@ final class StreamGate implements StreamQueue.Member {
   @GuardedBy("this")
   private boolean isClosed;
 
-  private record Waiter(StreamBudget stream, BooleanSupplier isFinished, CompletableFuture<Void> admission) {}
+  private record Waiter(
+      StreamBudget stream, BooleanSupplier isFinished, CompletableFuture<Void> admission) {}
 
   /** Creates a gate whose {@code releaseAction} makes the queued streams free their buffers. */
   StreamGate(QueryMemory memory, StreamQueue queue, Clock clock, Runnable releaseAction) {

@@ -94,13 +94,17 @@ public final class RowGroupStream implements AutoCloseable {
     this.tenantReader = data.createReader(this.budget);
     this.tenantFilter = tenantFilter;
     this.selectorBudget = new ScopedBudget(this.budget);
-    this.maxChunkStringBytes = Math.min(MAX_CHUNK_STRING_BYTES, maxQueryBytes / QUERY_LIMIT_DIVISOR);
+    this.maxChunkStringBytes =
+        Math.min(MAX_CHUNK_STRING_BYTES, maxQueryBytes / QUERY_LIMIT_DIVISOR);
 
     this.cursors = new SourceCursor[columnIndexes.length];
     Arrays.setAll(cursors, position -> new SourceCursor(reader, index, columnIndexes[position]));
     this.stepRowCount =
         Math.clamp(
-            Math.min(TARGET_CHUNK_BYTES, maxChunkStringBytes / 2) / index.estimateRowBytes(columnIndexes), 1, MAX_CHUNK_ROW_COUNT);
+            Math.min(TARGET_CHUNK_BYTES, maxChunkStringBytes / 2)
+                / index.estimateRowBytes(columnIndexes),
+            1,
+            MAX_CHUNK_ROW_COUNT);
   }
 
   /** Queues {@code rowGroups}, which follow every row group that the stream has been given. */

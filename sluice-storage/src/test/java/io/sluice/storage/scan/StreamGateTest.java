@@ -151,8 +151,7 @@ class StreamGateTest {
 
   /** A scan with one cursor, which advances after blocking only if it was woken. */
   private final class Reader {
-    private final QueryMemory memory =
-        worker.getPool().createQueryMemory();
+    private final QueryMemory memory = worker.getPool().createQueryMemory();
     private final boolean selectsTenant;
     private final TableScan scan;
     private final MorselCursor cursor;
@@ -169,14 +168,16 @@ class StreamGateTest {
                       table.getColumns().get(1), Comparison.IN, List.of(new Value.Int64(1))))
               : List.of();
       scan =
-          worker.createScan(table.selectSplits(constraints), table.getColumns(), constraints, memory);
+          worker.createScan(
+              table.selectSplits(constraints), table.getColumns(), constraints, memory);
       cursor = scan.openCursor(() -> isBlocked = false);
     }
 
     void readMorsel() {
       if (!isBlocked && !isFinished) {
         switch (scan.advanceCursor(cursor)) {
-          case HAS_MORSEL -> TestWorker.readMorsel(scan, cursor, table.getColumns().subList(0, 1), rows);
+          case HAS_MORSEL ->
+              TestWorker.readMorsel(scan, cursor, table.getColumns().subList(0, 1), rows);
           case BLOCKED -> isBlocked = true;
           case FINISHED -> close();
         }
@@ -189,7 +190,11 @@ class StreamGateTest {
     }
 
     void checkRows() {
-      assertThat(rows.stream().mapToInt(row -> (int) ((Value.Int64) row.getFirst()).value()).sorted().toArray())
+      assertThat(
+              rows.stream()
+                  .mapToInt(row -> (int) ((Value.Int64) row.getFirst()).value())
+                  .sorted()
+                  .toArray())
           .isEqualTo(
               IntStream.range(0, ROW_COUNT).filter(id -> !selectsTenant || id % 3 == 1).toArray());
     }
