@@ -104,7 +104,8 @@ public final class StreamQueue {
   @GuardedBy("this")
   private void wakeFirstWaiter() {
     if (!waiters.isEmpty()) {
-      timer.scheduleAction(0, waiters.getFirst()::admitStreams);
+      Member first = waiters.getFirst();
+      timer.scheduleAction(0, first::admitStreams);
     }
   }
 }
