@@ -99,7 +99,10 @@ public final class LocalCluster {
 
   /** Stops all nodes. Logs and caches stay in the state directory. */
   public void stopCluster() throws IOException, InterruptedException {
-    if (Files.exists(getDefinitionFile())) {
+    if (!Files.isWritable(stateDirectory)) {
+      // No command can take the lock, so none starts a node meanwhile.
+      stopNodes(listNodes(), STOP_DRAIN_TIMEOUT);
+    } else if (Files.exists(getDefinitionFile())) {
       try (var _ = CommandLock.lockCluster(stateDirectory)) {
         removeNodes();
       }

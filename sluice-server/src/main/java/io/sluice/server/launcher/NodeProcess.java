@@ -1,5 +1,6 @@
 package io.sluice.server.launcher;
 
+import java.util.stream.Stream;
 import io.sluice.server.config.ConfigurationException;
 import io.sluice.server.config.OptionSources;
 import java.io.File;
@@ -32,6 +33,9 @@ public final class NodeProcess {
   private final NodeDefinition definition;
   private final Path directory;
 
+  /** The process that {@link #findProcess} has found without the pid file, or 0. */
+  private volatile long unrecordedPid;
+
   NodeProcess(NodeDefinition definition, Path directory) {
     this.definition = definition;
     this.directory = directory;
@@ -60,16 +64,31 @@ public final class NodeProcess {
   /** Returns the running process. An unrelated process that reuses the pid is not returned. */
   public Optional<ProcessHandle> findProcess() {
     long pid = readPid();
-    return pid != 0 && Arrays.stream(readProcFile("cmdline").split("\0")).anyMatch(this::isMarker)
-        ? ProcessHandle.of(pid)
-        : Optional.empty();
+    if (pid != 0 && readArguments(pid).anyMatch(this::isMarker)) {
+      unrecordedPid = 0;
+      return ProcessHandle.of(pid);
+    }
+    // The directory may have been renamed, or its pid file restored from a backup.
+    Optional<ProcessHandle> process =
+        ProcessHandle.allProcesses().filter(this::isNodeWithThisLog).findAny();
+    process.ifPresent(handle -> unrecordedPid = handle.pid());
+    return process;
+  }
+
+  private boolean isNodeWithThisLog(ProcessHandle process) {
+    return isSameFile(Path.of("/proc/" + process.pid() + "/fd/1"), getLogFile())
+        && readArguments(process.pid()).anyMatch(argument -> argument.startsWith(MARKER_PREFIX));
   }
 
   /** Compares files and not their paths, because a symbolic link gives a directory several. */
   private boolean isMarker(String argument) {
+    return argument.startsWith(MARKER_PREFIX)
+        && isSameFile(Path.of(argument.substring(MARKER_PREFIX.length())), getPidFile());
+  }
+
+  private static boolean isSameFile(Path first, Path second) {
     try {
-      return argument.startsWith(MARKER_PREFIX)
-          && Files.isSameFile(Path.of(argument.substring(MARKER_PREFIX.length())), getPidFile());
+      return Files.isSameFile(first, second);
     } catch (IOException _) {
       return false;
     }
@@ -98,10 +117,18 @@ public final class NodeProcess {
     return status.startsWith("Name:\tjava\n") && !isReapable && readProcFile("cmdline").isEmpty();
   }
 
+  private static Stream<String> readArguments(long pid) {
+    return Arrays.stream(readProcFile(pid, "cmdline").split("\0"));
+  }
+
   private String readProcFile(String name) {
+    return readProcFile(unrecordedPid != 0 ? unrecordedPid : readPid(), name);
+  }
+
+  private static String readProcFile(long pid, String name) {
     try {
       return new String(
-          Files.readAllBytes(Path.of("/proc", Long.toString(readPid()), name)),
+          Files.readAllBytes(Path.of("/proc", Long.toString(pid), name)),
           StandardCharsets.UTF_8);
     } catch (IOException _) {
       return "";
