@@ -2,6 +2,7 @@ package io.sluice.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sluice.cluster.api.SessionState;
 import io.sluice.cluster.config.NodeRole;
 import io.sluice.cluster.config.QueryLimits;
 import io.sluice.cluster.config.TenantPolicy;
@@ -162,9 +163,42 @@ class AdmissionTest {
         .hasSize(2);
   }
 
+  /** A cold scan's order depends on timing, so the new attempt may find other rows first. */
+  @Test
+  void resumesAnUnorderedResultExactlyOrRefusesTo() {
+    String sql = "SELECT event_id, repeat(label, 100) FROM events";
+    SessionState session = SimulatedCluster.createSession("1", 0, 0);
+    int resumedCount = 0;
+    for (int seed = 0; seed < 8; seed++) {
+      SimulatedCluster restarted = new SimulatedCluster(seed).setResources(256 << 20, 1, 64 << 10);
+      restarted.setTenants(new TenantPolicy(Map.of(), Map.of("1", 1L), Map.of())).startNodes(2, 1);
+      RecordedQuery holder = restarted.startQuery("c0", session, sql);
+      holder.setReading(false);
+      restarted.runUntil(() -> holder.getChunkCount() > 0);
+      RecordedQuery waiter = restarted.startQuery("c1", session, sql);
+
+      restarted.getProcess("w0").host().crash();
+      restarted.getSimulation().runFor(Duration.ofSeconds(1));
+      restarted.startNode("w0", NodeRole.WORKER);
+      restarted.getSimulation().runFor(Duration.ofSeconds(3));
+
+      assertThat(holder.hasEnded() || waiter.getChunkCount() == 0).as("seed=%d", seed).isTrue();
+      holder.setReading(true);
+      restarted.runUntil(() -> holder.hasEnded() && waiter.hasEnded());
+      if (holder.getError() == null) {
+        resumedCount++;
+        assertThat(holder.getRows().stream().sorted().toList())
+            .isEqualTo(waiter.getRows().stream().sorted().toList());
+      } else {
+        assertThat(holder.getError().getSqlState()).isEqualTo(SqlState.SERIALIZATION_FAILURE);
+      }
+      restarted.assertReleasedWithin(Duration.ofSeconds(2));
+    }
+    assertThat(resumedCount).isPositive();
+  }
+
   @Test
   void keepsATenantsLimitWhenItsOnlyWorkerRestarts() {
-
     cluster.setResources(256 << 20, 1, 64 << 10);
     cluster.setTenants(new TenantPolicy(Map.of(), Map.of("1", 1L), Map.of())).startNodes(2, 1);
     for (List<String> coordinatorIds : List.of(List.of("c0", "c1"), List.of("c1", "c0"))) {

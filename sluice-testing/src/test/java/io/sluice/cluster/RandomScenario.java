@@ -245,7 +245,7 @@ final class RandomScenario {
   private boolean isExpected(SqlState state, String sql) {
     return switch (state) {
       case QUERY_CANCELED -> fault == Fault.CANCELLATION;
-      case OUT_OF_MEMORY -> mayRunOutOfMemory();
+      case OUT_OF_MEMORY -> mayRunOutOfMemory() && ScenarioQueries.hasWideValues(sql);
       case DISK_FULL -> fault == Fault.FULL_DISK;
       case DATA_CORRUPTED -> fault == Fault.CORRUPT_DISK;
       // Each of these causes a retry, which may spill elsewhere and so permute unordered rows.

@@ -49,8 +49,6 @@ import picocli.CommandLine.Spec;
           + " HTTP port of each coordinator, it checks a cluster whose faults come from elsewhere."
     })
 final class FaultsCommand implements Callable<Integer> {
-  private static final int MAX_PRINTED_VIOLATIONS = 20;
-
   @Spec CommandSpec spec = CommandSpec.create();
   @Mixin final MixedLoadOptions load = new MixedLoadOptions();
   @Mixin final FaultOptions faults = new FaultOptions();
@@ -105,7 +103,7 @@ final class FaultsCommand implements Callable<Integer> {
           spec.root().userObject().getClass(),
           spec.root().commandLine().getParseResult().originalArgs());
     }
-    violations.stream().limit(MAX_PRINTED_VIOLATIONS).forEach(IO::println);
+    violations.forEach(IO::println);
     violations.stream()
         .collect(
             groupingBy(violation -> violation.split("[:=\\d]", 2)[0], TreeMap::new, counting()))

@@ -79,6 +79,12 @@ final class FuzzCommand implements Callable<Integer> {
             ? fuzzer.checkLargeQueries(seed, queryCount, IO::println)
             : fuzzer.checkQueries(seed, queryCount, IO::println);
     IO.println(summary.counts());
-    return summary.getMismatchCount() == 0 ? 0 : 1;
+    int mismatchCount = summary.getMismatchCount();
+    if (!isLarge && postgresUrl != null) {
+      Fuzzer.Summary exact = fuzzer.checkExactStatements(seed, queryCount, IO::println);
+      IO.println("exact statements: " + exact.counts());
+      mismatchCount += exact.getMismatchCount();
+    }
+    return mismatchCount == 0 ? 0 : 1;
   }
 }

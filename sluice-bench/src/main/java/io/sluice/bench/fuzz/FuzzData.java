@@ -45,6 +45,30 @@ public final class FuzzData {
           new Operand("update_time", ValueType.TSTZ),
           new Operand("document", ValueType.JSON));
 
+  /** A struct and a map of other columns. PostgreSQL has them as a composite value and jsonb. */
+  private static final String DUCKDB_NESTED_COLUMNS =
+      """
+      CASE WHEN id % 11 <> 0 THEN {'quantity': quantity, 'amount': amount, 'score': score,
+        'name': name, 'event_time': event_time} END AS details,
+      CASE WHEN id % 13 <> 0 THEN MAP {'total': total, 'key' || id % 3: quantity} END AS counts\
+      """;
+
+  private static final String POSTGRES_DETAILS_TYPE =
+      """
+      CREATE TYPE pg_temp.details AS
+        (quantity integer, amount numeric, score float8, name text, event_time timestamp)\
+      """;
+
+  private static final String POSTGRES_NESTED_COLUMNS =
+      """
+      ALTER TABLE ${table} ADD details pg_temp.details, ADD counts jsonb;
+      UPDATE ${table} SET
+        details = CASE WHEN id % 11 <> 0
+          THEN CAST((quantity, amount, score, name, event_time) AS pg_temp.details) END,
+        counts = CASE WHEN id % 13 <> 0
+          THEN jsonb_build_object('total', total, 'key' || id % 3, quantity) END\
+      """;
+
   private static final int FILE_COUNT = 3;
 
   /** The first row of each file of the large table, followed by its row count. */
@@ -84,8 +108,9 @@ public final class FuzzData {
         Path directory = Files.createDirectories(dataDirectory.resolve(table.name()));
         for (int file = 0; file < FILE_COUNT; file++) {
           database.executeScript(
-              "COPY (FROM %s WHERE id %% %d = %d) TO %s"
+              "COPY (SELECT *, %s FROM %s WHERE id %% %d = %d) TO %s"
                   .formatted(
+                      DUCKDB_NESTED_COLUMNS,
                       table.name(),
                       FILE_COUNT,
                       file,
@@ -106,9 +131,10 @@ public final class FuzzData {
             .collect(Collectors.joining(", "));
     Path file = Files.createTempFile("sluice-fuzz", ".csv");
     try (Statement statement = postgres.createStatement()) {
+      statement.execute(POSTGRES_DETAILS_TYPE);
       for (Table table : TABLES) {
         source.executeScript(
-            "COPY %s TO %s (HEADER false)"
+            "COPY (SELECT * EXCLUDE (details, counts) FROM %s) TO %s (HEADER false)"
                 .formatted(table.name(), DuckDb.quoteLiteral(file.toString())));
         statement.execute("CREATE TEMPORARY TABLE %s (%s)".formatted(table.name(), columns));
         try (InputStream rows = Files.newInputStream(file)) {
@@ -117,6 +143,7 @@ public final class FuzzData {
               .getCopyAPI()
               .copyIn("COPY " + table.name() + " FROM STDIN CSV", rows);
         }
+        statement.execute(POSTGRES_NESTED_COLUMNS.replace("${table}", table.name()));
         statement.execute("ANALYZE " + table.name());
       }
     } finally {

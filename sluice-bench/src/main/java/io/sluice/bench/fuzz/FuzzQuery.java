@@ -20,6 +20,8 @@ record FuzzQuery(
   enum Reference {
     DUCKDB_OR_POSTGRES,
     POSTGRES,
+    /** PostgreSQL also defines whether the query fails, since it evaluates every expression. */
+    POSTGRES_WITH_ERRORS,
     /** The rows depend on how ties are broken, so only the target's plans must agree. */
     NONE
   }
@@ -32,7 +34,9 @@ record FuzzQuery(
   private static final double TOLERANCE = 1e-9;
 
   String buildPostgresSql() {
-    return sql.replace(POSTGRES_START, "").replace(POSTGRES_END, "");
+    return sql.replace(POSTGRES_START, "")
+        .replace(POSTGRES_END, "")
+        .replace("approx_count_distinct(", "count(DISTINCT ");
   }
 
   /** Describes the first difference between two results, or returns null if they agree. */

@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The connections of one thread, which checks queries on the target against the oracles. */
@@ -32,7 +33,7 @@ final class FuzzSession implements AutoCloseable {
     MATCHES_POSTGRES,
     /** The rows depend on ties, and all of the target's plans return the same ones. */
     CONSISTENT,
-    /** The target and the oracle both raise an error. */
+    /** Every plan and the oracle raise an error, which has the same SQLSTATE in PostgreSQL. */
     REJECTED,
     /** No oracle could run the query. Its results on the target agree with each other. */
     UNCHECKED,
@@ -78,6 +79,7 @@ final class FuzzSession implements AutoCloseable {
   Outcome checkQuery(FuzzQuery query) {
     QueryResult first = null;
     Outcome refusal = null;
+    int rejectedCount = 0;
     for (Map<String, String> variant : variants) {
       try {
         QueryResult result =
@@ -92,15 +94,20 @@ final class FuzzSession implements AutoCloseable {
                   .formatted(variant, query.findDifference(first, result)));
         }
       } catch (SQLException exception) {
-        Outcome failure = judgeFailure(query, variant, exception);
-        if (failure.verdict() != Verdict.OUT_OF_MEMORY) {
-          return failure;
+        refusal = judgeFailure(query, variant, exception);
+        if (refusal.verdict() == Verdict.MISMATCH) {
+          return refusal;
         }
-        refusal = failure;
+        rejectedCount += refusal.verdict() == Verdict.OUT_OF_MEMORY ? 0 : 1;
       }
     }
+    if (first == null) {
+      return Objects.requireNonNull(refusal);
+    } else if (refusal != null && rejectedCount > 0) {
+      return new Outcome(Verdict.MISMATCH, "only some plans fail: " + refusal.detail());
+    }
     Outcome outcome =
-        first == null || query.reference() == FuzzQuery.Reference.NONE
+        query.reference() == FuzzQuery.Reference.NONE
             ? new Outcome(Verdict.CONSISTENT, "")
             : compareWithOracles(query, first);
     return refusal != null && outcome.verdict().isConfirmed() ? refusal : outcome;
@@ -150,45 +157,54 @@ final class FuzzSession implements AutoCloseable {
     if (isLarge && state.equals("53200")) {
       return new Outcome(Verdict.OUT_OF_MEMORY, detail);
     }
-    boolean userError = state.startsWith("22") || state.startsWith("42");
-    return new Outcome(
-        userError && (postgres != null ? queryPostgres(query) : queryDuckDb(query)) == null
-            ? Verdict.REJECTED
-            : Verdict.MISMATCH,
-        detail);
+    if (!state.startsWith("22") && !state.startsWith("42")) {
+      return new Outcome(Verdict.MISMATCH, detail);
+    } else if (postgres == null) {
+      return new Outcome(queryDuckDb(query) == null ? Verdict.REJECTED : Verdict.MISMATCH, detail);
+    }
+    try {
+      readResult(postgres, query);
+      return new Outcome(Verdict.MISMATCH, detail);
+    } catch (SQLException expected) {
+      return new Outcome(
+          state.equals(expected.getSQLState()) ? Verdict.REJECTED : Verdict.MISMATCH,
+          detail + "; PostgreSQL has sqlstate=" + expected.getSQLState());
+    }
   }
 
-  /** PostgreSQL decides whenever DuckDB does not confirm the result. */
+  /** PostgreSQL decides, and DuckDB only if PostgreSQL is absent or cannot run the query. */
   private Outcome compareWithOracles(FuzzQuery query, QueryResult actual) {
+    String reason = "no oracle accepts the query";
+    if (postgres != null) {
+      try {
+        return compareResults(query, readResult(postgres, query), actual, Verdict.MATCHES_POSTGRES);
+      } catch (SQLException error) {
+        reason = "PostgreSQL has sqlstate=%s %s".formatted(error.getSQLState(), error.getMessage());
+        if (query.reference() == FuzzQuery.Reference.POSTGRES_WITH_ERRORS) {
+          return new Outcome(Verdict.MISMATCH, reason);
+        }
+      }
+    }
     QueryResult expected =
-        query.reference() == FuzzQuery.Reference.POSTGRES ? null : queryDuckDb(query);
-    String difference = expected == null ? null : query.findDifference(expected, actual);
-    if (expected != null && difference == null) {
-      return new Outcome(Verdict.MATCHES_DUCKDB, "");
-    }
-    expected = queryPostgres(query);
-    if (expected == null) {
-      return difference == null
-          ? new Outcome(Verdict.UNCHECKED, "no oracle accepts the query")
-          : new Outcome(Verdict.MISMATCH, "DuckDB: " + difference);
-    }
-    difference = query.findDifference(expected, actual);
+        query.reference() == FuzzQuery.Reference.DUCKDB_OR_POSTGRES ? queryDuckDb(query) : null;
+    return expected == null
+        ? new Outcome(Verdict.UNCHECKED, reason)
+        : compareResults(query, expected, actual, Verdict.MATCHES_DUCKDB);
+  }
+
+  private static Outcome compareResults(
+      FuzzQuery query, QueryResult expected, QueryResult actual, Verdict match) {
+    String difference = query.findDifference(expected, actual);
     return difference == null
-        ? new Outcome(Verdict.MATCHES_POSTGRES, "")
-        : new Outcome(Verdict.MISMATCH, "PostgreSQL: " + difference);
+        ? new Outcome(match, "")
+        : new Outcome(
+            Verdict.MISMATCH,
+            (match == Verdict.MATCHES_DUCKDB ? "DuckDB: " : "PostgreSQL: ") + difference);
   }
 
   private @Nullable QueryResult queryDuckDb(FuzzQuery query) {
     try (Connection connection = database.openPostgresCompatibleConnection()) {
       return readResult(connection, query);
-    } catch (SQLException _) {
-      return null;
-    }
-  }
-
-  private @Nullable QueryResult queryPostgres(FuzzQuery query) {
-    try {
-      return postgres == null ? null : readResult(postgres, query);
     } catch (SQLException _) {
       return null;
     }

@@ -61,6 +61,21 @@ public record Fuzzer(
   }
 
   /**
+   * Like {@link #checkQueries}, with recursion, structs, maps, inexact operands and failing
+   * expressions. It needs {@code postgresUrl}.
+   */
+  public Summary checkExactStatements(long firstSeed, int queryCount, Consumer<String> reporter)
+      throws IOException, SQLException, InterruptedException, ExecutionException {
+    Grammar grammar = new Grammar(true);
+    return checkSeeds(
+        firstSeed,
+        queryCount,
+        seed -> QueryGenerator.generateExactStatement(grammar, seed),
+        false,
+        reporter);
+  }
+
+  /**
    * Like {@link #checkQueries}, on the table of {@link FuzzData#writeLargeTable}. The target should
    * have a small {@code --max-query-memory}, and may refuse a query for that.
    */

@@ -29,6 +29,19 @@ final class QueryGenerator {
     return new QueryGenerator(new RandomChoices(grammar, seed)).createStatement();
   }
 
+  /** Generates a statement of which PostgreSQL defines the text of each value, or the error. */
+  static FuzzQuery generateExactStatement(Grammar grammar, long seed) {
+    ExpressionGenerator templates =
+        new ExpressionGenerator(
+            new RandomChoices(grammar, seed), FuzzData.COLUMNS, List.of("id"), null);
+    return new FuzzQuery(
+        templates.expandSymbol("exact_statement"),
+        List.of(),
+        false,
+        FuzzQuery.Reference.POSTGRES_WITH_ERRORS,
+        "UTC");
+  }
+
   private FuzzQuery createStatement() {
     ExpressionGenerator templates =
         new ExpressionGenerator(choices, FuzzData.COLUMNS, List.of("id"), null);

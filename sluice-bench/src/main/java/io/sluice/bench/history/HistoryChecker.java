@@ -38,6 +38,8 @@ public record HistoryChecker(
   /** 8 failed attempts, 3 hedges, and a retry each after damaged data and a lack of memory. */
   private static final int MAX_UNPLANNED_ATTEMPT_COUNT = 13;
 
+  private static final int MAX_CPU_RATIO = 10;
+
   /** Returns a line for each violated guarantee of each request. */
   public List<String> listViolations() {
     List<String> violations = new ArrayList<>();
@@ -49,7 +51,10 @@ public record HistoryChecker(
     return violations;
   }
 
-  /** Returns the longest time in which neither rows arrived nor the query's CPU time grew. */
+  /**
+   * Returns the longest time in which neither rows arrived nor the query's CPU time grew within its
+   * budget.
+   */
   long measureStallNanos(HistoryEntry entry) {
     List<QuerySample> samples = history.getSamples(entry);
     if (samples.isEmpty() && entry.rowNanos().isEmpty()) {
@@ -57,8 +62,11 @@ public record HistoryChecker(
     }
     List<Long> progressNanos = new ArrayList<>(entry.rowNanos());
     double cpuMillis = 0;
+    double budgetMillis = computeCpuBudgetMillis(entry);
     for (QuerySample sample : samples) {
-      if (sample.cpuMillis() > cpuMillis && sample.timeNanos() < entry.endNanos()) {
+      if (sample.cpuMillis() > cpuMillis
+          && sample.cpuMillis() <= budgetMillis
+          && sample.timeNanos() < entry.endNanos()) {
         cpuMillis = sample.cpuMillis();
         progressNanos.add(sample.timeNanos());
       }
@@ -72,6 +80,31 @@ public record HistoryChecker(
       previousNanos = nanos;
     }
     return stallNanos;
+  }
+
+  /**
+   * Returns the CPU time beyond which a query counts as spinning: for each attempt, 30 s and a
+   * multiple of the median of its statement's other results. Without those there is no bound.
+   */
+  private double computeCpuBudgetMillis(HistoryEntry entry) {
+    if (entry.getElapsedNanos() <= FAILURE_DEADLINE_NANOS) {
+      return Double.POSITIVE_INFINITY;
+    }
+    double[] otherMillis =
+        history.entries().stream()
+            .filter(other -> other.requestId() != entry.requestId() && other.result() != null)
+            .filter(other -> other.reference().name().equals(entry.reference().name()))
+            .mapToDouble(other ->
+                history.getSamples(other).stream()
+                    .mapToDouble(QuerySample::cpuMillis)
+                    .max()
+                    .orElse(0))
+            .sorted()
+            .toArray();
+    return otherMillis.length == 0
+        ? Double.POSITIVE_INFINITY
+        : Math.max(1, countAttempts(entry))
+            * (FAILURE_DEADLINE_NANOS / 1e6 + MAX_CPU_RATIO * otherMillis[otherMillis.length / 2]);
   }
 
   /**

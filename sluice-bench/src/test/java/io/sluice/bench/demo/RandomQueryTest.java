@@ -32,19 +32,25 @@ class RandomQueryTest {
                 "--workers=2",
                 "--memory=512MB",
                 "--threads=2")) {
-      Fuzzer.Summary summary =
+      Fuzzer fuzzer =
           new Fuzzer(
-                  cluster.getJdbcUrl(),
-                  data,
-                  postgres == null ? null : postgres.getJdbcUrl(),
-                  List.of(0, 1, 3, 64),
-                  true,
-                  2,
-                  LIMITS)
-              .checkQueries(1, QUERY_COUNT, reports::add);
+              cluster.getJdbcUrl(),
+              data,
+              postgres == null ? null : postgres.getJdbcUrl(),
+              List.of(0, 1, 3, 64),
+              true,
+              2,
+              LIMITS);
+      Fuzzer.Summary summary = fuzzer.checkQueries(1, QUERY_COUNT, reports::add);
       assertThat(summary.getMismatchCount()).as(String.join("\n", reports)).isZero();
       assertThat(reports).hasSizeLessThan(QUERY_COUNT / 50);
       assertThat(summary.counts().getOrDefault("rejected", 0)).isLessThan(QUERY_COUNT / 20);
+
+      RealClients.requireClient(postgres != null, "PostgreSQL in SLUICE_POSTGRES_BIN");
+      reports.clear();
+      summary = fuzzer.checkExactStatements(1, QUERY_COUNT, reports::add);
+      assertThat(reports).isEmpty();
+      assertThat(summary.counts().getOrDefault("rejected", 0)).isBetween(1, QUERY_COUNT / 5);
     }
   }
 }

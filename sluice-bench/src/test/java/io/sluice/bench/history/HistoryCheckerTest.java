@@ -25,6 +25,9 @@ class HistoryCheckerTest {
   private Set<RequestClass> reliableClasses = Set.of();
   private LedgerHistory ledger;
 
+  /** The CPU time of another request with the same statement, which exists if this is positive. */
+  private double otherCpuMillis;
+
   @Test
   void catchesDroppedDuplicatedAndReorderedBatches() throws SQLException {
     assertThat(checkResult(1, 0, 1, 2)).isEmpty();
@@ -61,6 +64,17 @@ class HistoryCheckerTest {
     addSample(60, 2, 200, "other");
     assertThat(checkResult(69, 0, 1, 2)).isEmpty();
     assertThat(checkResult(71, 0, 1, 2)).startsWith("hang");
+  }
+
+  @Test
+  void catchesARequestThatUsesFarMoreCpuTimeThanOthers() throws SQLException {
+    for (int seconds = 10; seconds <= 100; seconds += 10) {
+      addSample(seconds, 1, 1000 * seconds, "other");
+    }
+    otherCpuMillis = 5000;
+    assertThat(checkResult(101, 0, 1, 2)).isEmpty();
+    otherCpuMillis = 1000;
+    assertThat(checkResult(101, 0, 1, 2)).startsWith("hang");
   }
 
   @Test
@@ -125,7 +139,24 @@ class HistoryCheckerTest {
             List.of(),
             result,
             error);
-    var history = new History(0, List.of(entry), Map.of(REQUEST_ID, samples), cancelNanos);
+    var other =
+        new HistoryEntry(
+            REQUEST_ID + 1,
+            RequestClass.HEAVY,
+            reference,
+            "host",
+            0,
+            1,
+            List.of(),
+            reference.result(),
+            null);
+    var otherSample = new QuerySample(0, "other", 1, otherCpuMillis, List.of());
+    var history =
+        new History(
+            0,
+            otherCpuMillis > 0 ? List.of(entry, other) : List.of(entry),
+            Map.of(REQUEST_ID, samples, other.requestId(), List.of(otherSample)),
+            cancelNanos);
     return String.join(
         "\n", new HistoryChecker(history, faults, reliableClasses, ledger).listViolations());
   }

@@ -1,6 +1,5 @@
 package io.sluice.server.launcher;
 
-import java.util.stream.Stream;
 import io.sluice.server.config.ConfigurationException;
 import io.sluice.server.config.OptionSources;
 import java.io.File;
@@ -16,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** The process of one node of a local cluster, tracked through a pid file. */
 public final class NodeProcess {
@@ -128,8 +128,7 @@ public final class NodeProcess {
   private static String readProcFile(long pid, String name) {
     try {
       return new String(
-          Files.readAllBytes(Path.of("/proc", Long.toString(pid), name)),
-          StandardCharsets.UTF_8);
+          Files.readAllBytes(Path.of("/proc", Long.toString(pid), name)), StandardCharsets.UTF_8);
     } catch (IOException _) {
       return "";
     }

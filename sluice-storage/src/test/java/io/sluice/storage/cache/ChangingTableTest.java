@@ -74,7 +74,7 @@ class ChangingTableTest {
   private long rowNumber;
 
   static LongStream listSeeds() {
-    return LongStream.range(0, Long.getLong("sluice.cache.seeds", 4));
+    return LongStream.range(0, Long.getLong("sluice.cache.seeds", 12));
   }
 
   @ParameterizedTest
@@ -109,7 +109,10 @@ class ChangingTableTest {
       }
     }
     worker.runOperations();
-    worker.evictBytes(POOL_BYTES);
+    // A query can take the whole pool only if the cache gives up all of its entries.
+    MemoryAccount account = worker.getPool().createQueryMemory().createAccount();
+    account.reserve(POOL_BYTES);
+    account.release(POOL_BYTES);
     assertThat(worker.getPool().getUsedBytes()).isZero();
     assertThat(worker.getCache().getReservedBytes()).isZero();
     worker.getStorage().close();

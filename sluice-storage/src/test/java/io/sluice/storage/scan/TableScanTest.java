@@ -211,7 +211,7 @@ class TableScanTest {
         .addTargets(table.selectSplits(constraints).getFirst().manifests(), columns);
     worker.runOperations();
     long filledBytes = cache.getReservedBytes();
-    worker.evictBytes(worker.getPool().getUsedBytes() - filledBytes / 2);
+    worker.getPool().createQueryMemory().createAccount().reserve((64 << 20) - filledBytes / 2);
     assertThat(cache.getReservedBytes()).isLessThan(filledBytes);
     assertThat(isCached(worker, table, 1)).isTrue();
   }
@@ -228,7 +228,7 @@ class TableScanTest {
     scan.closeCursor(cursor);
     worker.runOperations();
     assertThat(worker.getPool().getQueryBytes()).isZero();
-    worker.evictBytes(SMALL_POOL_BYTES);
+    worker.getPool().createQueryMemory().createAccount().reserve(SMALL_POOL_BYTES);
     assertThat(worker.getStorage().getSegmentCache().getReservedBytes()).isZero();
   }
 
