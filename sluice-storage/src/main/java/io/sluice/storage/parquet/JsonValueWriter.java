@@ -5,7 +5,9 @@ import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.Value;
+import io.sluice.columnar.text.JsonScanner;
 import io.sluice.columnar.text.TextFormatter;
+import io.sluice.runtime.error.QueryException;
 import io.sluice.storage.store.MemoryBudget;
 import io.sluice.storage.store.ScopedBudget;
 import java.io.OutputStream;
@@ -26,6 +28,7 @@ final class JsonValueWriter {
   private final DocumentBuffer buffer;
   private final ScopedBudget stringBudget;
   private final JsonGenerator generator;
+  private final JsonScanner scanner = new JsonScanner();
 
   /** The bytes of the current document, in one or more rows of {@code pieces}. */
   private static final class DocumentBuffer extends OutputStream {
@@ -84,6 +87,7 @@ final class JsonValueWriter {
     if (type.kind() == TypeKind.BOOLEAN) {
       generator.writeBoolean(value.toLong() != 0);
     } else if (type.kind() == TypeKind.JSON) {
+      checkJson(value.toBytes());
       generator.writeRawValue(value.toText());
     } else if (type.isNumeric() && (!type.isFloatingPoint() || Double.isFinite(value.toDouble()))) {
       generator.writeNumber(formatValue(type, value));
@@ -97,6 +101,15 @@ final class JsonValueWriter {
     generator.flush();
     target.appendBytes(buffer.pieces.getData(), 0, buffer.pieces.getDataLength());
     buffer.pieces.clear();
+  }
+
+  /** Invalid text would make the document invalid, or add members to it. */
+  private void checkJson(byte[] text) {
+    try {
+      scanner.validateDocument(text, 0, text.length);
+    } catch (QueryException _) {
+      throw new MalformedParquetException("a member of type JSON has a value that is not JSON");
+    }
   }
 
   private static String formatValue(DataType type, Value value) {

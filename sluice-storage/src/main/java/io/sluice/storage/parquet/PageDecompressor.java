@@ -12,8 +12,10 @@ import io.sluice.storage.store.ScopedBudget;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.util.function.Supplier;
 import java.util.zip.GZIPInputStream;
 import org.apache.commons.compress.compressors.lz4.BlockLZ4CompressorInputStream;
+import org.apache.commons.io.IOUtils;
 import org.apache.commons.io.input.BoundedInputStream;
 import org.apache.parquet.format.CompressionCodec;
 import org.brotli.dec.BrotliInputStream;
@@ -29,23 +31,65 @@ final class PageDecompressor {
 
   private final ScopedBudget streamBudget;
 
-  PageDecompressor(MemoryBudget budget) {
+  /** Holds a large Snappy page that cannot be streamed. */
+  private final ByteInput wholePage;
+
+  PageDecompressor(PageBuffers buffers, MemoryBudget budget) {
     this.streamBudget = new ScopedBudget(budget);
+    this.wholePage = new ByteInput(buffers, budget);
+  }
+
+  /**
+   * Decompresses a streamed page once in advance if its codec has a checksum. That comes last, and
+   * a scan may use the first values and never read the rest.
+   *
+   * @param rereader returns the next {@code compressedBytes} of {@code source}, which stays as it is
+   */
+  void verifyStream(
+      CompressionCodec codec,
+      ByteInput source,
+      int compressedBytes,
+      int pageBytes,
+      Supplier<ByteInput> rereader)
+      throws IOException {
+    if (isStreamed(codec, pageBytes, source)
+        && (codec == CompressionCodec.GZIP
+            || (codec == CompressionCodec.ZSTD && hasZstdChecksum(source)))) {
+      try (InputStream stream = openStream(codec, rereader.get(), compressedBytes)) {
+        if (IOUtils.skip(stream, pageBytes + 1L) != pageBytes) {
+          throw new MalformedParquetException("page does not have byte_count=" + pageBytes);
+        }
+      }
+    }
   }
 
   /**
    * Makes {@code target} the decompressed form of the next {@code compressedBytes} of {@code
    * source}. The target may keep reading from the source until it is reset.
+   *
+   * @param rereader returns the same bytes again
    */
   void decompressPage(
       CompressionCodec codec,
       ByteInput source,
       int compressedBytes,
       int pageBytes,
+      Supplier<ByteInput> rereader,
       ByteInput target)
       throws IOException {
     if (pageBytes == 0) {
       target.resetToLength(0);
+    } else if (codec == CompressionCodec.SNAPPY && isStreamed(codec, pageBytes, source)) {
+      streamBudget.reserveAtLeast(SnappyPageStream.BUFFER_BYTES);
+      Supplier<InputStream> wholePageReader =
+          () -> {
+            decompressBlock(codec, rereader.get(), compressedBytes, pageBytes, wholePage);
+            return wholePage;
+          };
+      target.resetToStream(
+          new SnappyPageStream(source, compressedBytes, wholePageReader),
+          pageBytes,
+          STREAM_WINDOW_BYTES);
     } else if (isStreamed(codec, pageBytes, source)) {
       target.resetToStream(
           openStream(codec, source, compressedBytes), pageBytes, STREAM_WINDOW_BYTES);
@@ -60,6 +104,12 @@ final class PageDecompressor {
         }
       }
     } else {
+      decompressBlock(codec, source, compressedBytes, pageBytes, target);
+    }
+  }
+
+  private static void decompressBlock(
+      CompressionCodec codec, ByteInput source, int compressedBytes, int pageBytes, ByteInput target) {
       int offset = source.consumeBytes(compressedBytes);
       byte[] input = source.getBuffer();
       byte[] output = target.resetToLength(pageBytes);
@@ -75,7 +125,6 @@ final class PageDecompressor {
         throw new MalformedParquetException(
             "page has byte_count=%d, expected %d".formatted(byteCount, pageBytes));
       }
-    }
   }
 
   private static boolean isStreamed(CompressionCodec codec, int pageBytes, ByteInput source) {
@@ -98,6 +147,11 @@ final class PageDecompressor {
     return !isSingleSegment && 1L << windowLog <= ZSTD_STREAM_STATE_BYTES;
   }
 
+  private static boolean hasZstdChecksum(ByteInput source) {
+    int offset = source.requireBytes(Integer.BYTES + 1) + Integer.BYTES;
+    return (source.getBuffer()[offset] & 0x04) != 0;
+  }
+
   private InputStream openStream(CompressionCodec codec, ByteInput source, int compressedBytes)
       throws IOException {
     InputStream compressed =
@@ -105,10 +159,6 @@ final class PageDecompressor {
     return switch (codec) {
       case GZIP -> new GZIPInputStream(compressed, 8192);
       case BROTLI -> new BrotliInputStream(compressed);
-      case SNAPPY -> {
-        streamBudget.reserveAtLeast(SnappyPageStream.BUFFER_BYTES);
-        yield new SnappyPageStream(source, compressedBytes);
-      }
       case LZ4_RAW -> new BlockLZ4CompressorInputStream(compressed);
       case ZSTD -> {
         streamBudget.reserveAtLeast(ZSTD_STREAM_STATE_BYTES);

@@ -2,9 +2,10 @@ package io.sluice.storage.parquet;
 
 import io.sluice.runtime.error.QueryException;
 import io.sluice.storage.store.MemoryBudget;
+import io.sluice.storage.store.ObjectStream;
 import io.sluice.storage.store.ReadableObject;
 import java.io.IOException;
-import java.io.InputStream;
+import java.util.function.Supplier;
 import java.util.zip.CRC32;
 import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.Encoding;
@@ -35,7 +36,7 @@ final class PageReader {
       MemoryBudget budget) {
     this.object = object;
     this.leaf = leaf;
-    this.decompressor = new PageDecompressor(budget);
+    this.decompressor = new PageDecompressor(buffers, budget);
     this.chunkInput = new ByteInput(buffers, budget);
     this.valueInput = new ByteInput(buffers, budget);
     this.repetitionInput = new ByteInput(buffers, budget);
@@ -84,7 +85,14 @@ final class PageReader {
       pageBytes -= levelBytes;
       pageCodec = page.isIs_compressed() ? codec : CompressionCodec.UNCOMPRESSED;
     }
-    decompressor.decompressPage(pageCodec, chunkInput, compressedBytes, pageBytes, valueInput);
+    long position = chunkEnd - chunkInput.getRemainingBytes();
+    int length = compressedBytes;
+    Supplier<ByteInput> rereader = () -> rereadBytes(position, length);
+    if (!header.isSetCrc()) {
+      decompressor.verifyStream(pageCodec, chunkInput, compressedBytes, pageBytes, rereader);
+    }
+    decompressor.decompressPage(
+        pageCodec, chunkInput, compressedBytes, pageBytes, rereader, valueInput);
     if (header.getType() == PageType.DATA_PAGE) {
       var page = header.getData_page_header();
       moveLevels(leaf.repetitionLevel(), page.getRepetition_level_encoding(), repetitionInput);
@@ -122,10 +130,7 @@ final class PageReader {
     } else {
       // The page is read twice, because a scan may use its first values and never read the rest.
       int windowBytes = object.getPreferredReadBytes();
-      checksumInput.resetToStream(
-          new ObjectStream(object, chunkEnd - chunkInput.getRemainingBytes()),
-          compressedBytes,
-          windowBytes);
+      rereadBytes(chunkEnd - chunkInput.getRemainingBytes(), compressedBytes);
       while (checksumInput.getRemainingBytes() > 0) {
         int length = (int) Math.min(windowBytes, checksumInput.getRemainingBytes());
         int offset = checksumInput.consumeBytes(length);
@@ -138,33 +143,9 @@ final class PageReader {
     }
   }
 
-  /** The bytes of an object from a position onwards. {@link ByteInput} bounds the reads. */
-  private static final class ObjectStream extends InputStream {
-    private final ReadableObject object;
-    private long position;
-
-    ObjectStream(ReadableObject object, long position) {
-      this.object = object;
-      this.position = position;
-    }
-
-    @Override
-    public int read() {
-      byte[] next = new byte[1];
-      return read(next, 0, 1) == 1 ? next[0] & 0xFF : -1;
-    }
-
-    @Override
-    public int read(byte[] target, int offset, int length) {
-      object.readFully(position, target, offset, length);
-      position += length;
-      return length;
-    }
-
-    @Override
-    public long skip(long length) {
-      position += length;
-      return length;
-    }
+  private ByteInput rereadBytes(long position, int length) {
+    checksumInput.resetToStream(
+        new ObjectStream(object, position), length, object.getPreferredReadBytes());
+    return checksumInput;
   }
 }

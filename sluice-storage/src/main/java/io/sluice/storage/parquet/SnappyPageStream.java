@@ -1,14 +1,17 @@
 package io.sluice.storage.parquet;
 
 import io.sluice.columnar.LittleEndian;
+import java.io.IOException;
 import java.io.InputStream;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decompresses one raw Snappy block as it is read. Aircompressor needs the whole block in memory,
  * and the stream of Commons Compress is over ten times slower than this one.
  */
 final class SnappyPageStream extends InputStream {
-  /** Compressors work on fragments of this size, so no copy reaches further back. */
+  /** Most compressors work on fragments of this size, so that no copy reaches further back. */
   private static final int HISTORY_BYTES = 64 << 10;
 
   private static final int MAX_COPY_BYTES = 64;
@@ -18,25 +21,36 @@ final class SnappyPageStream extends InputStream {
   static final int BUFFER_BYTES = FILL_LIMIT + MAX_COPY_BYTES + Long.BYTES;
 
   private final ByteInput source;
+  private final Supplier<InputStream> wholePageReader;
   private final long sourceEndBytes;
   private final byte[] output = new byte[BUFFER_BYTES];
   private int position;
   private int limit;
   private long pendingLiteralBytes;
 
-  SnappyPageStream(ByteInput source, int compressedBytes) {
+  /** The number of bytes that precede {@link #output}. */
+  private long discardedBytes;
+
+  /** Serves all further reads once a copy has reached beyond the history. */
+  private @Nullable InputStream wholePage;
+
+  private boolean hasDistantCopy;
+
+  /** The {@code wholePageReader} decompresses the same block at once. */
+  SnappyPageStream(ByteInput source, int compressedBytes, Supplier<InputStream> wholePageReader) {
+    this.wholePageReader = wholePageReader;
     this.source = source;
     this.sourceEndBytes = source.getRemainingBytes() - compressedBytes;
     source.readVarint();
   }
 
   @Override
-  public int read() {
+  public int read() throws IOException {
     return position < limit || fillOutput() ? output[position++] & 0xFF : -1;
   }
 
   @Override
-  public int read(byte[] target, int offset, int length) {
+  public int read(byte[] target, int offset, int length) throws IOException {
     if (length > 0 && position == limit && !fillOutput()) {
       return -1;
     }
@@ -46,16 +60,24 @@ final class SnappyPageStream extends InputStream {
     return byteCount;
   }
 
-  private boolean fillOutput() {
+  private boolean fillOutput() throws IOException {
     position = Math.min(limit, HISTORY_BYTES);
+    discardedBytes += limit - position;
     System.arraycopy(output, limit - position, output, 0, position);
     limit = position;
-    while (limit < FILL_LIMIT && source.getRemainingBytes() > sourceEndBytes) {
+    while (limit < FILL_LIMIT && !hasDistantCopy && source.getRemainingBytes() > sourceEndBytes) {
       if (pendingLiteralBytes > 0) {
         appendLiteral();
       } else {
         decodeElements();
       }
+    }
+    if (hasDistantCopy) {
+      if (wholePage == null) {
+        wholePage = wholePageReader.get();
+        wholePage.skipNBytes(discardedBytes + position);
+      }
+      limit = position + wholePage.readNBytes(output, position, FILL_LIMIT - position);
     }
     return limit > position;
   }
@@ -114,8 +136,9 @@ final class SnappyPageStream extends InputStream {
 
   private void appendCopy(long distance, int length) {
     if (distance == 0 || distance > limit) {
-      throw new MalformedParquetException(
-          "Snappy copy has distance=%d with window_bytes=%d".formatted(distance, limit));
+      // The decompressor of the whole page tells a valid distance from a damaged one.
+      hasDistantCopy = true;
+      return;
     }
     int start = limit - (int) distance;
     if (distance >= Long.BYTES) {

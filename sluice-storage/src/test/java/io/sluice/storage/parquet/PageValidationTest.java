@@ -2,6 +2,7 @@ package io.sluice.storage.parquet;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.github.luben.zstd.ZstdOutputStream;
 import io.airlift.compress.v3.lz4.Lz4Compressor;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.storage.CatalogFixture;
@@ -13,6 +14,8 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Random;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -57,9 +60,10 @@ class PageValidationTest extends CatalogFixture {
     assertCorrupt("crc=");
   }
 
-  @Test
-  void verifiesChecksumOfGzip() throws IOException {
-    byte[] page = encodeSequence(100);
+  @ParameterizedTest
+  @ValueSource(ints = {100, 700_000})
+  void verifiesChecksumOfGzip(int valueCount) throws IOException {
+    byte[] page = encodeSequence(valueCount);
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     try (GZIPOutputStream gzip =
         new GZIPOutputStream(output) {
@@ -70,13 +74,64 @@ class PageValidationTest extends CatalogFixture {
       gzip.write(page);
     }
     byte[] compressed = output.toByteArray();
-    compressed[compressed.length / 2] ^= 1;
-    writeFile(
-        Type.INT64,
-        CompressionCodec.GZIP,
-        createHeader(Encoding.PLAIN, 100, page.length),
-        compressed);
+    PageHeader header = createHeader(Encoding.PLAIN, valueCount, page.length);
+    writeFile(Type.INT64, CompressionCodec.GZIP, header, compressed);
+    assertThat(refreshAndScan(openCatalog(), "value", "value=7")).containsExactly("7");
+    compressed[100] ^= 1;
+    writeFile(Type.INT64, CompressionCodec.GZIP, header, compressed);
     assertCorrupt("GZIP");
+  }
+
+  @Test
+  void verifiesChecksumOfLargeZstdPage() throws IOException {
+    byte[] page = new byte[Long.BYTES * 700_000];
+    new Random(1).nextBytes(page);
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    try (ZstdOutputStream zstd = new ZstdOutputStream(output, 1).setChecksum(true)) {
+      zstd.write(page);
+    }
+    byte[] compressed = output.toByteArray();
+    PageHeader header = createHeader(Encoding.PLAIN, 700_000, page.length);
+    writeFile(Type.INT64, CompressionCodec.ZSTD, header, compressed);
+    assertThat(refreshAndScan(openCatalog(), "value", "value=7")).isEmpty();
+    compressed[100] ^= 1;
+    writeFile(Type.INT64, CompressionCodec.ZSTD, header, compressed);
+    assertCorrupt("checksum");
+  }
+
+  /** The page has a literal, a copy of its first value, and a literal of one further value. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void readsSnappyCopyFromStartOfLargePage(boolean isValid) throws IOException {
+    byte[] literal = encodeSequence(700_000);
+    int pageBytes = literal.length + 2 * Long.BYTES;
+    ByteBuffer block = ByteBuffer.allocate(literal.length + 23).order(ByteOrder.LITTLE_ENDIAN);
+    for (int shift = 0; shift < 28; shift += 7) {
+      block.put((byte) (((pageBytes >>> shift) & 0x7F) | (shift < 21 ? 0x80 : 0)));
+    }
+    block.put((byte) (63 << 2)).putInt(literal.length - 1).put(literal);
+    block.put((byte) ((7 << 2) | 3)).putInt(literal.length + (isValid ? 0 : 1));
+    block.put((byte) (7 << 2)).putLong(-1);
+    PageHeader header = createHeader(Encoding.PLAIN, 700_002, pageBytes);
+    writeFile(Type.INT64, CompressionCodec.SNAPPY, header, block.array());
+    if (isValid) {
+      assertThat(refreshAndScan(openCatalog(), "value")).hasSize(700_002).startsWith("-1", "0", "0", "1");
+    } else {
+      assertCorrupt("corrupt");
+    }
+  }
+
+  @Test
+  void refusesJsonMemberThatWouldAddMembers() throws Exception {
+    Path path =
+        files.writeFile(
+            "t/a.parquet",
+            "SELECT {'a': '[1,\"b\",2]'::JSON} AS value",
+            "COMPRESSION uncompressed");
+    assertThat(refreshAndScan(openCatalog(), "value")).containsExactly("{\"a\":[1,\"b\",2]}");
+    String content = Files.readString(path, StandardCharsets.ISO_8859_1);
+    Files.writeString(path, content.replace("[1,\"b\",2]", " 1,\"b\":2 "), StandardCharsets.ISO_8859_1);
+    assertCorrupt("not JSON");
   }
 
   @Test
