@@ -26,22 +26,38 @@ final class NestedTypeMerger {
     } else if (!left.fields().isEmpty() && !right.fields().isEmpty()) {
       return mergeStructs(left, right);
     } else if (left.element() != null && right.element() != null) {
-      if (left.keyType() != null && right.keyType() != null) {
-        DataType keyType = TypeWidening.findCommonType(left.keyType(), right.keyType());
-        return keyType == null
-            ? null
-            : NestedType.createMap(keyType, mergeMembers(left.element(), right.element()));
-      }
-      NestedType element = mergeTypes(left.element(), right.element());
-      return element == null || left.keyType() != null || right.keyType() != null
-          ? null
-          : NestedType.createList(element);
+      NestedType merged = mergeCollections(left, left.element(), right, right.element());
+      return merged != null ? merged : lacksValues(right) ? left : lacksValues(left) ? right : null;
     }
     DataType type =
         left.containsObjects() || right.containsObjects()
             ? null
             : TypeWidening.findCommonType(left.type(), right.type());
     return type == null ? null : NestedType.createScalar(type);
+  }
+
+  private static @Nullable NestedType mergeCollections(
+      NestedType left, NestedType leftElement, NestedType right, NestedType rightElement) {
+    if (left.keyType() != null && right.keyType() != null) {
+      DataType keyType = TypeWidening.findCommonType(left.keyType(), right.keyType());
+      return keyType == null
+          ? null
+          : NestedType.createMap(keyType, mergeMembers(leftElement, rightElement));
+    }
+    NestedType element = mergeTypes(leftElement, rightElement);
+    return element == null || left.keyType() != null || right.keyType() != null
+        ? null
+        : NestedType.createList(element);
+  }
+
+  /** Returns whether all scalars in {@code type} are of the null type, as in an empty list. */
+  private static boolean lacksValues(NestedType type) {
+    return type.element() != null
+        ? (type.keyType() == null || type.keyType().equals(DataType.UNKNOWN))
+            && lacksValues(type.element())
+        : isNullType(type)
+            || (!type.fields().isEmpty()
+                && type.fields().values().stream().allMatch(NestedTypeMerger::lacksValues));
   }
 
   /**
@@ -63,7 +79,7 @@ final class NestedTypeMerger {
       NestedType element = fillNullTypes(type.element(), declared.element());
       return type.keyType() == null
           ? NestedType.createList(element)
-          : NestedType.createMap(type.keyType(), element);
+          : NestedType.createMap(fillKeyType(type.keyType(), declared.keyType()), element);
     } else if (type.fields().isEmpty()) {
       return isNullType(type) && declared.element() == null && declared.fields().isEmpty()
           ? declared
@@ -81,7 +97,7 @@ final class NestedTypeMerger {
       NestedType element = resolveNullTypes(type.element());
       return type.keyType() == null
           ? NestedType.createList(element)
-          : NestedType.createMap(type.keyType(), element);
+          : NestedType.createMap(fillKeyType(type.keyType(), DataType.TEXT), element);
     } else if (type.fields().isEmpty()) {
       return isNullType(type) ? TEXT : type;
     }
@@ -117,6 +133,10 @@ final class NestedTypeMerger {
   /** Structs and maps are JSON, in which any value can be read as text. */
   private static NestedType mergeMembers(NestedType left, NestedType right) {
     return Objects.requireNonNullElse(mergeTypes(left, right), TEXT);
+  }
+
+  private static DataType fillKeyType(DataType keyType, @Nullable DataType declared) {
+    return keyType.equals(DataType.UNKNOWN) && declared != null ? declared : keyType;
   }
 
   private static boolean isNullType(NestedType type) {

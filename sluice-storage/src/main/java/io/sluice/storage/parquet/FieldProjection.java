@@ -38,6 +38,15 @@ public sealed interface FieldProjection {
     }
   }
 
+  /** A list or map whose stored type does not fit the table's. Any element is an error. */
+  record OnlyEmpty(DataType type, ParquetField.Repeated field, boolean isMap)
+      implements FieldProjection {
+    @Override
+    public List<ParquetField.Primitive> listLeaves() {
+      return field.listLeaves().subList(0, 1);
+    }
+  }
+
   /** A struct member that the file lacks. */
   record Constant(DataType type, Value value) implements FieldProjection {
     @Override

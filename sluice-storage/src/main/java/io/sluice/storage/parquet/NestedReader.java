@@ -97,6 +97,10 @@ final class NestedReader implements ColumnReader {
         appendValue(list.element(), depth + 1, elements);
       }
       ArrayCodec.appendArray(elements, 0, elements.getRowCount(), (BytesVector) target);
+    } else if (field instanceof FieldProjection.OnlyEmpty list && !list.isMap()) {
+      skipEmpty(list);
+      FlatVector elements = requireNonNull(list.type().element()).createVector();
+      ArrayCodec.appendArray(elements, 0, 0, (BytesVector) target);
     } else {
       writeJson(field, depth);
       json.moveTo((BytesVector) target);
@@ -112,11 +116,17 @@ final class NestedReader implements ColumnReader {
     switch (field) {
       case FieldProjection.Constant constant -> json.writeScalar(field.type(), constant.value());
       case FieldProjection.Scalar scalar -> json.writeScalar(field.type(), readValue(scalar));
-      case FieldProjection.OnlyNull member ->
-          throw new QueryException(
-              SqlState.DATATYPE_MISMATCH,
-              "a member of type %s cannot hold the values of type %s"
-                  .formatted(member.type(), member.field().buildNestedType()));
+      case FieldProjection.OnlyNull member -> throw createMismatch(member, member.field());
+      case FieldProjection.OnlyEmpty collection -> {
+        skipEmpty(collection);
+        if (collection.isMap()) {
+          json.startObject();
+          json.endObject();
+        } else {
+          json.startArray();
+          json.endArray();
+        }
+      }
       case FieldProjection.Struct struct -> writeStruct(struct, depth);
       case FieldProjection.Repeated map when map.key() != null -> {
         FieldProjection.Scalar key = requireNonNull(map.key());
@@ -135,6 +145,19 @@ final class NestedReader implements ColumnReader {
         json.endArray();
       }
     }
+  }
+
+  private void skipEmpty(FieldProjection.OnlyEmpty collection) {
+    if (!skipIfBelowLevel(collection, collection.field().definitionLevel() + 1)) {
+      throw createMismatch(collection, collection.field());
+    }
+  }
+
+  private static QueryException createMismatch(FieldProjection projection, ParquetField field) {
+    return new QueryException(
+        SqlState.DATATYPE_MISMATCH,
+        "a member of type %s cannot hold the values of type %s"
+            .formatted(projection.type(), field.buildNestedType()));
   }
 
   private void writeStruct(FieldProjection.Struct struct, int depth) {
@@ -173,6 +196,8 @@ final class NestedReader implements ColumnReader {
       case FieldProjection.Constant constant -> constant.value().isNull();
       case FieldProjection.OnlyNull member ->
           skipIfBelowLevel(field, member.field().definitionLevel());
+      case FieldProjection.OnlyEmpty collection ->
+          skipIfBelowLevel(field, collection.field().definitionLevel());
       case FieldProjection.Scalar scalar ->
           skipIfBelowLevel(field, scalar.field().definitionLevel());
       case FieldProjection.Struct struct ->

@@ -122,11 +122,15 @@ final class SchemaParser {
     if (node.children().size() > 1 || !entries.isRepeated() || !isCollection(element)) {
       return parseStruct(node, definitionLevel, repetitionLevel);
     }
-    boolean isMap = !isList(element) && entries.children().size() == 2;
     ParquetField entry =
         isElementWrapper(node, entries)
             ? parseField(entries.children().getFirst(), definitionLevel + 1, repetitionLevel + 1)
             : parseValue(entries, definitionLevel + 1, repetitionLevel + 1);
+    // A JSON object has only scalar keys, so any other map is the list of its entries.
+    boolean isMap =
+        !isList(element)
+            && entries.children().size() == 2
+            && entries.children().getFirst().children().isEmpty();
     return new ParquetField.Repeated(definitionLevel, repetitionLevel + 1, isMap, entry);
   }
 

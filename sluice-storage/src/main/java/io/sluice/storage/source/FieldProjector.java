@@ -26,7 +26,10 @@ record FieldProjector(BitSet nullLeaves) {
       case ParquetField.Primitive leaf -> projectLeaf(leaf, target);
       case ParquetField.Struct struct ->
           target.fields().isEmpty() ? null : projectStruct(struct, target, identity);
-      case ParquetField.Repeated repeated -> projectRepeated(repeated, target, identity);
+      case ParquetField.Repeated repeated ->
+          projectRepeated(repeated, target, identity) instanceof FieldProjection projection
+              ? projection
+              : projectEmpty(repeated, target);
     };
   }
 
@@ -102,6 +105,15 @@ record FieldProjector(BitSet nullLeaves) {
       members.put(entry.getKey(), member);
     }
     return new FieldProjection.Struct(struct, members);
+  }
+
+  private @Nullable FieldProjection projectEmpty(ParquetField.Repeated field, NestedType target) {
+    return target.element() != null
+            && !field.listLeaves().isEmpty()
+            && field.listLeaves().stream()
+                .allMatch(leaf -> leaf.isNullType() || nullLeaves.get(leaf.leafIndex()))
+        ? new FieldProjection.OnlyEmpty(target.type(), field, target.keyType() != null)
+        : null;
   }
 
   private @Nullable FieldProjection projectRepeated(

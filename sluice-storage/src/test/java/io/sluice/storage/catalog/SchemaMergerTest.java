@@ -137,6 +137,34 @@ class SchemaMergerTest extends CatalogFixture {
     assertThat(catalog.getSnapshot().findTable("t").getColumns()).isEqualTo(columns);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '|',
+      value = {
+        "[1];[]::STRUCT(a INTEGER)[];{1};{}",
+        "[1];[]::VARCHAR[][];{1};{}",
+        "[1];MAP {}::MAP(VARCHAR, VARCHAR);{1};{}",
+        "MAP {1: 2};MAP {}::MAP(VARCHAR, VARCHAR);{\"1\":2};{}",
+        "MAP {1: 2};[]::VARCHAR[];{\"1\":2};{}",
+        "{'x': [1]};{'x': []::DATE[][]};{\"x\":[1]};{\"x\":[]}"
+      })
+  void fitsEmptyCollectionToAnyOther(
+      String filled, String empty, String expectedFilled, String expectedEmpty) throws Exception {
+    files.writeFile("t/a.parquet", "SELECT %s AS items".formatted(filled));
+    files.writeFile(
+        "t/b.parquet", "SELECT if(i < 2, %s, NULL) AS items FROM range(3) t(i)".formatted(empty));
+    assertThat(refreshAndScan(openCatalog(), "items"))
+        .containsExactlyInAnyOrder(expectedFilled, expectedEmpty, expectedEmpty, "");
+  }
+
+  @Test
+  void readsMapWithNestedKeysAsListOfEntries() throws Exception {
+    files.writeFile("t/a.parquet", "SELECT {'counts': MAP {{'a': 1}: 2}} AS point");
+    assertThat(refreshAndScan(openCatalog(), "point"))
+        .containsExactly("{\"counts\":[{\"key\":{\"a\":1},\"value\":2}]}");
+  }
+
   @Test
   void readsFloatingPointTenantsBesideUnsignedOnes() throws Exception {
     files.writeFile("t/a.parquet", "SELECT 18446744073709551615::UBIGINT AS tenant_id");
