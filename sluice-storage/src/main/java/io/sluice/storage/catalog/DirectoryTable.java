@@ -49,6 +49,7 @@ final class DirectoryTable {
   private final ObjectStore store;
   private final DirectoryListing<FileState> listing;
   private final NullColumnResolver nullColumns;
+  private final BackgroundHasher hasher;
   private boolean isFirstListing = true;
   private boolean isStateStale;
   private TableState state = TableState.EMPTY;
@@ -83,11 +84,13 @@ final class DirectoryTable {
     this.context = context;
     this.store = context.footers().getStore();
     this.nullColumns = new NullColumnResolver(context);
+    this.hasher = new BackgroundHasher(store);
     this.listing = new DirectoryListing<>(context, store);
   }
 
   /** Lists the table's directory. If this throws, the next call repeats the unfinished work. */
   TableState refreshState() {
+    hasher.hashObjects(listing.streamUndeferredFiles().filter(this::lacksHash).map(ListedFile::getObject));
     Set<ListedFile<FileState>> observedFiles = ConcurrentHashMap.newKeySet();
     readChanges(observedFiles);
     long deadlineNanos = System.nanoTime() + OBSERVATION_TIMEOUT.toNanos();
@@ -149,11 +152,16 @@ final class DirectoryTable {
           incomplete.hasVanished() || context.clock().getNanos() - incomplete.deadlineNanos() >= 0;
       case Included(_, TableFile.Unreadable unreadable, _) ->
           TableFile.isTransient(unreadable.failure());
-      case Included(_, TableFile.Parsed parsed, _) -> !store.isIdentified(parsed.object());
+      case Included _ -> lacksHash(file) && hasher.isHashed(file.getObject());
       case Skipped(_, Long checkNanos, _) when checkNanos != null ->
           context.clock().getNanos() - checkNanos >= 0;
       default -> false;
     };
+  }
+
+  private boolean lacksHash(ListedFile<FileState> file) {
+    return file.state instanceof Included(_, TableFile.Parsed parsed, _)
+        && !store.isIdentified(parsed.object());
   }
 
   private FileState readState(

@@ -11,6 +11,7 @@ import io.sluice.storage.CatalogFixture;
 import io.sluice.storage.TestWorker;
 import io.sluice.storage.store.LocationRedactor;
 import java.net.URI;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -18,6 +19,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -266,6 +268,26 @@ class DirectoryTableTest extends CatalogFixture {
     assertThat(warning.formatMessage("t", true)).contains("file_count=1", "b.part");
     assertThat(warning.formatMessage("t", false)).doesNotContain("b.part");
     assertThat(openCatalog().getSnapshot().getWarnings()).containsEntry("t", warning);
+  }
+
+  /** The file is sparse. It is truncated at the end, which stops its hashing. */
+  @Test
+  void keepsRefreshingWhileFilesAreHashedForAnotherCopy() throws Exception {
+    Path path = files.writeFile("t/part=1/a.parquet", "SELECT 1 AS id");
+    byte[] content = Files.readAllBytes(path);
+    try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
+      file.seek(1L << 40);
+      file.write(content);
+      RefreshingCatalog catalog = openCatalog();
+      catalog.addReaderOrigin("another copy");
+      files.writeFile("t/part=2/b.parquet", "SELECT 2 AS id");
+      try {
+        CompletableFuture.runAsync(catalog::refreshSnapshot).get(30, TimeUnit.SECONDS);
+        assertThat(scanTable(catalog.getSnapshot(), "id", "part=2")).containsExactly("2");
+      } finally {
+        file.setLength(0);
+      }
+    }
   }
 
   @Test
