@@ -4,8 +4,7 @@ Found by a model that tested the system independently. A position delete file of
 
 **Cause.** A worker resolves the deletes of a manifest's files together, and the coordinator read no delete file.
 
-**Fix.** A refresh reads each new delete file once, and only the footer of one above 1 MB. If that fails, the data files to which it applies are unreadable. The
-time was not measured. A damaged page of a larger file, or damage after the check, is found only by a worker, and still fails the queries of the neighboring
-files.
+**Fix.** A refresh reads each new delete file once. Of one above 1 MB it reads the footer, and a thread then decodes its pages. If that fails, the data files to which it applies are unreadable. The
+time was not measured. Before the check has ended, or if the damage comes after it, a worker finds it, and the queries of the neighboring files fail too.
 
-**Test.** `IcebergTableTest.limitsDamagedDeleteFileToItsPartition`.
+**Test.** `IcebergTableTest.limitsDamagedDeleteFileToItsPartition` and `limitsDamagedPageOfLargeDeleteFileToItsPartitionUntilItIsRestored`.

@@ -43,9 +43,14 @@ final class DirectoryNamespace implements TableNamespace {
   @Override
   public Supplier<TableState> createReader(String name, TableContext context) {
     MetadataDirectory metadataDirectory =
-        new MetadataDirectory(store, context.location(), guessesIcebergVersion);
+        new MetadataDirectory(
+            store,
+            context.location(),
+            guessesIcebergVersion,
+            context.footers().getParseMemory(),
+            context.reservation()::setMetadataBytes);
     DirectoryTable directoryTable = new DirectoryTable(context);
-    IcebergTable icebergTable = new IcebergTable(context);
+    IcebergTable icebergTable = new IcebergTable(context, true);
     return () -> {
       MetadataDirectory.Selection current = metadataDirectory.findCurrentMetadata();
       if (current == null) {

@@ -90,7 +90,8 @@ final class DirectoryTable {
 
   /** Lists the table's directory. If this throws, the next call repeats the unfinished work. */
   TableState refreshState() {
-    hasher.hashObjects(listing.streamUndeferredFiles().filter(this::lacksHash).map(ListedFile::getObject));
+    hasher.hashObjects(
+        listing.streamUndeferredFiles().filter(this::lacksHash).map(ListedFile::getObject));
     Set<ListedFile<FileState>> observedFiles = ConcurrentHashMap.newKeySet();
     readChanges(observedFiles);
     long deadlineNanos = System.nanoTime() + OBSERVATION_TIMEOUT.toNanos();

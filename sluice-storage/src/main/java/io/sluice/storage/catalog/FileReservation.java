@@ -29,6 +29,7 @@ final class FileReservation {
   private long deleteCount;
   private long boundCount;
   private long summaryCount;
+  private long metadataBytes;
 
   FileReservation(String tableLocation, MemoryPool pool) {
     this.tableLocation = tableLocation;
@@ -54,6 +55,18 @@ final class FileReservation {
     resizeMemory(fileCount, deleteCount, boundCount, count);
   }
 
+  /** Sets the size of a table format's parsed metadata. */
+  synchronized void setMetadataBytes(long byteCount) {
+    long previousBytes = metadataBytes;
+    metadataBytes = byteCount;
+    try {
+      resizeMemory(fileCount, deleteCount, boundCount, summaryCount);
+    } catch (QueryException refusal) {
+      metadataBytes = previousBytes;
+      throw refusal;
+    }
+  }
+
   /**
    * Reserves the interned {@code schema}, unless another file has it. After a refusal, {@link
    * #retainSchemas} must precede the next setter.
@@ -76,6 +89,7 @@ final class FileReservation {
 
   synchronized void releaseMemory() {
     retainSchemas(Stream.empty());
+    metadataBytes = 0;
     resizeMemory(0, 0, 0, 0);
   }
 
@@ -84,7 +98,8 @@ final class FileReservation {
     long columnBytes =
         newBoundCount * BYTES_PER_BOUND
             + newSummaryCount * BYTES_PER_SUMMARY
-            + schemas.getByteCount();
+            + schemas.getByteCount()
+            + metadataBytes;
     if (!memory.tryResize(
         newFileCount * BYTES_PER_FILE + newDeleteCount * BYTES_PER_DELETE + columnBytes)) {
       throw new QueryException(

@@ -1,6 +1,7 @@
 package io.sluice.storage.catalog;
 
 import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
 import io.sluice.storage.iceberg.CompactionDelay;
 import io.sluice.storage.iceberg.IcebergFile;
 import io.sluice.storage.iceberg.IcebergFileLister;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class IcebergTable {
   private final TableContext context;
   private final IcebergFileLister lister;
-  private final CompactionDelay compactionDelay = new CompactionDelay();
+  private final CompactionDelay compactionDelay;
   private final DeleteFileChecker deleteFileChecker;
   private IdentityHashMap<IcebergFile, TableFile> knownFiles = new IdentityHashMap<>();
   private TableState state = TableState.EMPTY;
@@ -34,7 +35,9 @@ final class IcebergTable {
   /** What {@link #state} was built from, or null if building it again may give another result. */
   private @Nullable IcebergVersion builtVersion;
 
-  IcebergTable(TableContext context) {
+  /** For {@code hasRecentSnapshots}, see {@link CompactionDelay}. */
+  IcebergTable(TableContext context, boolean hasRecentSnapshots) {
+    this.compactionDelay = new CompactionDelay(hasRecentSnapshots);
     this.context = context;
     this.deleteFileChecker = new DeleteFileChecker(context.footers());
     this.lister = new IcebergFileLister(context.footers().getStore(), context.tenantColumn());
@@ -70,7 +73,9 @@ final class IcebergTable {
                   files.subList(0, fileCount),
                   files.subList(fileCount, files.size()));
       builtVersion =
-          fileCount < files.size() || files.stream().anyMatch(IcebergTable::needsReading)
+          fileCount < files.size()
+                  || deleteFileChecker.hasPendingChecks()
+                  || files.stream().anyMatch(IcebergTable::needsReading)
               ? null
               : version;
     }
@@ -176,8 +181,10 @@ final class IcebergTable {
         : new TableFile.Parsed(readable.summary().withOverlay(file.overlay()), readable.schema());
   }
 
+  /** A damaged file keeps its version if it is restored from a backup. */
   private static boolean needsReading(TableFile file) {
     return file instanceof TableFile.Unreadable unreadable
-        && TableFile.isTransient(unreadable.failure());
+        && (TableFile.isTransient(unreadable.failure())
+            || unreadable.failure().getSqlState() == SqlState.DATA_CORRUPTED);
   }
 }

@@ -18,7 +18,7 @@ record RestNamespace(RestCatalogClient client) implements TableNamespace {
 
   @Override
   public Supplier<TableState> createReader(String name, TableContext context) {
-    IcebergTable table = new IcebergTable(context);
+    IcebergTable table = new IcebergTable(context, false);
     return () -> table.refreshState(client.loadMetadata(name));
   }
 

@@ -32,7 +32,9 @@ public final class CompactionDelay {
   /** A query that finds an input file deleted forces refreshes, and has more retries than this. */
   private static final int MAX_LISTING_COUNT = 3;
 
+  private final boolean hasRecentSnapshots;
   private @Nullable IcebergVersion listedVersion;
+  private @Nullable Snapshot listedSnapshot;
   private @Nullable Compaction compaction;
   private int listingCount;
 
@@ -46,6 +48,15 @@ public final class CompactionDelay {
   private record Compaction(
       List<IcebergFile> filesBefore, List<IcebergFile> filesAfter, long deadlineNanos) {}
 
+  /**
+   * Creates the delay of one table.
+   *
+   * @param hasRecentSnapshots false if a lookup of an earlier snapshot would load the whole history
+   */
+  public CompactionDelay(boolean hasRecentSnapshots) {
+    this.hasRecentSnapshots = hasRecentSnapshots;
+  }
+
   /** Lists the current snapshot of {@code metadata}. Blocks while {@code lister} runs. */
   public Listing listFiles(
       TableMetadata metadata,
@@ -54,6 +65,7 @@ public final class CompactionDelay {
       Function<@Nullable Snapshot, List<IcebergFile>> lister) {
     compaction = findCompaction(metadata, version, nanos, lister);
     listedVersion = version;
+    listedSnapshot = metadata.currentSnapshot();
     List<IcebergFile> files = lister.apply(metadata.currentSnapshot());
     if (compaction == null) {
       return new Listing(files, List.of());
@@ -74,7 +86,8 @@ public final class CompactionDelay {
     if (listedVersion == null || !isSuccessor(metadata, version, listedVersion)) {
       return null;
     }
-    for (Snapshot snapshot : SnapshotUtil.ancestorsOf(version.snapshotId(), metadata::snapshot)) {
+    for (Snapshot snapshot :
+        SnapshotUtil.ancestorsOf(version.snapshotId(), id -> findSnapshot(metadata, id))) {
       if (snapshot.snapshotId() == listedVersion.snapshotId()) {
         break;
       } else if (!DataOperations.APPEND.equals(snapshot.operation())) {
@@ -98,7 +111,7 @@ public final class CompactionDelay {
     listingCount = 0;
     try {
       return new Compaction(
-          lister.apply(metadata.snapshot(snapshot.parentId())),
+          lister.apply(findSnapshot(metadata, snapshot.parentId())),
           lister.apply(snapshot),
           nanos + MAX_DELAY.toNanos());
     } catch (QueryException _) {
@@ -107,13 +120,22 @@ public final class CompactionDelay {
     }
   }
 
-  private static boolean isSuccessor(
+  private @Nullable Snapshot findSnapshot(TableMetadata metadata, long snapshotId) {
+    return hasRecentSnapshots
+        ? metadata.snapshot(snapshotId)
+        : Stream.of(metadata.currentSnapshot(), listedSnapshot)
+            .filter(snapshot -> snapshot != null && snapshot.snapshotId() == snapshotId)
+            .findFirst()
+            .orElse(null);
+  }
+
+  private boolean isSuccessor(
       TableMetadata metadata, IcebergVersion version, IcebergVersion previous) {
     return metadata.currentSnapshot() != null
         && Objects.equals(version.tableUuid(), previous.tableUuid())
         && version.schema().equals(previous.schema())
         && SnapshotUtil.isAncestorOf(
-            version.snapshotId(), previous.snapshotId(), metadata::snapshot);
+            version.snapshotId(), previous.snapshotId(), id -> findSnapshot(metadata, id));
   }
 
   private static boolean isLargeCompaction(Snapshot snapshot) {

@@ -44,6 +44,7 @@ public final class IcebergFileLister {
       new Schema(Types.NestedField.optional(1, "snapshot_id", Types.LongType.get()));
 
   private final FileIO io;
+  private final FileIO deleteManifestIo;
   private final String tenantColumn;
   private final Map<ManifestKey, List<DataEntry>> dataManifests = new HashMap<>();
   private final Map<ManifestKey, List<DeleteIndex.Delete>> deleteManifests = new HashMap<>();
@@ -75,6 +76,7 @@ public final class IcebergFileLister {
 
   public IcebergFileLister(ObjectStore store, String tenantColumn) {
     this.io = new StoreFileIo(store);
+    this.deleteManifestIo = new StoreFileIo(store, true);
     this.tenantColumn = tenantColumn;
   }
 
@@ -119,7 +121,8 @@ public final class IcebergFileLister {
             deleteManifests,
             manifest ->
                 readEntries(
-                    ManifestFiles.readDeleteManifest(manifest, io, metadata.specsById()),
+                    ManifestFiles.readDeleteManifest(
+                        manifest, deleteManifestIo, metadata.specsById()),
                     file -> DeleteIndex.describeDelete(file, metadata, schema))));
     int tenantIndex = TableLayout.findTenantColumn(schema.columns(), tenantColumn);
     if (tenantIndex >= 0) {

@@ -4,19 +4,20 @@ import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.storage.store.ObjectStore;
 import io.sluice.storage.store.StoredObject;
+import io.sluice.storage.store.TransientMemory;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.apache.iceberg.TableMetadata;
-import org.apache.iceberg.TableMetadataParser;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +43,8 @@ public final class MetadataDirectory {
 
   private final ObjectStore store;
   private final StoreFileIo io;
+  private final MetadataReader reader;
+  private final LongConsumer retainedBytesListener;
   private final String location;
   private final boolean guessesVersion;
   private final Map<StoredObject, Header> headers = new ConcurrentHashMap<>();
@@ -59,8 +62,16 @@ public final class MetadataDirectory {
    * Creates the reader of one table.
    *
    * @param guessesVersion whether the highest version counts as committed, whatever its name
+   * @param retainedBytesListener receives the size of metadata before it is kept, and may refuse it
    */
-  public MetadataDirectory(ObjectStore store, String tableLocation, boolean guessesVersion) {
+  public MetadataDirectory(
+      ObjectStore store,
+      String tableLocation,
+      boolean guessesVersion,
+      TransientMemory parseMemory,
+      LongConsumer retainedBytesListener) {
+    this.reader = new MetadataReader(store, parseMemory);
+    this.retainedBytesListener = retainedBytesListener;
     this.guessesVersion = guessesVersion;
     this.store = store;
     this.io = new StoreFileIo(store);
@@ -201,12 +212,9 @@ public final class MetadataDirectory {
   private TableMetadata parseFile(MetadataFile file) {
     Map.Entry<StoredObject, TableMetadata> parsed = lastParsed;
     if (parsed == null || !parsed.getKey().equals(file.object())) {
-      parsed =
-          Map.entry(
-              file.object(),
-              StoreFileIo.readMetadata(
-                  file.object().location(),
-                  () -> TableMetadataParser.read(io.createInputFile(file.object()))));
+      MetadataReader.ParsedMetadata result = reader.readMetadata(file.object());
+      retainedBytesListener.accept(result.retainedBytes());
+      parsed = Map.entry(file.object(), result.metadata());
       lastParsed = parsed;
     }
     return parsed.getValue();

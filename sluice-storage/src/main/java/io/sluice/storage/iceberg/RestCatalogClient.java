@@ -43,6 +43,8 @@ public final class RestCatalogClient implements AutoCloseable {
     String[] parts = location.substring(SCHEME_PREFIX.length()).split("\\?", 2);
     properties.put("rest.client.connection-timeout-ms", TIMEOUT_MILLIS);
     properties.put("rest.client.socket-timeout-ms", TIMEOUT_MILLIS);
+    // The whole history of a table may not fit in memory.
+    properties.put("snapshot-loading-mode", "refs");
     // Every OAuth server renews a token for client credentials, but few support token exchange.
     properties.put(
         "token-exchange-enabled", Boolean.toString(System.getenv("ICEBERG_TOKEN") != null));
@@ -87,7 +89,7 @@ public final class RestCatalogClient implements AutoCloseable {
           "the Iceberg catalog refuses table \"%s\": %s".formatted(tableName, failure.getMessage()),
           failure);
     } catch (RuntimeException failure) {
-      throw ObjectStore.createIoError(uri, failure);
+      throw StoreFileIo.describeFailure(uri, failure);
     }
   }
 

@@ -5,8 +5,11 @@ import io.sluice.storage.store.ObjectStore;
 import io.sluice.storage.store.ReadableObject;
 import io.sluice.storage.store.StoredObject;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.iceberg.io.ByteBufferInputStream;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.InputFile;
@@ -17,10 +20,24 @@ import org.apache.iceberg.io.SeekableInputStream;
 final class StoreFileIo implements FileIO {
   private static final long serialVersionUID = 1;
 
+  /** The element type of {@code equality_ids} in the Avro schema of a manifest. */
+  private static final Pattern EQUALITY_ID_TYPE =
+      Pattern.compile("\\{[^{}]{0,100}\"element-id\"\\s*:\\s*136\\b[^{}]{0,100}}");
+
   private final transient ObjectStore store;
+  private final boolean readsDeleteManifests;
+
+  static {
+    AvroCodecs.registerCodecs();
+  }
 
   StoreFileIo(ObjectStore store) {
+    this(store, false);
+  }
+
+  StoreFileIo(ObjectStore store, boolean readsDeleteManifests) {
     this.store = store;
+    this.readsDeleteManifests = readsDeleteManifests;
   }
 
   @Override
@@ -33,7 +50,7 @@ final class StoreFileIo implements FileIO {
     return createInputFile(StoredObject.createImmutable(location, length));
   }
 
-  InputFile createInputFile(StoredObject object) {
+  private InputFile createInputFile(StoredObject object) {
     return new InputFile() {
       @Override
       public long getLength() {
@@ -42,7 +59,9 @@ final class StoreFileIo implements FileIO {
 
       @Override
       public SeekableInputStream newStream() {
-        return ByteBufferInputStream.wrap(ByteBuffer.wrap(readContent(object)));
+        byte[] content = readContent(object);
+        return ByteBufferInputStream.wrap(
+            ByteBuffer.wrap(readsDeleteManifests ? narrowEqualityIds(content) : content));
       }
 
       @Override
@@ -72,13 +91,42 @@ final class StoreFileIo implements FileIO {
     return Map.of();
   }
 
-  /** Metadata files are a few megabytes and are read to their end, so one request fetches each. */
+  /** Manifests are a few megabytes and are read to their end, so one request fetches each. */
   byte[] readContent(StoredObject object) {
     byte[] content = new byte[Math.toIntExact(object.size())];
     try (ReadableObject input = store.openObject(object)) {
       input.readFully(0, content, 0, content.length);
     }
     return content;
+  }
+
+  /**
+   * PyIceberg declares the ids as {@code long}, which iceberg-core cannot read. Avro encodes an
+   * {@code int} in the same way, so only the schema changes, and keeps its length.
+   */
+  private static byte[] narrowEqualityIds(byte[] manifest) {
+    Matcher matcher = EQUALITY_ID_TYPE.matcher(new String(manifest, StandardCharsets.ISO_8859_1));
+    while (matcher.find()) {
+      if (matcher.group().contains("\"items\"")) {
+        byte[] type =
+            matcher.group().replace("\"long\"", "\"int\" ").getBytes(StandardCharsets.ISO_8859_1);
+        System.arraycopy(type, 0, manifest, matcher.start(), type.length);
+        break;
+      }
+    }
+    return manifest;
+  }
+
+  /** Returns the error for a {@code failure} of iceberg-core to read from {@code location}. */
+  static QueryException describeFailure(String location, RuntimeException failure) {
+    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      if (String.valueOf(cause.getMessage()).startsWith("Cannot create expression literal")) {
+        return QueryException.createUnsupported(
+            "an Iceberg default value that is a struct, a list, a map or an explicit null, in \"%s\","
+                .formatted(location));
+      }
+    }
+    return ObjectStore.createIoError(location, failure);
   }
 
   /** Runs {@code reader}. Its failures count as transient: the file may still be being written. */
@@ -88,7 +136,7 @@ final class StoreFileIo implements FileIO {
     } catch (QueryException failure) {
       throw failure;
     } catch (RuntimeException failure) {
-      throw ObjectStore.createIoError(location, failure);
+      throw describeFailure(location, failure);
     }
   }
 }

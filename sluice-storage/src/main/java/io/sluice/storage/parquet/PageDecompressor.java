@@ -43,7 +43,8 @@ final class PageDecompressor {
    * Decompresses a streamed page once in advance if its codec has a checksum. That comes last, and
    * a scan may use the first values and never read the rest.
    *
-   * @param rereader returns the next {@code compressedBytes} of {@code source}, which stays as it is
+   * @param rereader returns the next {@code compressedBytes} of {@code source}, which stays as it
+   *     is
    */
   void verifyStream(
       CompressionCodec codec,
@@ -109,22 +110,25 @@ final class PageDecompressor {
   }
 
   private static void decompressBlock(
-      CompressionCodec codec, ByteInput source, int compressedBytes, int pageBytes, ByteInput target) {
-      int offset = source.consumeBytes(compressedBytes);
-      byte[] input = source.getBuffer();
-      byte[] output = target.resetToLength(pageBytes);
-      if (codec == CompressionCodec.LZ4
-          && decompressHadoopBlocks(ByteBuffer.wrap(input, offset, compressedBytes), output)
-              == pageBytes) {
-        return;
-      }
-      int byteCount =
-          createDecompressor(codec)
-              .decompress(input, offset, compressedBytes, output, 0, pageBytes);
-      if (byteCount != pageBytes) {
-        throw new MalformedParquetException(
-            "page has byte_count=%d, expected %d".formatted(byteCount, pageBytes));
-      }
+      CompressionCodec codec,
+      ByteInput source,
+      int compressedBytes,
+      int pageBytes,
+      ByteInput target) {
+    int offset = source.consumeBytes(compressedBytes);
+    byte[] input = source.getBuffer();
+    byte[] output = target.resetToLength(pageBytes);
+    if (codec == CompressionCodec.LZ4
+        && decompressHadoopBlocks(ByteBuffer.wrap(input, offset, compressedBytes), output)
+            == pageBytes) {
+      return;
+    }
+    int byteCount =
+        createDecompressor(codec).decompress(input, offset, compressedBytes, output, 0, pageBytes);
+    if (byteCount != pageBytes) {
+      throw new MalformedParquetException(
+          "page has byte_count=%d, expected %d".formatted(byteCount, pageBytes));
+    }
   }
 
   private static boolean isStreamed(CompressionCodec codec, int pageBytes, ByteInput source) {

@@ -41,7 +41,8 @@ public sealed interface ParquetField {
                           LinkedHashMap::new)));
       case Repeated map when map.isMap() ->
           NestedType.createMap(
-              isUntyped.test(map.getKey()) ? DataType.UNKNOWN : map.getKey().getDataType(), map.getValue().buildNestedType(isUntyped));
+              isUntyped.test(map.getKey()) ? DataType.UNKNOWN : map.getKey().getDataType(),
+              map.getValue().buildNestedType(isUntyped));
       case Repeated list -> NestedType.createList(list.element().buildNestedType(isUntyped));
     };
   }

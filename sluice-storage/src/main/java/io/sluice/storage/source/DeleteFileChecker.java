@@ -1,12 +1,20 @@
 package io.sluice.storage.source;
 
+import static java.util.Objects.requireNonNull;
+
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Gatherers;
 
 /**
@@ -16,11 +24,27 @@ import java.util.stream.Gatherers;
 public final class DeleteFileChecker {
   private static final int CONCURRENT_CHECKS = 32;
 
-  /** Of a larger Parquet file only the footer is read, because a refresh waits for the check. */
+  /** A refresh waits only for the footer of a larger Parquet file. */
   private static final long MAX_READ_BYTES = 1 << 20;
 
   private final FooterCache footers;
   private final Set<FileOverlay.DeleteFile> readableFiles = new HashSet<>();
+
+  private final Map<FileOverlay.DeleteFile, Future<Optional<QueryException>>> pageChecks =
+      new HashMap<>();
+
+  /** The large files whose last finished check has found a damaged page. */
+  private final Map<FileOverlay.DeleteFile, QueryException> pageFailures = new HashMap<>();
+
+  /** Decoding never yields the carrier of a virtual thread, which other refreshes need. */
+  private final ExecutorService pageCheckExecutor =
+      new ThreadPoolExecutor(
+          0,
+          1,
+          1,
+          TimeUnit.SECONDS,
+          new LinkedBlockingQueue<>(),
+          Thread.ofPlatform().daemon().name("sluice-delete-check").factory());
 
   public DeleteFileChecker(FooterCache footers) {
     this.footers = footers;
@@ -30,7 +54,8 @@ public final class DeleteFileChecker {
   public Map<FileOverlay.DeleteFile, QueryException> findFailures(
       Set<FileOverlay.DeleteFile> files, FileBinder binder) {
     readableFiles.retainAll(files);
-    Map<FileOverlay.DeleteFile, QueryException> failures = new HashMap<>();
+    collectPageChecks(files);
+    Map<FileOverlay.DeleteFile, QueryException> failures = new HashMap<>(pageFailures);
     files.stream()
         .filter(file -> !readableFiles.contains(file))
         .gather(
@@ -41,13 +66,58 @@ public final class DeleteFileChecker {
                 .getValue()
                 .ifPresentOrElse(
                     failure -> failures.put(result.getKey(), failure),
-                    () -> readableFiles.add(result.getKey())));
+                    () -> acceptFile(result.getKey(), binder)));
     return failures;
+  }
+
+  /** Returns whether another call of {@link #findFailures} may find further failures. */
+  public boolean hasPendingChecks() {
+    return !pageChecks.isEmpty();
+  }
+
+  private void acceptFile(FileOverlay.DeleteFile file, FileBinder binder) {
+    readableFiles.add(file);
+    if (isLarge(file)) {
+      pageChecks.put(file, pageCheckExecutor.submit(() -> checkPages(file, binder)));
+    }
+  }
+
+  /** A damaged file is checked again, because it may be restored. */
+  private void collectPageChecks(Set<FileOverlay.DeleteFile> files) {
+    pageFailures.keySet().retainAll(files);
+    for (FileOverlay.DeleteFile file : List.copyOf(pageChecks.keySet())) {
+      if (!files.contains(file)) {
+        pageChecks.remove(file).cancel(false);
+      } else if (requireNonNull(pageChecks.get(file)).isDone()) {
+        pageFailures.remove(file);
+        pageChecks
+            .remove(file)
+            .resultNow()
+            .ifPresent(failure -> {
+              pageFailures.put(file, failure);
+              readableFiles.remove(file);
+            });
+      }
+    }
+  }
+
+  /** Any failure but damage may be temporary, and is left to the workers. */
+  private Optional<QueryException> checkPages(FileOverlay.DeleteFile file, FileBinder binder) {
+    try (DeleteResolver resolver = new DeleteResolver(binder, footers)) {
+      resolver.verifyPages(file);
+      return Optional.empty();
+    } catch (QueryException failure) {
+      return Optional.of(failure).filter(_ -> failure.getSqlState() == SqlState.DATA_CORRUPTED);
+    }
+  }
+
+  private static boolean isLarge(FileOverlay.DeleteFile file) {
+    return !(file instanceof FileOverlay.DeletionVector) && file.object().size() > MAX_READ_BYTES;
   }
 
   private Optional<QueryException> checkFile(FileOverlay.DeleteFile file, FileBinder binder) {
     try (DeleteResolver resolver = new DeleteResolver(binder, footers)) {
-      if (file instanceof FileOverlay.DeletionVector || file.object().size() <= MAX_READ_BYTES) {
+      if (!isLarge(file)) {
         resolver.readFile(file);
       } else {
         var _ = footers.getFooter(file.object());

@@ -139,6 +139,18 @@ final class DeleteResolver implements MemoryBudget, AutoCloseable {
         };
   }
 
+  /** Decodes the pages of the Parquet {@code file} that hold its deletes, and keeps nothing. */
+  void verifyPages(FileOverlay.DeleteFile file) {
+    StoredObject object = file.object();
+    ParquetFooter footer = footers.getFooter(object);
+    List<ColumnBinding> bindings =
+        file instanceof FileOverlay.EqualityDeletes(_, List<Integer> columns)
+            ? new KeyColumns(columns, List.of())
+                .selectBindings(binder.bindColumns(object, footer, FileOverlay.NONE), object)
+            : bindPositions(object, footer);
+    createReader().readBatches(object, footer.rowGroups(), bindings, (_, _, _) -> {});
+  }
+
   /** Reads only the row groups whose statistics admit a key. */
   private RoaringBitmap findEqualRows(
       StoredObject object,
@@ -204,18 +216,22 @@ final class DeleteResolver implements MemoryBudget, AutoCloseable {
     }
   }
 
-  private Map<Value, Roaring64NavigableMap> readPositions(StoredObject object) {
-    ParquetFooter footer = footers.getFooter(object);
+  private static List<ColumnBinding> bindPositions(StoredObject object, ParquetFooter footer) {
     List<Column> columns =
         List.of(new Column("file_path", DataType.TEXT), new Column("pos", DataType.BIGINT));
     FileBinder byName =
         new FileBinder(TableLayout.createLayout(columns, -1), object.location(), List.of());
+    return requireStored(object, List.of(byName.bindColumns(object, footer, FileOverlay.NONE)));
+  }
+
+  private Map<Value, Roaring64NavigableMap> readPositions(StoredObject object) {
+    ParquetFooter footer = footers.getFooter(object);
     Map<Value, Roaring64NavigableMap> positions = new HashMap<>();
     createReader()
         .readBatches(
             object,
             footer.rowGroups(),
-            requireStored(object, List.of(byName.bindColumns(object, footer, FileOverlay.NONE))),
+            bindPositions(object, footer),
             (batch, _, _) -> {
               for (int row = 0; row < batch.getRowCount(); row++) {
                 Value location = batch.getColumn(0).getValue(row);

@@ -31,8 +31,8 @@ public final class FooterCache {
   public FooterCache(ObjectStore store, MemoryPool pool) {
     this.store = store;
     this.pool = pool;
-    this.parseMemory = new TransientMemory(pool);
-    this.openMemory = new TransientMemory(pool);
+    this.parseMemory = new TransientMemory(pool, store.getStallMonitor());
+    this.openMemory = new TransientMemory(pool, store.getStallMonitor());
     this.footers =
         Caffeine.newBuilder()
             .executor(Runnable::run)
@@ -49,6 +49,11 @@ public final class FooterCache {
 
   MemoryPool getPool() {
     return pool;
+  }
+
+  /** Returns the memory of steps that parse the metadata in one file. */
+  public TransientMemory getParseMemory() {
+    return parseMemory;
   }
 
   /** Returns the memory of steps that hold the footers of several files at once. */

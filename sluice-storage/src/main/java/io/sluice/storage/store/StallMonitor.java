@@ -3,6 +3,7 @@ package io.sluice.storage.store;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -10,6 +11,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Notices local file operations that do not return, as on a hard NFS mount without its server. They
@@ -25,6 +27,9 @@ public final class StallMonitor {
   private final Map<Thread, Operation> operations = new ConcurrentHashMap<>();
   private final Set<Consumer<QueryException>> listeners = ConcurrentHashMap.newKeySet();
   private final AtomicBoolean isWatching = new AtomicBoolean();
+
+  /** The steps that hold a shared resource, each with the number of stalled ticks in its time. */
+  private final Map<Runnable, Integer> holders = new ConcurrentHashMap<>();
 
   /** Only the watching thread touches {@code tickCount}. */
   private static final class Operation {
@@ -49,6 +54,25 @@ public final class StallMonitor {
     listeners.remove(listener);
   }
 
+  /**
+   * Runs {@code step}, and then {@code releaseAction}. That runs earlier if the step seems to wait
+   * for a stalled operation, so that it does not keep a shared resource from other steps for good.
+   *
+   * @param monitor null if no operation can stall
+   */
+  public static <T> T runHolder(
+      @Nullable StallMonitor monitor, Runnable releaseAction, Supplier<T> step) {
+    Map<Runnable, Integer> holders = monitor == null ? new HashMap<>() : monitor.holders;
+    holders.put(releaseAction, 0);
+    try {
+      return step.get();
+    } finally {
+      if (holders.remove(releaseAction) != null) {
+        releaseAction.run();
+      }
+    }
+  }
+
   /** Runs one blocking call on the file at {@code location}. Calls do not nest. */
   <T> T runOperation(String location, Supplier<T> call) {
     operations.put(Thread.currentThread(), new Operation(location));
@@ -60,6 +84,7 @@ public final class StallMonitor {
       return call.get();
     } finally {
       operations.remove(Thread.currentThread());
+      ReadCancellation.recordProgress();
     }
   }
 
@@ -85,6 +110,12 @@ public final class StallMonitor {
               SqlState.IO_ERROR,
               "could not read \"%s\": the file system has not answered for elapsed_millis=%d"
                   .formatted(stalled.location, stalled.tickCount * tickInterval.toMillis()));
+      for (Runnable releaseAction : holders.keySet()) {
+        holders.computeIfPresent(releaseAction, (_, tickCount) -> tickCount + 1);
+        if (holders.remove(releaseAction, STALL_TICK_COUNT)) {
+          releaseAction.run();
+        }
+      }
       listeners.forEach(listener -> listener.accept(failure));
     }
   }

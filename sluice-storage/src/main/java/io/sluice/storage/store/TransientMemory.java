@@ -6,6 +6,7 @@ import io.sluice.runtime.memory.MemoryPool;
 import io.sluice.runtime.memory.PinnedMemory;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the memory of concurrent steps that no query owns, such as parsing footers. Small steps
@@ -17,11 +18,13 @@ public final class TransientMemory {
   private static final int MIN_ALLOWANCE_BYTES = 2 << 20;
 
   private final MemoryPool pool;
+  private final @Nullable StallMonitor stalls;
   private final int allowanceBytes;
   private final Semaphore sharedBytes;
   private final Semaphore largeStep = new Semaphore(1, true);
 
-  public TransientMemory(MemoryPool pool) {
+  public TransientMemory(MemoryPool pool, @Nullable StallMonitor stalls) {
+    this.stalls = stalls;
     this.pool = pool;
     this.allowanceBytes =
         Math.clamp(pool.getCapacityBytes() / POOL_DIVISOR, MIN_ALLOWANCE_BYTES, Integer.MAX_VALUE);
@@ -42,11 +45,10 @@ public final class TransientMemory {
       Thread.currentThread().interrupt();
       throw ObjectStore.createIoError(location, failure);
     }
-    try {
-      return byteCount <= allowanceBytes ? step.get() : runPinned(byteCount, location, step);
-    } finally {
-      semaphore.release(permitCount);
-    }
+    return StallMonitor.runHolder(
+        stalls,
+        () -> semaphore.release(permitCount),
+        () -> byteCount <= allowanceBytes ? step.get() : runPinned(byteCount, location, step));
   }
 
   private <T> T runPinned(long byteCount, String location, Supplier<T> step) {

@@ -4,12 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
+import io.sluice.columnar.Column;
+import io.sluice.columnar.ColumnPath;
+import io.sluice.columnar.DataType;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.storage.CatalogFixture;
 import io.sluice.storage.StorageConfig;
 import io.sluice.storage.TestWorker;
 import io.sluice.storage.catalog.RefreshingCatalog;
 import io.sluice.storage.catalog.TableSnapshot;
+import io.sluice.storage.store.RoutingObjectStore;
+import io.sluice.storage.store.TransientMemory;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -519,6 +524,138 @@ class IcebergTableTest extends CatalogFixture {
   }
 
   @Test
+  void limitsDamagedPageOfLargeDeleteFileToItsPartitionUntilItIsRestored() throws Exception {
+    createTable(2, PartitionSpec.builderFor(SCHEMA).identity("tenant_id").build());
+    appendFile("a", "SELECT 1 AS id", "tenant_id=1", "FIELD_IDS {id: 1}");
+    appendFile("b", "SELECT 2 AS id", "tenant_id=2", "FIELD_IDS {id: 1}");
+    Path keys =
+        files.writeFile(
+            "t/data/keys.parquet",
+            "SELECT i::INTEGER AS id FROM range(300000) t(i)",
+            "FIELD_IDS {id: 1}",
+            "COMPRESSION uncompressed");
+    assertThat(Files.size(keys)).isGreaterThan(1 << 20);
+    byte[] content = Files.readAllBytes(keys);
+    Files.write(keys, new byte[20], StandardOpenOption.WRITE);
+    table
+        .newRowDelta()
+        .addDeletes(
+            describeDeletes(keys).withPartitionPath("tenant_id=2").ofEqualityDeletes(1).build())
+        .commit();
+    RefreshingCatalog catalog = openCatalog();
+    awaitUnreadableFileCount(catalog, 1);
+    assertThat(refreshAndScan(catalog, "id", "tenant_id=1")).containsExactly("1");
+    assertFailure(() -> refreshAndScan(catalog, "id"), SqlState.DATA_CORRUPTED, "keys.parquet");
+    Files.write(keys, content);
+    awaitUnreadableFileCount(catalog, 0);
+    assertThat(refreshAndScan(catalog, "id")).containsExactly("1");
+  }
+
+  @Test
+  void readsDataFileAgainAfterItIsRestored() throws Exception {
+    createTable(2, PartitionSpec.unpartitioned());
+    Path path = appendFile("a", "SELECT 1 AS id", "", "FIELD_IDS {id: 1}");
+    byte[] content = Files.readAllBytes(path);
+    Files.write(path, new byte[content.length]);
+    RefreshingCatalog catalog = openCatalog();
+    assertFailure(() -> refreshAndScan(catalog, "id"), SqlState.DATA_CORRUPTED, "a.parquet");
+    Files.write(path, content);
+    assertThat(refreshAndScan(catalog, "id")).containsExactly("1");
+  }
+
+  @Test
+  void readsEqualityIdsThatAreDeclaredAsLong() throws Exception {
+    createTable(2, PartitionSpec.unpartitioned());
+    appendFile("a", ROWS, "", FIELD_IDS);
+    deleteTenant(3);
+    Path manifest = Path.of(table.currentSnapshot().deleteManifests(table.io()).getFirst().path());
+    String content = Files.readString(manifest, StandardCharsets.ISO_8859_1);
+    // The schema keeps its length at the expense of the field's comment.
+    String changed =
+        content.replaceFirst("\"int\"(,\"element-id\":136.{0,60}Equality) ", "\"long\"$1");
+    assertThat(changed).hasSameSizeAs(content).isNotEqualTo(content);
+    Files.writeString(manifest, changed, StandardCharsets.ISO_8859_1);
+    assertRows(openCatalog(), "FROM (%s) WHERE tenant_id <> 3".formatted(ROWS));
+  }
+
+  @Test
+  void appliesEqualityDeletesToDerivedColumns() throws Exception {
+    createTable(2, PartitionSpec.unpartitioned());
+    table
+        .updateSchema()
+        .addColumn(
+            "point", Types.StructType.of(NestedField.optional(1, "x", Types.IntegerType.get())))
+        .commit();
+    appendFile(
+        "a",
+        "SELECT i::INTEGER AS tenant_id, {'x': 10 * i::INTEGER} AS point FROM range(3) t(i)",
+        "",
+        "FIELD_IDS {tenant_id: 2, point: {__duckdb_field_id: 4, x: 5}}");
+    RefreshingCatalog catalog = openCatalog();
+    Column point = catalog.getSnapshot().findTable("t").getColumns().getLast();
+    Column derived =
+        Column.createDerived(
+            "point.x", DataType.INTEGER, new ColumnPath(point, List.of("x"), true));
+    List<String> expected = new ArrayList<>(List.of("0", "10", "20"));
+    for (int tenant = 0; tenant < 3; tenant++) {
+      catalog.refreshSnapshot();
+      List<Column> columns = List.of(derived);
+      assertThat(
+              worker.readRows(
+                  catalog.getSnapshot().selectSplits("t", columns, List.of()), columns, List.of()))
+          .extracting(row -> String.valueOf(row.getFirst().toLong()))
+          .containsExactlyInAnyOrderElementsOf(expected);
+      deleteTenant(tenant);
+      expected.removeFirst();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"none", "gzip"})
+  void keepsOnlyRecentSnapshotsAndCurrentOne(String codec) throws Exception {
+    createTable(2, PartitionSpec.unpartitioned());
+    table.updateProperties().set(TableProperties.METADATA_COMPRESSION, codec).commit();
+    appendFile("a", "SELECT 1 AS id", "", "FIELD_IDS {id: 1}");
+    long firstId = table.currentSnapshot().snapshotId();
+    appendFile("b", "SELECT 2 AS id", "", "FIELD_IDS {id: 1}");
+    table.manageSnapshots().createTag("old", table.currentSnapshot().snapshotId()).commit();
+    for (int index = 0; index < 50; index++) {
+      table.newFastAppend().commit();
+    }
+    table.updateProperties().set("comment", "x".repeat(100_000)).commit();
+    RefreshingCatalog catalog = openCatalog();
+    assertThat(refreshAndScan(catalog, "id")).containsExactly("1", "2");
+    table.manageSnapshots().rollbackTo(firstId).commit();
+    assertThat(refreshAndScan(catalog, "id")).containsExactly("1");
+    MetadataDirectory metadataDirectory =
+        new MetadataDirectory(
+            new RoutingObjectStore(directory.toString(), null),
+            directory + "/t",
+            true,
+            new TransientMemory(worker.getPool(), null),
+            _ -> {});
+    assertThat(metadataDirectory.findCurrentMetadata().metadata().snapshots()).hasSize(33);
+  }
+
+  @Test
+  void refusesDefaultValueOfListByName() throws Exception {
+    createTable(3, PartitionSpec.unpartitioned());
+    table
+        .updateSchema()
+        .addColumn("tags", Types.ListType.ofOptional(1, Types.IntegerType.get()))
+        .commit();
+    Path path = Path.of(table.operations().current().metadataFileLocation());
+    Files.writeString(
+        path,
+        Files.readString(path)
+            .replace("\"name\":\"tags\"", "\"name\":\"tags\",\"initial-default\":[1]"));
+    assertFailure(
+        () -> openCatalog().getSnapshot().selectSplits("t", List.of(), List.of()),
+        SqlState.FEATURE_NOT_SUPPORTED,
+        "default value");
+  }
+
+  @Test
   void refreshesTablesOfRestCatalogIndependently() throws Exception {
     createTable(2, PartitionSpec.unpartitioned());
     appendFile("a", ROWS + " WHERE i < 6000", "", FIELD_IDS);
@@ -567,6 +704,18 @@ class IcebergTableTest extends CatalogFixture {
     } finally {
       server.stop(0);
     }
+  }
+
+  private static void awaitUnreadableFileCount(RefreshingCatalog catalog, int expectedCount)
+      throws InterruptedException {
+    for (int attempt = 0; attempt < 3000; attempt++) {
+      catalog.refreshSnapshot();
+      if (catalog.getTableStatuses().get("t").unreadableFileCount() == expectedCount) {
+        return;
+      }
+      Thread.sleep(10);
+    }
+    throw new AssertionError("the table never had unreadable_file_count=" + expectedCount);
   }
 
   private void createTable(int formatVersion, PartitionSpec spec) {

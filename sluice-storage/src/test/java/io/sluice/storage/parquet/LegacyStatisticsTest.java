@@ -64,7 +64,13 @@ class LegacyStatisticsTest extends CatalogFixture {
     FileMetaData metadata =
         Util.readFileMetaData(new ByteArrayInputStream(content, footerStart, footerEnd));
     metadata.unsetColumn_orders();
-    metadata.getRow_groups().getFirst().getColumns().getFirst().getMeta_data().setStatistics(statistics);
+    metadata
+        .getRow_groups()
+        .getFirst()
+        .getColumns()
+        .getFirst()
+        .getMeta_data()
+        .setStatistics(statistics);
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     output.write(content, 0, footerStart);
     Util.writeFileMetaData(metadata, output);

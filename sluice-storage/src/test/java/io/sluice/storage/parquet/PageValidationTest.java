@@ -15,9 +15,9 @@ import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Random;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.LongStream;
 import java.util.zip.CRC32;
 import java.util.zip.Deflater;
@@ -115,7 +115,9 @@ class PageValidationTest extends CatalogFixture {
     PageHeader header = createHeader(Encoding.PLAIN, 700_002, pageBytes);
     writeFile(Type.INT64, CompressionCodec.SNAPPY, header, block.array());
     if (isValid) {
-      assertThat(refreshAndScan(openCatalog(), "value")).hasSize(700_002).startsWith("-1", "0", "0", "1");
+      assertThat(refreshAndScan(openCatalog(), "value"))
+          .hasSize(700_002)
+          .startsWith("-1", "0", "0", "1");
     } else {
       assertCorrupt("corrupt");
     }
@@ -130,7 +132,8 @@ class PageValidationTest extends CatalogFixture {
             "COMPRESSION uncompressed");
     assertThat(refreshAndScan(openCatalog(), "value")).containsExactly("{\"a\":[1,\"b\",2]}");
     String content = Files.readString(path, StandardCharsets.ISO_8859_1);
-    Files.writeString(path, content.replace("[1,\"b\",2]", " 1,\"b\":2 "), StandardCharsets.ISO_8859_1);
+    Files.writeString(
+        path, content.replace("[1,\"b\",2]", " 1,\"b\":2 "), StandardCharsets.ISO_8859_1);
     assertCorrupt("not JSON");
   }
 

@@ -42,6 +42,12 @@ class SnappyPageStreamTest {
   private static byte[] decompressBlock(byte[] block, int length) throws IOException {
     ByteInput source = new ByteInput(new PageBuffers(), new UnlimitedBudget());
     source.resetToStream(new ByteArrayInputStream(block), length, 1000);
-    return new SnappyPageStream(source, length, () -> { throw new AssertionError("the block was not streamed"); }).readAllBytes();
+    return new SnappyPageStream(
+            source,
+            length,
+            () -> {
+              throw new AssertionError("the block was not streamed");
+            })
+        .readAllBytes();
   }
 }

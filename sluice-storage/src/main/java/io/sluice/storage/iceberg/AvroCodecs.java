@@ -1,0 +1,89 @@
+package io.sluice.storage.iceberg;
+
+import io.airlift.compress.v3.snappy.SnappyJavaDecompressor;
+import io.airlift.compress.v3.zstd.ZstdInputStream;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32;
+import org.apache.avro.file.Codec;
+import org.apache.avro.file.CodecFactory;
+import org.apache.avro.file.DataFileConstants;
+import org.apache.iceberg.util.ByteBuffers;
+
+/**
+ * Decompresses the blocks of manifests in Java. Avro's own codecs unpack native libraries into the
+ * temporary directory, and stay unusable if that fails once.
+ */
+final class AvroCodecs {
+  private interface BlockDecompressor {
+    byte[] decompressBlock(byte[] block) throws IOException;
+  }
+
+  private AvroCodecs() {}
+
+  /** Replaces the codecs with which this process reads Avro files. */
+  static void registerCodecs() {
+    registerCodec(DataFileConstants.ZSTANDARD_CODEC, AvroCodecs::decompressZstd);
+    registerCodec(DataFileConstants.SNAPPY_CODEC, AvroCodecs::decompressSnappy);
+  }
+
+  private static byte[] decompressZstd(byte[] block) throws IOException {
+    try (InputStream input = new ZstdInputStream(new ByteArrayInputStream(block))) {
+      return input.readAllBytes();
+    }
+  }
+
+  /** A block ends with the CRC-32 of its uncompressed bytes. */
+  private static byte[] decompressSnappy(byte[] block) throws IOException {
+    SnappyJavaDecompressor decompressor = new SnappyJavaDecompressor();
+    int compressedBytes = block.length - Integer.BYTES;
+    byte[] output = new byte[decompressor.getUncompressedLength(block, 0)];
+    decompressor.decompress(block, 0, compressedBytes, output, 0, output.length);
+    CRC32 checksum = new CRC32();
+    checksum.update(output);
+    if ((int) checksum.getValue() != ByteBuffer.wrap(block).getInt(compressedBytes)) {
+      throw new IOException("the CRC of a Snappy block does not match");
+    }
+    return output;
+  }
+
+  private static void registerCodec(String name, BlockDecompressor decompressor) {
+    Codec codec =
+        new Codec() {
+          @Override
+          public String getName() {
+            return name;
+          }
+
+          @Override
+          public ByteBuffer compress(ByteBuffer block) {
+            throw new UnsupportedOperationException("Sluice never writes Avro files");
+          }
+
+          @Override
+          public ByteBuffer decompress(ByteBuffer block) throws IOException {
+            return ByteBuffer.wrap(decompressor.decompressBlock(ByteBuffers.toByteArray(block)));
+          }
+
+          @Override
+          public boolean equals(Object other) {
+            return this == other;
+          }
+
+          @Override
+          public int hashCode() {
+            return name.hashCode();
+          }
+        };
+    CodecFactory.addCodec(
+        name,
+        new CodecFactory() {
+          @Override
+          protected Codec createInstance() {
+            return codec;
+          }
+        });
+  }
+}
