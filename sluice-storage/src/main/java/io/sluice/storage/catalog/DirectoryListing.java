@@ -93,6 +93,7 @@ final class DirectoryListing<S extends DirectoryListing.ReadOutcome> {
   private int previousLossUpdateNumber = Integer.MIN_VALUE;
 
   private int repeatedRemovalPassNumber = -MOVE_HISTORY_PASS_COUNT;
+  private long longLocationBytes;
   private boolean isSorted;
   private boolean isPassUnfinished;
   private boolean hasLoggedWatchFailure;
@@ -222,7 +223,7 @@ final class DirectoryListing<S extends DirectoryListing.ReadOutcome> {
     } finally {
       if (isPassUnfinished) {
         removeFiles(file -> file.state == null);
-        context.reservation().setFileCount(files.size());
+        context.reservation().setFileCount(files.size(), longLocationBytes);
       }
     }
   }
@@ -309,7 +310,7 @@ final class DirectoryListing<S extends DirectoryListing.ReadOutcome> {
     }
     files.forEach(file -> file.parent.usePassNumber = passNumber);
     parentsByLocation.values().removeIf(parent -> parent.usePassNumber != passNumber);
-    context.reservation().setFileCount(files.size());
+    context.reservation().setFileCount(files.size(), longLocationBytes);
   }
 
   QueryException createTimeoutError(long elapsedNanos) {
@@ -327,7 +328,9 @@ final class DirectoryListing<S extends DirectoryListing.ReadOutcome> {
 
   private ListedFile<S> addFile(String location, StoredObject object) {
     ForeignFormats.checkFile(context.location(), location);
-    context.reservation().setFileCount(files.size() + 1);
+    long locationBytes = longLocationBytes + FileReservation.estimateLongLocationBytes(location);
+    context.reservation().setFileCount(files.size() + 1, locationBytes);
+    longLocationBytes = locationBytes;
     ListedFile<S> file = new ListedFile<>(object, getParent(location));
     file.updateNumber = updateNumber;
     changeUpdateNumber = updateNumber;
@@ -442,13 +445,18 @@ final class DirectoryListing<S extends DirectoryListing.ReadOutcome> {
       if (!isComplete) {
         removeFiles(file -> file.state == null);
       }
-      context.reservation().setFileCount(files.size());
+      context.reservation().setFileCount(files.size(), longLocationBytes);
     }
   }
 
   private boolean removeFiles(Predicate<ListedFile<S>> filter) {
-    return files.removeIf(
-        file -> filter.test(file) && filesByLocation.remove(file.object.location(), file));
+    return files.removeIf(file -> {
+      boolean isRemoved = filter.test(file) && filesByLocation.remove(file.object.location(), file);
+      if (isRemoved) {
+        longLocationBytes -= FileReservation.estimateLongLocationBytes(file.object.location());
+      }
+      return isRemoved;
+    });
   }
 
   private static boolean isTemporary(String location) {

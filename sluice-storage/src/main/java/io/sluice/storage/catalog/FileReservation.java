@@ -1,5 +1,6 @@
 package io.sluice.storage.catalog;
 
+import io.netty.buffer.ByteBufUtil;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.runtime.memory.MemoryPool;
@@ -15,8 +16,16 @@ import java.util.stream.Stream;
  * 53200 if there is too little. Thread-safe.
  */
 final class FileReservation {
-  /** A file's listing, footer summary and descriptor, with a path of 100 characters. */
+  /**
+   * A file's listing, footer summary and descriptor, with a location of up to {@link
+   * #SHORT_LOCATION_LENGTH}.
+   */
   private static final int BYTES_PER_FILE = 704;
+
+  private static final int SHORT_LOCATION_LENGTH = 128;
+
+  /** The listing, the descriptor and the messages to workers each have a copy of a location. */
+  private static final int BYTES_PER_LOCATION_BYTE = 5;
 
   private static final int BYTES_PER_DELETE = 160;
   private static final int BYTES_PER_BOUND = 96;
@@ -30,14 +39,33 @@ final class FileReservation {
   private long boundCount;
   private long summaryCount;
   private long metadataBytes;
+  private long longLocationBytes;
 
   FileReservation(String tableLocation, MemoryPool pool) {
     this.tableLocation = tableLocation;
     this.memory = new PinnedMemory(pool);
   }
 
+  /** Returns what a file at {@code location} takes beyond one at a short location. */
+  static long estimateLongLocationBytes(String location) {
+    return (long) BYTES_PER_LOCATION_BYTE
+        * Math.max(0, ByteBufUtil.utf8Bytes(location) - SHORT_LOCATION_LENGTH);
+  }
+
   synchronized void setFileCount(long count) {
     resizeMemory(count, deleteCount, boundCount, summaryCount);
+  }
+
+  /** The same, with the sum of {@link #estimateLongLocationBytes} for the files. */
+  synchronized void setFileCount(long count, long locationBytes) {
+    long previousBytes = longLocationBytes;
+    longLocationBytes = locationBytes;
+    try {
+      setFileCount(count);
+    } catch (QueryException refusal) {
+      longLocationBytes = previousBytes;
+      throw refusal;
+    }
   }
 
   /** Sets the number of pairs of a data file and a delete file that applies to it. */
@@ -90,6 +118,7 @@ final class FileReservation {
   synchronized void releaseMemory() {
     retainSchemas(Stream.empty());
     metadataBytes = 0;
+    longLocationBytes = 0;
     resizeMemory(0, 0, 0, 0);
   }
 
@@ -101,7 +130,10 @@ final class FileReservation {
             + schemas.getByteCount()
             + metadataBytes;
     if (!memory.tryResize(
-        newFileCount * BYTES_PER_FILE + newDeleteCount * BYTES_PER_DELETE + columnBytes)) {
+        newFileCount * BYTES_PER_FILE
+            + longLocationBytes
+            + newDeleteCount * BYTES_PER_DELETE
+            + columnBytes)) {
       throw new QueryException(
           SqlState.OUT_OF_MEMORY,
           ("no memory for table \"%s\" with file_count=%d, applied_delete_count=%d, column_metadata_bytes=%d: at this --memory,"
@@ -111,7 +143,8 @@ final class FileReservation {
                   newFileCount,
                   newDeleteCount,
                   columnBytes,
-                  memory.getLimitBytes() / BYTES_PER_FILE));
+                  memory.getLimitBytes()
+                      / (BYTES_PER_FILE + longLocationBytes / Math.max(1, newFileCount))));
     }
     fileCount = newFileCount;
     deleteCount = newDeleteCount;

@@ -83,6 +83,14 @@ final class IcebergTable {
   }
 
   private List<TableFile> readFiles(List<IcebergFile> listed, IcebergSchema schema) {
+    context
+        .reservation()
+        .setFileCount(
+            listed.size(),
+            listed.stream()
+                .mapToLong(
+                    file -> FileReservation.estimateLongLocationBytes(file.object().location()))
+                .sum());
     IdentityHashMap<IcebergFile, TableFile> files = new IdentityHashMap<>(listed.size());
     List<IcebergFile> changedFiles = new ArrayList<>();
     for (IcebergFile file : listed) {

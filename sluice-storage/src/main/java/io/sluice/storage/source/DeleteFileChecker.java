@@ -87,11 +87,10 @@ public final class DeleteFileChecker {
     pageFailures.keySet().retainAll(files);
     for (FileOverlay.DeleteFile file : List.copyOf(pageChecks.keySet())) {
       if (!files.contains(file)) {
-        pageChecks.remove(file).cancel(false);
+        requireNonNull(pageChecks.remove(file)).cancel(false);
       } else if (requireNonNull(pageChecks.get(file)).isDone()) {
         pageFailures.remove(file);
-        pageChecks
-            .remove(file)
+        requireNonNull(pageChecks.remove(file))
             .resultNow()
             .ifPresent(failure -> {
               pageFailures.put(file, failure);

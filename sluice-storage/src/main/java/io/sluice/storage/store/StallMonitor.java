@@ -110,7 +110,7 @@ public final class StallMonitor {
               SqlState.IO_ERROR,
               "could not read \"%s\": the file system has not answered for elapsed_millis=%d"
                   .formatted(stalled.location, stalled.tickCount * tickInterval.toMillis()));
-      for (Runnable releaseAction : holders.keySet()) {
+      for (Runnable releaseAction : Set.copyOf(holders.keySet())) {
         holders.computeIfPresent(releaseAction, (_, tickCount) -> tickCount + 1);
         if (holders.remove(releaseAction, STALL_TICK_COUNT)) {
           releaseAction.run();
