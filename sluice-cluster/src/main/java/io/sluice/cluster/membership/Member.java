@@ -12,6 +12,8 @@ import io.sluice.cluster.protocol.StartMessage;
 import io.sluice.cluster.protocol.StatusMessage;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.VectorHasher;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
 import io.sluice.runtime.scheduler.PriorityLevels;
 import io.sluice.runtime.transport.Message;
 import io.sluice.runtime.transport.NodeAddress;
@@ -29,7 +31,10 @@ import org.jspecify.annotations.Nullable;
 
 /** One session of a node with this coordinator. A node that joins again is a new member. */
 public final class Member {
-  private static final int UNRESERVED_PARAMETER_BYTES = 1 << 10;
+  private static final int UNRESERVED_MESSAGE_BYTES = 1 << 10;
+
+  /** The share of a worker's pool that the manifests of one start message may take. */
+  private static final int MANIFEST_SHARE_DIVISOR = 6;
 
   /** The share of a worker's pool that one coordinator's plans and manifests may take. */
   private static final int DICTIONARY_SHARE_DIVISOR = 32;
@@ -166,7 +171,8 @@ public final class Member {
    * Starts an attempt. A worker without splits has no work until another sends it rows, so under a
    * backlog its start message may share a packet with a later one.
    *
-   * @param memory holds the message's copy of the parameters until the link has written it
+   * @param memory holds the message's copy of the parameters and manifests until the link has
+   *     written it
    */
   public void sendAssignment(Assignment assignment, ClientMemory.Account memory) {
     if (encoder == null) {
@@ -177,19 +183,34 @@ public final class Member {
         assignment.workerIndex() > 0
             && interactiveCount.get() > BACKLOG_ATTEMPTS_PER_THREAD * description.threadCount()
             && assignment.splits().stream().allMatch(List::isEmpty);
-    long parameterBytes = assignment.attempt().countParameterBytes();
-    long reservedBytes = parameterBytes > UNRESERVED_PARAMETER_BYTES ? parameterBytes : 0;
-    Runnable releaseAction = () -> {};
-    if (reservedBytes > 0) {
-      // Only encoding the plan can fail after the reservation, and a plan is encoded once.
-      assignment.attempt().plan().getEncodedPlan();
-      memory.addBytes(reservedBytes);
-      releaseAction = () -> memory.addBytes(-reservedBytes);
-    }
+    // Only encoding the plan can fail after the reservation, and a plan is encoded once.
+    assignment.attempt().plan().getEncodedPlan();
     synchronized (encoder) {
-      sendMessage(
-          encoder.encodeAssignment(assignment, isDeferrable).withDequeueAction(releaseAction));
+      long messageBytes =
+          assignment.attempt().countParameterBytes()
+              + checkManifestBytes(encoder.countUnsentBytes(assignment));
+      if (messageBytes <= UNRESERVED_MESSAGE_BYTES) {
+        sendMessage(encoder.encodeAssignment(assignment, isDeferrable));
+        return;
+      }
+      // The encoder's buffer is a second copy.
+      memory.addBytes(2 * messageBytes);
+      StartMessage message = encoder.encodeAssignment(assignment, isDeferrable);
+      memory.addBytes(-messageBytes);
+      sendMessage(message.withDequeueAction(() -> memory.addBytes(-messageBytes)));
     }
+  }
+
+  /** Returns {@code byteCount}, or fails with 53200 if the worker cannot decode that many. */
+  private long checkManifestBytes(long byteCount) {
+    long limitBytes = description.poolBytes() / MANIFEST_SHARE_DIVISOR;
+    if (byteCount > limitBytes) {
+      throw new QueryException(
+          SqlState.OUT_OF_MEMORY,
+          "the query's lists of data and delete files have byte_count=%d, but a worker takes limit_bytes=%d; compact the table or raise --memory"
+              .formatted(byteCount, limitBytes));
+    }
+    return byteCount;
   }
 
   /** Adds to the next probe the CPU time that an attempt has used on other workers. */

@@ -37,12 +37,33 @@ public final class StartEncoder {
     this.limitBytes = limitBytes;
   }
 
+  /** Returns the bytes of the manifests that the next message for {@code assignment} may carry. */
+  public long countUnsentBytes(Assignment assignment) {
+    boolean isFull = isFull();
+    Map<Long, Long> bytesByManifestId = new HashMap<>();
+    for (List<Split> splits : assignment.splits()) {
+      List<Manifest> previousManifests = List.of();
+      for (Split split : splits) {
+        if (split.manifests() != previousManifests) {
+          previousManifests = split.manifests();
+          for (Manifest manifest : previousManifests) {
+            if (isFull || !manifests.containsManifest(manifest)) {
+              bytesByManifestId.computeIfAbsent(
+                  manifest.selectShard(null).id(), _ -> manifest.estimateRetainedBytes());
+            }
+          }
+        }
+      }
+    }
+    return bytesByManifestId.values().stream().mapToLong(Long::longValue).sum();
+  }
+
   public StartMessage encodeAssignment(Assignment assignment, boolean isDeferrable) {
     AttemptDefinition attempt = assignment.attempt();
     // This is the only step that can fail, so it precedes all changes to the dictionary.
     byte[] encodedPlan = attempt.plan().getEncodedPlan();
     ByteBuf output = Unpooled.buffer(512);
-    boolean isFull = dictionaryBytes + manifests.getRetainedBytes() > limitBytes;
+    boolean isFull = isFull();
     output.writeBoolean(isFull);
     if (isFull) {
       manifests.clearManifests();
@@ -58,6 +79,10 @@ public final class StartEncoder {
       result.encode(output);
     }
     return new StartMessage(sessionId, ByteBufUtil.getBytes(output), isDeferrable);
+  }
+
+  private boolean isFull() {
+    return dictionaryBytes + manifests.getRetainedBytes() > limitBytes;
   }
 
   private void writeAttempt(ByteBuf output, AttemptDefinition attempt, byte[] encodedPlan) {

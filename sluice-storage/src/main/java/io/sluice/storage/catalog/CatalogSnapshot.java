@@ -3,7 +3,6 @@ package io.sluice.storage.catalog;
 import static java.util.Objects.requireNonNull;
 
 import io.sluice.columnar.Column;
-import io.sluice.columnar.Value;
 import io.sluice.columnar.VectorHasher;
 import io.sluice.plan.catalog.CatalogMetadata;
 import io.sluice.storage.source.ColumnConstraint;
@@ -38,15 +37,13 @@ public final class CatalogSnapshot implements CatalogMetadata {
     this.defectsByTable = defectsByTable;
     this.tables = tables.stream().sorted(Comparator.comparing(TableSnapshot::getName)).toList();
     this.shardKeyIndexes = ShardKeySelector.selectKeys(this.tables, declaredShardKeys);
-    StringBuilder schemas = new StringBuilder();
+    long hash = 0;
     for (TableSnapshot table : this.tables) {
       tablesByName.put(table.getName(), table);
-      schemas
-          .append(table.getName())
-          .append(table.getColumns())
-          .append(getShardKeyIndex(table.getName()));
+      hash = VectorHasher.hashWords(hash, table.getSchemaHash());
+      hash = VectorHasher.hashWords(hash, getShardKeyIndex(table.getName()));
     }
-    this.schemaVersion = VectorHasher.hashValue(Value.fromText(schemas.toString()));
+    this.schemaVersion = hash;
   }
 
   @Override

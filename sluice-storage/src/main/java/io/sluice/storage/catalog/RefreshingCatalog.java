@@ -22,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -50,6 +51,12 @@ public final class RefreshingCatalog implements Catalog, AutoCloseable {
   private final RefreshTask listingTask;
   private final Map<String, TableTracker> trackers = new ConcurrentHashMap<>();
   private volatile CatalogSnapshot snapshot = new CatalogSnapshot(List.of());
+
+  private final Object publicationLock = new Object();
+  private final AtomicLong changeCount = new AtomicLong();
+
+  @GuardedBy("publicationLock")
+  private long publishedChangeCount;
 
   /** Null unless periodic refreshes are on. */
   private volatile @Nullable RefreshSchedule schedule;
@@ -222,7 +229,15 @@ public final class RefreshingCatalog implements Catalog, AutoCloseable {
   private void expireStates() {
     RefreshSchedule current = schedule;
     if (current != null) {
-      trackers.values().forEach(tracker -> tracker.expireState(current.getMaxAge()));
+      synchronized (publicationLock) {
+        boolean hasChange = false;
+        for (TableTracker tracker : trackers.values()) {
+          hasChange |= tracker.expireState(current.getMaxAge());
+        }
+        if (hasChange) {
+          publishSnapshot();
+        }
+      }
     }
   }
 
@@ -235,13 +250,12 @@ public final class RefreshingCatalog implements Catalog, AutoCloseable {
       throw failure;
     }
     names.forEach(name -> trackers.computeIfAbsent(name, this::createTracker));
-    trackers.forEach((name, tracker) -> {
-      if (!names.contains(name)) {
-        trackers.remove(name);
-        tracker.stopTracking();
-        publishSnapshot();
-      }
-    });
+    List<String> removedNames =
+        trackers.keySet().stream().filter(name -> !names.contains(name)).toList();
+    if (!removedNames.isEmpty()) {
+      removedNames.forEach(name -> requireNonNull(trackers.remove(name)).stopTracking());
+      publishSnapshot();
+    }
   }
 
   private TableTracker createTracker(String name) {
@@ -267,7 +281,19 @@ public final class RefreshingCatalog implements Catalog, AutoCloseable {
         this::getPausedNanos);
   }
 
-  private synchronized void publishSnapshot() {
+  /** Returns once the snapshot has the caller's change. Callers that wait together share one. */
+  private void publishSnapshot() {
+    long changeNumber = changeCount.incrementAndGet();
+    synchronized (publicationLock) {
+      if (publishedChangeCount < changeNumber) {
+        long includedCount = changeCount.get();
+        snapshot = buildSnapshot();
+        publishedChangeCount = includedCount;
+      }
+    }
+  }
+
+  private CatalogSnapshot buildSnapshot() {
     List<TableSnapshot> tables = new ArrayList<>();
     Map<String, TableDefects> defectsByTable = new HashMap<>();
     Map<String, SkipWarning> warningsByTable = new HashMap<>();
@@ -281,6 +307,6 @@ public final class RefreshingCatalog implements Catalog, AutoCloseable {
         warningsByTable.put(name, state.warning());
       }
     });
-    snapshot = new CatalogSnapshot(tables, defectsByTable, warningsByTable, design.shardKeys());
+    return new CatalogSnapshot(tables, defectsByTable, warningsByTable, design.shardKeys());
   }
 }

@@ -3,6 +3,7 @@ package io.sluice.storage.catalog;
 import io.sluice.columnar.Column;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Value;
+import io.sluice.columnar.VectorHasher;
 import io.sluice.plan.catalog.ColumnStatistics;
 import io.sluice.plan.catalog.TableMetadata;
 import io.sluice.runtime.error.QueryException;
@@ -31,6 +32,7 @@ public final class TableSnapshot implements TableMetadata {
   private final ManifestTree tree;
   private final TimeColumnSelector timeColumn;
   private final long rowCount;
+  private final long schemaHash;
   private final List<ColumnStatistics> statistics = new ArrayList<>();
   private final @Nullable QueryException failure;
 
@@ -60,6 +62,7 @@ public final class TableSnapshot implements TableMetadata {
             .toList();
     this.tree = new ManifestTree(layout, summaries);
     this.failure = failure;
+    this.schemaHash = VectorHasher.hashValue(Value.fromText(name + layout.columns()));
     this.rowCount = summaries.stream().mapToLong(summary -> summary.getIndex().getRowCount()).sum();
     for (int index = 0; index < layout.columns().size(); index++) {
       int column = index;
@@ -68,6 +71,11 @@ public final class TableSnapshot implements TableMetadata {
       statistics.add(
           StatisticsEstimator.mergeSummaries(layout.getType(column), columnSummaries, rowCount));
     }
+  }
+
+  /** Returns a hash of the name and the columns. */
+  long getSchemaHash() {
+    return schemaHash;
   }
 
   @Override

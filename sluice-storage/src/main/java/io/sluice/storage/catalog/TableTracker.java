@@ -57,7 +57,7 @@ final class TableTracker {
   private record RefreshTiming(long startNanos, long startPausedNanos, long activeNanos) {}
 
   /**
-   * Creates a tracker that calls {@code changeListener} after each change of its state.
+   * Creates a tracker that calls {@code changeListener} after each refresh that changes its state.
    *
    * @param pausedNanos returns the total time for which the process has been paused
    */
@@ -97,8 +97,10 @@ final class TableTracker {
    * Makes scans fail with a retryable error if the state is older than {@code baseMaxAge} plus a
    * multiple of the refresh time. After a failed refresh, or pauses of more than {@code
    * baseMaxAge}, the limit is {@code baseMaxAge} alone.
+   *
+   * @return whether the state has changed; the caller publishes it
    */
-  void expireState(Duration baseMaxAge) {
+  boolean expireState(Duration baseMaxAge) {
     long totalPausedNanos = pausedNanos.getAsLong();
     synchronized (this) {
       Duration maxAge =
@@ -110,7 +112,7 @@ final class TableTracker {
       if (snapshot == null
           || !snapshot.isReadable()
           || context.clock().getNanos() - lastSuccess.startNanos() <= maxAge.toNanos()) {
-        return;
+        return false;
       }
       String message =
           "the snapshot of table \"%s\" is older than max_age_millis=%d: %s"
@@ -123,7 +125,7 @@ final class TableTracker {
               .stateBuilder()
               .buildFailedState(state, new QueryException(SqlState.SNAPSHOT_TOO_OLD, message));
     }
-    changeListener.run();
+    return true;
   }
 
   /** Releases the table's memory after the refresh that may be running. */

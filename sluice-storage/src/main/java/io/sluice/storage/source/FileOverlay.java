@@ -36,18 +36,20 @@ public record FileOverlay(Map<Integer, Value> partitionValues, List<DeleteFile> 
   public record DeletionVector(StoredObject object, long offset, int length)
       implements DeleteFile {}
 
-  void encode(ByteBuf output) {
+  /** Writes each delete file's location as a difference to {@code dataLocation}. */
+  void encode(ByteBuf output, String dataLocation) {
     output.writeBoolean(equals(NONE));
     if (!equals(NONE)) {
       WirePrimitives.writeList(
           output,
           List.copyOf(new TreeMap<>(partitionValues).entrySet()),
           entry -> WirePrimitives.writeValue(output.writeInt(entry.getKey()), entry.getValue()));
-      WirePrimitives.writeList(output, deletes, file -> encodeDeleteFile(output, file));
+      WirePrimitives.writeList(
+          output, deletes, file -> encodeDeleteFile(output, dataLocation, file));
     }
   }
 
-  static FileOverlay decode(ByteBuf input) {
+  static FileOverlay decode(ByteBuf input, String dataLocation) {
     if (input.readBoolean()) {
       return NONE;
     }
@@ -55,11 +57,12 @@ public record FileOverlay(Map<Integer, Value> partitionValues, List<DeleteFile> 
     for (int remaining = input.readInt(); remaining > 0; remaining--) {
       values.put(input.readInt(), WirePrimitives.readValue(input));
     }
-    return new FileOverlay(values, WirePrimitives.readList(input, () -> decodeDeleteFile(input)));
+    return new FileOverlay(
+        values, WirePrimitives.readList(input, () -> decodeDeleteFile(input, dataLocation)));
   }
 
-  private static void encodeDeleteFile(ByteBuf output, DeleteFile file) {
-    WirePrimitives.writeText(output, file.object().location());
+  private static void encodeDeleteFile(ByteBuf output, String dataLocation, DeleteFile file) {
+    WirePrimitives.writeTextSuffix(output, dataLocation, file.object().location());
     WirePrimitives.writeText(output.writeLong(file.object().size()), file.object().version());
     switch (file) {
       case PositionDeletes _ -> output.writeByte(0);
@@ -70,10 +73,12 @@ public record FileOverlay(Map<Integer, Value> partitionValues, List<DeleteFile> 
     }
   }
 
-  private static DeleteFile decodeDeleteFile(ByteBuf input) {
+  private static DeleteFile decodeDeleteFile(ByteBuf input, String dataLocation) {
     StoredObject object =
         new StoredObject(
-            WirePrimitives.readText(input), input.readLong(), WirePrimitives.readText(input));
+            WirePrimitives.readTextSuffix(input, dataLocation),
+            input.readLong(),
+            WirePrimitives.readText(input));
     return switch (input.readByte()) {
       case 0 -> new PositionDeletes(object);
       case 1 -> new EqualityDeletes(object, WirePrimitives.readList(input, input::readInt));

@@ -51,6 +51,13 @@ public final class ManifestCodec {
     }
   }
 
+  /** Returns whether {@link #encodeManifest} would write none of the parts of {@code manifest}. */
+  public boolean containsManifest(Manifest manifest) {
+    Manifest unsharded = manifest.selectShard(null);
+    return manifestsByKey.get(unsharded.key()) instanceof Manifest known
+        && known.id() == unsharded.id();
+  }
+
   /** All shards of a table share the remembered versions. */
   public void encodeManifest(ByteBuf output, Manifest manifest) {
     encodeVersion(output, manifest.selectShard(null));

@@ -31,7 +31,7 @@ public record RowGroupRange(
       output.writeLong(range.object.size());
       WirePrimitives.writeText(output, range.object.version());
       output.writeLong(range.footerHash).writeInt(range.firstRowGroup).writeInt(range.endRowGroup);
-      range.overlay.encode(output);
+      range.overlay.encode(output, range.object.location());
       previousLocation = range.object.location();
     }
   }
@@ -49,7 +49,7 @@ public record RowGroupRange(
               input.readLong(),
               input.readInt(),
               input.readInt(),
-              FileOverlay.decode(input)));
+              FileOverlay.decode(input, location)));
     }
     return ranges;
   }

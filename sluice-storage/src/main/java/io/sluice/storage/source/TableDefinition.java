@@ -159,7 +159,10 @@ public final class TableDefinition {
   public SourceData openParts(List<FilePart> parts, FooterCache footers) {
     return binder == null
         ? InlineSource.openParts(layout, parts)
-        : ParquetSource.openRanges(binder, parts.stream().map(this::decodeRange).toList(), footers);
+        : ParquetSource.openRanges(
+            binder,
+            parts.stream().map(part -> decodeRange(part).withDeletes(List.of())).toList(),
+            footers);
   }
 
   /** Returns the rows that its delete files remove from each of {@code parts}. Blocks. */
