@@ -88,7 +88,7 @@ def check_table(commit_count: int, coordinator_memory: str, must_answer: bool) -
 
 def find_violations() -> list[str]:
     return [*check_table(720, "256MB", must_answer=True), *check_table(950, "256MB", must_answer=False),
-            *check_table(1440, "1GB", must_answer=False)]
+            *check_table(1440, "1GB", must_answer=False), *check_table(1440, "256MB", must_answer=False)]
 
 
 run_check(find_violations)

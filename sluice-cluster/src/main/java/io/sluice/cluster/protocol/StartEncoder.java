@@ -31,7 +31,7 @@ public final class StartEncoder {
   private final ManifestCodec manifests = new ManifestCodec();
   private long dictionaryBytes;
 
-  /** Creates an encoder whose dictionary takes about {@code limitBytes} on the worker at most. */
+  /** Creates an encoder whose dictionary takes at most twice {@code limitBytes} and one message. */
   public StartEncoder(long sessionId, long limitBytes) {
     this.sessionId = sessionId;
     this.limitBytes = limitBytes;
@@ -39,23 +39,7 @@ public final class StartEncoder {
 
   /** Returns the bytes of the manifests that the next message for {@code assignment} may carry. */
   public long countUnsentBytes(Assignment assignment) {
-    boolean isFull = isFull();
-    Map<Long, Long> bytesByManifestId = new HashMap<>();
-    for (List<Split> splits : assignment.splits()) {
-      List<Manifest> previousManifests = List.of();
-      for (Split split : splits) {
-        if (split.manifests() != previousManifests) {
-          previousManifests = split.manifests();
-          for (Manifest manifest : previousManifests) {
-            if (isFull || !manifests.containsManifest(manifest)) {
-              bytesByManifestId.computeIfAbsent(
-                  manifest.selectShard(null).id(), _ -> manifest.estimateRetainedBytes());
-            }
-          }
-        }
-      }
-    }
-    return bytesByManifestId.values().stream().mapToLong(Long::longValue).sum();
+    return countManifestBytes(assignment, needsClearing(assignment));
   }
 
   public StartMessage encodeAssignment(Assignment assignment, boolean isDeferrable) {
@@ -63,7 +47,7 @@ public final class StartEncoder {
     // This is the only step that can fail, so it precedes all changes to the dictionary.
     byte[] encodedPlan = attempt.plan().getEncodedPlan();
     ByteBuf output = Unpooled.buffer(512);
-    boolean isFull = isFull();
+    boolean isFull = needsClearing(assignment);
     output.writeBoolean(isFull);
     if (isFull) {
       manifests.clearManifests();
@@ -81,8 +65,30 @@ public final class StartEncoder {
     return new StartMessage(sessionId, ByteBufUtil.getBytes(output), isDeferrable);
   }
 
-  private boolean isFull() {
-    return dictionaryBytes + manifests.getRetainedBytes() > limitBytes;
+  /** Manifests above the limit stay while they suffice, or each query would send them again. */
+  private boolean needsClearing(Assignment assignment) {
+    return dictionaryBytes > limitBytes
+        || (dictionaryBytes + manifests.getRetainedBytes() > limitBytes
+            && countManifestBytes(assignment, false) > 0);
+  }
+
+  private long countManifestBytes(Assignment assignment, boolean includesSent) {
+    Map<Long, Long> bytesByManifestId = new HashMap<>();
+    for (List<Split> splits : assignment.splits()) {
+      List<Manifest> previousManifests = List.of();
+      for (Split split : splits) {
+        if (split.manifests() != previousManifests) {
+          previousManifests = split.manifests();
+          for (Manifest manifest : previousManifests) {
+            if (includesSent || !manifests.containsManifest(manifest)) {
+              bytesByManifestId.computeIfAbsent(
+                  manifest.selectShard(null).id(), _ -> manifest.estimateRetainedBytes());
+            }
+          }
+        }
+      }
+    }
+    return bytesByManifestId.values().stream().mapToLong(Long::longValue).sum();
   }
 
   private void writeAttempt(ByteBuf output, AttemptDefinition attempt, byte[] encodedPlan) {

@@ -225,11 +225,11 @@ public final class MemoryPool {
     return true;
   }
 
-  boolean tryResizePinned(long addedBytes) {
+  boolean tryResizePinned(long addedBytes, long headroomBytes) {
     long missingBytes;
     do {
       synchronized (this) {
-        if (pinnedBytes + addedBytes > getPinnedLimitBytes()) {
+        if (addedBytes > 0 && pinnedBytes + addedBytes + headroomBytes > getPinnedLimitBytes()) {
           return false;
         }
         missingBytes = queryBytes + cacheBytes + addedBytes - capacityBytes;

@@ -14,7 +14,12 @@ public final class PinnedMemory {
 
   /** Changes the reservation to {@code bytes}, or returns false. Shrinking always succeeds. */
   public boolean tryResize(long bytes) {
-    if (!pool.tryResizePinned(bytes - reservedBytes)) {
+    return tryResize(bytes, 0);
+  }
+
+  /** Also refuses growth that leaves less than {@code headroomBytes} for other pinned data. */
+  public boolean tryResize(long bytes, long headroomBytes) {
+    if (!pool.tryResizePinned(bytes - reservedBytes, headroomBytes)) {
       return false;
     }
     reservedBytes = bytes;

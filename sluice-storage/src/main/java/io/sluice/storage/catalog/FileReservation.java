@@ -31,6 +31,9 @@ final class FileReservation {
   private static final int BYTES_PER_BOUND = 96;
   private static final int BYTES_PER_SUMMARY = 512;
 
+  /** The share of pinned memory that stays free for planning and queuing the queries. */
+  private static final int HEADROOM_DIVISOR = 32;
+
   private final String tableLocation;
   private final PinnedMemory memory;
   private final SchemaSet schemas = new SchemaSet();
@@ -133,7 +136,8 @@ final class FileReservation {
         newFileCount * BYTES_PER_FILE
             + longLocationBytes
             + newDeleteCount * BYTES_PER_DELETE
-            + columnBytes)) {
+            + columnBytes,
+        memory.getLimitBytes() / HEADROOM_DIVISOR)) {
       throw new QueryException(
           SqlState.OUT_OF_MEMORY,
           ("no memory for table \"%s\" with file_count=%d, applied_delete_count=%d, column_metadata_bytes=%d: at this --memory,"

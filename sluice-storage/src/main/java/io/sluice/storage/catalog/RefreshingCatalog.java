@@ -7,6 +7,7 @@ import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.io.Clock;
 import io.sluice.runtime.io.Timer;
 import io.sluice.runtime.memory.MemoryPool;
+import io.sluice.runtime.memory.PinnedMemory;
 import io.sluice.storage.iceberg.RestCatalogClient;
 import io.sluice.storage.source.FooterCache;
 import io.sluice.storage.source.TableDefects;
@@ -40,6 +41,12 @@ public final class RefreshingCatalog implements Catalog, AutoCloseable {
 
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
+
+  /**
+   * The first snapshot leaves this share of pinned memory, from which a node takes its plan cache.
+   */
+  private static final int STARTUP_MEMORY_DIVISOR = 8;
+
   private static final Logger LOGGER = LoggerFactory.getLogger(RefreshingCatalog.class);
 
   private final TableNamespace namespace;
@@ -103,11 +110,17 @@ public final class RefreshingCatalog implements Catalog, AutoCloseable {
     RefreshingCatalog catalog =
         new RefreshingCatalog(
             location, guessesIcebergVersion, tenantColumn, design, footers, pool, clock);
-    long startNanos = clock.getNanos();
-    catalog.refreshSnapshot();
-    if (clock.getNanos() - startNanos > PAUSE_THRESHOLD.toNanos()) {
-      // The listings have aged while the footers were read.
+    PinnedMemory startupMemory = new PinnedMemory(pool);
+    startupMemory.tryResize(startupMemory.getLimitBytes() / STARTUP_MEMORY_DIVISOR);
+    try {
+      long startNanos = clock.getNanos();
       catalog.refreshSnapshot();
+      if (clock.getNanos() - startNanos > PAUSE_THRESHOLD.toNanos()) {
+        // The listings have aged while the footers were read.
+        catalog.refreshSnapshot();
+      }
+    } finally {
+      startupMemory.tryResize(0);
     }
     return catalog;
   }

@@ -54,6 +54,13 @@ class StartCodecTest {
     assertThat(transferAssignment(encoder)).isEqualTo(transferAssignment(encoder));
   }
 
+  @Test
+  void keepsManifestsAboveTheLimitWhileNoOtherIsNeeded() {
+    StartEncoder encoder = new StartEncoder(1, manifests.getFirst().estimateRetainedBytes() - 1);
+    assertThat(transferAssignment(encoder)).isGreaterThan(1_000);
+    assertThat(transferAssignment(encoder)).isLessThan(200);
+  }
+
   /** Checks one round trip, and returns the size of the message. */
   private int transferAssignment(StartEncoder encoder) {
     List<NodeAddress> workers = List.of(new NodeAddress("first", 1), new NodeAddress("second", 2));
