@@ -18,6 +18,7 @@ import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.exceptions.ForbiddenException;
 import org.apache.iceberg.exceptions.NoSuchTableException;
 import org.apache.iceberg.exceptions.NotAuthorizedException;
+import org.apache.iceberg.exceptions.RESTException;
 import org.apache.iceberg.rest.HTTPClient;
 import org.apache.iceberg.rest.RESTSessionCatalog;
 import org.apache.iceberg.rest.RESTUtil;
@@ -31,6 +32,9 @@ public final class RestCatalogClient implements AutoCloseable {
   public static final String SCHEME_PREFIX = "iceberg+";
 
   private static final String TIMEOUT_MILLIS = "10000";
+
+  /** iceberg-core has no exception class for the status 419 of the specification. */
+  private static final String EXPIRED_TOKEN_MESSAGE = "Unable to process (code: 419,";
 
   private final String uri;
   private final Namespace namespace;
@@ -105,7 +109,11 @@ public final class RestCatalogClient implements AutoCloseable {
     RESTSessionCatalog current = catalog;
     try {
       return call.apply(current);
-    } catch (NotAuthorizedException _) {
+    } catch (RESTException failure) {
+      if (!(failure instanceof NotAuthorizedException
+          || String.valueOf(failure.getMessage()).startsWith(EXPIRED_TOKEN_MESSAGE))) {
+        throw failure;
+      }
       return call.apply(replaceCatalog(current));
     }
   }

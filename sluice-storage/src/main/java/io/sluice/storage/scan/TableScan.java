@@ -52,7 +52,7 @@ public final class TableScan {
 
   private static final int MIN_COLD_TASK_LIMIT = 4;
 
-  /** While a file operation is stalled, a scan fails if no task ends in so many of its reports. */
+  /** While a file operation is stalled, a scan fails after so many reports without progress. */
   private static final int MAX_STALL_REPORT_COUNT = 18;
 
   private final SegmentCache cache;
@@ -546,6 +546,7 @@ public final class TableScan {
     @Override
     public void accept(QueryException stall) {
       synchronized (TableScan.this) {
+        stallReportCount = cancellation.pollProgress() ? 0 : stallReportCount;
         if (failure != null
             || runningTaskCount + heldTaskCount == 0
             || ++stallReportCount < MAX_STALL_REPORT_COUNT) {

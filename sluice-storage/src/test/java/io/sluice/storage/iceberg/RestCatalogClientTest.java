@@ -21,6 +21,7 @@ class RestCatalogClientTest {
   private final AtomicInteger tokenCount = new AtomicInteger();
 
   private volatile int firstValidToken = 1;
+  private volatile int rejectionStatus = 401;
   private HttpServer server;
 
   @AfterEach
@@ -51,6 +52,15 @@ class RestCatalogClientTest {
     }
   }
 
+  @Test
+  void requestsNewTokenAfterAuthenticationTimeout() throws Exception {
+    try (RestCatalogClient client = connectToServer(3600)) {
+      rejectionStatus = 419;
+      firstValidToken = tokenCount.get() + 1;
+      assertThat(client.listTableNames()).containsExactly("Bearer token" + tokenCount.get());
+    }
+  }
+
   private RestCatalogClient connectToServer(int tokenSeconds) throws IOException {
     server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext(
@@ -72,7 +82,7 @@ class RestCatalogClientTest {
                     "{'identifiers': [{'namespace': ['default'], 'name': '%s'}]}".formatted(token);
               };
           exchange.sendResponseHeaders(
-              request.contains("token-exchange") ? 400 : isRejected ? 401 : 200, response.length());
+              request.contains("token-exchange") ? 400 : isRejected ? rejectionStatus : 200, response.length());
           exchange
               .getResponseBody()
               .write(response.replace('\'', '"').getBytes(StandardCharsets.UTF_8));
