@@ -69,3 +69,6 @@ Likewise, the time of a multipart upload is that of its start, so it can be orde
 
 **Removals that never pause.** A listing of S3 tells that a key was gone when its page was read, but not since when. Let a writer add `x` and delete `y`, on different pages, between two passes. Both orders give the same replies,
 and one history has the set with both keys and the other the set with neither. Only the set after both changes is certain, and only if nothing else was removed meanwhile. If every pass overlaps a removal, no set is.
+
+What is certain is each file that no pass found removed, with the arrivals up to a cutoff. So a refresh that has timed out builds a partial snapshot, in which the removed files are unreadable with 72000.
+A query whose conditions exclude their partition directories has the exact answer of that instant. The partial snapshot serves only once the last exact one has expired.

@@ -13,8 +13,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
@@ -242,6 +244,48 @@ final class DirectoryListing<S extends DirectoryListing.ReadOutcome> {
     }
   }
 
+  /**
+   * Lists the directory although removals do not pause, after {@link #updateFiles} has failed for
+   * that reason. Blocks. The files are then those of one instant, apart from the returned
+   * locations, which may have had any file at that instant. Returns null if not even that is known.
+   */
+  @Nullable Set<String> listDespiteRemovals(FileReader<S> reader, Runnable removalListener) {
+    Set<String> uncertainLocations = new HashSet<>();
+    cutoffNanos = null;
+    skipsKnownFiles = false;
+    isPassUnfinished = true;
+    long startNanos = System.nanoTime();
+    try {
+      for (int passCount = 0;
+          passCount < MIN_PASS_COUNT || System.nanoTime() - startNanos < UPDATE_TIMEOUT.toNanos();
+          passCount++) {
+        Pass pass = new Pass(false);
+        passNumber++;
+        ListingPass outcome = visitFiles(pass, removalListener);
+        previousPass = outcome;
+        reader.readFiles(streamUndeferredFiles());
+        // What the first pass finds removed was gone before the instant.
+        if (passCount == 0) {
+          continue;
+        } else if (outcome.change() == Change.DIRECTORY_MOVED) {
+          return null;
+        }
+        uncertainLocations.addAll(pass.changedLocations);
+        if (cutoffNanos == null) {
+          cutoffNanos = Math.max(outcome.endNanos(), pass.maxArrivalNanos);
+        } else if (!pass.mayMissArrival(outcome)) {
+          streamUndeferredFiles()
+              .filter(file -> file.state != null && file.state.hasVanished())
+              .forEach(file -> uncertainLocations.add(file.object.location()));
+          return uncertainLocations;
+        }
+      }
+      return null;
+    } finally {
+      previousPass = null;
+    }
+  }
+
   /** Returns the files that have a state, in the order of their locations. */
   Stream<ListedFile<S>> streamFiles() {
     // Only the files that were added since the last call are out of order, so this is a merge.
@@ -382,8 +426,7 @@ final class DirectoryListing<S extends DirectoryListing.ReadOutcome> {
     }
     confirmingPassCount++;
     confirmingNanos += elapsedNanos;
-    return !(pass.hasArrival
-            && (pass.hasUntimedArrival || pass.maxArrivalNanos >= outcome.startNanos()))
+    return !pass.mayMissArrival(outcome)
         && streamUndeferredFiles().allMatch(file -> file.state != null && !file.state.hasVanished())
         && (outcome.change() == Change.NONE_KNOWN || isConfirmedDespiteChanges())
         && (!pass.hasSkippedFile || verifySkippedFiles());
@@ -467,6 +510,9 @@ final class DirectoryListing<S extends DirectoryListing.ReadOutcome> {
     /** Whether a version that may have had rows was deleted, replaced or moved. */
     boolean hasRemoval;
 
+    /** Where a file that is not deferred was removed or has changed. */
+    final List<String> changedLocations = new ArrayList<>();
+
     boolean hasSkippedFile;
 
     /** These three describe the new versions that are not deferred. */
@@ -513,6 +559,11 @@ final class DirectoryListing<S extends DirectoryListing.ReadOutcome> {
       }
     }
 
+    /** Returns whether a file from before the cutoff may have arrived behind this pass. */
+    boolean mayMissArrival(ListingPass outcome) {
+      return hasArrival && (hasUntimedArrival || maxArrivalNanos >= outcome.startNanos());
+    }
+
     @Override
     public boolean tryKeepFiles(String directory) {
       Parent parent = parentsByLocation.get(directory);
@@ -533,7 +584,10 @@ final class DirectoryListing<S extends DirectoryListing.ReadOutcome> {
 
     @Override
     public void visitVanished(String location) {
-      hasRemoval |= !isTemporary(location);
+      if (!isTemporary(location)) {
+        hasRemoval = true;
+        changedLocations.add(location);
+      }
     }
 
     /**
@@ -553,11 +607,19 @@ final class DirectoryListing<S extends DirectoryListing.ReadOutcome> {
                       || listed.size() <= state.listed().size()))) {
         recordRemoval(file);
       }
+      recordChange(file);
       file.object = listed;
+    }
+
+    private void recordChange(ListedFile<S> file) {
+      if (!file.isDeferred && !isTemporary(file.object.location())) {
+        changedLocations.add(file.object.location());
+      }
     }
 
     void recordRemoval(ListedFile<S> file) {
       hasRemoval = true;
+      recordChange(file);
       if (file.fileId != 0) {
         if (removalPassesByFileId.get(file.fileId) instanceof Integer previous
             && previous != passNumber) {

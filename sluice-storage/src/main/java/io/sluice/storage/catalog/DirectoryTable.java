@@ -6,6 +6,7 @@ import io.sluice.runtime.error.SqlState;
 import io.sluice.storage.catalog.DirectoryListing.ListedFile;
 import io.sluice.storage.parquet.ParquetFile;
 import io.sluice.storage.source.FileOverlay;
+import io.sluice.storage.source.HivePartitions;
 import io.sluice.storage.store.ObjectStore;
 import io.sluice.storage.store.StoredObject;
 import java.time.Duration;
@@ -93,7 +94,14 @@ final class DirectoryTable {
     hasher.hashObjects(
         listing.streamUndeferredFiles().filter(this::lacksHash).map(ListedFile::getObject));
     Set<ListedFile<FileState>> observedFiles = ConcurrentHashMap.newKeySet();
-    readChanges(observedFiles);
+    try {
+      readChanges(observedFiles);
+    } catch (QueryException failure) {
+      if (failure.getSqlState() != SqlState.SNAPSHOT_TOO_OLD) {
+        throw failure;
+      }
+      return buildPartialState(failure, observedFiles);
+    }
     long deadlineNanos = System.nanoTime() + OBSERVATION_TIMEOUT.toNanos();
     while (!observedFiles.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
       LockSupport.parkNanos(OBSERVATION_INTERVAL.toNanos());
@@ -103,8 +111,11 @@ final class DirectoryTable {
           listing.streamFiles().filter(observedFiles::contains).collect(Collectors.toSet()));
     }
     if (isStateStale || context.timeColumn().isOutdated()) {
-      TableState built = buildState();
-      state = nullColumns.addConflicts(built, streamIncludedFiles()) ? buildState() : built;
+      TableState built = buildState(streamIncludedFiles());
+      state =
+          nullColumns.addConflicts(built, streamIncludedFiles())
+              ? buildState(streamIncludedFiles())
+              : built;
       isStateStale = false;
     }
     return state;
@@ -115,12 +126,47 @@ final class DirectoryTable {
    */
   private void readChanges(Set<ListedFile<FileState>> observedFiles) {
     releaseUnusedSchemas();
-    listing.updateFiles(
-        files -> readFiles(files, observedFiles),
-        () -> {
-          isStateStale = true;
-          releaseUnusedSchemas();
-        });
+    listing.updateFiles(files -> readFiles(files, observedFiles), this::handleRemoval);
+  }
+
+  private void handleRemoval() {
+    isStateStale = true;
+    releaseUnusedSchemas();
+  }
+
+  /**
+   * Builds a state in which the files that were removed during the listing are unreadable with
+   * {@code timeout}. It gives an exact answer to each query that excludes their partitions.
+   */
+  private TableState buildPartialState(
+      QueryException timeout, Set<ListedFile<FileState>> observedFiles) {
+    Set<String> uncertainLocations =
+        listing.listDespiteRemovals(files -> readFiles(files, observedFiles), this::handleRemoval);
+    isStateStale = true;
+    if (uncertainLocations == null
+        || uncertainLocations.stream()
+            .anyMatch(
+                location -> HivePartitions.parsePath(context.location(), location).isEmpty())) {
+      throw timeout;
+    }
+    // The failure is no read error that may pass, for which the previous state would be kept.
+    long failureNanos = context.clock().getNanos() - TableFile.READ_ERROR_TIMEOUT.toNanos();
+    Stream<TableFile> uncertainFiles =
+        uncertainLocations.stream()
+            .map(location ->
+                new TableFile.Unreadable(
+                    new StoredObject(location, 0, ""),
+                    timeout,
+                    failureNanos,
+                    FileOverlay.NONE,
+                    Map.of()));
+    TableState built =
+        buildState(
+            Stream.concat(
+                streamIncludedFiles()
+                    .filter(file -> !uncertainLocations.contains(file.object().location())),
+                uncertainFiles));
+    return uncertainLocations.isEmpty() ? built : built.markPartial();
   }
 
   /** Returns whether the rows of a file were replaced. */
@@ -260,10 +306,10 @@ final class DirectoryTable {
         .filter(Objects::nonNull);
   }
 
-  private TableState buildState() {
-    List<TableFile> files = nullColumns.resolveFiles(streamIncludedFiles().toList());
+  private TableState buildState(Stream<TableFile> includedFiles) {
+    List<TableFile> files = nullColumns.resolveFiles(includedFiles.toList());
     files.forEach(file -> ForeignFormats.checkContent(context.location(), file));
-    int skippedFileCount = (int) listing.streamFiles().count() - files.size();
+    int skippedFileCount = (int) (listing.streamFiles().count() - streamIncludedFiles().count());
     List<Column> columns =
         SchemaMerger.mergeSchemas(context.location(), context.tenantColumn(), files);
     if (files.isEmpty()) {

@@ -16,7 +16,8 @@ import org.slf4j.LoggerFactory;
  * Follows one table through refreshes, independently of the others. Thread-safe.
  *
  * <p>After a transient failure the previous state serves until it expires. Any other failure makes
- * the table's scans fail at once.
+ * the table's scans fail at once. A {@linkplain TableState#isPartial partial} state counts as a
+ * transient failure, and serves only in place of an expired one.
  */
 final class TableTracker {
   /** A file can vanish between a listing and the read of its footer. */
@@ -47,6 +48,12 @@ final class TableTracker {
 
   @GuardedBy("this")
   private long failedRefreshCount;
+
+  /** The result of the last refresh, if that is partial and an exact state still serves. */
+  @GuardedBy("this")
+  private @Nullable PartialResult partialResult;
+
+  private record PartialResult(TableState state, RefreshTiming timing) {}
 
   /**
    * The start and the duration of one refresh.
@@ -114,6 +121,15 @@ final class TableTracker {
           || context.clock().getNanos() - lastSuccess.startNanos() <= maxAge.toNanos()) {
         return false;
       }
+      if (partialResult instanceof PartialResult(TableState partial, RefreshTiming timing)) {
+        state = partial;
+        lastSuccess = timing;
+        lastFailure = null;
+        partialResult = null;
+        // A pause may have outdated that state too.
+        var _ = expireState(baseMaxAge);
+        return true;
+      }
       String message =
           "the snapshot of table \"%s\" is older than max_age_millis=%d: %s"
               .formatted(
@@ -173,8 +189,13 @@ final class TableTracker {
       RefreshTiming timing, @Nullable TableState nextState, @Nullable QueryException failure) {
     TableState previousState = state;
     String previousError = getLastError();
+    partialResult = null;
     lastFailure = failure;
-    if (failure == null) {
+    if (nextState != null && nextState.isPartial() && servesExactState()) {
+      partialResult = new PartialResult(nextState, timing);
+      lastFailure = nextState.defects().findFirstFailure();
+      failedRefreshCount++;
+    } else if (failure == null) {
       state = requireNonNull(nextState);
       lastSuccess = timing;
     } else {
@@ -188,6 +209,12 @@ final class TableTracker {
       LOGGER.warn("table \"{}\": {}", name, error);
     }
     return !state.equals(previousState);
+  }
+
+  private boolean servesExactState() {
+    return !state.isPartial()
+        && state.snapshot() instanceof TableSnapshot snapshot
+        && snapshot.isReadable();
   }
 
   @GuardedBy("this")

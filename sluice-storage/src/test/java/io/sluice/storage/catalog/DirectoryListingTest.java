@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -107,6 +108,32 @@ class DirectoryListingTest extends CatalogFixture implements ObjectStore {
     assertThat(updateFiles(listing)).isEqualTo(arrivalTimes.keySet());
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"PRECISE", "COARSE"})
+  void knowsAllButRemovedFilesOfOneInstantIfRemovalsNeverPause(StoreClock clock) {
+    storeClock = clock;
+    DirectoryListing<Outcome> listing = createListing();
+    writer =
+        () -> {
+          if (random.nextInt(25) == 0) {
+            compactOldestFiles();
+            addFile();
+          }
+        };
+    for (int round = 0; round < 200; round++) {
+      history.subList(0, history.size() - 1).clear();
+      Set<String> uncertain = listing.listDespiteRemovals(this::readFiles, () -> {});
+      Set<String> certain = new TreeSet<>(listLocations(listing));
+      certain.removeAll(uncertain);
+      assertThat(history)
+          .anyMatch(keys ->
+              keys.stream()
+                  .filter(key -> !uncertain.contains(key))
+                  .collect(Collectors.toSet())
+                  .equals(certain));
+    }
+  }
+
   @Override
   public ListingPass visitObjects(String location, ListingVisitor visitor) {
     passCount++;
@@ -166,17 +193,21 @@ class DirectoryListingTest extends CatalogFixture implements ObjectStore {
   }
 
   private Set<String> updateFiles(DirectoryListing<Outcome> listing) {
-    listing.updateFiles(
-        listedFiles -> {
-          listedFiles
-              .filter(file -> file.state == null)
-              .forEach(file -> {
-                boolean exists = arrivalTimes.containsKey(file.getObject().location());
-                file.state = new Outcome(file.getObject(), exists, !exists);
-              });
-          return false;
-        },
-        () -> {});
+    listing.updateFiles(this::readFiles, () -> {});
+    return listLocations(listing);
+  }
+
+  private boolean readFiles(Stream<DirectoryListing.ListedFile<Outcome>> listedFiles) {
+    listedFiles
+        .filter(file -> file.state == null)
+        .forEach(file -> {
+          boolean exists = arrivalTimes.containsKey(file.getObject().location());
+          file.state = new Outcome(file.getObject(), exists, !exists);
+        });
+    return false;
+  }
+
+  private static Set<String> listLocations(DirectoryListing<Outcome> listing) {
     return listing
         .streamFiles()
         .map(file -> file.getObject().location())

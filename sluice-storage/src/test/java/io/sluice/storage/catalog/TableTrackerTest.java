@@ -13,13 +13,14 @@ class TableTrackerTest extends CatalogFixture {
   private static final Duration MAX_AGE = Duration.ofSeconds(35);
 
   private TableTracker tracker;
+  private TableState state;
   private Runnable refreshAction;
   private long pausedNanos;
 
   @BeforeEach
   void createTracker() throws Exception {
     files.writeFile("t/a.parquet", "SELECT 1 AS id");
-    TableState state =
+    state =
         new TableState(openCatalog().getSnapshot().findTable("t"), TableState.EMPTY.defects(), 0);
     TimeColumnSelector timeColumn = new TimeColumnSelector(null);
     TableAssembler assembler = new TableAssembler("t", "t", "tenant_id", timeColumn, null);
@@ -67,6 +68,21 @@ class TableTrackerTest extends CatalogFixture {
   void excludesPausesFromRefreshTime() {
     runRefresh(() -> pauseSeconds(20));
     assertExpiresAfter(35 - 20);
+  }
+
+  @Test
+  void servesPartialStateOnlyInPlaceOfExpiredOne() {
+    runRefresh(() -> {});
+    TableState exact = state;
+    advanceSeconds(30);
+    runRefresh(() -> state = exact.markPartial());
+    advanceSeconds(5);
+    assertThat(findExpiryFailure()).isNull();
+    assertThat(tracker.getState()).isSameAs(exact);
+    advanceSeconds(1);
+    assertThat(findExpiryFailure()).isNull();
+    assertThat(tracker.getState().isPartial()).isTrue();
+    assertExpiresAfter(35 - 6);
   }
 
   private void runRefresh(Runnable action) {

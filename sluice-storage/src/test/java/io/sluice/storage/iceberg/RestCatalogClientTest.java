@@ -82,7 +82,8 @@ class RestCatalogClientTest {
                     "{'identifiers': [{'namespace': ['default'], 'name': '%s'}]}".formatted(token);
               };
           exchange.sendResponseHeaders(
-              request.contains("token-exchange") ? 400 : isRejected ? rejectionStatus : 200, response.length());
+              request.contains("token-exchange") ? 400 : isRejected ? rejectionStatus : 200,
+              response.length());
           exchange
               .getResponseBody()
               .write(response.replace('\'', '"').getBytes(StandardCharsets.UTF_8));
