@@ -76,7 +76,7 @@ final class JoinBinder {
         continue;
       }
       if (inputs.stream().noneMatch(leftBuilder::hasColumn)
-          && testsOnlyRight(condition, subquery, builder)) {
+          && meetsOnlyRight(condition, subquery, builder)) {
         rightBuilder.prepareExpression(subquery);
       } else if (inputs.stream().noneMatch(rightBuilder::hasColumn)) {
         leftBuilder.prepareExpression(subquery);
@@ -101,17 +101,29 @@ final class JoinBinder {
   }
 
   /**
-   * Returns whether the conjuncts with {@code subquery} read the right input, and not the left one.
-   * They can then filter that input, and guard its join keys.
+   * Returns whether {@code subquery} is combined with columns of the right input, and not of the left
+   * one. The result can then filter that input, guard its join keys, or be such a key.
    */
-  private boolean testsOnlyRight(
+  private boolean meetsOnlyRight(
       Expression condition, ColumnReference subquery, PlanBuilder builder) {
     Set<ColumnReference> columns = new HashSet<>();
-    Expressions.splitConjuncts(condition).stream()
-        .filter(conjunct -> Expressions.collectColumns(conjunct).contains(subquery))
-        .forEach(conjunct -> columns.addAll(builder.collectInputColumns(conjunct)));
+    collectNearestColumns(condition, subquery, builder, columns);
     return Collections.disjoint(columns, left.plan().getOutputs())
         && !Collections.disjoint(columns, right.plan().getOutputs());
+  }
+
+  /** Adds the columns of the smallest expressions around {@code subquery} that read a table. */
+  private static void collectNearestColumns(
+      Expression expression,
+      ColumnReference subquery,
+      PlanBuilder builder,
+      Set<ColumnReference> columns) {
+    if (expression instanceof Call call && Expressions.collectColumns(call).contains(subquery)) {
+      call.arguments().forEach(each -> collectNearestColumns(each, subquery, builder, columns));
+      if (columns.isEmpty()) {
+        builder.collectInputColumns(call).stream().filter(builder::hasColumn).forEach(columns::add);
+      }
+    }
   }
 
   /** Joins on equal columns, each pair of which merges into one. No names give a cross join. */

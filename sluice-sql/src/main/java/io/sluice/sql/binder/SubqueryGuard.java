@@ -1,5 +1,6 @@
 package io.sluice.sql.binder;
 
+import java.util.function.UnaryOperator;
 import io.sluice.columnar.DataType;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.Call;
@@ -63,15 +64,19 @@ final class SubqueryGuard {
             : PlanRewriter.mapInputs(plan, input -> guardPlan(input, guardsKeys));
     return switch (node) {
       case LogicalPlan.Project _, LogicalPlan.Filter _, LogicalPlan.Join _ -> {
+        List<LogicalPlan> inputs = new ArrayList<>(node.getInputs());
+        List<LogicalPlan> keyInputs = guardsKeys ? inputs : null;
         LogicalPlan guarded =
-            PlanRewriter.mapExpressions(node, each -> guardExpression(each, guardsKeys));
-        yield guardsKeys ? guardKeys(guarded) : guarded;
+            PlanRewriter.mapExpressions(
+                node, each -> node instanceof LogicalPlan.Project ? guardExpression(each, node, keyInputs) : guardPredicate(each, node, keyInputs));
+        Iterator<LogicalPlan> replacements = inputs.iterator();
+        yield PlanRewriter.mapInputs(guarded, _ -> replacements.next());
       }
       case LogicalPlan.TableFunction function ->
           new LogicalPlan.TableFunction(
               function.input(),
               function.calls().stream()
-                  .map(call -> new Assignment<>(call.column(), guardArguments(call.value())))
+                  .map(call -> new Assignment<>(call.column(), guardArguments(call.value(), node)))
                   .toList(),
               function.ordinality());
       default -> node;
@@ -79,56 +84,80 @@ final class SubqueryGuard {
   }
 
   /** A partial set-returning function has no rows if its first argument is NULL. */
-  private Call guardArguments(Call call) {
+  private Call guardArguments(Call call, LogicalPlan node) {
     List<Expression> arguments = new ArrayList<>(call.arguments());
-    arguments.replaceAll(argument -> guardExpression(argument, false));
+    arguments.replaceAll(argument -> guardExpression(argument, node, null));
     if (PartialCalls.isPartial(call)) {
       arguments.set(0, addFlag(call.getArgument(0)));
     }
     return new Call(call.name(), arguments, call.type());
   }
 
-  private Expression guardExpression(Expression expression, boolean guardsKeys) {
-    if (!(expression instanceof Call call)) {
+  /**
+   * Guards an expression of {@code node}. The flag in an operand of a key or a range would turn its
+   * join into a nested loop, so such an operand reads a copy in its own relation.
+   *
+   * @param inputs the inputs of {@code node}, which receive those copies; null if they may not
+   */
+  private Expression guardExpression(
+      Expression expression, LogicalPlan node, @Nullable List<LogicalPlan> inputs) {
+    if (!(expression instanceof Call call) || call.name().equals(FunctionNames.PREFILTER)) {
       return expression;
     }
-    if (mayBeJoinKey(call)) {
-      // The index of a range join tolerates the errors of rows that an earlier conjunct rejects.
-      return guardsKeys
-              || call.name().equals(FunctionNames.EQUAL)
-              || !PartialCalls.failsOnOrdinaryValues(call)
-          ? call
-          : Expressions.createPredicate(FunctionNames.AND, createFlag(), call);
+    if (PartialCalls.isPartial(call)) {
+      return addFlag(call);
     }
-    if (!PartialCalls.isPartial(call)) {
-      return new Call(
-          call.name(),
-          call.arguments().stream().map(argument -> guardExpression(argument, guardsKeys)).toList(),
-          call.type());
+    boolean isEquality = call.name().equals(FunctionNames.EQUAL);
+    if ((isEquality || ArgumentAdapter.INEQUALITIES.contains(call.name()))
+        && call.arguments().stream().noneMatch(Expressions::isRowIndependent)) {
+      boolean mayBeIndexed = PartialCalls.failsOnOrdinaryValues(call) && joinsRelations(call, node);
+      if (mayBeIndexed && inputs != null) {
+        return mapArguments(call, key -> guardKey(key, inputs));
+      }
+      if (isEquality) {
+        return call;
+      }
+      if (mayBeIndexed) {
+        // The index of a range join tolerates the errors of rows that an earlier conjunct rejects.
+        return Expressions.createPredicate(FunctionNames.AND, createFlag(), call);
+      }
     }
-    return addFlag(call);
+    return mapArguments(call, argument -> guardExpression(argument, node, inputs));
   }
 
-  /** Makes each partial key of {@code node} read a copy of the flag in its own relation. */
-  private LogicalPlan guardKeys(LogicalPlan node) {
-    List<LogicalPlan> inputs = new ArrayList<>(node.getInputs());
-    LogicalPlan guarded =
-        PlanRewriter.mapExpressions(
-            node,
-            expression ->
-                Expressions.rewriteBottomUp(
-                    expression,
-                    part ->
-                        part instanceof Call call && mayBeJoinKey(call)
-                            ? new Call(
-                                call.name(),
-                                call.arguments().stream()
-                                    .map(key -> guardKey(key, inputs))
-                                    .toList(),
-                                call.type())
-                            : part));
-    Iterator<LogicalPlan> replacements = inputs.iterator();
-    return PlanRewriter.mapInputs(guarded, _ -> replacements.next());
+  /**
+   * A conjunct that reads the flag no longer filters its table before the joins whose keys it
+   * guards, so a prefilter of its original precedes it.
+   */
+  private Expression guardPredicate(
+      Expression predicate, LogicalPlan node, @Nullable List<LogicalPlan> inputs) {
+    List<Expression> conjuncts = new ArrayList<>();
+    for (Expression conjunct : Expressions.splitConjuncts(predicate)) {
+      Expression flagged = guardExpression(conjunct, node, inputs);
+      if (!flagged.equals(conjunct)
+          && !Expressions.isVolatile(conjunct)
+          && !joinsRelations(conjunct, node)) {
+        conjuncts.add(PartialCalls.sealPrefilter(PartialCalls.createPrefilter(conjunct)));
+      }
+      conjuncts.add(flagged);
+    }
+    return Expressions.combineConjuncts(conjuncts);
+  }
+
+  /** Returns whether {@code comparison} reads an outer column, or both inputs of some join. */
+  private static boolean joinsRelations(Expression comparison, LogicalPlan node) {
+    return !Plans.readsOnly(comparison, Plans.getOutputSet(node)) || spansJoin(comparison, node);
+  }
+
+  private static boolean spansJoin(Expression comparison, LogicalPlan plan) {
+    return (plan instanceof LogicalPlan.Join join
+            && Plans.readsAny(comparison, Plans.getOutputSet(join.left()))
+            && Plans.readsAny(comparison, Plans.getOutputSet(join.right())))
+        || plan.getInputs().stream().anyMatch(input -> spansJoin(comparison, input));
+  }
+
+  private static Call mapArguments(Call call, UnaryOperator<Expression> mapper) {
+    return new Call(call.name(), call.arguments().stream().map(mapper).toList(), call.type());
   }
 
   /** Adds the copy of the flag to that of {@code inputs} which has the columns of {@code key}. */
@@ -139,7 +168,7 @@ final class SubqueryGuard {
     for (int index = 0; index < inputs.size(); index++) {
       LogicalPlan input = inputs.get(index);
       if (Plans.readsOnly(key, Plans.getOutputSet(input))) {
-        LogicalPlan relation = Plans.findJoinInput(input, Expressions.collectColumns(key));
+        LogicalPlan relation = Plans.findJoinInput(input, Expressions.collectColumns(key), false);
         Expression.ColumnReference copy = context.allocateColumn(DataType.BOOLEAN);
         LogicalPlan flagged =
             new LogicalPlan.Project(relation, List.of(new Assignment<>(copy, createFlag())));
@@ -164,12 +193,5 @@ final class SubqueryGuard {
   private static Expression createConditional(Expression condition, Expression value) {
     return Expressions.createCall(
         FunctionNames.CASE, value.type(), condition, value, Expressions.createNull(value.type()));
-  }
-
-  /** An outer column in an operand of a key or a range would turn its join into a nested loop. */
-  private static boolean mayBeJoinKey(Call call) {
-    return (call.name().equals(FunctionNames.EQUAL)
-            || ArgumentAdapter.INEQUALITIES.contains(call.name()))
-        && call.arguments().stream().noneMatch(Expressions::isRowIndependent);
   }
 }

@@ -7,6 +7,7 @@ import static io.sluice.plan.Expressions.createPredicate;
 import static io.sluice.plan.Expressions.splitConjuncts;
 import static io.sluice.sql.optimizer.OuterValues.getOuterColumns;
 
+import java.util.Collections;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Value;
 import io.sluice.plan.AggregateCall;
@@ -66,7 +67,12 @@ final class Decorrelator {
 
   LogicalPlan decorrelatePlan(LogicalPlan plan) {
     return switch (plan) {
+      // The filter that ends a MATERIALIZED query must stay.
+      case Filter filter when filter.predicate().equals(Expressions.TRUE) ->
+          PlanRewriter.mapInputs(filter, this::decorrelatePlan);
       case Filter(DependentJoin join, Expression predicate) -> decorrelateFiltered(join, predicate);
+      case Filter(Project project, Expression predicate) when projectsSubquery(project) ->
+          decorrelateProjected(project, predicate);
       case DependentJoin join -> decorrelateJoin(join);
       default -> PlanRewriter.mapInputs(plan, this::decorrelatePlan);
     };
@@ -79,15 +85,48 @@ final class Decorrelator {
     List<Expression> conjuncts = PredicatePushdown.simplifyConjuncts(predicate);
     recordMarkTests(join, conjuncts);
     Set<ColumnReference> outerColumns = Plans.getOutputSet(join.left());
+    Set<ColumnReference> results = Plans.getOutputSet(join);
+    results.removeAll(outerColumns);
+    // A conjunct that reads an enclosing query is cheaper above the join, unless it is a guard.
+    boolean needsGuards = hasPartialOuterCall(join) && !Plans.isNondeterministic(join.left());
     List<Expression> pushed = new ArrayList<>();
     List<Expression> kept = new ArrayList<>();
     PartialCalls.divideConjuncts(
         conjuncts,
-        conjunct -> Plans.readsOnly(conjunct, outerColumns) && !Expressions.isVolatile(conjunct),
+        conjunct ->
+            (needsGuards ? !Plans.readsAny(conjunct, results) : Plans.readsOnly(conjunct, outerColumns))
+                && !Expressions.isVolatile(conjunct),
         pushed,
         kept);
     return Plans.addFilter(
         decorrelateJoin(join.withInputs(Plans.addFilter(join.left(), pushed), join.right())), kept);
+  }
+
+  private static boolean projectsSubquery(Project project) {
+    return project.input() instanceof DependentJoin
+        || (project.input() instanceof Project lower && projectsSubquery(lower));
+  }
+
+  /** Lets a filter reach the subqueries below a projection, such as that of a later one's flag. */
+  private LogicalPlan decorrelateProjected(Project project, Expression predicate) {
+    Set<ColumnReference> results = Plans.getDefinitions(project).keySet();
+    List<Expression> pushed = new ArrayList<>();
+    List<Expression> kept = new ArrayList<>();
+    PartialCalls.divideConjuncts(
+        PredicatePushdown.simplifyConjuncts(predicate),
+        conjunct -> !Plans.readsAny(conjunct, results) && !Expressions.isVolatile(conjunct),
+        pushed,
+        kept);
+    return Plans.addFilter(
+        Plans.replaceInput(project, decorrelatePlan(Plans.addFilter(project.input(), pushed))), kept);
+  }
+
+  /** Returns whether the subquery or its comparison makes a partial call on an outer value. */
+  private static boolean hasPartialOuterCall(DependentJoin join) {
+    Set<ColumnReference> operands = new HashSet<>();
+    PartialCalls.collectOperands(join.condition(), operands);
+    Plans.listExpressions(join.right()).forEach(each -> PartialCalls.collectOperands(each, operands));
+    return !Collections.disjoint(operands, join.left().getOutputs());
   }
 
   private LogicalPlan decorrelateJoin(DependentJoin original) {

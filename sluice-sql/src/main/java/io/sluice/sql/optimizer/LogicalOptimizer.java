@@ -51,7 +51,7 @@ public final class LogicalOptimizer {
     // A subquery may be decorrelated before its own subqueries, which a spool can then contain.
     return optimizeDecorrelated(
         new Decorrelator(allocator, new Reevaluation(allocator, this::decorrelatePlan))
-            .decorrelatePlan(appliesRewrites ? GuardPlacement.placeGuards(plan) : plan));
+            .decorrelatePlan(appliesRewrites ? SubqueryPlacement.placeSubqueries(plan) : plan));
   }
 
   private LogicalPlan optimizeDecorrelated(LogicalPlan plan) {

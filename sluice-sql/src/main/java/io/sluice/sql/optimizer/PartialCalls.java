@@ -76,6 +76,17 @@ public final class PartialCalls {
     return expressions.stream().anyMatch(PartialCalls::failsOnOrdinaryValues);
   }
 
+  /** Adds the columns that the partial calls of {@code expression} read to {@code operands}. */
+  static void collectOperands(Expression expression, Set<ColumnReference> operands) {
+    if (expression instanceof Call call) {
+      if (isPartial(call)) {
+        Expressions.collectColumns(call, operands);
+      } else {
+        call.arguments().forEach(argument -> collectOperands(argument, operands));
+      }
+    }
+  }
+
   /** Returns whether {@code call} itself is partial, whatever its arguments are computed from. */
   public static boolean isPartial(Call call) {
     String name = call.name();
@@ -200,12 +211,12 @@ public final class PartialCalls {
   /**
    * Returns a conjunct that removes rows early like {@code conjunct}, until that raises an error.
    */
-  static Expression createPrefilter(Expression conjunct) {
+  public static Expression createPrefilter(Expression conjunct) {
     return Expressions.createPredicate(FunctionNames.PREFILTER, conjunct);
   }
 
   /** Returns a prefilter as one that {@link #unwrapPrefilter} keeps, or any other conjunct. */
-  static Expression sealPrefilter(Expression conjunct) {
+  public static Expression sealPrefilter(Expression conjunct) {
     return unwrapPrefilter(conjunct).equals(conjunct) ? conjunct : createPrefilter(conjunct);
   }
 

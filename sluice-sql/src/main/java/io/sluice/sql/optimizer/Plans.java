@@ -68,7 +68,7 @@ public final class Plans {
     return columns.containsAll(collectColumns(expression));
   }
 
-  static boolean readsAny(Expression expression, Collection<ColumnReference> columns) {
+  public static boolean readsAny(Expression expression, Collection<ColumnReference> columns) {
     return !Collections.disjoint(collectColumns(expression), columns);
   }
 
@@ -284,11 +284,13 @@ public final class Plans {
   /**
    * Returns the smallest input of a join in {@code plan} that has {@code columns} and is not
    * extended with NULLs, or else {@code plan}.
+   *
+   * @param includesSubqueries whether a dependent join counts as a join
    */
-  public static LogicalPlan findJoinInput(LogicalPlan plan, Set<ColumnReference> columns) {
+  public static LogicalPlan findJoinInput(LogicalPlan plan, Set<ColumnReference> columns, boolean includesSubqueries) {
     LogicalPlan relation = plan;
     for (LogicalPlan node = plan; node != null; ) {
-      boolean isJoin = node instanceof Join || node instanceof LogicalPlan.DependentJoin;
+      boolean isJoin = node instanceof Join || (includesSubqueries && node instanceof LogicalPlan.DependentJoin);
       List<LogicalPlan> inputs =
           switch (node) {
             case Join join -> getSidesWithoutNullExtension(join);

@@ -4,6 +4,8 @@ import static io.sluice.plan.Expressions.isVolatile;
 import static io.sluice.plan.Expressions.replaceColumns;
 import static io.sluice.plan.Expressions.splitConjuncts;
 
+import java.util.HashSet;
+import org.jspecify.annotations.Nullable;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.Call;
 import io.sluice.plan.Expression.ColumnReference;
@@ -59,6 +61,9 @@ final class PredicatePushdown {
           pushOnColumns(aggregate, conjuncts, getBitwiseColumns(aggregate.keys()));
       case Window window when !window.assignsRowPositions() ->
           pushOnColumns(window, conjuncts, getBitwiseColumns(window.partitionKeys()));
+      case TableFunction function
+          when lowerFunction(function, conjuncts) instanceof LogicalPlan lowered ->
+          pushConjuncts(lowered, conjuncts);
       case Window _, Sort _, Expand _, TableFunction _ ->
           pushOnColumns(
               (LogicalPlan.Unary) plan, conjuncts, Plans.getOutputSet(plan.getInputs().getFirst()));
@@ -127,6 +132,40 @@ final class PredicatePushdown {
     }
     return Plans.addFilter(
         new Project(pushConjuncts(project.input(), pushed), project.assignments()), kept);
+  }
+
+  /**
+   * Moves {@code function} below the joins of the one relation that it reads, if one of {@code
+   * conjuncts} then becomes a join key. Returns null otherwise.
+   */
+  private static @Nullable LogicalPlan lowerFunction(
+      TableFunction function, Collection<Expression> conjuncts) {
+    LogicalPlan input = function.input();
+    Set<ColumnReference> arguments = new HashSet<>();
+    PlanRewriter.visitExpressions(function, call -> Expressions.collectColumns(call, arguments));
+    LogicalPlan relation = Plans.findJoinInput(input, arguments, false);
+    if (relation == input || arguments.isEmpty() || Plans.isVolatile(function)) {
+      return null;
+    }
+    LogicalPlan lowered = Plans.replaceInput(function, relation);
+    Set<ColumnReference> relationColumns = Plans.getOutputSet(relation);
+    Set<ColumnReference> results = Plans.getOutputSet(lowered);
+    results.removeAll(relationColumns);
+    Set<ColumnReference> otherColumns = Plans.getOutputSet(input);
+    otherColumns.removeAll(relationColumns);
+    // A condition between the relations may guard a partial function.
+    boolean isGuarded =
+        PartialCalls.hasPartialCall(function)
+            && Plans.concatenateLists(Plans.listExpressions(input), conjuncts).stream()
+                .flatMap(predicate -> splitConjuncts(predicate).stream())
+                .anyMatch(conjunct ->
+                    Plans.readsAny(conjunct, relationColumns)
+                        && Plans.readsAny(conjunct, otherColumns));
+    return !isGuarded
+            && conjuncts.stream()
+                .anyMatch(conjunct -> Equality.matchSides(conjunct, results, otherColumns) != null)
+        ? PlanRewriter.replaceNode(input, relation, lowered)
+        : null;
   }
 
   private static LogicalPlan pushIntoUnion(Union union, Collection<Expression> conjuncts) {
