@@ -101,8 +101,8 @@ final class JoinBinder {
   }
 
   /**
-   * Returns whether {@code subquery} is combined with columns of the right input, and not of the left
-   * one. The result can then filter that input, guard its join keys, or be such a key.
+   * Returns whether {@code subquery} is combined with columns of the right input, and not of the
+   * left one. The result can then filter that input, guard its join keys, or be such a key.
    */
   private boolean meetsOnlyRight(
       Expression condition, ColumnReference subquery, PlanBuilder builder) {

@@ -1,6 +1,5 @@
 package io.sluice.sql.binder;
 
-import java.util.function.UnaryOperator;
 import io.sluice.columnar.DataType;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.Call;
@@ -15,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,7 +68,11 @@ final class SubqueryGuard {
         List<LogicalPlan> keyInputs = guardsKeys ? inputs : null;
         LogicalPlan guarded =
             PlanRewriter.mapExpressions(
-                node, each -> node instanceof LogicalPlan.Project ? guardExpression(each, node, keyInputs) : guardPredicate(each, node, keyInputs));
+                node,
+                each ->
+                    node instanceof LogicalPlan.Project
+                        ? guardExpression(each, node, keyInputs)
+                        : guardPredicate(each, node, keyInputs));
         Iterator<LogicalPlan> replacements = inputs.iterator();
         yield PlanRewriter.mapInputs(guarded, _ -> replacements.next());
       }

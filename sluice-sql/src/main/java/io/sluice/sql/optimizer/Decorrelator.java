@@ -7,7 +7,6 @@ import static io.sluice.plan.Expressions.createPredicate;
 import static io.sluice.plan.Expressions.splitConjuncts;
 import static io.sluice.sql.optimizer.OuterValues.getOuterColumns;
 
-import java.util.Collections;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Value;
 import io.sluice.plan.AggregateCall;
@@ -31,6 +30,7 @@ import io.sluice.sql.logical.LogicalPlan.Sort;
 import io.sluice.sql.logical.LogicalPlan.TableFunction;
 import io.sluice.sql.logical.LogicalPlan.ValuesList;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -94,7 +94,9 @@ final class Decorrelator {
     PartialCalls.divideConjuncts(
         conjuncts,
         conjunct ->
-            (needsGuards ? !Plans.readsAny(conjunct, results) : Plans.readsOnly(conjunct, outerColumns))
+            (needsGuards
+                    ? !Plans.readsAny(conjunct, results)
+                    : Plans.readsOnly(conjunct, outerColumns))
                 && !Expressions.isVolatile(conjunct),
         pushed,
         kept);
@@ -118,14 +120,16 @@ final class Decorrelator {
         pushed,
         kept);
     return Plans.addFilter(
-        Plans.replaceInput(project, decorrelatePlan(Plans.addFilter(project.input(), pushed))), kept);
+        Plans.replaceInput(project, decorrelatePlan(Plans.addFilter(project.input(), pushed))),
+        kept);
   }
 
   /** Returns whether the subquery or its comparison makes a partial call on an outer value. */
   private static boolean hasPartialOuterCall(DependentJoin join) {
     Set<ColumnReference> operands = new HashSet<>();
     PartialCalls.collectOperands(join.condition(), operands);
-    Plans.listExpressions(join.right()).forEach(each -> PartialCalls.collectOperands(each, operands));
+    Plans.listExpressions(join.right())
+        .forEach(each -> PartialCalls.collectOperands(each, operands));
     return !Collections.disjoint(operands, join.left().getOutputs());
   }
 

@@ -287,10 +287,12 @@ public final class Plans {
    *
    * @param includesSubqueries whether a dependent join counts as a join
    */
-  public static LogicalPlan findJoinInput(LogicalPlan plan, Set<ColumnReference> columns, boolean includesSubqueries) {
+  public static LogicalPlan findJoinInput(
+      LogicalPlan plan, Set<ColumnReference> columns, boolean includesSubqueries) {
     LogicalPlan relation = plan;
     for (LogicalPlan node = plan; node != null; ) {
-      boolean isJoin = node instanceof Join || (includesSubqueries && node instanceof LogicalPlan.DependentJoin);
+      boolean isJoin =
+          node instanceof Join || (includesSubqueries && node instanceof LogicalPlan.DependentJoin);
       List<LogicalPlan> inputs =
           switch (node) {
             case Join join -> getSidesWithoutNullExtension(join);

@@ -4,8 +4,6 @@ import static io.sluice.plan.Expressions.isVolatile;
 import static io.sluice.plan.Expressions.replaceColumns;
 import static io.sluice.plan.Expressions.splitConjuncts;
 
-import java.util.HashSet;
-import org.jspecify.annotations.Nullable;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.Call;
 import io.sluice.plan.Expression.ColumnReference;
@@ -23,12 +21,14 @@ import io.sluice.sql.logical.LogicalPlan.Union;
 import io.sluice.sql.logical.LogicalPlan.Window;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Moves each conjunct as close to the scans as it can go. Conjuncts keep their order of evaluation,

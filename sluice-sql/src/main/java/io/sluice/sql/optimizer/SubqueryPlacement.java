@@ -2,11 +2,10 @@ package io.sluice.sql.optimizer;
 
 import static io.sluice.plan.Expressions.collectColumns;
 
-import java.util.function.Predicate;
-import io.sluice.plan.FunctionNames;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.ColumnReference;
 import io.sluice.plan.Expressions;
+import io.sluice.plan.FunctionNames;
 import io.sluice.sql.logical.LogicalPlan;
 import io.sluice.sql.logical.LogicalPlan.DependentJoin;
 import io.sluice.sql.logical.LogicalPlan.Filter;
@@ -17,12 +16,13 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * The binder joins the subqueries of a condition above all its tables. This moves one to the single
  * relation that it concerns, below that relation's joins, in two cases. It is part of a join key.
- * Or its conjunct may guard a {@linkplain PartialCalls partial call} in a join condition, whose keys
- * and bounds are computed for all rows.
+ * Or its conjunct may guard a {@linkplain PartialCalls partial call} in a join condition, whose
+ * keys and bounds are computed for all rows.
  */
 final class SubqueryPlacement {
   /** The columns of a partial conjunct, and those of them that its partial calls read. */
@@ -138,7 +138,8 @@ final class SubqueryPlacement {
   }
 
   /**
-   * Returns whether {@code partner} belongs to another relation, and {@code subquery} does not compare all pairs of rows.
+   * Returns whether {@code partner} belongs to another relation, and {@code subquery} does not
+   * compare all pairs of rows.
    */
   private static boolean isKey(DependentJoin subquery, Expression partner) {
     List<ColumnReference> outerColumns =
