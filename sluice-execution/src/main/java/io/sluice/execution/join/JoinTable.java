@@ -221,6 +221,9 @@ final class JoinTable {
   }
 
   private long getIndexBytesPerRow() {
+    if (join.alternatives.isEmpty() && join.keys.isEmpty()) {
+      return RangeIndex.estimateRowBytes(join.rangeBounds.size());
+    }
     return Math.max(
         INDEX_BYTES_PER_ROW,
         AlternativeIndex.BYTES_PER_ROW_AND_ALTERNATIVE * join.alternatives.size());

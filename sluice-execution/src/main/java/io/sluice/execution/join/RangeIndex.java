@@ -67,6 +67,11 @@ final class RangeIndex implements JoinIndex {
     }
   }
 
+  /** The sort and a successor, and for each bound a value, its NULL flag and an envelope. */
+  static long estimateRowBytes(int boundCount) {
+    return RowSorter.BYTES_PER_ROW + Integer.BYTES + boundCount * (2L * Long.BYTES + 1);
+  }
+
   @Override
   public Finder createFinder(QueryContext query, StateArena arena) {
     return new SectionFinder(query, arena);

@@ -105,13 +105,13 @@ final class NullSkipping {
 
   /**
    * Returns the partition's value with the one-based {@code number}, from a window that sorts NULLs
-   * last.
+   * last. Those rows stay in the order of their lookups, which then read spilled blocks in turn.
    */
   private Expression findValue(int level, Expression number) {
     Expression key = createCase(hasValue, valueCount, Expressions.createNull(DataType.BIGINT));
     return addCall(
         new WindowCalls.Partitioning(
-            partitioning.keys(), List.of(new BoundSortItem(key, false, false)), List.of(), level),
+            partitioning.keys(), List.of(new BoundSortItem(key, false, false), new BoundSortItem(valueCount, false, false)), List.of(), level),
         WHOLE_PARTITION,
         "nth_value",
         value.type(),
