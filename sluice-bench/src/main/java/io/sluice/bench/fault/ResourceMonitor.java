@@ -20,7 +20,7 @@ public final class ResourceMonitor {
   private static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(5);
 
   /** Measuring the live heap pauses a node for a full collection, so it is rare. */
-  private static final int SAMPLES_PER_HEAP_SAMPLE = 12;
+  private static final int SAMPLES_PER_HEAP_SAMPLE = 4;
 
   private final NamespaceCluster cluster;
   private final Queue<ResourceSample> samples = new ConcurrentLinkedQueue<>();
@@ -86,11 +86,9 @@ public final class ResourceMonitor {
     values.put(Resource.DESCRIPTORS, (long) files.countDescriptors());
     values.put(Resource.DISK_CACHE_BYTES, files.measureCacheBytes());
     if (includesHeap) {
-      double cacheBytes =
-          api.sumMetrics(Set.of("sluice_memory_used_bytes"))
-              - api.sumMetrics(Set.of("sluice_query_memory_bytes"));
-      values.put(
-          Resource.HEAP_OUTSIDE_CACHE_BYTES, probe.measureLiveHeapBytes() - (long) cacheBytes);
+      long heapBytes = probe.measureLiveHeapBytes();
+      double reservedBytes = api.sumMetrics(Set.of("sluice_memory_used_bytes"));
+      values.put(Resource.UNRESERVED_HEAP_BYTES, heapBytes - (long) reservedBytes);
     }
     return new ResourceSample(Instant.now(), node.getDefinition().nodeId(), process.pid(), values);
   }

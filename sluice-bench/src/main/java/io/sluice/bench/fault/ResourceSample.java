@@ -8,8 +8,8 @@ public record ResourceSample(Instant time, String nodeId, long pid, Map<Resource
   /** A resource, with the growth that counts as noise. */
   public enum Resource {
     RESIDENT_BYTES(32 << 20),
-    /** The live heap, less what the segment cache has reserved. */
-    HEAP_OUTSIDE_CACHE_BYTES(16 << 20),
+    /** The live heap, less what the pool has reserved. */
+    UNRESERVED_HEAP_BYTES(16 << 20),
     THREADS(2),
     DESCRIPTORS(16),
     DISK_CACHE_BYTES(64 << 20),

@@ -11,6 +11,9 @@ import java.util.regex.Pattern;
 public record ProcessProbe(ProcessHandle process) {
   private static final Pattern HISTOGRAM_TOTAL = Pattern.compile("Total\\s+\\d+\\s+(\\d+)");
 
+  /** The collector leaves some dead objects in place as fillers. */
+  private static final Pattern HISTOGRAM_FILLER = Pattern.compile("(\\d+)\\s+\\S*jdk\\.internal\\.vm\\.Filler");
+
   /** Returns the kernel's high-water mark of resident memory. */
   public long readPeakResidentBytes() throws IOException {
     return readProcessNumber("status", "VmHWM:\\s+(\\d+) kB") << 10;
@@ -47,10 +50,12 @@ public record ProcessProbe(ProcessHandle process) {
   }
 
   public long measureLiveHeapBytes() throws IOException {
-    Matcher total = HISTOGRAM_TOTAL.matcher(takeHeapHistogram());
+    String histogram = takeHeapHistogram();
+    Matcher total = HISTOGRAM_TOTAL.matcher(histogram);
     if (!total.find()) {
       throw new IOException("jcmd printed no class histogram for pid=" + process.pid());
     }
-    return Long.parseLong(total.group(1));
+    return Long.parseLong(total.group(1))
+        - HISTOGRAM_FILLER.matcher(histogram).results().mapToLong(filler -> Long.parseLong(filler.group(1))).sum();
   }
 }

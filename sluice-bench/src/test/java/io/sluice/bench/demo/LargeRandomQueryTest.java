@@ -36,6 +36,29 @@ class LargeRandomQueryTest {
     }
   }
 
+  /** These queries scan strings of 3 kB, or many columns, while the cache is cold. */
+  @Test
+  void spillsInsteadOfFailingUnderASmallLimit(@TempDir Path directory) throws Exception {
+    Path data = directory.resolve("data");
+    FuzzData.writeLargeTable(data, 1, LIMITS);
+    try (ManagedCluster cluster =
+        ManagedCluster.startCluster(
+            directory.resolve("state"),
+            "--data=" + data,
+            "--workers=2",
+            "--memory=1GB",
+            "--threads=2",
+            "--max-query-memory=48MB",
+            "--rows-per-partition=10000")) {
+      Fuzzer fuzzer = new Fuzzer(cluster.getJdbcUrl(), data, null, List.of(0, 1, 5), false, 1, LIMITS);
+      List<String> reports = Collections.synchronizedList(new ArrayList<>());
+      for (long seed : List.of(1, 6, 1021)) {
+        fuzzer.checkLargeQueries(seed, 1, reports::add);
+      }
+      assertThat(reports).isEmpty();
+    }
+  }
+
   private static void checkSeeds(Fuzzer fuzzer, long firstSeed, int queryCount) throws Exception {
     List<String> reports = Collections.synchronizedList(new ArrayList<>());
     Fuzzer.Summary summary = fuzzer.checkLargeQueries(firstSeed, queryCount, reports::add);
