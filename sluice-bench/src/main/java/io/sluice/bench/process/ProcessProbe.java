@@ -12,7 +12,8 @@ public record ProcessProbe(ProcessHandle process) {
   private static final Pattern HISTOGRAM_TOTAL = Pattern.compile("Total\\s+\\d+\\s+(\\d+)");
 
   /** The collector leaves some dead objects in place as fillers. */
-  private static final Pattern HISTOGRAM_FILLER = Pattern.compile("(\\d+)\\s+\\S*jdk\\.internal\\.vm\\.Filler");
+  private static final Pattern HISTOGRAM_FILLER =
+      Pattern.compile("(\\d+)\\s+\\S*jdk\\.internal\\.vm\\.Filler");
 
   /** Returns the kernel's high-water mark of resident memory. */
   public long readPeakResidentBytes() throws IOException {
@@ -56,6 +57,10 @@ public record ProcessProbe(ProcessHandle process) {
       throw new IOException("jcmd printed no class histogram for pid=" + process.pid());
     }
     return Long.parseLong(total.group(1))
-        - HISTOGRAM_FILLER.matcher(histogram).results().mapToLong(filler -> Long.parseLong(filler.group(1))).sum();
+        - HISTOGRAM_FILLER
+            .matcher(histogram)
+            .results()
+            .mapToLong(filler -> Long.parseLong(filler.group(1)))
+            .sum();
   }
 }

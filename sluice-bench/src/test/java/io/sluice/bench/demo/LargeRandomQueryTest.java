@@ -50,7 +50,8 @@ class LargeRandomQueryTest {
             "--threads=2",
             "--max-query-memory=48MB",
             "--rows-per-partition=10000")) {
-      Fuzzer fuzzer = new Fuzzer(cluster.getJdbcUrl(), data, null, List.of(0, 1, 5), false, 1, LIMITS);
+      Fuzzer fuzzer =
+          new Fuzzer(cluster.getJdbcUrl(), data, null, List.of(0, 1, 5), false, 1, LIMITS);
       List<String> reports = Collections.synchronizedList(new ArrayList<>());
       for (long seed : List.of(1, 6, 1021)) {
         fuzzer.checkLargeQueries(seed, 1, reports::add);

@@ -111,7 +111,11 @@ final class NullSkipping {
     Expression key = createCase(hasValue, valueCount, Expressions.createNull(DataType.BIGINT));
     return addCall(
         new WindowCalls.Partitioning(
-            partitioning.keys(), List.of(new BoundSortItem(key, false, false), new BoundSortItem(valueCount, false, false)), List.of(), level),
+            partitioning.keys(),
+            List.of(
+                new BoundSortItem(key, false, false), new BoundSortItem(valueCount, false, false)),
+            List.of(),
+            level),
         WHOLE_PARTITION,
         "nth_value",
         value.type(),
