@@ -1,5 +1,6 @@
 package io.sluice.cluster;
 
+import io.sluice.runtime.io.DiskProbe;
 import com.sun.management.OperatingSystemMXBean;
 import io.sluice.cluster.api.NodeMonitor;
 import io.sluice.cluster.api.QueryService;
@@ -292,6 +293,9 @@ public final class ClusterNode implements AutoCloseable {
         ioExecutor,
         new ExchangeService(new StreamService(transport, timer, pool), pool, config.threadCount()),
         new SpillSpace(spillStorage, ioExecutor, config.spillLimitBytes()),
+        new DiskProbe(
+            spillStorage,
+            startThreads(Thread.ofPlatform().name("sluice-disk-probe").daemon().factory(), 1)),
         storage.getSegmentCache(),
         new StateCache(pool, StateCache.DEFAULT_MIN_SPAN_ROW_COUNT));
   }

@@ -3,6 +3,8 @@ package io.sluice.cluster;
 import static io.sluice.cluster.SimulatedCluster.getAddress;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sluice.runtime.memory.MemoryAccount;
+import io.sluice.runtime.memory.MemoryPool;
 import io.sluice.cluster.config.QueryLimits;
 import io.sluice.simulation.Simulation;
 import java.time.Duration;
@@ -52,6 +54,52 @@ class RetryLimitsTest {
     cluster.runUntil(query::hasEnded);
     assertThat(query.getError()).hasMessageContaining("max_query_cpu_millis");
     assertThat(query.getHandle().takeSnapshot().cpuMillis()).isGreaterThan(1.5 * cpuMillis);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void endsWithinThirtySecondsIfTheDiskOfAWorkerStopsAnswering(int workerCount) {
+    SimulatedCluster cluster =
+        new SimulatedCluster(1).setResources(16 << 20, 1, 64 << 10).startNodes(1, workerCount);
+    cluster.getProcess("w0").host().setIoDelay(Duration.ofMinutes(1));
+    RecordedQuery query =
+        cluster.startQuery(
+            """
+            SELECT count(n) FROM (
+              SELECT lag(event_id) OVER (PARTITION BY event_id % 8 ORDER BY repeat(label, 80)) AS n
+              FROM events) AS t\
+            """,
+            workerCount);
+
+    assertThat(cluster.getSimulation().runUntil(query::hasEnded, Duration.ofSeconds(30))).isTrue();
+
+    if (workerCount == 1) {
+      assertThat(query.getError()).hasMessageContaining("state directory has not answered");
+    } else {
+      assertThat(query.getRows()).containsExactly("19992");
+    }
+    Node worker = cluster.getProcess("w0").node();
+    assertThat(worker.getHealth().isReady()).isFalse();
+    cluster.getProcess("w0").host().setIoDelay(Duration.ZERO);
+    cluster.runUntil(() -> worker.getHealth().isReady());
+  }
+
+  @Test
+  void startsNoQueuedAttemptOnAWorkerThatHasBegunToDrain() {
+    SimulatedCluster cluster = new SimulatedCluster(1).startNodes(1, 2);
+    MemoryPool pool = cluster.getProcess("w0").pool();
+    MemoryAccount otherQuery = pool.createQueryMemory().createAccount();
+    otherQuery.reserve(pool.getCapacityBytes() - pool.getUsedBytes());
+    RecordedQuery query = cluster.startQuery(ENDLESS_SQL, 2);
+    cluster.getSimulation().runFor(Duration.ofSeconds(1));
+    assertThat(query.getHandle().takeSnapshot().state()).isEqualTo("queued");
+
+    cluster.getProcess("w0").node().startDraining();
+    cluster.getSimulation().runFor(Duration.ofMillis(100));
+    otherQuery.releaseAll();
+    cluster.getSimulation().runFor(Duration.ofMillis(100));
+
+    assertThat(query.getHandle().takeSnapshot().workerIds()).containsExactly("w1");
   }
 
   @Test

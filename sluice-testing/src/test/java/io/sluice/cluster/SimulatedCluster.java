@@ -2,6 +2,7 @@ package io.sluice.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sluice.runtime.io.DiskProbe;
 import io.sluice.cluster.api.ClientMemory;
 import io.sluice.cluster.api.QueryRequest;
 import io.sluice.cluster.api.QueryService;
@@ -227,6 +228,7 @@ public final class SimulatedCluster {
             threadCount,
             exchangeBufferBytes),
         new SpillSpace(host.getDisk(), ioExecutor, 1L << 30),
+        new DiskProbe(host.getDisk(), action -> ioExecutor.execute(null, action)),
         new Storage(StorageConfig.forDirectory("simulated"), pool, simulation, ioExecutor, host)
             .getSegmentCache(),
         new StateCache(pool, MIN_SPAN_ROW_COUNT));

@@ -1,5 +1,6 @@
 package io.sluice.cluster.config;
 
+import io.sluice.runtime.io.DiskProbe;
 import io.sluice.execution.exchange.ExchangeService;
 import io.sluice.execution.reuse.StateCache;
 import io.sluice.execution.spill.SpillSpace;
@@ -13,5 +14,6 @@ public record WorkerRuntime(
     IoExecutor ioExecutor,
     ExchangeService exchanges,
     SpillSpace spillSpace,
+    DiskProbe diskProbe,
     SegmentCache segmentCache,
     StateCache stateCache) {}

@@ -312,10 +312,19 @@ final class Attempt {
 
   private void acquireNextReservation() {
     awaitedGrantor = reservations == null ? null : reservations.requestNextReservation();
-    if (awaitedGrantor == null) {
-      startWorkers();
-    } else {
+    if (awaitedGrantor != null) {
       checkMember(awaitedGrantor);
+    } else if (reservations != null
+        && hasDrainingWorker()
+        && context.membership().getView().hasActiveWorker()) {
+      // The worker might exit after rows have left, when a retry is no longer always possible.
+      supervisor.handleFailure(
+          this,
+          new QueryException(
+              SqlState.CONNECTION_FAILURE, "a worker began to drain while the query was queued"),
+          true);
+    } else {
+      startWorkers();
     }
   }
 

@@ -1,5 +1,7 @@
 package io.sluice.cluster.worker;
 
+import io.sluice.runtime.io.DiskProbe;
+import java.time.Duration;
 import io.sluice.cluster.api.InstanceWait;
 import io.sluice.cluster.config.NodeRuntime;
 import io.sluice.cluster.protocol.AttemptUsage;
@@ -53,6 +55,7 @@ public final class SessionManager {
       new AtomicReference<>(PlacementMap.EMPTY);
 
   private volatile Consumer<PlacementMap> mapListener = _ -> {};
+  private volatile @Nullable DiskWatchdog diskWatchdog;
   private volatile boolean isDraining;
   private volatile boolean isClosed;
 
@@ -86,11 +89,13 @@ public final class SessionManager {
   }
 
   /**
-   * Returns whether the node has a session, does not drain, and has warmed up if it is a worker.
+   * Returns whether the node has a session and does not drain, and if it is a worker, whether it
+   * has warmed up and its disk answers.
    */
   public boolean isReady() {
     return !isDraining
         && !sessions.isEmpty()
+        && !hasStalledDisk()
         && (segmentCache == null || segmentCache.getWarmUp().isReady());
   }
 
@@ -133,6 +138,14 @@ public final class SessionManager {
 
   void addLiveInstances(int count) {
     liveInstanceCount.add(count);
+  }
+
+  void watchDisk(DiskProbe probe) {
+    diskWatchdog = new DiskWatchdog(probe, Duration.ofNanos(TICK_NANOS));
+  }
+
+  private boolean hasStalledDisk() {
+    return diskWatchdog instanceof DiskWatchdog watchdog && watchdog.isStalled();
   }
 
   private void offerMap(PlacementMap map) {
@@ -181,7 +194,7 @@ public final class SessionManager {
         new StatusMessage(
             session.getSessionId(),
             isDraining,
-            segmentCache != null && segmentCache.getWarmUp().isLoading(),
+            hasStalledDisk() || (segmentCache != null && segmentCache.getWarmUp().isLoading()),
             segmentCache == null ? PreloadState.STORED : segmentCache.getPreloadState(),
             map.getVersion(),
             map.getVersion() > coordinatorMapVersion ? map : null,
@@ -213,6 +226,9 @@ public final class SessionManager {
         endSession(coordinator, session);
       }
     });
+    if (diskWatchdog instanceof DiskWatchdog watchdog) {
+      watchdog.handleTick(sessions.values());
+    }
     if (description.role().isCoordinator()) {
       joinCoordinator(runtime.transport().getLocalAddress());
     }

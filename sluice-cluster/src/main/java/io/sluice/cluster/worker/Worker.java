@@ -37,6 +37,7 @@ public final class Worker {
     this.runtime = runtime;
     this.services = services;
     this.sessions = sessions;
+    sessions.watchDisk(services.diskProbe());
     this.admission = new AdmissionControl(settings, runtime, services.scheduler().getThreadCount());
     services.scheduler().setTenantWeights(settings.tenants().weights());
   }

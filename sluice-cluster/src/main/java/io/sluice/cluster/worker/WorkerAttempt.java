@@ -79,6 +79,10 @@ final class WorkerAttempt implements InstanceListener {
   /** Confined to the thread that handles the session's probes. */
   private long reportedCpuNanos;
 
+  // Confined to the thread that calls countIoWaitTick.
+  private long tickCpuNanos;
+  private int ioWaitTickCount;
+
   @GuardedBy("this")
   private List<Driver> drivers = List.of();
 
@@ -219,6 +223,18 @@ final class WorkerAttempt implements InstanceListener {
     }
   }
 
+  /** Returns for how many consecutive ticks the attempt has waited for I/O without any CPU time. */
+  int countIoWaitTick() {
+    long cpuNanos = taskGroup.getCpuNanos();
+    boolean waitsForIo =
+        cpuNanos == tickCpuNanos
+            && !stallDetector.isStalled()
+            && (hasWaitReason(WaitReason.SPILL) || hasWaitReason(WaitReason.STORAGE_READ));
+    tickCpuNanos = cpuNanos;
+    ioWaitTickCount = waitsForIo ? ioWaitTickCount + 1 : 0;
+    return ioWaitTickCount;
+  }
+
   @Override
   public void handleInstanceEnd(Driver driver, @Nullable QueryException failure) {
     worker.recordInstanceEnd();
@@ -332,7 +348,7 @@ final class WorkerAttempt implements InstanceListener {
     return new Driver(tree, query, instanceId, this, profile);
   }
 
-  private void failAttempt(QueryException failure) {
+  void failAttempt(QueryException failure) {
     if (stopInstances(new EndMessage.Failed(failure))
         && failure.getSqlState() == SqlState.INTERNAL_ERROR) {
       LOGGER.error("Attempt {} failed", Long.toHexString(attempt.attemptId()), failure);
