@@ -280,10 +280,28 @@ final class MissResolver {
         segments.forEach(Segment::releasePin);
       }
     } else if (outcome instanceof LoadOutcome.Deferred(var end)) {
-      output.addTaskAfter(end, next -> runLoad(load, cause, miss, next));
+      output.addTaskAfter(end, next -> resumeLoad(load, cause, miss, next));
     } else {
       output.addTasks(planStreams(miss));
     }
+  }
+
+  /**
+   * Continues after another load has ended. If that had the same rows, the scan must not wait for a
+   * turn to load all their neighbors again.
+   */
+  private void resumeLoad(
+      SegmentLoad load, LoadCause cause, GroupMiss miss, ColdTask.Output output) {
+    if (miss.listsTenants()) {
+      miss.requests().removeIf(request -> context.pinner().tryPinRun(view, request, output::addRun));
+      if (miss.requests().isEmpty()) {
+        return;
+      } else if (loader.isOnDisk(group, miss.listKeys(), miss.buckets(), columns)) {
+        resolveMiss(miss, output);
+        return;
+      }
+    }
+    runLoad(load, cause, miss, output);
   }
 
   /** A column that has become a join key since it was loaded counts as missing, and is streamed. */
