@@ -30,6 +30,12 @@ class AdmissionTest {
   private static final String LARGE_RESULT =
       "SELECT repeat(label, 100) FROM events ORDER BY event_id";
 
+  /** Scans no table, so its first execution is predicted to be short. */
+  private static final String HEAVY_QUERY =
+      "SELECT count(*) FROM generate_series(1, 40000000) AS s(n) WHERE n % 4 = 1";
+
+  private static final SessionState SESSION = SimulatedCluster.createSession("1", 0, 0);
+
   private final SimulatedCluster cluster = new SimulatedCluster(3);
 
   @Test
@@ -287,13 +293,25 @@ class AdmissionTest {
   }
 
   @Test
+  void triesOnlyOneOfManyEqualHeavyQueriesAsAShortOne() {
+    startWorkerWithFullPool(32 << 20);
+    List<RecordedQuery> queries =
+        IntStream.range(0, 12).mapToObj(_ -> cluster.startQuery("c0", SESSION, HEAVY_QUERY)).toList();
+    cluster.getSimulation().runFor(Duration.ofMillis(200));
+
+    RecordedQuery light = cluster.runQuery(LIGHT_QUERY + 1, 0);
+    cluster.getSimulation().runFor(Duration.ofSeconds(5));
+
+    assertThat(light.getHandle().takeSnapshot().queuedMillis()).isLessThan(4_000);
+    assertThat(queries)
+        .filteredOn(query -> query.getHandle().takeSnapshot().cpuMillis() > 0)
+        .hasSize(1);
+  }
+
+  @Test
   void queuesAHeavyQueryAgainThatWasAdmittedAsAShortOne() {
     List<MemoryAccount> accounts = startWorkerWithFullPool(32 << 20);
-    RecordedQuery heavy =
-        cluster.startQuery(
-            "c0",
-            SimulatedCluster.createSession("1", 0, 0),
-            "SELECT count(*) FROM generate_series(1, 40000000) AS s(n) WHERE n % 4 = 1");
+    RecordedQuery heavy = cluster.startQuery("c0", SESSION, HEAVY_QUERY);
     cluster.getSimulation().runFor(Duration.ofMillis(200));
     assertThat(heavy.getHandle().takeSnapshot().state()).isEqualTo("running");
 

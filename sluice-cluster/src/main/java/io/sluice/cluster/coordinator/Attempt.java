@@ -1,5 +1,6 @@
 package io.sluice.cluster.coordinator;
 
+import io.sluice.cluster.protocol.CostClass;
 import io.sluice.cluster.membership.Member;
 import io.sluice.cluster.placement.Placement;
 import io.sluice.cluster.placement.PrunedQuery;
@@ -51,6 +52,7 @@ final class Attempt {
   private final Placement placement;
   private final long attemptId;
   private final ResultBuffer result;
+  private final StallTracker stalls = new StallTracker();
 
   /**
    * The last report of each worker that runs the attempt; null before its start and after its end.
@@ -75,9 +77,6 @@ final class Attempt {
 
   private long startNanos;
   private long lastProgressNanos;
-
-  /** The time of the last report with new CPU time. A worker may also report while it waits. */
-  private long lastWorkNanos;
 
   Attempt(
       CoordinatorContext context,
@@ -116,6 +115,14 @@ final class Attempt {
 
   long getCpuNanos() {
     return cpuNanos;
+  }
+
+  StallTracker getStalls() {
+    return stalls;
+  }
+
+  boolean isRunning() {
+    return state == State.RUNNING;
   }
 
   boolean isQueued() {
@@ -171,7 +178,7 @@ final class Attempt {
     if (recordUsage(usage) && state == State.RUNNING) {
       lastProgressNanos = context.runtime().clock().getNanos();
       if (cpuNanos > previousCpuNanos) {
-        lastWorkNanos = lastProgressNanos;
+        stalls.recordWork(lastProgressNanos);
       }
       updateLoadLevel();
       if (usages.length > 1 && !placement.usesLocalPriority(cpuNanos)) {
@@ -287,10 +294,7 @@ final class Attempt {
       case EndMessage.Refused _ -> supervisor.handleRefusal(this);
       case EndMessage.Failed(QueryException error) -> {
         if (error.getSqlState() == SqlState.CONNECTION_FAILURE) {
-          supervisor.recordLinkFailure(
-              this,
-              lastWorkNanos - startNanos,
-              context.runtime().clock().getNanos() - lastWorkNanos);
+          supervisor.recordLinkFailure(this);
         }
         supervisor.handleFailure(this, error, hasDrainingWorker());
       }
@@ -323,6 +327,8 @@ final class Attempt {
           new QueryException(
               SqlState.CONNECTION_FAILURE, "a worker began to drain while the query was queued"),
           true);
+    } else if (usesHeadroom && supervisor.predictCostClass(placement) != CostClass.SHORT) {
+      supervisor.queueAgain(this);
     } else {
       startWorkers();
     }
@@ -338,7 +344,7 @@ final class Attempt {
     state = state.transitionTo(State.RUNNING);
     startNanos = context.runtime().clock().getNanos();
     lastProgressNanos = startNanos;
-    lastWorkNanos = startNanos;
+    stalls.recordStart(startNanos);
 
     try {
       for (int index = 0; index < usages.length; index++) {

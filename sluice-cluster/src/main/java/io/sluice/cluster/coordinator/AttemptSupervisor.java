@@ -76,6 +76,7 @@ final class AttemptSupervisor {
   private final MailboxTimer rejoinTimer;
   private final MailboxTimer backoffTimer;
   private final MailboxTimer coldHedgeTimer;
+  private final MailboxTimer linkTimer;
   private final List<Attempt> liveAttempts = new ArrayList<>(1);
   private State state = State.IDLE;
   private @Nullable Attempt committedAttempt;
@@ -104,6 +105,7 @@ final class AttemptSupervisor {
     this.rejoinTimer = execution.createTimer(this::failAfterWorkerLosses);
     this.backoffTimer = execution.createTimer(this::resumeAttempts);
     this.coldHedgeTimer = execution.createTimer(this::hedgeColdAttempt);
+    this.linkTimer = execution.createTimer(this::checkLinkWait);
   }
 
   static QueryException createNoWorkerError() {
@@ -201,6 +203,9 @@ final class AttemptSupervisor {
     if (!findColdWorkers(attempt, context.membership().getView()).isEmpty()) {
       coldHedgeTimer.startTimer(HedgePolicy.COLD_WORKER_DELAY_NANOS);
     }
+    if (retryPolicy.hasWaitedForLinks() && workers.size() > 1) {
+      linkTimer.startTimer(retryPolicy.computeRemainingLinkWait(placement));
+    }
     return new AttemptDefinition(
         attempt.getAttemptId(),
         placement.form().plan(),
@@ -241,8 +246,13 @@ final class AttemptSupervisor {
 
   /** Releases all that {@code attempt} holds, and queues for the same workers. */
   void handleRefusal(Attempt attempt) {
-    removeAttempt(attempt);
     record.recordRefusal();
+    queueAgain(attempt);
+  }
+
+  /** The same for an attempt that has not been counted as started. */
+  void queueAgain(Attempt attempt) {
+    removeAttempt(attempt);
     mustQueue = true;
     addAttempt(attempt.getPlacement());
   }
@@ -255,6 +265,7 @@ final class AttemptSupervisor {
     if (committedAttempt == null
         && CostClass.MEDIUM.raiseToCover(attempt.getCpuNanos()) != CostClass.MEDIUM) {
       measuredCpuNanos = attempt.getCpuNanos();
+      costModel.recordHeavyAttempt(attempt.getPlacement());
       handleRefusal(attempt);
     }
   }
@@ -314,14 +325,38 @@ final class AttemptSupervisor {
     }
   }
 
-  /**
-   * Records that {@code attempt} has worked for {@code workNanos}, and then waited {@code
-   * stalledNanos} for a link between workers that then failed.
-   */
-  void recordLinkFailure(Attempt attempt, long workNanos, long stalledNanos) {
+  /** Records that a link between the workers of {@code attempt} has failed. */
+  void recordLinkFailure(Attempt attempt) {
     // A committed attempt may have been waiting for its client.
     retryPolicy.recordLinkWait(
-        workNanos, attempt == committedAttempt ? 0 : stalledNanos, attempt.getPlacement());
+        attempt.getStalls().hasProgressed(),
+        attempt == committedAttempt ? 0 : computeWaitNanos(attempt),
+        attempt.getPlacement());
+  }
+
+  /** Ends an attempt whose wait, after those for failed links, exceeds the limit of their sum. */
+  private void checkLinkWait() {
+    Attempt attempt = liveAttempts.getLast();
+    if (committedAttempt != null || !attempt.isRunning() || attempt.getStalls().hasProgressed()) {
+      return;
+    }
+    long remainingNanos =
+        retryPolicy.computeRemainingLinkWait(attempt.getPlacement()) - computeWaitNanos(attempt);
+    if (remainingNanos > 0) {
+      linkTimer.startTimer(remainingNanos);
+      return;
+    }
+    recordLinkFailure(attempt);
+    handleFailure(
+        attempt,
+        new QueryException(
+            SqlState.CONNECTION_FAILURE,
+            "links between workers have failed, and the next attempt has made no progress"),
+        false);
+  }
+
+  private long computeWaitNanos(Attempt attempt) {
+    return attempt.getStalls().computeWaitNanos(context.runtime().clock().getNanos());
   }
 
   private static boolean isUnreadableValue(QueryException error) {
@@ -365,6 +400,7 @@ final class AttemptSupervisor {
       }
       case ATTEMPTING -> {
         coldHedgeTimer.cancelTimer();
+        linkTimer.cancelTimer();
         admissionWait.endWait(false);
       }
       case BACKING_OFF -> backoffTimer.cancelTimer();
@@ -454,7 +490,7 @@ final class AttemptSupervisor {
     return new Backlogs.Key(query.tenant(), predictCostClass(placement), placement.scansManyRows());
   }
 
-  private CostClass predictCostClass(Placement placement) {
+  CostClass predictCostClass(Placement placement) {
     return costModel.predictCostClass(placement).raiseToCover(measuredCpuNanos);
   }
 

@@ -24,9 +24,6 @@ final class RetryPolicy {
 
   private static final long FIRST_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
-  /** An attempt that has worked for this long ends a series of waits for links. */
-  private static final long MIN_PROGRESS_NANOS = TimeUnit.SECONDS.toNanos(5);
-
   /** The time in which a silent link fails. */
   private static final long LINK_TIMEOUT_NANOS =
       TransportConfig.DEFAULT_HEARTBEAT_INTERVAL.toNanos() * TransportConfig.MISSED_HEARTBEAT_LIMIT;
@@ -39,6 +36,9 @@ final class RetryPolicy {
 
   /** Bounds those of a heavy query. */
   private static final long MAX_LINK_WAIT_NANOS = TimeUnit.SECONDS.toNanos(25);
+
+  /** After shorter waits, the timeout of a link's handshake bounds their sum well enough. */
+  private static final long MIN_LINK_WAIT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final RetryBudget budget;
   private final long maxMemoryBytes;
@@ -96,19 +96,28 @@ final class RetryPolicy {
 
   /**
    * Records a wait for a link that has failed, and gives up on links if another such wait would
-   * take too long.
+   * take too long. An attempt that {@code hasProgressed} begins a new series of waits.
    */
-  void recordLinkWait(long workNanos, long waitNanos, Placement placement) {
-    linkWaitNanos = waitNanos + (workNanos < MIN_PROGRESS_NANOS ? linkWaitNanos : 0);
-    long projectedNanos = linkWaitNanos + Math.max(waitNanos, LINK_TIMEOUT_NANOS);
+  void recordLinkWait(boolean hasProgressed, long waitNanos, Placement placement) {
+    linkWaitNanos = waitNanos + (hasProgressed ? 0 : linkWaitNanos);
     boolean exceedsLimit =
-        projectedNanos
-            > (placement.isInteractive() ? MAX_LIGHT_LINK_WAIT_NANOS : MAX_LINK_WAIT_NANOS);
+        Math.max(waitNanos, LINK_TIMEOUT_NANOS) > computeRemainingLinkWait(placement);
     avoidsLinks |=
         exceedsLimit
             && (placement.isInteractive()
                 || placement.shares().size() <= MAX_REPLACED_WORKER_COUNT);
     hasExhaustedLinkWait = exceedsLimit && !avoidsLinks;
+  }
+
+  /** Returns whether the waits for failed links leave less time than a handshake may take. */
+  boolean hasWaitedForLinks() {
+    return linkWaitNanos >= MIN_LINK_WAIT_NANOS;
+  }
+
+  /** Returns the nanoseconds that the current series of waits for links may still last. */
+  long computeRemainingLinkWait(Placement placement) {
+    return (placement.isInteractive() ? MAX_LIGHT_LINK_WAIT_NANOS : MAX_LINK_WAIT_NANOS)
+        - linkWaitNanos;
   }
 
   /** Returns whether further attempts run as one instance, which needs no link between workers. */

@@ -35,6 +35,14 @@ public final class CostModel {
 
   private volatile double workPerRow = 1;
 
+  /** Attempts of this many rows are not short, since a running one of twice as many is heavy. */
+  private volatile long heavyRowCount = Long.MAX_VALUE;
+
+  /** Records that an attempt has turned out to be heavy, long before it completes. */
+  public void recordHeavyAttempt(Placement placement) {
+    heavyRowCount = Math.min(heavyRowCount, countRows(placement) / 2);
+  }
+
   /**
    * Records that an attempt with {@code placement} has completed.
    *
@@ -43,7 +51,10 @@ public final class CostModel {
    * @param cpuNanos reported by all workers so far
    */
   public void recordCompletion(Placement placement, long firstWorkerCpuNanos, long cpuNanos) {
-
+    if (countRows(placement) >= heavyRowCount
+        && CostClass.SHORT.raiseToCover(cpuNanos) == CostClass.SHORT) {
+      heavyRowCount = Long.MAX_VALUE;
+    }
     double firstRowCount = countSharedRows(placement, 0);
     double work =
         Math.min(
@@ -78,8 +89,8 @@ public final class CostModel {
   }
 
   public CostClass predictCostClass(Placement placement) {
-    return (startsInForeground(placement) ? CostClass.SHORT : CostClass.MEDIUM)
-        .raiseToCover(predictCpuNanos(placement));
+    boolean isShort = startsInForeground(placement) && countRows(placement) < heavyRowCount;
+    return (isShort ? CostClass.SHORT : CostClass.MEDIUM).raiseToCover(predictCpuNanos(placement));
   }
 
   /**

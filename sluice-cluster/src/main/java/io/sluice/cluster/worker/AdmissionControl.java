@@ -1,5 +1,6 @@
 package io.sluice.cluster.worker;
 
+import java.util.concurrent.atomic.AtomicLong;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
@@ -70,6 +71,7 @@ final class AdmissionControl {
   private final FairSemaphore tenantSlots;
   private final Waker memoryWaker;
   private final IdleMemory idleMemory;
+  private final AtomicLong headroomRequestCount = new AtomicLong();
 
   /**
    * A tenant that is behind its idle attempts runs one more at a time, so that a session does not
@@ -194,11 +196,19 @@ final class AdmissionControl {
 
     private final class MemoryRequest extends FairSemaphore.Request {
       private final boolean usesHeadroom;
+      private final long requestNumber;
       private volatile @Nullable QueryMemory memory;
 
       MemoryRequest(FairSemaphore semaphore, String tenant, long bytes, boolean usesHeadroom) {
         super(semaphore, tenant, bytes);
         this.usesHeadroom = usesHeadroom;
+        this.requestNumber = usesHeadroom ? headroomRequestCount.incrementAndGet() : 0;
+      }
+
+      /** The headroom goes to the newest request. The oldest are the likeliest to be heavy. */
+      @Override
+      long getArrivalNanos() {
+        return -requestNumber;
       }
 
       @Override

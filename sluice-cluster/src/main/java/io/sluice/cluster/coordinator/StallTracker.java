@@ -1,0 +1,48 @@
+package io.sluice.cluster.coordinator;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Measures for how long a running attempt has waited, from its reports of new CPU time. A brief run
+ * does not end a wait: the failure of a link itself takes CPU time. Confined to its mailbox.
+ */
+final class StallTracker {
+  /** A longer interval between two reports is a wait. */
+  private static final long MAX_REPORT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** Work of this duration without a wait is progress. */
+  private static final long MIN_PROGRESS_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private long lastWorkNanos;
+  private long workNanos;
+  private long endedWaitNanos;
+  private boolean hasProgressed;
+
+  void recordStart(long nowNanos) {
+    lastWorkNanos = nowNanos;
+  }
+
+  void recordWork(long nowNanos) {
+    long intervalNanos = nowNanos - lastWorkNanos;
+    lastWorkNanos = nowNanos;
+    if (intervalNanos > MAX_REPORT_INTERVAL_NANOS) {
+      endedWaitNanos += intervalNanos;
+      workNanos = 0;
+      return;
+    }
+    workNanos += intervalNanos;
+    if (workNanos >= MIN_PROGRESS_NANOS) {
+      endedWaitNanos = 0;
+      hasProgressed = true;
+    }
+  }
+
+  boolean hasProgressed() {
+    return hasProgressed;
+  }
+
+  /** Returns the sum of the waits since the start or the last progress. */
+  long computeWaitNanos(long nowNanos) {
+    return endedWaitNanos + nowNanos - lastWorkNanos;
+  }
+}
