@@ -102,9 +102,13 @@ public final class CostModel {
     if (placement.isInteractive()) {
       return startsInForeground(placement) ? 0 : PriorityLevels.BACKGROUND_CPU_NANOS;
     }
-    return nanosPerRow == UNKNOWN
-        ? Math.min(predictCpuNanos(placement), PriorityLevels.BACKGROUND_CPU_NANOS)
-        : predictCpuNanos(placement) / 2;
+    long predictedNanos = predictCpuNanos(placement);
+    if (nanosPerRow == UNKNOWN) {
+      return Math.min(predictedNanos, PriorityLevels.BACKGROUND_CPU_NANOS);
+    }
+    return predictedNanos < PriorityLevels.HEAVY_CPU_NANOS
+        ? predictedNanos / 2
+        : Math.max(predictedNanos / 2, PriorityLevels.HEAVY_CPU_NANOS);
   }
 
   private boolean startsInForeground(Placement placement) {

@@ -105,7 +105,7 @@ final class WorkerAttempt implements InstanceListener {
     this.memory = reservation.getMemory();
     this.planMemory = memory.createAccount();
     this.taskGroup = worker.getServices().scheduler().createGroup(attempt.tenant());
-    taskGroup.setRemoteCpuNanos(attempt.initialCpuNanos());
+    taskGroup.setInitialCpuNanos(attempt.initialCpuNanos());
     this.stallDetector =
         new StallDetector(taskGroup, worker.getClock(), this::waitsOnlyForOtherNodes);
     this.scanInputs =

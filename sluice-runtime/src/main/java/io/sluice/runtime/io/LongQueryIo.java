@@ -13,8 +13,8 @@ public final class LongQueryIo {
   private static final int MAX_REQUEST_THREAD_COUNT = 128;
   private static final int THREAD_TIMEOUT_SECONDS = 5;
 
-  /** Bound during an operation of a long query, to whether short queries leave cores free. */
-  private static final ScopedValue<Boolean> HAS_FREE_CORES = ScopedValue.newInstance();
+  /** Bound during an operation of a long query. */
+  private static final ScopedValue<TaskGroup> LONG_QUERY = ScopedValue.newInstance();
 
   /** Its threads inherit the low priority of the I/O threads that start them. */
   private static final Executor REQUEST_THREADS = createRequestThreads();
@@ -26,21 +26,10 @@ public final class LongQueryIo {
    * thread, because virtual threads have no priority of their own.
    */
   public static void startRequest(Runnable request) {
-    if (HAS_FREE_CORES.isBound()) {
+    if (LONG_QUERY.isBound()) {
       REQUEST_THREADS.execute(request);
     } else {
       Thread.startVirtualThread(request);
-    }
-  }
-
-  /**
-   * In an operation of a long query, lets a waiting thread have the core before the next timer
-   * tick.
-   */
-  @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on the yield.
-  public static void yieldCore() {
-    if (HAS_FREE_CORES.orElse(false)) {
-      Thread.yield();
     }
   }
 
@@ -48,7 +37,7 @@ public final class LongQueryIo {
     if (group == null || group.getCpuNanos() < PriorityLevels.BACKGROUND_CPU_NANOS) {
       operation.run();
     } else {
-      ScopedValue.where(HAS_FREE_CORES, group.countIdleThreads() > 0).run(operation);
+      ScopedValue.where(LONG_QUERY, group).run(operation);
     }
   }
 

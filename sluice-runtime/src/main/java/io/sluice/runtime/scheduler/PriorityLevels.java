@@ -13,6 +13,9 @@ public final class PriorityLevels {
 
   public static final int FIRST_BACKGROUND = computeLevel(BACKGROUND_CPU_NANOS);
 
+  /** Queries beyond this CPU time (0.54 s) have passed that level. */
+  public static final long HEAVY_CPU_NANOS = 4 * BACKGROUND_CPU_NANOS;
+
   /** Bit {@code i} of a level mask stands for level {@code i}. */
   static final int ALL_LEVELS_MASK = (1 << COUNT) - 1;
 

@@ -28,6 +28,7 @@ final class ScheduledGroup implements TaskGroup {
   private @Nullable ScheduledTask lastTask;
   private final AtomicLong cpuNanos = new AtomicLong();
   private volatile long remoteCpuNanos;
+  private volatile long initialCpuNanos;
   private volatile boolean expedited;
   private volatile boolean backlogged;
 
@@ -58,7 +59,7 @@ final class ScheduledGroup implements TaskGroup {
 
   @Override
   public long getTotalCpuNanos() {
-    return cpuNanos.get() + remoteCpuNanos;
+    return Math.max(initialCpuNanos, cpuNanos.get() + remoteCpuNanos);
   }
 
   @Override
@@ -74,6 +75,11 @@ final class ScheduledGroup implements TaskGroup {
   @Override
   public void setRemoteCpuNanos(long remoteCpuNanos) {
     this.remoteCpuNanos = Math.max(this.remoteCpuNanos, remoteCpuNanos);
+  }
+
+  @Override
+  public void setInitialCpuNanos(long initialCpuNanos) {
+    this.initialCpuNanos = initialCpuNanos;
   }
 
   @Override

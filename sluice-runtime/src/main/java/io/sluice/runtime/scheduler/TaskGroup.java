@@ -30,6 +30,9 @@ public interface TaskGroup {
   /** Sets the CPU time that the query has used on other nodes, which counts toward its decay. */
   void setRemoteCpuNanos(long remoteCpuNanos);
 
+  /** Sets the predicted CPU time, which counts instead of the total until that exceeds it. */
+  void setInitialCpuNanos(long initialCpuNanos);
+
   /**
    * Returns the priority level, from 0 (the highest) to {@link PriorityLevels#LOWEST}. It never
    * rises. Socket writes and storage reads use it too.

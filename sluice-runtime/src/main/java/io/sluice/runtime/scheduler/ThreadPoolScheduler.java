@@ -239,6 +239,7 @@ public final class ThreadPoolScheduler extends AbstractScheduler implements Auto
     /** The tasks that the current step has woken in its own group, which are queued together. */
     final List<ScheduledTask> wokenTasks = new ArrayList<>();
 
+    final ThreadMXBean threadClocks = ManagementFactory.getThreadMXBean();
     volatile boolean idle;
 
     /** Whether the running task has asked to continue in the {@link LongStepPool}. */
@@ -262,6 +263,8 @@ public final class ThreadPoolScheduler extends AbstractScheduler implements Auto
      */
     @GuardedBy("runQueue")
     abstract @Nullable ComputeThread startTurn();
+
+    void handleRunStart(ScheduledTask task) {}
 
     /** Returns the time to charge for a run that took {@code elapsedNanos}. */
     abstract long measureCpuNanos(long elapsedNanos);
@@ -318,6 +321,7 @@ public final class ThreadPoolScheduler extends AbstractScheduler implements Auto
           }
           continue;
         }
+        handleRunStart(task);
         startNanos = System.nanoTime();
         lastClockNanos = startNanos;
         untimedStepCount = 0;
@@ -373,6 +377,9 @@ public final class ThreadPoolScheduler extends AbstractScheduler implements Auto
   }
 
   private final class ForegroundThread extends ComputeThread {
+    /** The thread's CPU time at the start of the run, or -1 if the clock was not read. */
+    private long startCpuNanos;
+
     ForegroundThread(int index) {
       super("sluice-compute-" + index);
     }
@@ -397,13 +404,21 @@ public final class ThreadPoolScheduler extends AbstractScheduler implements Auto
     }
 
     @Override
+    void handleRunStart(ScheduledTask task) {
+      boolean isLong = task.group.getPriority() >= PriorityLevels.FIRST_BACKGROUND;
+      startCpuNanos = isLong ? threadClocks.getCurrentThreadCpuTime() : -1;
+    }
+
+    /** A wait for a core must not lower a large light query to the levels of the heavy ones. */
+    @Override
     long measureCpuNanos(long elapsedNanos) {
-      return elapsedNanos;
+      return startCpuNanos < 0
+          ? elapsedNanos
+          : Math.min(elapsedNanos, threadClocks.getCurrentThreadCpuTime() - startCpuNanos);
     }
   }
 
   private final class BackgroundThread extends ComputeThread {
-    private final ThreadMXBean threadClocks = ManagementFactory.getThreadMXBean();
     private long totalCpuNanos;
     private boolean wasPreempted;
     private long lastKernelYieldNanos;
@@ -436,7 +451,9 @@ public final class ThreadPoolScheduler extends AbstractScheduler implements Auto
     @Override
     @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on the yield.
     void handleClockReading(long nanos) {
-      if (nanos - lastKernelYieldNanos > KERNEL_YIELD_INTERVAL_NANOS) {
+      // A yield forfeits the time slice, and with it most of the share of a mere nice value.
+      if (nanos - lastKernelYieldNanos > KERNEL_YIELD_INTERVAL_NANOS
+          && KernelScheduling.usesIdlePriority()) {
         lastKernelYieldNanos = nanos;
         Thread.yield();
       }

@@ -1,5 +1,7 @@
 package io.sluice.storage.cache;
 
+import java.util.Map;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.storage.segment.SegmentKey;
 import java.util.LinkedHashMap;
@@ -14,12 +16,20 @@ import org.jspecify.annotations.Nullable;
  * same segment, and their scratch memory together stays bounded. Thread-safe.
  *
  * <p>A load claims its keys only once it runs, never while it is queued. So a deferred load waits
- * for work in progress, and not for work that has a lower priority in the I/O queue.
+ * for work in progress, and not for work that has a lower priority in the I/O queue. Smaller
+ * loads could then pass a large one without end, so one that has often been deferred may use twice
+ * the bound.
  */
 final class LoadClaims {
   private record Key(FileGroup group, SegmentKey segmentKey) {}
 
+  private static final int MAX_DEFERRAL_COUNT = 4;
+
   private final long maxScratchBytes;
+
+  /** By the identity of a load, how often it has waited for scratch memory. */
+  private final Map<SegmentLoad, Integer> deferralCounts =
+      Caffeine.newBuilder().executor(Runnable::run).weakKeys().<SegmentLoad, Integer>build().asMap();
 
   @GuardedBy("this")
   private final SequencedMap<Key, CompletableFuture<Void>> futures = new LinkedHashMap<>();
@@ -38,7 +48,7 @@ final class LoadClaims {
         load.group().isSmall() ? List.of(new SegmentKey.Whole()) : load.keys();
     List<Key> keys = segmentKeys.stream().map(key -> new Key(load.group(), key)).toList();
     CompletableFuture<Void> end = new CompletableFuture<>();
-    CompletableFuture<Void> conflictingLoad = tryClaim(keys, scratchBytes, end);
+    CompletableFuture<Void> conflictingLoad = tryClaim(load, keys, scratchBytes, end);
     if (conflictingLoad != null) {
       return new LoadOutcome.Deferred(conflictingLoad);
     }
@@ -55,14 +65,16 @@ final class LoadClaims {
 
   /** Returns null on success, or else the future of a load that is in the way. */
   private synchronized @Nullable CompletableFuture<Void> tryClaim(
-      List<Key> keys, long scratchBytes, CompletableFuture<Void> end) {
+      SegmentLoad load, List<Key> keys, long scratchBytes, CompletableFuture<Void> end) {
     for (Key key : keys) {
       if (futures.containsKey(key)) {
         return futures.get(key);
       }
     }
     if (Math.min(claimedScratchBytes, scratchBytes) > 0
-        && claimedScratchBytes + scratchBytes > maxScratchBytes) {
+        && claimedScratchBytes + scratchBytes > maxScratchBytes
+        && (deferralCounts.merge(load, 1, Integer::sum) <= MAX_DEFERRAL_COUNT
+            || claimedScratchBytes + scratchBytes > 2 * maxScratchBytes)) {
       return futures.sequencedValues().getFirst();
     }
     keys.forEach(key -> futures.put(key, end));

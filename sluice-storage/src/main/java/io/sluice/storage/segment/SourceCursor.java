@@ -1,7 +1,6 @@
 package io.sluice.storage.segment;
 
 import io.sluice.columnar.ColumnVector;
-import io.sluice.runtime.io.LongQueryIo;
 import io.sluice.storage.parquet.ColumnCursor;
 import io.sluice.storage.source.RowGroupIndex;
 import io.sluice.storage.source.SourceReader;
@@ -35,7 +34,6 @@ final class SourceCursor {
       nextRow = index.getFirstRow(rowGroup);
       endRow = index.getFirstRow(rowGroup + 1);
     }
-    LongQueryIo.yieldCore();
     cursor.skipRows(firstRow - nextRow);
     ColumnVector rows = cursor.readRows(Math.min(maxRowCount, endRow - firstRow));
     nextRow = firstRow + rows.getRowCount();

@@ -2,6 +2,10 @@ package io.sluice.storage.cache;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.stream.Stream;
+import io.sluice.storage.source.Manifest;
 import io.sluice.columnar.Value;
 import io.sluice.plan.ScanPredicate.Comparison;
 import io.sluice.storage.DuckDbFiles;
@@ -76,6 +80,39 @@ class LargeLoadTest {
       }
 
       assertThat(worker.getCache().getReadBytes()).isEqualTo(previousBytes);
+    }
+  }
+
+  @Test
+  void runsALargeLoadAlthoughSmallerOnesNeverPause() throws Exception {
+    try (DuckDbFiles files = new DuckDbFiles(directory)) {
+      List<FileGroup> groups = new ArrayList<>();
+      for (String name : List.of("a", "b")) {
+        files.writeFile("data/" + name + "/0.parquet", "SELECT 1 AS tenant_id");
+      }
+      TestWorker worker = new TestWorker(directory.resolve("data").toString(), 1 << 24);
+      for (String name : List.of("a", "b")) {
+        Manifest manifest =
+            TestWorker.listManifests(
+                    worker.getStorage().openCatalog("tenant_id").getSnapshot().findTable(name))
+                .getFirst();
+        groups.add(new FileGroup(worker.getCache().getTable(manifest.table()), manifest.parts(), 0));
+      }
+      SegmentLoad small = SegmentLoad.forBuckets(groups.getFirst(), new BitSet(), List.of());
+      SegmentLoad large = SegmentLoad.forBuckets(groups.getLast(), new BitSet(), List.of());
+      LoadClaims claims = new LoadClaims(100);
+
+      List<LoadOutcome> outcomes =
+          Stream.generate(() ->
+                  claims.runClaimed(
+                      small,
+                      10,
+                      () -> claims.runClaimed(large, 100, () -> new LoadOutcome.Loaded(List.of()))))
+              .limit(5)
+              .toList();
+
+      assertThat(outcomes.getFirst()).isInstanceOf(LoadOutcome.Deferred.class);
+      assertThat(outcomes.getLast()).isInstanceOf(LoadOutcome.Loaded.class);
     }
   }
 }
