@@ -1,6 +1,5 @@
 package io.sluice.cluster;
 
-import io.sluice.runtime.io.DiskProbe;
 import com.sun.management.OperatingSystemMXBean;
 import io.sluice.cluster.api.NodeMonitor;
 import io.sluice.cluster.api.QueryService;
@@ -19,6 +18,7 @@ import io.sluice.execution.exchange.ExchangeService;
 import io.sluice.execution.reuse.StateCache;
 import io.sluice.execution.spill.SpillSpace;
 import io.sluice.runtime.io.Clock;
+import io.sluice.runtime.io.DiskProbe;
 import io.sluice.runtime.io.DiskTemporaryStorage;
 import io.sluice.runtime.io.EventLoop;
 import io.sluice.runtime.io.ThreadPoolIoExecutor;

@@ -296,7 +296,9 @@ class AdmissionTest {
   void triesOnlyOneOfManyEqualHeavyQueriesAsAShortOne() {
     startWorkerWithFullPool(32 << 20);
     List<RecordedQuery> queries =
-        IntStream.range(0, 12).mapToObj(_ -> cluster.startQuery("c0", SESSION, HEAVY_QUERY)).toList();
+        IntStream.range(0, 12)
+            .mapToObj(_ -> cluster.startQuery("c0", SESSION, HEAVY_QUERY))
+            .toList();
     cluster.getSimulation().runFor(Duration.ofMillis(200));
 
     RecordedQuery light = cluster.runQuery(LIGHT_QUERY + 1, 0);

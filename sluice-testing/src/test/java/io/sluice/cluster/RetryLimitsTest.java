@@ -3,9 +3,9 @@ package io.sluice.cluster;
 import static io.sluice.cluster.SimulatedCluster.getAddress;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sluice.cluster.config.QueryLimits;
 import io.sluice.runtime.memory.MemoryAccount;
 import io.sluice.runtime.memory.MemoryPool;
-import io.sluice.cluster.config.QueryLimits;
 import io.sluice.simulation.Simulation;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;

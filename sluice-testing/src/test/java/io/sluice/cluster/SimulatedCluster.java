@@ -2,7 +2,6 @@ package io.sluice.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sluice.runtime.io.DiskProbe;
 import io.sluice.cluster.api.ClientMemory;
 import io.sluice.cluster.api.QueryRequest;
 import io.sluice.cluster.api.QueryService;
@@ -22,6 +21,7 @@ import io.sluice.execution.exchange.ExchangeService;
 import io.sluice.execution.result.ResultFormat;
 import io.sluice.execution.reuse.StateCache;
 import io.sluice.execution.spill.SpillSpace;
+import io.sluice.runtime.io.DiskProbe;
 import io.sluice.runtime.io.IoExecutor;
 import io.sluice.runtime.memory.MemoryPool;
 import io.sluice.runtime.stream.StreamService;

@@ -1,9 +1,9 @@
 package io.sluice.cluster.config;
 
-import io.sluice.runtime.io.DiskProbe;
 import io.sluice.execution.exchange.ExchangeService;
 import io.sluice.execution.reuse.StateCache;
 import io.sluice.execution.spill.SpillSpace;
+import io.sluice.runtime.io.DiskProbe;
 import io.sluice.runtime.io.IoExecutor;
 import io.sluice.runtime.scheduler.Scheduler;
 import io.sluice.storage.cache.SegmentCache;

@@ -1,6 +1,5 @@
 package io.sluice.cluster.coordinator;
 
-import io.sluice.cluster.protocol.CostClass;
 import io.sluice.cluster.membership.Member;
 import io.sluice.cluster.placement.Placement;
 import io.sluice.cluster.placement.PrunedQuery;
@@ -8,6 +7,7 @@ import io.sluice.cluster.protocol.AttemptControlMessage;
 import io.sluice.cluster.protocol.AttemptDefinition;
 import io.sluice.cluster.protocol.AttemptUsage;
 import io.sluice.cluster.protocol.ChunkMessage;
+import io.sluice.cluster.protocol.CostClass;
 import io.sluice.cluster.protocol.EndMessage;
 import io.sluice.cluster.protocol.GrantMessage;
 import io.sluice.cluster.protocol.ResultTotals;

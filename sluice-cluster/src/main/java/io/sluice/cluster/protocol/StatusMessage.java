@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  * Answers a {@link ProbeMessage}.
  *
  * @param isDraining whether the node is about to stop, and so wants no new attempts
- * @param isLoading whether the worker should get no attempts: it has just started and is
- *     loading its cache, or its disk does not answer
+ * @param isLoading whether the worker should get no attempts: it has just started and is loading
+ *     its cache, or its disk does not answer
  * @param mapVersion that of the node's placement map
  * @param map that map, if it is newer than the coordinator's
  * @param attempts the session's attempts that have run since the previous status

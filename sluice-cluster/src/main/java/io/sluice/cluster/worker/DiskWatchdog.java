@@ -56,9 +56,8 @@ final class DiskWatchdog {
       LOGGER.warn(describeStall(elapsed));
     }
     if (elapsed.compareTo(FAILURE_TIMEOUT) >= 0) {
-      waitingAttempts.forEach(
-          attempt ->
-              attempt.failAttempt(new QueryException(SqlState.IO_ERROR, describeStall(elapsed))));
+      waitingAttempts.forEach(attempt ->
+          attempt.failAttempt(new QueryException(SqlState.IO_ERROR, describeStall(elapsed))));
     }
   }
 

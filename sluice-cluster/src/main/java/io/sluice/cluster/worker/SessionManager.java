@@ -1,7 +1,5 @@
 package io.sluice.cluster.worker;
 
-import io.sluice.runtime.io.DiskProbe;
-import java.time.Duration;
 import io.sluice.cluster.api.InstanceWait;
 import io.sluice.cluster.config.NodeRuntime;
 import io.sluice.cluster.protocol.AttemptUsage;
@@ -12,11 +10,13 @@ import io.sluice.cluster.protocol.NodeUsage;
 import io.sluice.cluster.protocol.PlacementMap;
 import io.sluice.cluster.protocol.ProbeMessage;
 import io.sluice.cluster.protocol.StatusMessage;
+import io.sluice.runtime.io.DiskProbe;
 import io.sluice.runtime.memory.MemoryPool;
 import io.sluice.runtime.transport.NodeAddress;
 import io.sluice.runtime.transport.Transport;
 import io.sluice.storage.cache.PreloadState;
 import io.sluice.storage.cache.SegmentCache;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -1,11 +1,11 @@
 package io.sluice.storage.cache;
 
-import java.util.Map;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.storage.segment.SegmentKey;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -16,9 +16,9 @@ import org.jspecify.annotations.Nullable;
  * same segment, and their scratch memory together stays bounded. Thread-safe.
  *
  * <p>A load claims its keys only once it runs, never while it is queued. So a deferred load waits
- * for work in progress, and not for work that has a lower priority in the I/O queue. Smaller
- * loads could then pass a large one without end, so one that has often been deferred may use twice
- * the bound.
+ * for work in progress, and not for work that has a lower priority in the I/O queue. Smaller loads
+ * could then pass a large one without end, so one that has often been deferred may use twice the
+ * bound.
  */
 final class LoadClaims {
   private record Key(FileGroup group, SegmentKey segmentKey) {}
@@ -29,7 +29,11 @@ final class LoadClaims {
 
   /** By the identity of a load, how often it has waited for scratch memory. */
   private final Map<SegmentLoad, Integer> deferralCounts =
-      Caffeine.newBuilder().executor(Runnable::run).weakKeys().<SegmentLoad, Integer>build().asMap();
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .weakKeys()
+          .<SegmentLoad, Integer>build()
+          .asMap();
 
   @GuardedBy("this")
   private final SequencedMap<Key, CompletableFuture<Void>> futures = new LinkedHashMap<>();

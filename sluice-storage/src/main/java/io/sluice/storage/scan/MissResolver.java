@@ -293,7 +293,8 @@ final class MissResolver {
   private void resumeLoad(
       SegmentLoad load, LoadCause cause, GroupMiss miss, ColdTask.Output output) {
     if (miss.listsTenants()) {
-      miss.requests().removeIf(request -> context.pinner().tryPinRun(view, request, output::addRun));
+      miss.requests()
+          .removeIf(request -> context.pinner().tryPinRun(view, request, output::addRun));
       if (miss.requests().isEmpty()) {
         return;
       } else if (loader.isOnDisk(group, miss.listKeys(), miss.buckets(), columns)) {

@@ -2,18 +2,18 @@ package io.sluice.storage.cache;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.stream.Stream;
-import io.sluice.storage.source.Manifest;
 import io.sluice.columnar.Value;
 import io.sluice.plan.ScanPredicate.Comparison;
 import io.sluice.storage.DuckDbFiles;
 import io.sluice.storage.TestWorker;
 import io.sluice.storage.catalog.TableSnapshot;
 import io.sluice.storage.source.ColumnConstraint;
+import io.sluice.storage.source.Manifest;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -96,7 +96,8 @@ class LargeLoadTest {
             TestWorker.listManifests(
                     worker.getStorage().openCatalog("tenant_id").getSnapshot().findTable(name))
                 .getFirst();
-        groups.add(new FileGroup(worker.getCache().getTable(manifest.table()), manifest.parts(), 0));
+        groups.add(
+            new FileGroup(worker.getCache().getTable(manifest.table()), manifest.parts(), 0));
       }
       SegmentLoad small = SegmentLoad.forBuckets(groups.getFirst(), new BitSet(), List.of());
       SegmentLoad large = SegmentLoad.forBuckets(groups.getLast(), new BitSet(), List.of());
