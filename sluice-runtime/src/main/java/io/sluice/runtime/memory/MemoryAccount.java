@@ -32,7 +32,7 @@ public final class MemoryAccount {
 
   /** Reserves {@code bytes} for state that can be spilled. False means: spill now. */
   public boolean tryReserve(long bytes) {
-    return tryGrow(bytes, ReservationKind.SPILLABLE);
+    return tryGrow(bytes, ReservationKind.SPILLABLE) == null;
   }
 
   /**
@@ -41,8 +41,8 @@ public final class MemoryAccount {
    * @throws QueryException with SQLSTATE 53200 at the node's cap or the query's limit
    */
   public void reserve(long bytes) {
-    if (!tryGrow(bytes, ReservationKind.REQUIRED)) {
-      throw query.createOutOfMemoryError(bytes);
+    if (tryGrow(bytes, ReservationKind.REQUIRED) instanceof QueryMemory.Limit exceeded) {
+      throw query.createOutOfMemoryError(exceeded, bytes);
     }
   }
 
@@ -139,13 +139,14 @@ public final class MemoryAccount {
         : slackBytes;
   }
 
-  private boolean tryGrow(long bytes, ReservationKind kind) {
+  /** Returns null, or the limit that refuses {@code bytes}. */
+  private QueryMemory.@Nullable Limit tryGrow(long bytes, ReservationKind kind) {
     long targetBytes = reservedBytes + bytes;
     if (targetBytes > grantedBytes
-        && !query.tryGrowAccount(this, targetBytes - grantedBytes, computeSlackBytes(kind), kind)) {
-      return false;
+        && query.tryGrowAccount(this, targetBytes - grantedBytes, computeSlackBytes(kind), kind) instanceof QueryMemory.Limit exceeded) {
+      return exceeded;
     }
     reservedBytes = targetBytes;
-    return true;
+    return null;
   }
 }

@@ -20,10 +20,6 @@ public final class MemoryQuota {
     return limitBytes;
   }
 
-  long getFreeBytes() {
-    return limitBytes - usedBytes.get();
-  }
-
   /** Adds {@code bytes}, unless that would bring the total above {@code maxUsedBytes}. */
   boolean tryCharge(long bytes, long maxUsedBytes) {
     return usedBytes.getAndUpdate(used -> used + bytes <= maxUsedBytes ? used + bytes : used)

@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * and inspects other queries.
  */
 public final class QueryMemory {
+  private static final long OVER_QUERY_LIMIT = -1;
+  private static final long OVER_QUOTA = -2;
+
   /** The least amount that a query takes from the pool or returns to it at a time. */
   private static final long GRANULE_BYTES = 64 << 10;
 
@@ -148,15 +151,25 @@ public final class QueryMemory {
     return grantedBytes;
   }
 
-  /** Adds {@code bytes} to the account's grant, and up to {@code slackBytes} more. */
-  boolean tryGrowAccount(MemoryAccount account, long bytes, long slackBytes, ReservationKind kind) {
+  /** The limit that has refused a reservation. Memory may have been freed since. */
+  enum Limit {
+    QUERY,
+    TENANT,
+    NODE
+  }
+
+  /**
+   * Adds {@code bytes} to the account's grant, and up to {@code slackBytes} more. Returns null, or
+   * the limit that refuses them.
+   */
+  @Nullable Limit tryGrowAccount(MemoryAccount account, long bytes, long slackBytes, ReservationKind kind) {
     long missingBytes = tryTransfer(account, bytes, slackBytes, 0, kind);
     while (missingBytes > 0) {
       long requestBytes = missingBytes + Math.max(GRANULE_BYTES, slackBytes);
       if (!pool.tryReserveQuery(this, requestBytes, kind)) {
         requestBytes = missingBytes;
         if (kind != ReservationKind.REQUIRED || !pool.tryReserveQuery(this, requestBytes, kind)) {
-          return false;
+          return Limit.NODE;
         }
       }
       missingBytes = tryTransfer(account, bytes, slackBytes, requestBytes, kind);
@@ -165,7 +178,7 @@ public final class QueryMemory {
       // The pool does not see the query's own limit, nor which of its accounts is the largest.
       requestSpill(bytes);
     }
-    return missingBytes == 0;
+    return missingBytes == 0 ? null : missingBytes == OVER_QUOTA ? Limit.TENANT : Limit.QUERY;
   }
 
   void shrinkAccount(MemoryAccount account, long bytes) {
@@ -222,30 +235,29 @@ public final class QueryMemory {
     return requestedBytes;
   }
 
-  QueryException createOutOfMemoryError(long requestedBytes) {
-    long reservedBytes = getReservedBytes();
+  QueryException createOutOfMemoryError(Limit exceeded, long requestedBytes) {
     String limit =
-        requestedBytes > limitBytes - reservedBytes
+        exceeded == Limit.QUERY
             ? "max_query_memory_bytes=" + limitBytes
-            : quota != null && requestedBytes > quota.getFreeBytes()
+            : quota != null && exceeded == Limit.TENANT
                 ? "tenant_memory_bytes=" + quota.getLimitBytes()
                 : "the node's memory_limit_bytes=" + pool.getCapacityBytes();
     return new QueryException(
         SqlState.OUT_OF_MEMORY,
         "out of memory: query exceeds %s: reserved_bytes=%d, requested_bytes=%d"
-            .formatted(limit, reservedBytes, requestedBytes));
+            .formatted(limit, getReservedBytes(), requestedBytes));
   }
 
   /**
    * Records {@code addedBytes} from the pool and moves {@code bytes} to the account. Returns 0 on
-   * success, the shortfall if the query holds too little, or -1 if it would exceed its limit.
+   * success, the shortfall if the query holds too little, or a negative code for an exceeded limit.
    */
   private synchronized long tryTransfer(
       MemoryAccount account, long bytes, long slackBytes, long addedBytes, ReservationKind kind) {
     long heldBytes = grantedBytes + addedBytes;
     grantedBytes = heldBytes;
     if (bytes > computeLimit(limitBytes, kind) - usedBytes) {
-      return -1;
+      return OVER_QUERY_LIMIT;
     }
     long freeBytes = Math.min(heldBytes, computeLimit(limitBytes, kind)) - usedBytes;
     if (bytes > freeBytes) {
@@ -256,7 +268,7 @@ public final class QueryMemory {
         && !quota.tryCharge(transferredBytes, computeLimit(quota.getLimitBytes(), kind))) {
       transferredBytes = bytes;
       if (!quota.tryCharge(bytes, computeLimit(quota.getLimitBytes(), kind))) {
-        return -1;
+        return OVER_QUOTA;
       }
     }
     account.addGrantedBytes(transferredBytes);

@@ -103,6 +103,17 @@ class MemoryPoolTest {
   }
 
   @Test
+  void queryLimitIsNamedAlthoughAnotherAccountSpillsAtOnce() {
+    QueryMemory query = pool.tryAdmitQuery(0, 8 * MEBIBYTE);
+    MemoryAccount spilling = query.createAccount();
+    spilling.reserve(5 * MEBIBYTE);
+    spilling.markSpillable(spilling::releaseAll);
+    assertThatThrownBy(() -> query.createAccount().reserve(4 * MEBIBYTE))
+        .hasMessageContaining("max_query_memory_bytes");
+    assertThat(spilling.getReservedBytes()).isZero();
+  }
+
+  @Test
   void releaseWakesAWaiterOnce() {
     MemoryAccount holder = pool.createQueryMemory().createAccount();
     holder.reserve(75 * MEBIBYTE);
