@@ -1,5 +1,8 @@
 package io.sluice.server.config;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,12 +21,23 @@ public final class FileReloader {
 
   private static final long POLL_INTERVAL_MILLIS = 500;
 
+  private static final long MAX_POLL_AGE_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long OVERDUE_POLL_TIMEOUT_MILLIS = 250;
+
   private final Path file;
+  private final Executor executor;
   private final Runnable loadAction;
   private String loadedVersion;
   private @Nullable String failedVersion;
 
-  private FileReloader(Path file, Runnable loadAction) {
+  /** The start of the latest poll that has ended. */
+  private volatile long polledNanos = System.nanoTime();
+
+  private final AtomicReference<@Nullable CompletableFuture<Boolean>> overduePoll =
+      new AtomicReference<>();
+
+  private FileReloader(Path file, Executor executor, Runnable loadAction) {
+    this.executor = executor;
     this.file = file;
     this.loadAction = loadAction;
     this.loadedVersion = readVersion();
@@ -33,15 +47,43 @@ public final class FileReloader {
    * Runs {@code loadAction} now, and on {@code executor} within a second of each change. Only the
    * first run's {@link ConfigurationException} reaches the caller.
    */
-  public static void loadAndWatch(
+  public static FileReloader loadAndWatch(
       Path file, ScheduledExecutorService executor, Runnable loadAction) {
-    FileReloader reloader = new FileReloader(file, loadAction);
+    FileReloader reloader = new FileReloader(file, executor, loadAction);
     loadAction.run();
     executor.scheduleWithFixedDelay(
-        reloader::reloadIfChanged,
+        reloader::pollFile,
         POLL_INTERVAL_MILLIS,
         POLL_INTERVAL_MILLIS,
         TimeUnit.MILLISECONDS);
+    return reloader;
+  }
+
+  /**
+   * Waits for a poll if none has begun for a second, as after a pause of the process. If the file
+   * system does not answer, only the first callers wait, and briefly. Any thread may call this.
+   */
+  public void awaitOverduePoll() {
+    if (System.nanoTime() - polledNanos <= MAX_POLL_AGE_NANOS) {
+      return;
+    }
+    CompletableFuture<Boolean> newPoll = new CompletableFuture<>();
+    CompletableFuture<Boolean> poll = overduePoll.compareAndExchange(null, newPoll);
+    if (poll == null) {
+      poll = newPoll.completeOnTimeout(false, OVERDUE_POLL_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+      executor.execute(() -> {
+        pollFile();
+        newPoll.complete(true);
+        overduePoll.set(null);
+      });
+    }
+    poll.join();
+  }
+
+  private void pollFile() {
+    long startNanos = System.nanoTime();
+    reloadIfChanged();
+    polledNanos = startNanos;
   }
 
   private void reloadIfChanged() {

@@ -32,6 +32,7 @@ public final class UserDirectory implements AutoCloseable {
   private record CheckedPassword(Account account, byte[] digest) {}
 
   private final byte[] secret;
+  private final FileReloader reloader;
   private final Map<String, CheckedPassword> checkedPasswords = new ConcurrentHashMap<>();
   private final Semaphore checkPermits = new Semaphore(MAX_PENDING_CHECK_COUNT);
   private final ScheduledExecutorService reloadExecutor =
@@ -51,7 +52,7 @@ public final class UserDirectory implements AutoCloseable {
 
     this.secret = secret;
 
-    FileReloader.loadAndWatch(file, reloadExecutor, () -> loadAccounts(file));
+    this.reloader = FileReloader.loadAndWatch(file, reloadExecutor, () -> loadAccounts(file));
     // All threads start with the node.
     checkExecutor.execute(() -> {});
   }
@@ -76,6 +77,7 @@ public final class UserDirectory implements AutoCloseable {
    * password matches, so that authentication does not reveal which users exist.
    */
   public Account findAccount(String name) {
+    reloader.awaitOverduePoll();
     Account account = accounts.get(name);
     if (account != null) {
       return account;
@@ -132,6 +134,7 @@ public final class UserDirectory implements AutoCloseable {
 
   /** Throws 28000 if {@code account} has been removed, or given another password or tenant. */
   public void checkStillValid(Account account) {
+    reloader.awaitOverduePoll();
     User user = account.user();
     if (accounts.get(user.name()) != account) {
       throw new QueryException(

@@ -2,6 +2,8 @@ package io.sluice.server.config;
 
 import static io.sluice.server.node.TestServer.waitUntil;
 
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -12,6 +14,34 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class FileReloaderTest {
+  @Test
+  void pollsOnDemandAfterAPauseAndOutlastsABlockedPoll(@TempDir Path directory) throws Exception {
+    Path file = directory.resolve("file");
+    AtomicInteger loadCount = new AtomicInteger();
+    AtomicInteger demandCount = new AtomicInteger();
+    // It runs no periodic task. The first poll on demand ends, and the second never does.
+    try (ScheduledExecutorService executor =
+        new ScheduledThreadPoolExecutor(0) {
+          @Override
+          public void execute(Runnable task) {
+            if (demandCount.incrementAndGet() == 1) {
+              task.run();
+            }
+          }
+        }) {
+      FileReloader reloader = FileReloader.loadAndWatch(file, executor, loadCount::incrementAndGet);
+      executor.shutdown();
+      Thread.sleep(1100);
+      Files.createFile(file);
+      reloader.awaitOverduePoll();
+      assertThat(loadCount).hasValue(2);
+      Thread.sleep(1100);
+      reloader.awaitOverduePoll();
+      reloader.awaitOverduePoll();
+      assertThat(demandCount).hasValue(2);
+    }
+  }
+
   @Test
   void retriesFailedLoadOfUnchangedFile(@TempDir Path directory) throws Exception {
     Path file = directory.resolve("file");
