@@ -26,6 +26,11 @@ final class FreshCatalog {
         : source.refreshTables(List.of());
   }
 
+  /** Returns the latest snapshot, which no statement may read: it may be from before a pause. */
+  CatalogSnapshot peekSnapshot() {
+    return source.getSnapshot();
+  }
+
   /** See {@link Catalog#refreshTables}. */
   CompletableFuture<CatalogSnapshot> refreshTables(Collection<String> tableNames) {
     return source.refreshTables(tableNames);

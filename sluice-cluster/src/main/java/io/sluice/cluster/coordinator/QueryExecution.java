@@ -383,6 +383,7 @@ final class QueryExecution implements QueryHandle {
 
   private void runQuery(PreparedQuery query, PlannedStatement<CachedQuery> statement) {
 
+    context.queries().retainSplits(this, query, context.catalog().peekSnapshot());
     isAnalyzed = query.isAnalyzed();
     boolean returnsRows = statement.explainMode() == ExplainMode.NONE;
     List<Column> columns =

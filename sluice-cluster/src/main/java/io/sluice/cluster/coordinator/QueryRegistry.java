@@ -6,6 +6,7 @@ import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.runtime.io.Clock;
 import io.sluice.runtime.memory.MemoryPool;
+import io.sluice.storage.catalog.CatalogSnapshot;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -39,9 +40,11 @@ final class QueryRegistry {
   private final Map<String, Long> tenantBytes = new ConcurrentHashMap<>();
   private final QueryHistory history;
   private final TenantRegistry tenants;
+  private final RetainedManifests manifests;
   private volatile boolean isDraining;
 
   QueryRegistry(MemoryPool pool, long budgetBytes, Clock clock) {
+    this.manifests = new RetainedManifests(pool);
     this.history =
         new QueryHistory(
             Math.clamp(pool.getCapacityBytes() / POOL_BYTES_PER_RETAINED_QUERY, 256, 2048));
@@ -88,6 +91,12 @@ final class QueryRegistry {
     }
   }
 
+  /** Records the splits of each new plan of a registered query. */
+  void retainSplits(QueryExecution execution, PreparedQuery query, CatalogSnapshot latest) {
+    manifests.retainSplits(
+        execution.getRecord().getSequenceId(), execution, query.pruned().splits(), latest);
+  }
+
   void finishQuery(QueryRecord record, @Nullable QueryException error) {
     long bytes = record.chargedBytes;
     memory.tryCoverBytes(Math.min(budgetBytes, chargedBytes.addAndGet(-bytes)));
@@ -96,6 +105,7 @@ final class QueryRegistry {
       tenantBytes.computeIfPresent(tenant, (_, total) -> total == bytes ? null : total - bytes);
     }
     history.addRecord(record, record.recordEnd(error), error);
+    manifests.releaseSplits(record.getSequenceId());
     executions.remove(record.getSequenceId());
   }
 

@@ -143,7 +143,8 @@ public final class MemoryAccount {
   private QueryMemory.@Nullable Limit tryGrow(long bytes, ReservationKind kind) {
     long targetBytes = reservedBytes + bytes;
     if (targetBytes > grantedBytes
-        && query.tryGrowAccount(this, targetBytes - grantedBytes, computeSlackBytes(kind), kind) instanceof QueryMemory.Limit exceeded) {
+        && query.tryGrowAccount(this, targetBytes - grantedBytes, computeSlackBytes(kind), kind)
+            instanceof QueryMemory.Limit exceeded) {
       return exceeded;
     }
     reservedBytes = targetBytes;

@@ -162,7 +162,8 @@ public final class QueryMemory {
    * Adds {@code bytes} to the account's grant, and up to {@code slackBytes} more. Returns null, or
    * the limit that refuses them.
    */
-  @Nullable Limit tryGrowAccount(MemoryAccount account, long bytes, long slackBytes, ReservationKind kind) {
+  @Nullable Limit tryGrowAccount(
+      MemoryAccount account, long bytes, long slackBytes, ReservationKind kind) {
     long missingBytes = tryTransfer(account, bytes, slackBytes, 0, kind);
     while (missingBytes > 0) {
       long requestBytes = missingBytes + Math.max(GRANULE_BYTES, slackBytes);

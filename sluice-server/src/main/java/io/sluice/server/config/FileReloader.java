@@ -1,13 +1,13 @@
 package io.sluice.server.config;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicReference;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,10 +52,7 @@ public final class FileReloader {
     FileReloader reloader = new FileReloader(file, executor, loadAction);
     loadAction.run();
     executor.scheduleWithFixedDelay(
-        reloader::pollFile,
-        POLL_INTERVAL_MILLIS,
-        POLL_INTERVAL_MILLIS,
-        TimeUnit.MILLISECONDS);
+        reloader::pollFile, POLL_INTERVAL_MILLIS, POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     return reloader;
   }
 

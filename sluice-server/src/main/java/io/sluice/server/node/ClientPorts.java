@@ -28,6 +28,7 @@ import io.sluice.server.net.Deadlines;
 import io.sluice.server.postgres.PostgresConnection;
 import io.sluice.server.security.ClusterSecurity;
 import io.sluice.server.security.SecurityDirectory;
+import io.sluice.server.session.PinnedSnapshots;
 import io.sluice.server.session.QueryGateway;
 import io.sluice.server.session.QueryRateLimiter;
 import io.sluice.server.session.ServerContext;
@@ -105,7 +106,7 @@ public final class ClientPorts implements AutoCloseable {
       @Nullable QueryService service) {
     ClientPorts ports = new ClientPorts(options, eventLoops, pool);
     try {
-      ports.bindPorts(options, monitor, service);
+      ports.bindPorts(options, pool, monitor, service);
       return ports;
     } catch (RuntimeException e) {
       ports.close();
@@ -138,7 +139,8 @@ public final class ClientPorts implements AutoCloseable {
     }
   }
 
-  private void bindPorts(NodeOptions options, NodeMonitor monitor, @Nullable QueryService service) {
+  private void bindPorts(
+      NodeOptions options, MemoryPool pool, NodeMonitor monitor, @Nullable QueryService service) {
     QueryStatistics statistics = service == null ? new QueryStatistics() : service.getStatistics();
 
     if (service != null) {
@@ -154,7 +156,8 @@ public final class ClientPorts implements AutoCloseable {
               options.common.clientReadTimeout,
               statistics,
               new QueryLog(options.common.hasQueryLog));
-      ServerContext server = new ServerContext(gateway, limits, security);
+      ServerContext server =
+          new ServerContext(gateway, limits, new PinnedSnapshots(pool), security);
       pgPort =
           bindPort(
               "--pg-port",

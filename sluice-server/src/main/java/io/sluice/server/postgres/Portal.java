@@ -17,7 +17,7 @@ final class Portal {
   private final PortalContext context;
   private @Nullable RowSender rows;
   private boolean isHoldable;
-  private boolean isCommitted;
+  private boolean outlastsTransaction;
 
   /** The rows that a FETCH statement has yet to take from its cursor, or -1 before it starts. */
   private long remainingFetchCount = -1;
@@ -78,8 +78,11 @@ final class Portal {
 
   /** Notes the end of a transaction, and returns whether the portal stays open. */
   boolean endTransaction(boolean isCommit) {
-    isCommitted |= isCommit;
-    return isHoldable && isCommitted;
+    if (isHoldable && isCommit && !outlastsTransaction) {
+      outlastsTransaction = true;
+      context.getSnapshot().retainSnapshot();
+    }
+    return outlastsTransaction;
   }
 
   /** Returns the size without that of the prepared statement. */
@@ -88,6 +91,10 @@ final class Portal {
   }
 
   void closePortal() {
+    if (outlastsTransaction) {
+      outlastsTransaction = false;
+      context.getSnapshot().releaseSnapshot();
+    }
     if (rows != null && !rows.getStream().isComplete()) {
       cancelQuery(
           new QueryException(

@@ -8,6 +8,7 @@ import io.sluice.server.session.SessionSettings;
 import io.sluice.server.session.Setting;
 import io.sluice.sql.ast.Statement;
 import io.sluice.sql.session.StatementContext;
+import io.sluice.storage.catalog.CatalogSnapshot;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,10 @@ final class PortalContext implements StatementContext {
 
   long estimateRetainedBytes() {
     return settings.estimateChangedBytes();
+  }
+
+  TransactionSnapshot getSnapshot() {
+    return snapshot;
   }
 
   SessionState createState() {
@@ -66,7 +71,7 @@ final class PortalContext implements StatementContext {
 
   @Override
   public CatalogMetadata selectSnapshot(CatalogMetadata latest) {
-    return pinsSnapshot() ? snapshot.pinSnapshot(latest) : latest;
+    return pinsSnapshot() ? snapshot.pinSnapshot((CatalogSnapshot) latest) : latest;
   }
 
   @Override

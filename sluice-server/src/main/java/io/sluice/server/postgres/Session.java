@@ -60,7 +60,8 @@ final class Session implements Backend {
     this.clientAddress = (InetSocketAddress) connection.getChannel().remoteAddress();
     this.writer = connection.getWriter();
     this.transaction =
-        new Transaction(settings, connection.getChannel().eventLoop(), server.limits());
+        new Transaction(
+            settings, connection.getChannel().eventLoop(), server.limits(), server.pins());
     this.objects = new NamedObjects(server.limits(), this::getMemoryOwner);
     this.requestMemory = new ReservedBytes(server.limits().getRequestMemory());
     this.secretKey = new byte[keyLength];

@@ -6,6 +6,7 @@ import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.server.net.ClientLimits;
 import io.sluice.server.net.ReservedBytes;
+import io.sluice.server.session.PinnedSnapshots;
 import io.sluice.server.session.RequestSizes;
 import io.sluice.server.session.SessionSettings;
 import io.sluice.server.session.Setting;
@@ -59,12 +60,13 @@ final class Transaction {
   private final ReservedBytes savepointMemory;
 
   private final EventExecutor eventLoop;
+  private final PinnedSnapshots pins;
   private final List<Savepoint> savepoints = new ArrayList<>();
   private volatile Status status = Status.IDLE;
   private SessionSettings committedSettings;
   private long settingsBytes;
   private boolean isQueryPending;
-  private TransactionSnapshot snapshot = new TransactionSnapshot();
+  private TransactionSnapshot snapshot;
   private @Nullable Future<?> expiryTimer;
 
   /** Whether a query has used the isolation level. */
@@ -73,7 +75,13 @@ final class Transaction {
   /** Other threads read it for {@code pg_stat_activity} and tenant checks. */
   private volatile SessionSettings settings;
 
-  Transaction(SessionSettings settings, EventExecutor eventLoop, ClientLimits limits) {
+  Transaction(
+      SessionSettings settings,
+      EventExecutor eventLoop,
+      ClientLimits limits,
+      PinnedSnapshots pins) {
+    this.pins = pins;
+    this.snapshot = new TransactionSnapshot(pins);
     this.eventLoop = eventLoop;
     this.settingsMemory = new ReservedBytes(limits.getRequestMemory());
     this.savepointMemory = new ReservedBytes(limits.getSessionMemory());
@@ -187,7 +195,8 @@ final class Transaction {
       settingsBytes = settings.estimateChangedBytes();
       settingsMemory.resizeReservation(ClientMemory.findOwner(settings.getState()), settingsBytes);
     }
-    snapshot = new TransactionSnapshot();
+    snapshot.releaseSnapshot();
+    snapshot = new TransactionSnapshot(pins);
     hasQuery = false;
     if (expiryTimer != null) {
       expiryTimer.cancel(false);

@@ -10,4 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param security null if the node listens on loopback without TLS and passwords
  */
 public record ServerContext(
-    QueryGateway gateway, ClientLimits limits, @Nullable ClusterSecurity security) {}
+    QueryGateway gateway,
+    ClientLimits limits,
+    PinnedSnapshots pins,
+    @Nullable ClusterSecurity security) {}

@@ -56,6 +56,15 @@ class ChangingTableTest {
   }
 
   @Test
+  void keepsPinnedSnapshotForCursorThatOutlastsItsTransaction() throws Exception {
+    runStatement(connection, "BEGIN ISOLATION LEVEL REPEATABLE READ");
+    runStatement(connection, "DECLARE held CURSOR WITH HOLD FOR " + ROW_COUNT);
+    runStatement(connection, "COMMIT");
+    appendRow(2, "SELECT 2 AS id");
+    assertThat(runStatement(connection, "FETCH held")).isEqualTo("1");
+  }
+
+  @Test
   void failsPinnedSnapshotWhoseFileWasDeleted() throws Exception {
     connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
     connection.setAutoCommit(false);

@@ -12,6 +12,7 @@ import io.sluice.server.config.NodeOptions;
 import io.sluice.server.monitoring.QueryLog;
 import io.sluice.server.net.ClientLimits;
 import io.sluice.server.node.ScriptedQueryService;
+import io.sluice.server.session.PinnedSnapshots;
 import io.sluice.server.session.QueryGateway;
 import io.sluice.server.session.QueryRateLimiter;
 import io.sluice.server.session.ServerContext;
@@ -57,7 +58,8 @@ class SimpleQueryYieldTest {
   private static ServerContext createContext() {
     NodeOptions options = new NodeOptions();
     options.memoryCap = ByteSize.parseSize("256MB");
-    ClientLimits limits = new ClientLimits(options, new MemoryPool(32 << 20));
+    MemoryPool pool = new MemoryPool(32 << 20);
+    ClientLimits limits = new ClientLimits(options, pool);
     ScriptedQueryService service = new ScriptedQueryService();
     QueryGateway gateway =
         new QueryGateway(
@@ -68,7 +70,7 @@ class SimpleQueryYieldTest {
             Duration.ofMinutes(1),
             service.getStatistics(),
             new QueryLog(false));
-    return new ServerContext(gateway, limits, null);
+    return new ServerContext(gateway, limits, new PinnedSnapshots(pool), null);
   }
 
   private static String readOutput(EmbeddedChannel channel) {
