@@ -3,10 +3,12 @@ package io.sluice.storage.cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.storage.segment.SegmentKey;
-import java.util.LinkedHashMap;
+import io.sluice.storage.store.StallMonitor;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedMap;
+import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -23,9 +25,13 @@ import org.jspecify.annotations.Nullable;
 final class LoadClaims {
   private record Key(FileGroup group, SegmentKey segmentKey) {}
 
+  /** The {@code release} completes when {@code byteCount} no longer counts against the bound. */
+  private record ScratchClaim(long byteCount, CompletableFuture<Void> release) {}
+
   private static final int MAX_DEFERRAL_COUNT = 4;
 
   private final long maxScratchBytes;
+  private final @Nullable StallMonitor stalls;
 
   /** By the identity of a load, how often it has waited for scratch memory. */
   private final Map<SegmentLoad, Integer> deferralCounts =
@@ -36,12 +42,16 @@ final class LoadClaims {
           .asMap();
 
   @GuardedBy("this")
-  private final SequencedMap<Key, CompletableFuture<Void>> futures = new LinkedHashMap<>();
+  private final Map<Key, CompletableFuture<Void>> futures = new HashMap<>();
+
+  @GuardedBy("this")
+  private final SequencedSet<ScratchClaim> scratchClaims = new LinkedHashSet<>();
 
   @GuardedBy("this")
   private long claimedScratchBytes;
 
-  LoadClaims(long maxScratchBytes) {
+  LoadClaims(long maxScratchBytes, @Nullable StallMonitor stalls) {
+    this.stalls = stalls;
     this.maxScratchBytes = maxScratchBytes;
   }
 
@@ -52,24 +62,33 @@ final class LoadClaims {
         load.group().isSmall() ? List.of(new SegmentKey.Whole()) : load.keys();
     List<Key> keys = segmentKeys.stream().map(key -> new Key(load.group(), key)).toList();
     CompletableFuture<Void> end = new CompletableFuture<>();
-    CompletableFuture<Void> conflictingLoad = tryClaim(load, keys, scratchBytes, end);
+    ScratchClaim scratch = new ScratchClaim(scratchBytes, new CompletableFuture<>());
+    CompletableFuture<Void> conflictingLoad = tryClaim(load, keys, scratch, end);
     if (conflictingLoad != null) {
       return new LoadOutcome.Deferred(conflictingLoad);
     }
     try {
-      return action.get();
+      return StallMonitor.runHolder(stalls, () -> releaseScratch(scratch), action);
     } finally {
       synchronized (this) {
         keys.forEach(futures::remove);
-        claimedScratchBytes -= scratchBytes;
       }
       end.complete(null);
     }
   }
 
+  private void releaseScratch(ScratchClaim scratch) {
+    synchronized (this) {
+      claimedScratchBytes -= scratch.byteCount();
+      scratchClaims.remove(scratch);
+    }
+    scratch.release().complete(null);
+  }
+
   /** Returns null on success, or else the future of a load that is in the way. */
   private synchronized @Nullable CompletableFuture<Void> tryClaim(
-      SegmentLoad load, List<Key> keys, long scratchBytes, CompletableFuture<Void> end) {
+      SegmentLoad load, List<Key> keys, ScratchClaim scratch, CompletableFuture<Void> end) {
+    long scratchBytes = scratch.byteCount();
     for (Key key : keys) {
       if (futures.containsKey(key)) {
         return futures.get(key);
@@ -79,9 +98,10 @@ final class LoadClaims {
         && claimedScratchBytes + scratchBytes > maxScratchBytes
         && (deferralCounts.merge(load, 1, Integer::sum) <= MAX_DEFERRAL_COUNT
             || claimedScratchBytes + scratchBytes > 2 * maxScratchBytes)) {
-      return futures.sequencedValues().getFirst();
+      return scratchClaims.getFirst().release();
     }
     keys.forEach(key -> futures.put(key, end));
+    scratchClaims.add(scratch);
     claimedScratchBytes += scratchBytes;
     return null;
   }

@@ -85,7 +85,8 @@ public final class SegmentCache {
     this.steps =
         new BackgroundQueue(
             ioExecutor, timer, clock, () -> queue.getUsedShare(0) < DEFERRED_WRITE_MEMORY_LIMIT);
-    this.loader = new SegmentLoader(queue, extractServer, steps, this::hasDictionary);
+    this.loader =
+        new SegmentLoader(queue, extractServer, steps, getStallMonitor(), this::hasDictionary);
     this.warmUp = new WarmUp(steps, clock);
     this.preloader = new Preloader(this, loader, steps, ownership);
     this.replacer = new GroupReplacer(this, resources, steps, ownership);

@@ -12,6 +12,7 @@ import io.sluice.storage.segment.SegmentKey;
 import io.sluice.storage.segment.SourceChunk;
 import io.sluice.storage.source.FooterCache;
 import io.sluice.storage.source.TableLayout;
+import io.sluice.storage.store.StallMonitor;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -44,13 +45,14 @@ public final class SegmentLoader {
       EvictionQueue queue,
       ExtractServer extractServer,
       BackgroundQueue steps,
+      @Nullable StallMonitor stalls,
       BiPredicate<TableLayout, SegmentKey> hasDictionary) {
     this.steps = steps;
     this.queue = queue;
     this.extractServer = extractServer;
     this.hasDictionary = hasDictionary;
     this.maxScratchBytes = queue.getCapacityBytes() / SCRATCH_CAPACITY_DIVISOR;
-    this.claims = new LoadClaims(maxScratchBytes);
+    this.claims = new LoadClaims(maxScratchBytes, stalls);
     this.segmentWriter = new SegmentWriter(queue, steps);
   }
 

@@ -40,7 +40,11 @@ final class IcebergTable {
     this.compactionDelay = new CompactionDelay(hasRecentSnapshots);
     this.context = context;
     this.deleteFileChecker = new DeleteFileChecker(context.footers());
-    this.lister = new IcebergFileLister(context.footers().getStore(), context.tenantColumn());
+    this.lister =
+        new IcebergFileLister(
+            context.footers().getStore(),
+            context.footers().getParseMemory(),
+            context.tenantColumn());
   }
 
   /** Returns the state that {@code metadata} describes. Blocks. */

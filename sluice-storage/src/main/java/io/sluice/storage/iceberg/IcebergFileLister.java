@@ -6,6 +6,7 @@ import io.sluice.runtime.error.QueryException;
 import io.sluice.storage.source.FileOverlay;
 import io.sluice.storage.source.TableLayout;
 import io.sluice.storage.store.ObjectStore;
+import io.sluice.storage.store.TransientMemory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -40,11 +41,16 @@ import org.jspecify.annotations.Nullable;
  */
 public final class IcebergFileLister {
   private static final int CONCURRENT_MANIFEST_READS = 16;
+
+  /** A manifest is read whole, and the schema of a delete manifest is searched in a copy. */
+  private static final int MANIFEST_COPY_COUNT = 2;
+
   private static final Schema SNAPSHOT_ID_SCHEMA =
       new Schema(Types.NestedField.optional(1, "snapshot_id", Types.LongType.get()));
 
   private final FileIO io;
   private final FileIO deleteManifestIo;
+  private final TransientMemory readMemory;
   private final String tenantColumn;
   private final Map<ManifestKey, List<DataEntry>> dataManifests = new HashMap<>();
   private final Map<ManifestKey, List<DeleteIndex.Delete>> deleteManifests = new HashMap<>();
@@ -74,7 +80,8 @@ public final class IcebergFileLister {
     }
   }
 
-  public IcebergFileLister(ObjectStore store, String tenantColumn) {
+  public IcebergFileLister(ObjectStore store, TransientMemory readMemory, String tenantColumn) {
+    this.readMemory = readMemory;
     this.io = new StoreFileIo(store);
     this.deleteManifestIo = new StoreFileIo(store, true);
     this.tenantColumn = tenantColumn;
@@ -219,7 +226,7 @@ public final class IcebergFileLister {
    * Makes {@code cache} hold the {@code manifests} of one {@code content}, and returns their
    * entries.
    */
-  private static <E> List<E> collectEntries(
+  private <E> List<E> collectEntries(
       TableMetadata metadata,
       List<ManifestFile> manifests,
       ManifestContent content,
@@ -238,15 +245,18 @@ public final class IcebergFileLister {
         .gather(
             Gatherers.mapConcurrent(
                 CONCURRENT_MANIFEST_READS,
-                entry ->
-                    Map.entry(
-                        entry.getKey(),
-                        StoreFileIo.readMetadata(
-                            entry.getKey().location(), () -> reader.apply(entry.getValue())))))
+                entry -> Map.entry(entry.getKey(), readManifest(entry.getValue(), reader))))
         .forEach(result -> cache.put(result.getKey(), result.getValue()));
     List<E> entries = new ArrayList<>();
     current.keySet().forEach(key -> entries.addAll(requireNonNull(cache.get(key))));
     return entries;
+  }
+
+  private <E> List<E> readManifest(ManifestFile manifest, Function<ManifestFile, List<E>> reader) {
+    return readMemory.runStep(
+        MANIFEST_COPY_COUNT * manifest.length(),
+        manifest.path(),
+        () -> StoreFileIo.readMetadata(manifest.path(), () -> reader.apply(manifest)));
   }
 
   private static <F, E> List<E> readEntries(

@@ -41,7 +41,7 @@ public final class StallMonitor {
     }
   }
 
-  StallMonitor(Duration tickInterval) {
+  public StallMonitor(Duration tickInterval) {
     this.tickInterval = tickInterval;
   }
 
@@ -74,7 +74,7 @@ public final class StallMonitor {
   }
 
   /** Runs one blocking call on the file at {@code location}. Calls do not nest. */
-  <T> T runOperation(String location, Supplier<T> call) {
+  public <T> T runOperation(String location, Supplier<T> call) {
     operations.put(Thread.currentThread(), new Operation(location));
     try {
       if (!isWatching.get() && isWatching.compareAndSet(false, true)) {

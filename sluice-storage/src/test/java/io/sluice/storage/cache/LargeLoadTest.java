@@ -9,10 +9,14 @@ import io.sluice.storage.TestWorker;
 import io.sluice.storage.catalog.TableSnapshot;
 import io.sluice.storage.source.ColumnConstraint;
 import io.sluice.storage.source.Manifest;
+import io.sluice.storage.store.StallMonitor;
 import java.nio.file.Path;
-import java.util.ArrayList;
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -85,35 +89,57 @@ class LargeLoadTest {
 
   @Test
   void runsALargeLoadAlthoughSmallerOnesNeverPause() throws Exception {
+    SegmentLoad small = createLoad("a");
+    SegmentLoad large = createLoad("b");
+    LoadClaims claims = new LoadClaims(100, null);
+
+    List<LoadOutcome> outcomes =
+        Stream.generate(() ->
+                claims.runClaimed(
+                    small,
+                    10,
+                    () -> claims.runClaimed(large, 100, () -> new LoadOutcome.Loaded(List.of()))))
+            .limit(5)
+            .toList();
+
+    assertThat(outcomes.getFirst()).isInstanceOf(LoadOutcome.Deferred.class);
+    assertThat(outcomes.getLast()).isInstanceOf(LoadOutcome.Loaded.class);
+  }
+
+  @Test
+  void runsALoadBesideAStalledOneThatHasAllScratchMemory() throws Exception {
+    SegmentLoad stalled = createLoad("a");
+    SegmentLoad healthy = createLoad("b");
+    StallMonitor stalls = new StallMonitor(Duration.ofMillis(5));
+    LoadClaims claims = new LoadClaims(100, stalls);
+    Supplier<LoadOutcome> healthyLoader =
+        () -> claims.runClaimed(healthy, 100, () -> new LoadOutcome.Loaded(List.of()));
+
+    LoadOutcome outcome =
+        claims.runClaimed(
+            stalled,
+            100,
+            () -> {
+              CompletableFuture<?> end = ((LoadOutcome.Deferred) healthyLoader.get()).end();
+              stalls.runOperation("/stalled", () -> end.orTimeout(30, TimeUnit.SECONDS).join());
+              return healthyLoader.get();
+            });
+
+    assertThat(outcome).isInstanceOf(LoadOutcome.Loaded.class);
+  }
+
+  private SegmentLoad createLoad(String tableName) throws Exception {
     try (DuckDbFiles files = new DuckDbFiles(directory)) {
-      List<FileGroup> groups = new ArrayList<>();
-      for (String name : List.of("a", "b")) {
-        files.writeFile("data/" + name + "/0.parquet", "SELECT 1 AS tenant_id");
-      }
-      TestWorker worker = new TestWorker(directory.resolve("data").toString(), 1 << 24);
-      for (String name : List.of("a", "b")) {
-        Manifest manifest =
-            TestWorker.listManifests(
-                    worker.getStorage().openCatalog("tenant_id").getSnapshot().findTable(name))
-                .getFirst();
-        groups.add(
-            new FileGroup(worker.getCache().getTable(manifest.table()), manifest.parts(), 0));
-      }
-      SegmentLoad small = SegmentLoad.forBuckets(groups.getFirst(), new BitSet(), List.of());
-      SegmentLoad large = SegmentLoad.forBuckets(groups.getLast(), new BitSet(), List.of());
-      LoadClaims claims = new LoadClaims(100);
-
-      List<LoadOutcome> outcomes =
-          Stream.generate(() ->
-                  claims.runClaimed(
-                      small,
-                      10,
-                      () -> claims.runClaimed(large, 100, () -> new LoadOutcome.Loaded(List.of()))))
-              .limit(5)
-              .toList();
-
-      assertThat(outcomes.getFirst()).isInstanceOf(LoadOutcome.Deferred.class);
-      assertThat(outcomes.getLast()).isInstanceOf(LoadOutcome.Loaded.class);
+      files.writeFile("data/" + tableName + "/0.parquet", "SELECT 1 AS tenant_id");
     }
+    TestWorker worker = new TestWorker(directory.resolve("data").toString(), 1 << 24);
+    Manifest manifest =
+        TestWorker.listManifests(
+                worker.getStorage().openCatalog("tenant_id").getSnapshot().findTable(tableName))
+            .getFirst();
+    return SegmentLoad.forBuckets(
+        new FileGroup(worker.getCache().getTable(manifest.table()), manifest.parts(), 0),
+        new BitSet(),
+        List.of());
   }
 }
