@@ -1,5 +1,6 @@
 package io.sluice.execution.spill;
 
+import java.util.Locale;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.BatchCodec;
@@ -193,11 +194,19 @@ public final class SpillFile implements AutoCloseable {
     } catch (IOException exception) {
       writeFailure =
           new QueryException(
-              SqlState.DISK_FULL, "could not write to a spill file: " + exception, exception);
+              classifyWriteFailure(exception), "could not write to a spill file: " + exception, exception);
     } catch (Throwable exception) {
       writeFailure = QueryException.wrapFailure(exception);
     }
     completeWrite(position - startPosition, heapBytes, writeFailure);
+  }
+
+  /** The JDK reports ENOSPC and EDQUOT only by their text. Other errors get a further attempt. */
+  private static SqlState classifyWriteFailure(IOException failure) {
+    String message = String.valueOf(failure.getMessage()).toLowerCase(Locale.ROOT);
+    return message.contains("no space left on device") || message.contains("quota exceeded")
+        ? SqlState.DISK_FULL
+        : SqlState.IO_ERROR;
   }
 
   private void completeWrite(

@@ -3,6 +3,8 @@ package io.sluice.execution.spill;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
+import io.sluice.runtime.io.TemporaryStorage;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DataType;
@@ -120,6 +122,16 @@ class SpillFileTest {
   void failedWriteIsAnError() {
     node.getDisk().setFull(true);
     assertFailure(SqlState.DISK_FULL, context, 1);
+  }
+
+  @Test
+  void otherWriteFailureIsAnIoError() {
+    TemporaryStorage storage =
+        () -> {
+          throw new IOException("Input/output error");
+        };
+    SpillSpace brokenSpace = new SpillSpace(storage, IoExecutor.DIRECT, Long.MAX_VALUE);
+    assertFailure(SqlState.IO_ERROR, brokenSpace.createContext(memory, null, Long.MAX_VALUE), 1);
   }
 
   @Test
