@@ -285,7 +285,8 @@ class AdmissionTest {
 
     assertThat(queries).allMatch(RecordedQuery::hasEnded);
     queries.forEach(query -> assertThat(query.getRows()).containsExactly("1000"));
-    assertThat(cursors).filteredOn(query -> query.getChunkCount() > 0).hasSizeBetween(1, 8);
+    // A result that its client may leave unread does not keep the headroom.
+    assertThat(cursors).allMatch(query -> query.getChunkCount() == 0 && !query.hasEnded());
     accounts.forEach(MemoryAccount::releaseAll);
     cursors.forEach(query -> query.setReading(true));
     cursors.forEach(query -> cluster.runUntil(query::hasEnded));

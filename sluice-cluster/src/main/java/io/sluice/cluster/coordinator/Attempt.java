@@ -125,6 +125,10 @@ final class Attempt {
     return state == State.RUNNING;
   }
 
+  boolean usesHeadroom() {
+    return usesHeadroom;
+  }
+
   boolean isQueued() {
     return state == State.RESERVING;
   }
@@ -146,7 +150,10 @@ final class Attempt {
 
   void handleGrant(GrantMessage grant) {
     if (state == State.RESERVING) {
-      usesHeadroom |= grant.usesHeadroom();
+      if (grant.usesHeadroom()) {
+        usesHeadroom = true;
+        result.requireFullWindow();
+      }
       acquireNextReservation();
     }
   }

@@ -91,6 +91,9 @@ final class AttemptSupervisor {
   /** The CPU time after which an attempt had to release the headroom, or 0. */
   private long measuredCpuNanos;
 
+  /** Whether an attempt had to release the headroom because its result exceeds the buffer. */
+  private boolean hasLargeResult;
+
   AttemptSupervisor(CoordinatorContext context, QueryExecution execution, PreparedQuery query) {
     this.context = context;
     this.execution = execution;
@@ -235,6 +238,12 @@ final class AttemptSupervisor {
   void handleResultProgress(Attempt attempt) {
     if (committedAttempt == null && !attempt.getResult().mustDeliver()) {
       attempt.sendResultCredit();
+      return;
+    }
+    if (committedAttempt == null && attempt.usesHeadroom() && !attempt.getResult().isComplete()) {
+      // Its client could stop reading, and it would then keep the headroom for minutes.
+      hasLargeResult = true;
+      handleRefusal(attempt);
       return;
     }
     if (committedAttempt == null) {
@@ -491,7 +500,8 @@ final class AttemptSupervisor {
   }
 
   CostClass predictCostClass(Placement placement) {
-    return costModel.predictCostClass(placement).raiseToCover(measuredCpuNanos);
+    CostClass costClass = costModel.predictCostClass(placement).raiseToCover(measuredCpuNanos);
+    return hasLargeResult && costClass == CostClass.SHORT ? CostClass.MEDIUM : costClass;
   }
 
   private void removeAttempt(Attempt attempt) {

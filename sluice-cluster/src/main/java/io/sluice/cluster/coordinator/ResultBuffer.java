@@ -41,6 +41,7 @@ final class ResultBuffer {
   private final ArrayDeque<ResultChunk> chunks = new ArrayDeque<>(0);
   private ResultTotals totals;
 
+  private boolean needsFullWindow;
   private int windowChunkCount;
   private long windowBytes;
 
@@ -113,6 +114,15 @@ final class ResultBuffer {
     completion = end;
   }
 
+  /** Makes the buffer hold a full window back also if memory is short. */
+  void requireFullWindow() {
+    needsFullWindow = true;
+  }
+
+  boolean isComplete() {
+    return completion != null;
+  }
+
   /** Returns whether the buffer can hold no more back. */
   boolean mustDeliver() {
     return completion != null || receivedCost - takenCost >= windowChunkCount;
@@ -179,7 +189,7 @@ final class ResultBuffer {
     long fullBytes = chunkBytes * (FULL_WINDOW_CHUNKS + CONNECTION_CHUNK_COUNT);
     boolean isMemoryPressureLow =
         pool.getQueryBytes() < pool.getCapacityBytes() / 4 && memory.hasSpareBytes(fullBytes);
-    windowChunkCount = isMemoryPressureLow ? FULL_WINDOW_CHUNKS : 1;
+    windowChunkCount = isMemoryPressureLow || needsFullWindow ? FULL_WINDOW_CHUNKS : 1;
     long byteCount =
         Math.min(chunkBytes, MAX_ORDINARY_CHUNK_BYTES)
             * (windowChunkCount + CONNECTION_CHUNK_COUNT);

@@ -148,6 +148,14 @@ final class AdmissionControl {
           request == null ? null : request.memory, "the reservation is not granted");
     }
 
+    /**
+     * Returns whether idle attempts have filled their share since this one's ordinary admission.
+     */
+    boolean isOverIdleLimit() {
+      MemoryRequest request = grantedRequest.get();
+      return request != null && !request.usesHeadroom && idleMemory.isFull();
+    }
+
     boolean hasBacklog() {
       return slot.hasBacklog();
     }
@@ -179,10 +187,10 @@ final class AdmissionControl {
       long bytes =
           isIdle && memory != null ? Math.max(memory.getReservedBytes(), memoryRequest.amount) : 0;
       long addedBytes = bytes - idleBytes;
-      idleBytes = bytes;
       if (addedBytes != 0) {
-        idleMemory.addBytes(memoryRequest.tenant, addedBytes);
+        idleMemory.changeBytes(memoryRequest.tenant, idleBytes, bytes);
       }
+      idleBytes = bytes;
       return addedBytes;
     }
 
@@ -213,6 +221,9 @@ final class AdmissionControl {
 
       @Override
       boolean tryAcquireResource() {
+        if (!usesHeadroom && idleMemory.isFull()) {
+          return false;
+        }
         memory = tryAdmitQuery();
         if (memory == null) {
           pool.addWaiter(memoryWaker);

@@ -12,6 +12,14 @@ final class IdleMemory {
   private static final int TOTAL_DIVISOR = 4;
   private static final int TENANT_DIVISOR = 32;
 
+  /**
+   * An attempt below this fraction of the pool is small. Larger ones mostly hold a join's table.
+   */
+  private static final int SMALL_ATTEMPT_DIVISOR = 16;
+
+  /** The rest of the pool is for the buffers of light queries. */
+  private static final double MAX_SMALL_ATTEMPTS_SHARE = 0.6;
+
   private final long poolBytes;
 
   @GuardedBy("this")
@@ -20,14 +28,28 @@ final class IdleMemory {
   @GuardedBy("this")
   private long totalBytes;
 
+  @GuardedBy("this")
+  private long smallAttemptBytes;
+
   IdleMemory(long poolBytes) {
     this.poolBytes = poolBytes;
   }
 
-  /** Adds the nonzero {@code bytes}, which are negative when an attempt continues or ends. */
-  synchronized void addBytes(String tenant, long bytes) {
+  /** Changes an attempt's idle bytes, which are 0 while it runs. The two values must differ. */
+  synchronized void changeBytes(String tenant, long previousBytes, long currentBytes) {
+    long bytes = currentBytes - previousBytes;
+    smallAttemptBytes += countIfSmall(currentBytes) - countIfSmall(previousBytes);
     totalBytes += bytes;
     bytesByTenant.merge(tenant, bytes, (known, added) -> known == -added ? null : known + added);
+  }
+
+  /** Returns whether small attempts, of any number of tenants, hold all that they may. */
+  synchronized boolean isFull() {
+    return smallAttemptBytes >= poolBytes * MAX_SMALL_ATTEMPTS_SHARE;
+  }
+
+  private long countIfSmall(long bytes) {
+    return bytes < poolBytes / SMALL_ATTEMPT_DIVISOR ? bytes : 0;
   }
 
   synchronized boolean isAboveLimit(String tenant) {

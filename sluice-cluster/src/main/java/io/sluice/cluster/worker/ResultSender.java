@@ -32,6 +32,9 @@ final class ResultSender {
   private final ResultDefinition result;
   private final TaskGroup taskGroup;
 
+  /** Runs, and may throw, before the first of several chunks is sent. */
+  private final Runnable firstChunkCheck;
+
   /**
    * Holds the chunks until the transport has written them, which may be after the attempt's end.
    */
@@ -49,7 +52,9 @@ final class ResultSender {
       AttemptDefinition attempt,
       ResultDefinition result,
       TaskGroup taskGroup,
-      MemoryAccount queueMemory) {
+      MemoryAccount queueMemory,
+      Runnable firstChunkCheck) {
+    this.firstChunkCheck = firstChunkCheck;
     this.queueMemory = queueMemory;
     this.session = session;
     this.attempt = attempt;
@@ -78,6 +83,9 @@ final class ResultSender {
 
   void sendChunk(ResultChunk chunk) {
     long sequence = totals.chunkCount();
+    if (sequence == 0 && result.deliveredPrefix().chunkCount() == 0) {
+      firstChunkCheck.run();
+    }
     totals = totals.addChunk(chunk);
     if (sequence >= result.deliveredPrefix().chunkCount()) {
       reserveChunk(chunk);

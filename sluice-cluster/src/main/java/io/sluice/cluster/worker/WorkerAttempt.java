@@ -55,6 +55,7 @@ final class WorkerAttempt implements InstanceListener {
   private static final long PROFILING_THRESHOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private static final long IDLE_SPILL_DELAY_NANOS = 500_000_000;
+  private static final long MAX_REPEATED_CPU_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long MIN_IDLE_SPILL_BYTES = 2 << 20;
 
   /** A network thread sets up at most this many instances, or streams, itself. */
@@ -117,7 +118,8 @@ final class WorkerAttempt implements InstanceListener {
     this.resultSender =
         result == null
             ? null
-            : new ResultSender(session, attempt, result, taskGroup, memory.createAccount());
+            : new ResultSender(
+                session, attempt, result, taskGroup, memory.createAccount(), this::checkIdleLimit);
   }
 
   /** Creates the instances: at once if there are few, and otherwise on a compute thread. */
@@ -247,6 +249,17 @@ final class WorkerAttempt implements InstanceListener {
       }
     }
     releaseOpenCount();
+  }
+
+  /**
+   * Returns a cheap attempt to the queue before its first chunk if it may not become idle. Attempts
+   * that start together are all admitted before any of them has grown.
+   */
+  private void checkIdleLimit() {
+    if (reservation.isOverIdleLimit() && taskGroup.getTotalCpuNanos() < MAX_REPEATED_CPU_NANOS) {
+      stopInstances(new EndMessage.Refused());
+      throw new QueryException(SqlState.QUERY_CANCELED, "the attempt is queued again");
+    }
   }
 
   private synchronized boolean waitsOnlyForOtherNodes() {

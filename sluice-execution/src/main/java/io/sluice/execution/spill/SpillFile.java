@@ -1,6 +1,5 @@
 package io.sluice.execution.spill;
 
-import java.util.Locale;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.BatchCodec;
@@ -17,6 +16,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -194,7 +194,9 @@ public final class SpillFile implements AutoCloseable {
     } catch (IOException exception) {
       writeFailure =
           new QueryException(
-              classifyWriteFailure(exception), "could not write to a spill file: " + exception, exception);
+              classifyWriteFailure(exception),
+              "could not write to a spill file: " + exception,
+              exception);
     } catch (Throwable exception) {
       writeFailure = QueryException.wrapFailure(exception);
     }
