@@ -38,7 +38,7 @@ class StartCodecTest {
           List.of(new Column("letter", DataType.TEXT)));
 
   private final SharedPlan plan = new SharedPlan(PLAN);
-  private final List<Manifest> manifests = List.of(TestManifests.createManifest(7, 1_000));
+  private List<Manifest> manifests = List.of(TestManifests.createManifest(7, 1_000));
   private final StartDecoder decoder = new StartDecoder();
 
   @Test
@@ -56,9 +56,12 @@ class StartCodecTest {
 
   @Test
   void keepsManifestsAboveTheLimitWhileNoOtherIsNeeded() {
-    StartEncoder encoder = new StartEncoder(1, manifests.getFirst().estimateRetainedBytes() - 1);
-    assertThat(transferAssignment(encoder)).isGreaterThan(1_000);
-    assertThat(transferAssignment(encoder)).isLessThan(200);
+    StartEncoder encoder = new StartEncoder(1, 50_000);
+    for (int key : List.of(1, 2, 1)) {
+      manifests = List.of(TestManifests.createManifest(key, 100_000));
+      assertThat(transferAssignment(encoder)).isGreaterThan(100_000);
+      assertThat(transferAssignment(encoder)).isLessThan(200);
+    }
   }
 
   /** Checks one round trip, and returns the size of the message. */
