@@ -2,12 +2,19 @@
 
 **Found by** a model that tested the system independently. The model that [fixed the other guards](bug-guarded-expression-fails.md) listed these cases.
 
-**Symptom.** Seven statements that PostgreSQL 18 answers fail with 22012. In one the outer query has no rows. In the others a `CASE` excludes the subquery: in the condition of a
-right or a full join, or with the division in a join key, a recursive `WITH` query or a nondeterministic one. No value is wrong.
+**Symptom.** Six statements that PostgreSQL 18 answers fail with 22012. In one the outer query has no rows. In the others a `CASE` excludes the subquery: in the condition of an
+outer join, or with the division in a recursive `WITH` query or a nondeterministic one. No value is wrong.
 
 **Cause.** A subquery becomes a join, which reads its build input before it knows that it has no other rows. Conditions of outer joins get no guard.
-`SubqueryGuard` skips join keys, where a guard would turn a hash join into a nested loop, recursions, and nondeterministic `WITH` queries, whose references must stay alike.
+`SubqueryGuard` skips the join keys of a correlated subquery, recursions, volatile plans, and nondeterministic `WITH` queries, whose references must stay alike.
 
-**Open.** Guards cover inner joins, `FILTER` and other `WITH` queries. A guard for left joins [gave wrong answers](bug-left-join-redraws-volatile-input.md). No fix was tried for the other cases.
+**Open.** Guards cover inner joins, `FILTER`, other `WITH` queries, and the keys of an uncorrelated subquery, which read a copy of the flag in their own relation.
+
+| Case | Why it is open |
+|---|---|
+| Outer join | A guard [gave wrong answers](bug-left-join-redraws-volatile-input.md) and [cross products](bug-left-join-alternative-is-quadratic.md). |
+| Volatile subquery | A guard [drew it again for each row](bug-guarded-subquery-is-redrawn.md). |
+| Outer query without rows | A flag on every subquery with a cast would evaluate every outer query twice. Rejected by reasoning, not built. |
+| Recursion | A flag makes it correlated, which decorrelation refuses for `UNION` and most steps. Rejected by reasoning, not built. |
 
 **Test.** `regression/errors/unneeded_subquery_fails.py`, which is expected to fail.

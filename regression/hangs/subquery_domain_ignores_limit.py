@@ -10,7 +10,8 @@ from harness import IS_CONTROL, Cluster, create_temp_directory, run_check
 
 ROW_COUNT = 200_000
 TABLES = {"orders": {"id": range(ROW_COUNT), "total": range(ROW_COUNT)}, "flagged": {"id": range(3)}}
-SELECT_SQL = "SELECT id, (SELECT count(*) FROM orders other WHERE other.total > o.total) FROM"
+SUBQUERY_SQL = "(SELECT count(*) FROM orders other WHERE other.total > o.total)"
+SELECT_SQL = f"SELECT id, {SUBQUERY_SQL} FROM"
 CONTROL_SOURCE = "orders o WHERE id < 3"
 SOURCES = {
     "LIMIT in FROM": "(SELECT * FROM orders ORDER BY id LIMIT 3) o",
@@ -36,6 +37,14 @@ def find_violations() -> list[str]:
                     actual = f"{error.sqlstate} {error.diag.message_primary}"
                 if actual != EXPECTED:
                     violations.append(f"{name}: expected={EXPECTED} actual={actual}")
+            guarded_sql = f"""SELECT max(CASE WHEN id < 3 THEN {SUBQUERY_SQL} END)
+                FROM {CONTROL_SOURCE if IS_CONTROL else 'orders o'}"""
+            try:
+                actual = connection.execute(guarded_sql).fetchall()
+            except psycopg.Error as error:
+                actual = error.sqlstate
+            if actual != [(ROW_COUNT - 1,)]:
+                violations.append(f"CASE: expected={ROW_COUNT - 1} actual={actual}")
     return violations
 
 

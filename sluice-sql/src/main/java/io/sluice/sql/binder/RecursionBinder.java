@@ -138,15 +138,16 @@ final class RecursionBinder {
     if (plan instanceof LogicalPlan.DependentJoin join
         && join.kind() != LogicalPlan.SubqueryKind.INNER_LATERAL
         && Plans.dependsOnIteration(join.right())) {
-      throw createInvalidReference(
+      throw createPositionError(
           join.kind() == LogicalPlan.SubqueryKind.LEFT_LATERAL
               ? "within an outer join"
-              : "within a subquery");
+              : "within a subquery",
+          join.right());
     }
     if (plan instanceof LogicalPlan.Join join
         && ((join.type().keepsUnmatchedLeftRows() && Plans.dependsOnIteration(join.right()))
             || (join.type().keepsUnmatchedRightRows() && Plans.dependsOnIteration(join.left())))) {
-      throw createInvalidReference("within an outer join");
+      throw createPositionError("within an outer join", join);
     }
     plan.getInputs().forEach(this::validateStep);
   }
@@ -164,6 +165,20 @@ final class RecursionBinder {
     if (restricted.stream().map(Relation::plan).anyMatch(Plans::dependsOnIteration)) {
       throw createInvalidReference("within " + operation.operator());
     }
+  }
+
+  /** PostgreSQL accepts any position of a WITH query that reads the previous iteration. */
+  private QueryException createPositionError(String location, LogicalPlan plan) {
+    return readsIterationIndirectly(plan)
+        ? QueryException.createUnsupported(
+            "a WITH query that reads the recursive query \"%s\" and appears %s"
+                .formatted(definition.name(), location))
+        : createInvalidReference(location);
+  }
+
+  private static boolean readsIterationIndirectly(LogicalPlan plan) {
+    return Plans.dependsOnIteration(plan)
+        && (plan instanceof LogicalPlan.WithReference || plan.getInputs().stream().anyMatch(RecursionBinder::readsIterationIndirectly));
   }
 
   private QueryException createInvalidReference(String location) {

@@ -49,14 +49,15 @@ final class SetOperations {
     PlanBuilder builder =
         new PlanBuilder(context, new LogicalPlan.Union(inputs, inputColumns, outputs));
     if (operator != SetOperator.UNION) {
-      addCounting(builder, operator, all, columns, outputs.getLast());
+      columns = addCounting(builder, operator, all, columns, outputs.getLast());
     } else if (!all) {
-      builder.addNode(input -> new LogicalPlan.Aggregate(input, columns, List.of()));
+      builder.addNode(input -> new LogicalPlan.Aggregate(input, outputs, List.of()));
     }
     return new Relation(builder.buildPlan(), columns, operands.getFirst().names());
   }
 
-  private void addCounting(
+  /** Returns the columns of the result, whose values are those of the first operand. */
+  private List<ColumnReference> addCounting(
       PlanBuilder builder,
       SetOperator operator,
       boolean all,
@@ -65,11 +66,24 @@ final class SetOperations {
     ColumnReference totalCount = context.allocateColumn(DataType.BIGINT);
     ColumnReference leftCount = context.allocateColumn(DataType.BIGINT);
     List<Assignment<AggregateCall>> calls =
-        List.of(
+        new ArrayList<>(List.of(
             new Assignment<>(totalCount, AggregateCall.createPlain("count", DataType.BIGINT)),
             new Assignment<>(
                 leftCount,
-                new AggregateCall("count", List.of(), false, isLeft, List.of(), DataType.BIGINT)));
+                new AggregateCall("count", List.of(), false, isLeft, List.of(), DataType.BIGINT))));
+    List<ColumnReference> results = new ArrayList<>();
+    for (ColumnReference column : columns) {
+      // A key such as 1.0 may stand for an equal value that only the second operand has.
+      ColumnReference result =
+          column.type().hasBitwiseEquality() ? column : context.allocateColumn(column);
+      if (!result.equals(column)) {
+        calls.add(
+            new Assignment<>(
+                result,
+                new AggregateCall("any_value", List.of(column), false, isLeft, List.of(), column.type())));
+      }
+      results.add(result);
+    }
     builder.addNode(input -> new LogicalPlan.Aggregate(input, columns, calls));
     Expression rightCount = types.resolveCall("-", totalCount, leftCount);
     Expression copyCount =
@@ -87,6 +101,7 @@ final class SetOperations {
               ? types.resolveCall(FunctionNames.GREATER, copyCount, Expressions.createBigint(0))
               : types.resolveCall(FunctionNames.EQUAL, leftCount, totalCount));
     }
+    return results;
   }
 
   List<DataType> findColumnTypes(SetOperator operator, List<Relation> operands) {

@@ -76,6 +76,8 @@ final class SubqueryGuard {
         Iterator<LogicalPlan> replacements = inputs.iterator();
         yield PlanRewriter.mapInputs(guarded, _ -> replacements.next());
       }
+      case LogicalPlan.Aggregate aggregate when PartialCalls.hasPartialCall(aggregate) ->
+          PlanRewriter.mapInputs(aggregate, input -> new LogicalPlan.Filter(input, createFlag()));
       case LogicalPlan.TableFunction function ->
           new LogicalPlan.TableFunction(
               function.input(),

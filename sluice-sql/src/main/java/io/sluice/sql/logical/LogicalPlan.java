@@ -307,6 +307,11 @@ public sealed interface LogicalPlan {
       return new DependentJoin(kind, newLeft, newRight, condition, mark);
     }
 
+    /** Returns the columns that this adds to those of {@code left}. */
+    public List<ColumnReference> getResults() {
+      return mark == null ? right.getOutputs() : List.of(mark);
+    }
+
     /** Returns whether this is a join in FROM. Any other returns each row of {@code left} once. */
     public boolean isLateral() {
       return kind == SubqueryKind.INNER_LATERAL || kind == SubqueryKind.LEFT_LATERAL;

@@ -7,6 +7,7 @@ import static io.sluice.plan.Expressions.createPredicate;
 import static io.sluice.plan.Expressions.splitConjuncts;
 import static io.sluice.sql.optimizer.OuterValues.getOuterColumns;
 
+import java.util.function.UnaryOperator;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Value;
 import io.sluice.plan.AggregateCall;
@@ -85,8 +86,7 @@ final class Decorrelator {
     List<Expression> conjuncts = PredicatePushdown.simplifyConjuncts(predicate);
     recordMarkTests(join, conjuncts);
     Set<ColumnReference> outerColumns = Plans.getOutputSet(join.left());
-    Set<ColumnReference> results = Plans.getOutputSet(join);
-    results.removeAll(outerColumns);
+    Set<ColumnReference> results = Set.copyOf(join.getResults());
     // A conjunct that reads an enclosing query is cheaper above the join, unless it is a guard.
     boolean needsGuards = hasPartialOuterCall(join) && !Plans.isNondeterministic(join.left());
     List<Expression> pushed = new ArrayList<>();
@@ -190,12 +190,16 @@ final class Decorrelator {
   private static Expression findGuard(DependentJoin join) {
     boolean mayReturnExcessRows =
         join.kind() == LogicalPlan.SubqueryKind.SCALAR && !Plans.hasExactlyOneRow(join.right());
-    return mayReturnExcessRows || failsOnOuterValues(join) ? join.condition() : Expressions.TRUE;
+    return mayReturnExcessRows || needsGuardedDomain(join) ? join.condition() : Expressions.TRUE;
   }
 
-  private static boolean failsOnOuterValues(DependentJoin join) {
+  /** Returns whether the outer rows that skip the subquery could make it fail, or compare all pairs. */
+  private static boolean needsGuardedDomain(DependentJoin join) {
     if (join.condition().equals(Expressions.TRUE) || Plans.isNondeterministic(join.left())) {
       return false;
+    }
+    if (Plans.hasExactlyOneRow(join.right()) && Plans.countNodes(join.right(), Aggregate.class) > 0 && OuterValues.isCorrelatedWithoutKey(join)) {
+      return true;
     }
     Set<ColumnReference> outerColumns = Plans.getOutputSet(join.left());
     return Plans.listExpressions(join.right()).stream()
@@ -207,7 +211,7 @@ final class Decorrelator {
   /** Joins {@code right} with only those outer rows that reach its branch of CASE. */
   private LogicalPlan joinGuarded(JoinType type, DependentJoin join, LogicalPlan right) {
     LogicalPlan left = join.left();
-    if (!failsOnOuterValues(join)) {
+    if (!needsGuardedDomain(join)) {
       return joinSubquery(type, left, right, findGuard(join), join.mark());
     }
     DomainPushdown pushdown = createPushdown(left, join.right(), join.condition());
@@ -243,15 +247,18 @@ final class Decorrelator {
       LogicalPlan right,
       Expression condition,
       @Nullable ColumnReference mark) {
-    return joinInputs(type, separateInputs(left, right), condition, mark);
+    // PostgreSQL also computes such a key for all rows. A domain would build all pairs before it.
+    boolean hasKeyInSelectList =
+        !condition.equals(Expressions.TRUE) && (type == JoinType.LEFT || (mark != null && testedForTrue.contains(mark)));
+    return joinInputs(type, separateInputs(left, right, hasKeyInSelectList), condition, mark);
   }
 
   /** The inputs of a join without correlation, and the conjuncts that replace it. */
   private record JoinInputs(LogicalPlan left, LogicalPlan right, List<Expression> conjuncts) {}
 
-  private JoinInputs separateInputs(LogicalPlan left, LogicalPlan right) {
+  private JoinInputs separateInputs(LogicalPlan left, LogicalPlan right, boolean passesPartialCalls) {
     List<Expression> conjuncts = new ArrayList<>();
-    LogicalPlan independent = liftCorrelatedFilters(right, Plans.getOutputSet(left), conjuncts);
+    LogicalPlan independent = liftCorrelatedFilters(right, Plans.getOutputSet(left), passesPartialCalls, conjuncts);
     if (getOuterColumns(left, independent).isEmpty()) {
       return new JoinInputs(left, independent, conjuncts);
     }
@@ -290,20 +297,21 @@ final class Decorrelator {
 
   /** Removes from {@code plan} the correlated conjuncts that can move to its top. */
   private static LogicalPlan liftCorrelatedFilters(
-      LogicalPlan plan, Set<ColumnReference> outerColumns, List<Expression> lifted) {
+      LogicalPlan plan, Set<ColumnReference> outerColumns, boolean passesPartialCalls, List<Expression> lifted) {
+    UnaryOperator<LogicalPlan> lifter = input -> liftCorrelatedFilters(input, outerColumns, passesPartialCalls, lifted);
     return switch (plan) {
       case Filter(LogicalPlan input, Expression predicate) ->
           Plans.addFilter(
-              liftCorrelatedFilters(input, outerColumns, lifted),
+lifter.apply(input),
               liftConjuncts(predicate, outerColumns, lifted));
-      case Project project when PartialCalls.hasPartialCall(project) -> project;
+      case Project project when !passesPartialCalls && PartialCalls.hasPartialCall(project) -> project;
       case Project _, Sort _ ->
-          PlanRewriter.mapInputs(plan, input -> liftCorrelatedFilters(input, outerColumns, lifted));
+          PlanRewriter.mapInputs(plan, lifter);
       case Join join when join.type() == JoinType.INNER ->
           new Join(
               JoinType.INNER,
-              liftCorrelatedFilters(join.left(), outerColumns, lifted),
-              liftCorrelatedFilters(join.right(), outerColumns, lifted),
+              lifter.apply(join.left()),
+              lifter.apply(join.right()),
               combineConjuncts(liftConjuncts(join.condition(), outerColumns, lifted)));
       default -> plan;
     };
@@ -329,7 +337,7 @@ final class Decorrelator {
     if (!Reevaluation.needsSpool(right)) {
       return joinThreeValued(left, right, condition, mark);
     }
-    JoinInputs inputs = separateInputs(left, right);
+    JoinInputs inputs = separateInputs(left, right, false);
     LogicalPlan spooled = reevaluation.trySpool(decorrelatePlan(inputs.right()));
     return joinThreeValued(
         inputs.left(), Plans.addFilter(spooled, inputs.conjuncts()), condition, mark);

@@ -34,6 +34,29 @@ final class OuterValues {
     return List.copyOf(columns);
   }
 
+  /** Returns whether the subquery has a correlated conjunct that is no equality. */
+  static boolean comparesPairs(DependentJoin join) {
+    Set<ColumnReference> outerColumns = Plans.getOutputSet(join.left());
+    return Plans.listExpressions(join.right()).stream()
+        .filter(expression -> expression.type().equals(DataType.BOOLEAN))
+        .flatMap(predicate -> Expressions.splitConjuncts(predicate).stream())
+        .anyMatch(conjunct ->
+            !Expressions.isCall(conjunct, FunctionNames.EQUAL)
+                && Plans.readsAny(conjunct, outerColumns)
+                && !Plans.readsOnly(conjunct, outerColumns));
+  }
+
+  /** Returns whether the subquery reads outer columns, but in no equality. */
+  static boolean isCorrelatedWithoutKey(DependentJoin join) {
+    List<ColumnReference> outerColumns = getOuterColumns(join.left(), join.right());
+    return !outerColumns.isEmpty()
+        && Plans.listExpressions(join.right()).stream()
+            .flatMap(expression -> Expressions.splitConjuncts(expression).stream())
+            .noneMatch(conjunct ->
+                Expressions.isCall(conjunct, FunctionNames.EQUAL)
+                    && Plans.readsAny(conjunct, outerColumns));
+  }
+
   /**
    * Makes the volatile calls of a correlated subquery read a unique value of the outer row, so that
    * each row draws its own.

@@ -64,7 +64,7 @@ public final class PartialCalls {
   }
 
   /** Returns whether {@code node} itself can fail on the ordinary values of its input. */
-  static boolean hasPartialCall(LogicalPlan node) {
+  public static boolean hasPartialCall(LogicalPlan node) {
     if (node instanceof LogicalPlan.Aggregate aggregate) {
       // The arrays that array_agg collects must have equal dimensions.
       return aggregate.calls().stream()

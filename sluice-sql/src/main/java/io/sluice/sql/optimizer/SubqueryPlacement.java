@@ -137,21 +137,10 @@ final class SubqueryPlacement {
                 && !columns.containsAll(partial.columns()));
   }
 
-  /**
-   * Returns whether {@code partner} belongs to another relation, and {@code subquery} does not
-   * compare all pairs of rows.
-   */
+  /** Returns whether {@code partner} belongs to another relation than {@code subquery}. */
   private static boolean isKey(DependentJoin subquery, Expression partner) {
-    List<ColumnReference> outerColumns =
-        OuterValues.getOuterColumns(subquery.left(), subquery.right());
     return !Expressions.isRowIndependent(partner)
-        && !Plans.readsAny(partner, Plans.getOutputSet(subquery))
-        && (outerColumns.isEmpty()
-            || Plans.listExpressions(subquery.right()).stream()
-                .flatMap(expression -> Expressions.splitConjuncts(expression).stream())
-                .anyMatch(conjunct ->
-                    Expressions.isCall(conjunct, FunctionNames.EQUAL)
-                        && Plans.readsAny(conjunct, outerColumns)));
+        && !Plans.readsAny(partner, Plans.getOutputSet(subquery));
   }
 
   /** Returns the plan below the subqueries at the top of {@code plan}. */
@@ -179,9 +168,7 @@ final class SubqueryPlacement {
     if (!(plan instanceof DependentJoin join) || join.isLateral()) {
       return plan;
     }
-    Set<ColumnReference> results =
-        join.mark() == null ? Plans.getOutputSet(join.right()) : Set.of(join.mark());
-    if (!columns.removeAll(results)) {
+    if (!columns.removeAll(Set.copyOf(join.getResults()))) {
       return join.withInputs(removeSubqueries(join.left(), columns, subqueries), join.right());
     }
     subqueries.add(join);
@@ -195,9 +182,10 @@ final class SubqueryPlacement {
     return !Expressions.isVolatile(conjunct) && !PartialCalls.failsOnOrdinaryValues(conjunct);
   }
 
-  /** A correlated subquery would make its partial calls for further rows. */
+  /** A correlated subquery would make its partial calls, or compare all pairs, for further rows. */
   private static boolean isMovable(DependentJoin subquery) {
     return isMovable(subquery.condition())
+        && !OuterValues.comparesPairs(subquery)
         && (!Plans.isCorrelated(subquery.right())
             || Plans.listExpressions(subquery.right()).stream()
                 .allMatch(SubqueryPlacement::isMovable));

@@ -13,7 +13,6 @@ import io.sluice.sql.logical.LogicalPlan.Limit;
 import io.sluice.sql.logical.LogicalPlan.Project;
 import io.sluice.sql.logical.LogicalPlan.Sort;
 import java.util.List;
-import java.util.Set;
 
 /**
  * Under ORDER BY and LIMIT, evaluates a subquery of the select list only for the rows whose rank is
@@ -39,7 +38,7 @@ final class SubqueryPostponement {
       if (!Plans.getOutputSet(input).containsAll(keys)) {
         break;
       }
-      if (current instanceof DependentJoin join && comparesPairs(join)) {
+      if (current instanceof DependentJoin join && OuterValues.comparesPairs(join)) {
         source = input;
       }
       current = input;
@@ -60,17 +59,5 @@ final class SubqueryPostponement {
         new LogicalPlan.Filter(
             LogicalPlan.Window.createRanking(source, List.of(), sort.keys(), "rank", rank),
             Expressions.createPredicate(FunctionNames.LESS_OR_EQUAL, rank, lastRank)));
-  }
-
-  /** Returns whether the subquery has a correlated conjunct that is no equality. */
-  private static boolean comparesPairs(DependentJoin join) {
-    Set<ColumnReference> outerColumns = Plans.getOutputSet(join.left());
-    return Plans.listExpressions(join.right()).stream()
-        .filter(expression -> expression.type().equals(DataType.BOOLEAN))
-        .flatMap(predicate -> Expressions.splitConjuncts(predicate).stream())
-        .anyMatch(conjunct ->
-            !Expressions.isCall(conjunct, FunctionNames.EQUAL)
-                && Plans.readsAny(conjunct, outerColumns)
-                && !Plans.readsOnly(conjunct, outerColumns));
   }
 }

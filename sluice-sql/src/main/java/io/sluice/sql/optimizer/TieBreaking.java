@@ -1,5 +1,9 @@
 package io.sluice.sql.optimizer;
 
+import java.util.Collections;
+import io.sluice.plan.Expression;
+import io.sluice.plan.Expressions;
+import io.sluice.sql.logical.Assignment;
 import io.sluice.plan.Expression.ColumnReference;
 import io.sluice.plan.SortKey;
 import io.sluice.sql.budget.PlanningBudget;
@@ -22,7 +26,7 @@ import java.util.stream.Stream;
  * Chooses the tie-breakers of every window and sort: the columns of its input that the query uses
  * above it. This precedes all rewrites that copy a subplan, so every copy keeps the same rows
  * whichever columns its consumer reads. For the same reason, a column of a WITH query counts as
- * used if any reference uses it.
+ * used if any reference uses it. A subquery whose result is not used becomes NULL.
  */
 final class TieBreaking {
   /** A sort key in the logical plan and in each form of the final one. */
@@ -75,6 +79,16 @@ final class TieBreaking {
               .toList();
       sort.keys().forEach(key -> usedColumns.add(key.column()));
       return new Sort(rewritePlan(sort.input()), sort.keys(), tieBreakers);
+    }
+    if (plan instanceof DependentJoin join
+        && !join.isLateral()
+        && Collections.disjoint(usedColumns, join.getResults())) {
+      // Unused expressions above may still name the results.
+      return new LogicalPlan.Project(
+          rewritePlan(join.left()),
+          join.getResults().stream()
+              .map(column -> new Assignment<>(column, (Expression) Expressions.createNull(column.type())))
+              .toList());
     }
     ColumnUsage.addReadColumns(plan, usedColumns);
     return switch (plan) {

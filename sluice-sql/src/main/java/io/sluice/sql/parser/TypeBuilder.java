@@ -74,6 +74,9 @@ final class TypeBuilder {
               ? "float8"
               : context.getStart().getText() + (context.WITH() != null ? "tz" : "");
     }
+    if (context.typeModifiers() != null && context.typeModifiers().negation != null) {
+      throw createUnsupported("a negative scale", context.typeModifiers().negation);
+    }
     List<Integer> modifiers =
         context.typeModifiers() == null
             ? List.of()

@@ -248,7 +248,7 @@ baseType
   | qualifiedName VARYING? typeModifiers?
   ;
 
-typeModifiers: '(' NUMBER (',' NUMBER)? ')';
+typeModifiers: '(' NUMBER (',' negation='-'? NUMBER)? ')';
 
 intervalFields: intervalField (TO intervalField)?;
 
