@@ -178,7 +178,8 @@ final class RecursionBinder {
 
   private static boolean readsIterationIndirectly(LogicalPlan plan) {
     return Plans.dependsOnIteration(plan)
-        && (plan instanceof LogicalPlan.WithReference || plan.getInputs().stream().anyMatch(RecursionBinder::readsIterationIndirectly));
+        && (plan instanceof LogicalPlan.WithReference
+            || plan.getInputs().stream().anyMatch(RecursionBinder::readsIterationIndirectly));
   }
 
   private QueryException createInvalidReference(String location) {

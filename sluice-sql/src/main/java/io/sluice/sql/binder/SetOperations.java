@@ -66,11 +66,13 @@ final class SetOperations {
     ColumnReference totalCount = context.allocateColumn(DataType.BIGINT);
     ColumnReference leftCount = context.allocateColumn(DataType.BIGINT);
     List<Assignment<AggregateCall>> calls =
-        new ArrayList<>(List.of(
-            new Assignment<>(totalCount, AggregateCall.createPlain("count", DataType.BIGINT)),
-            new Assignment<>(
-                leftCount,
-                new AggregateCall("count", List.of(), false, isLeft, List.of(), DataType.BIGINT))));
+        new ArrayList<>(
+            List.of(
+                new Assignment<>(totalCount, AggregateCall.createPlain("count", DataType.BIGINT)),
+                new Assignment<>(
+                    leftCount,
+                    new AggregateCall(
+                        "count", List.of(), false, isLeft, List.of(), DataType.BIGINT))));
     List<ColumnReference> results = new ArrayList<>();
     for (ColumnReference column : columns) {
       // A key such as 1.0 may stand for an equal value that only the second operand has.
@@ -80,7 +82,8 @@ final class SetOperations {
         calls.add(
             new Assignment<>(
                 result,
-                new AggregateCall("any_value", List.of(column), false, isLeft, List.of(), column.type())));
+                new AggregateCall(
+                    "any_value", List.of(column), false, isLeft, List.of(), column.type())));
       }
       results.add(result);
     }

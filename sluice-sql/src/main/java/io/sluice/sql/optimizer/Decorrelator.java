@@ -7,7 +7,6 @@ import static io.sluice.plan.Expressions.createPredicate;
 import static io.sluice.plan.Expressions.splitConjuncts;
 import static io.sluice.sql.optimizer.OuterValues.getOuterColumns;
 
-import java.util.function.UnaryOperator;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Value;
 import io.sluice.plan.AggregateCall;
@@ -36,6 +35,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -193,12 +193,16 @@ final class Decorrelator {
     return mayReturnExcessRows || needsGuardedDomain(join) ? join.condition() : Expressions.TRUE;
   }
 
-  /** Returns whether the outer rows that skip the subquery could make it fail, or compare all pairs. */
+  /**
+   * Returns whether the outer rows that skip the subquery could make it fail, or compare all pairs.
+   */
   private static boolean needsGuardedDomain(DependentJoin join) {
     if (join.condition().equals(Expressions.TRUE) || Plans.isNondeterministic(join.left())) {
       return false;
     }
-    if (Plans.hasExactlyOneRow(join.right()) && Plans.countNodes(join.right(), Aggregate.class) > 0 && OuterValues.isCorrelatedWithoutKey(join)) {
+    if (Plans.hasExactlyOneRow(join.right())
+        && Plans.countNodes(join.right(), Aggregate.class) > 0
+        && OuterValues.isCorrelatedWithoutKey(join)) {
       return true;
     }
     Set<ColumnReference> outerColumns = Plans.getOutputSet(join.left());
@@ -249,16 +253,19 @@ final class Decorrelator {
       @Nullable ColumnReference mark) {
     // PostgreSQL also computes such a key for all rows. A domain would build all pairs before it.
     boolean hasKeyInSelectList =
-        !condition.equals(Expressions.TRUE) && (type == JoinType.LEFT || (mark != null && testedForTrue.contains(mark)));
+        !condition.equals(Expressions.TRUE)
+            && (type == JoinType.LEFT || (mark != null && testedForTrue.contains(mark)));
     return joinInputs(type, separateInputs(left, right, hasKeyInSelectList), condition, mark);
   }
 
   /** The inputs of a join without correlation, and the conjuncts that replace it. */
   private record JoinInputs(LogicalPlan left, LogicalPlan right, List<Expression> conjuncts) {}
 
-  private JoinInputs separateInputs(LogicalPlan left, LogicalPlan right, boolean passesPartialCalls) {
+  private JoinInputs separateInputs(
+      LogicalPlan left, LogicalPlan right, boolean passesPartialCalls) {
     List<Expression> conjuncts = new ArrayList<>();
-    LogicalPlan independent = liftCorrelatedFilters(right, Plans.getOutputSet(left), passesPartialCalls, conjuncts);
+    LogicalPlan independent =
+        liftCorrelatedFilters(right, Plans.getOutputSet(left), passesPartialCalls, conjuncts);
     if (getOuterColumns(left, independent).isEmpty()) {
       return new JoinInputs(left, independent, conjuncts);
     }
@@ -297,16 +304,18 @@ final class Decorrelator {
 
   /** Removes from {@code plan} the correlated conjuncts that can move to its top. */
   private static LogicalPlan liftCorrelatedFilters(
-      LogicalPlan plan, Set<ColumnReference> outerColumns, boolean passesPartialCalls, List<Expression> lifted) {
-    UnaryOperator<LogicalPlan> lifter = input -> liftCorrelatedFilters(input, outerColumns, passesPartialCalls, lifted);
+      LogicalPlan plan,
+      Set<ColumnReference> outerColumns,
+      boolean passesPartialCalls,
+      List<Expression> lifted) {
+    UnaryOperator<LogicalPlan> lifter =
+        input -> liftCorrelatedFilters(input, outerColumns, passesPartialCalls, lifted);
     return switch (plan) {
       case Filter(LogicalPlan input, Expression predicate) ->
-          Plans.addFilter(
-lifter.apply(input),
-              liftConjuncts(predicate, outerColumns, lifted));
-      case Project project when !passesPartialCalls && PartialCalls.hasPartialCall(project) -> project;
-      case Project _, Sort _ ->
-          PlanRewriter.mapInputs(plan, lifter);
+          Plans.addFilter(lifter.apply(input), liftConjuncts(predicate, outerColumns, lifted));
+      case Project project when !passesPartialCalls && PartialCalls.hasPartialCall(project) ->
+          project;
+      case Project _, Sort _ -> PlanRewriter.mapInputs(plan, lifter);
       case Join join when join.type() == JoinType.INNER ->
           new Join(
               JoinType.INNER,

@@ -1,12 +1,11 @@
 package io.sluice.sql.optimizer;
 
-import java.util.Collections;
 import io.sluice.plan.Expression;
-import io.sluice.plan.Expressions;
-import io.sluice.sql.logical.Assignment;
 import io.sluice.plan.Expression.ColumnReference;
+import io.sluice.plan.Expressions;
 import io.sluice.plan.SortKey;
 import io.sluice.sql.budget.PlanningBudget;
+import io.sluice.sql.logical.Assignment;
 import io.sluice.sql.logical.LogicalPlan;
 import io.sluice.sql.logical.LogicalPlan.DependentJoin;
 import io.sluice.sql.logical.LogicalPlan.Limit;
@@ -14,6 +13,7 @@ import io.sluice.sql.logical.LogicalPlan.Sort;
 import io.sluice.sql.logical.LogicalPlan.Window;
 import io.sluice.sql.logical.LogicalPlan.WithReference;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -87,7 +87,8 @@ final class TieBreaking {
       return new LogicalPlan.Project(
           rewritePlan(join.left()),
           join.getResults().stream()
-              .map(column -> new Assignment<>(column, (Expression) Expressions.createNull(column.type())))
+              .map(column ->
+                  new Assignment<>(column, (Expression) Expressions.createNull(column.type())))
               .toList());
     }
     ColumnUsage.addReadColumns(plan, usedColumns);
