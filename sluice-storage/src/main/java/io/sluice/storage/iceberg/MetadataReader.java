@@ -11,6 +11,7 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.zip.GZIPInputStream;
@@ -29,17 +30,19 @@ import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Parses the metadata files of one table without their history, which grows with each commit and is
- * skipped as it is read. Only the current snapshot and the last few stay. Thread-safe.
+ * skipped as it is read. Only the current snapshot and schema, and the last few, stay. Thread-safe.
  */
 final class MetadataReader {
   /** {@link CompactionDelay} looks at the snapshots since the previous refresh. */
-  private static final int MAX_RECENT_SNAPSHOT_COUNT = 32;
+  private static final Map<String, VersionList> VERSION_LISTS_BY_NAME =
+      Map.of(
+          "snapshots", new VersionList("snapshot-id", "current-snapshot-id", 32),
+          "schemas", new VersionList("schema-id", "current-schema-id", 1));
 
   private static final Set<String> HISTORY_FIELDS =
       Set.of("snapshot-log", "metadata-log", "statistics", "partition-statistics");
-  private static final String CURRENT_SNAPSHOT_ID = "current-snapshot-id";
-  private static final String SNAPSHOT_ID = "snapshot-id";
-  private static final long NO_SNAPSHOT = -1;
+  private static final long NO_ID = -1;
+  private static final long MIN_KEPT_BYTES = 32 * 1024;
 
   /** The text, two trees of it and the parsed metadata exist at the same time. */
   private static final int PARSED_BYTES_PER_BYTE = 24;
@@ -53,10 +56,41 @@ final class MetadataReader {
   private final ObjectStore store;
   private final TransientMemory memory;
 
-  /** The length of the kept text for which a read reserves memory. It grows as needed. */
-  private volatile long maxKeptBytes = 32 * 1024;
+  /** The length of the kept text for which the next read first reserves memory. */
+  private volatile long expectedKeptBytes = MIN_KEPT_BYTES;
 
   record ParsedMetadata(TableMetadata metadata, long retainedBytes) {}
+
+  /** An array of which the last {@code recentCount} elements and the current one are kept. */
+  private record VersionList(String idName, String currentIdName, int recentCount) {
+    long getCurrentId(JsonNode root) {
+      return root.path(currentIdName).longValue(NO_ID);
+    }
+
+    boolean lacksCurrent(JsonNode root, String name) {
+      return getCurrentId(root) != NO_ID
+          && root.path(name).valueStream().noneMatch(each -> isCurrent(each, root));
+    }
+
+    boolean isCurrent(JsonNode element, JsonNode root) {
+      return getCurrentId(root) != NO_ID
+          && element.path(idName).longValue(NO_ID) == getCurrentId(root);
+    }
+
+    void readElements(JsonParser parser, JsonNode root, ArrayNode target) {
+      Deque<JsonNode> recent = new ArrayDeque<>();
+      while (parser.nextToken() != JsonToken.END_ARRAY) {
+        recent.add(parser.readValueAsTree());
+        if (recent.size() > recentCount) {
+          JsonNode oldest = recent.remove();
+          if (isCurrent(oldest, root)) {
+            target.add(oldest);
+          }
+        }
+      }
+      target.addAll(recent);
+    }
+  }
 
   MetadataReader(ObjectStore store, TransientMemory memory) {
     this.store = store;
@@ -65,8 +99,11 @@ final class MetadataReader {
 
   /** Blocks, and fails with 53200 if what is kept does not fit. */
   ParsedMetadata readMetadata(StoredObject object) {
-    while (true) {
-      long limitBytes = maxKeptBytes;
+    long firstLimitBytes = expectedKeptBytes;
+    // After a refusal, the next file may be smaller.
+    expectedKeptBytes = MIN_KEPT_BYTES;
+    for (long nextBytes = firstLimitBytes; ; nextBytes *= LIMIT_GROWTH_FACTOR) {
+      long limitBytes = nextBytes;
       ParsedMetadata parsed =
           memory
               .runStep(
@@ -78,17 +115,17 @@ final class MetadataReader {
                           () -> Optional.ofNullable(tryParse(object, limitBytes))))
               .orElse(null);
       if (parsed != null) {
+        expectedKeptBytes = MIN_KEPT_BYTES + parsed.retainedBytes() / RETAINED_BYTES_PER_BYTE;
         return parsed;
       }
-      maxKeptBytes = LIMIT_GROWTH_FACTOR * limitBytes;
     }
   }
 
   /** Returns null if the kept text is longer than {@code limitBytes}. */
   private @Nullable ParsedMetadata tryParse(StoredObject object, long limitBytes) {
-    ObjectNode root = readTree(object, NO_SNAPSHOT, limitBytes);
-    if (root != null && lacksCurrentSnapshot(root)) {
-      root = readTree(object, getCurrentId(root, NO_SNAPSHOT), limitBytes);
+    ObjectNode root = readTree(object, null, limitBytes);
+    if (root != null && lacksCurrentVersion(root)) {
+      root = readTree(object, root, limitBytes);
     }
     if (root == null) {
       return null;
@@ -99,22 +136,15 @@ final class MetadataReader {
         (long) RETAINED_BYTES_PER_BYTE * text.length());
   }
 
-  private static long getCurrentId(ObjectNode root, long defaultId) {
-    return root.path(CURRENT_SNAPSHOT_ID).longValue(defaultId);
+  /** An id may follow its list, and name an old element after a rollback. */
+  private static boolean lacksCurrentVersion(ObjectNode root) {
+    return VERSION_LISTS_BY_NAME.entrySet().stream()
+        .anyMatch(entry -> entry.getValue().lacksCurrent(root, entry.getKey()));
   }
 
-  /** The id may follow the snapshots, and name an old one after a rollback. */
-  private static boolean lacksCurrentSnapshot(ObjectNode root) {
-    long currentId = getCurrentId(root, NO_SNAPSHOT);
-    return currentId != NO_SNAPSHOT
-        && root.path("snapshots").valueStream().noneMatch(each -> hasId(each, currentId));
-  }
-
-  private static boolean hasId(JsonNode snapshot, long snapshotId) {
-    return snapshot.path(SNAPSHOT_ID).longValue(NO_SNAPSHOT) == snapshotId;
-  }
-
-  private @Nullable ObjectNode readTree(StoredObject object, long currentId, long limitBytes) {
+  /** Takes the current ids from the {@code previous} result for the same file, if there is one. */
+  private @Nullable ObjectNode readTree(
+      StoredObject object, @Nullable ObjectNode previous, long limitBytes) {
     try (ReadableObject input = store.openObject(object);
         JsonParser parser = MAPPER.createParser(openStream(object, input))) {
       if (parser.nextToken() != JsonToken.START_OBJECT) {
@@ -126,8 +156,9 @@ final class MetadataReader {
         JsonToken token = parser.nextToken();
         if (HISTORY_FIELDS.contains(name)) {
           parser.skipChildren();
-        } else if (name.equals("snapshots") && token == JsonToken.START_ARRAY) {
-          readSnapshots(parser, getCurrentId(root, currentId), root.putArray(name));
+        } else if (VERSION_LISTS_BY_NAME.get(name) instanceof VersionList versions
+            && token == JsonToken.START_ARRAY) {
+          versions.readElements(parser, previous == null ? root : previous, root.putArray(name));
           keptBytes += root.get(name).toString().length();
         } else if (name.equals("refs") && token == JsonToken.START_OBJECT) {
           readMainBranch(parser, root.putObject(name));
@@ -150,20 +181,6 @@ final class MetadataReader {
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
-  }
-
-  private static void readSnapshots(JsonParser parser, long currentId, ArrayNode target) {
-    Deque<JsonNode> recent = new ArrayDeque<>();
-    while (parser.nextToken() != JsonToken.END_ARRAY) {
-      recent.add(parser.readValueAsTree());
-      if (recent.size() > MAX_RECENT_SNAPSHOT_COUNT) {
-        JsonNode oldest = recent.remove();
-        if (hasId(oldest, currentId)) {
-          target.add(oldest);
-        }
-      }
-    }
-    target.addAll(recent);
   }
 
   private static void readMainBranch(JsonParser parser, ObjectNode target) {

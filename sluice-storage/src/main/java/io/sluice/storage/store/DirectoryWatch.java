@@ -161,12 +161,13 @@ public final class DirectoryWatch implements AutoCloseable {
     return WATCHABLE_TYPES.contains(Files.getFileStore(directory).type());
   }
 
-  /** A new hard link moves the change time of a file, and a new entry that of a directory. */
+  /**
+   * A new or deleted hard link moves the change time of a file, and a new entry that of a
+   * directory.
+   */
   private static long hashLink(FileStatus status) {
     return status.symlinkNanos()
-        + (status.isDirectory()
-            ? status.inode()
-            : status.linkCount() > 1 ? status.hashModification() : status.computeFingerprint());
+        + (status.isDirectory() ? status.inode() : status.hashModification());
   }
 
   private void visitPath(String location, int mask) {

@@ -196,6 +196,19 @@ class WatchedUpdateTest extends CatalogFixture {
   }
 
   @Test
+  void takesDeletionOfOtherHardLinkForNoChange() throws Exception {
+    for (int index = 0; index < 10; index++) {
+      Files.createLink(table.resolve("0/linked-" + index), writeText("spool/" + index, "x"));
+    }
+    AtomicInteger deletionCount = new AtomicInteger();
+    assertThat(
+            updateSizes(
+                _ -> Files.delete(directory.resolve("spool/" + deletionCount.getAndIncrement()))))
+        .hasSize(FILE_COUNT + 10);
+    assertThat(deletionCount).hasValue(2);
+  }
+
+  @Test
   void listsAgainAfterEventQueueHasOverflowed() throws Exception {
     int maxEventCount =
         Integer.parseInt(

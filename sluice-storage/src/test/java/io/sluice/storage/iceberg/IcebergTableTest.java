@@ -14,6 +14,7 @@ import io.sluice.storage.TestWorker;
 import io.sluice.storage.catalog.RefreshingCatalog;
 import io.sluice.storage.catalog.TableSnapshot;
 import io.sluice.storage.store.RoutingObjectStore;
+import io.sluice.storage.store.StoredObject;
 import io.sluice.storage.store.TransientMemory;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -627,14 +628,20 @@ class IcebergTableTest extends CatalogFixture {
     assertThat(refreshAndScan(catalog, "id")).containsExactly("1", "2");
     table.manageSnapshots().rollbackTo(firstId).commit();
     assertThat(refreshAndScan(catalog, "id")).containsExactly("1");
-    MetadataDirectory metadataDirectory =
-        new MetadataDirectory(
-            new RoutingObjectStore(directory.toString(), null),
-            directory + "/t",
-            true,
-            new TransientMemory(worker.getPool(), null),
-            _ -> {});
-    assertThat(metadataDirectory.findCurrentMetadata().metadata().snapshots()).hasSize(33);
+    assertThat(readMetadata().snapshots()).hasSize(33);
+  }
+
+  @Test
+  void keepsOnlyLastSchemaAndCurrentOne() throws Exception {
+    createTable(2, PartitionSpec.builderFor(SCHEMA).identity("name").build());
+    appendFile("a", "SELECT 1 AS id", "name=x", "FIELD_IDS {id: 1}");
+    table.updateSpec().removeField("name").commit();
+    table.updateSchema().deleteColumn("name").commit();
+    table.updateSchema().addColumn("first", Types.IntegerType.get()).commit();
+    table.updateSchema().addColumn("second", Types.IntegerType.get()).commit();
+    table.updateSchema().deleteColumn("second").commit();
+    assertThat(refreshAndScan(openCatalog(), "id", "first")).containsExactly("1|");
+    assertThat(readMetadata().schemas()).extracting(Schema::schemaId).containsExactly(2, 3);
   }
 
   @Test
@@ -716,6 +723,17 @@ class IcebergTableTest extends CatalogFixture {
       Thread.sleep(10);
     }
     throw new AssertionError("the table never had unreadable_file_count=" + expectedCount);
+  }
+
+  private TableMetadata readMetadata() {
+    return new MetadataReader(
+            new RoutingObjectStore(directory.toString(), null),
+            new TransientMemory(worker.getPool(), null))
+        .readMetadata(
+            StoredObject.createImmutable(
+                table.operations().current().metadataFileLocation(),
+                Path.of(table.operations().current().metadataFileLocation()).toFile().length()))
+        .metadata();
   }
 
   private void createTable(int formatVersion, PartitionSpec spec) {
