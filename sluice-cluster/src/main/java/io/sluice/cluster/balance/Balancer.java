@@ -31,7 +31,6 @@ public final class Balancer {
   /** Each map is sent to all nodes, so workers that join a large cluster share one. */
   private static final long TICK_NANOS_PER_WORKER = TimeUnit.MILLISECONDS.toNanos(2);
 
-  private static final long PLANNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long TRAFFIC_HALF_LIFE_NANOS = TimeUnit.MINUTES.toNanos(30);
 
   /** A worker that has only restarted is back by then. Second owners serve its units meanwhile. */
@@ -51,6 +50,7 @@ public final class Balancer {
   private final Catalog catalog;
   private final Membership membership;
   private final TenantTraffic traffic;
+  private final PlanningPacer pacer;
 
   /** The time at which each worker was last active, by placement hash. */
   private final NavigableMap<Long, Long> activeNanos = new TreeMap<>();
@@ -74,6 +74,7 @@ public final class Balancer {
     this.membership = membership;
     this.traffic = traffic;
     this.decayNanos = runtime.clock().getNanos();
+    this.pacer = new PlanningPacer(decayNanos);
   }
 
   public void startBalancing() {
@@ -105,17 +106,17 @@ public final class Balancer {
     boolean isInitial =
         latest.isInitial() && latest.getVersion() == ownVersion && !traffic.hasScannedRows();
     boolean isDue =
-        !workerHashes.equals(latest.getWorkerHashes())
+        pacer.checkDue(view.workers().getMap() != latest, nanos)
+            || !workerHashes.equals(latest.getWorkerHashes())
             || (snapshot != plannedSnapshot
-                && (isInitial || !snapshot.collectShardKeys().equals(latest.getShardKeys())))
-            || (view.workers().getMap() == latest
-                && nanos - planningNanos >= PLANNING_INTERVAL_NANOS);
+                && (isInitial || !snapshot.collectShardKeys().equals(latest.getShardKeys())));
     plannedSnapshot = snapshot;
     if (!isDue || workers.isEmpty() || !isLeader(view)) {
       scheduleTick();
       return;
     }
     planningNanos = nanos;
+    pacer.recordPlanning(nanos);
     long poolBytes =
         workers.stream().mapToLong(worker -> worker.getDescription().poolBytes()).sum()
             / workers.size();

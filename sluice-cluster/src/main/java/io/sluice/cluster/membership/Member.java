@@ -50,6 +50,9 @@ public final class Member {
 
   private static final int BACKLOG_ATTEMPTS_PER_THREAD = 8;
 
+  /** A process that has just started is assumed to be this many times slower. */
+  private static final int COLD_SLOWDOWN_FACTOR = 4;
+
   /** The state of a session. */
   public enum State {
     /** The node has not answered a probe yet. */
@@ -259,12 +262,21 @@ public final class Member {
     return usage.process().uptimeMillis() < WARM_UP_MILLIS;
   }
 
-  /** Returns whether the node has just started, and {@code other} has run for much longer. */
+  /**
+   * Returns whether the node has just started, and {@code other} has run for much longer and has no
+   * backlog that makes it the slower one.
+   */
   public boolean isColderThan(Member other) {
     long uptimeMillis = usage.process().uptimeMillis();
     return isWarmingUp()
         && other.usage.process().uptimeMillis()
-            > uptimeMillis + uptimeMillis / 4 + START_SKEW_MILLIS;
+            > uptimeMillis + uptimeMillis / 4 + START_SKEW_MILLIS
+        && other.countAttemptsPerThread()
+            <= BACKLOG_ATTEMPTS_PER_THREAD + COLD_SLOWDOWN_FACTOR * countAttemptsPerThread();
+  }
+
+  private int countAttemptsPerThread() {
+    return interactiveCount.get() / description.threadCount();
   }
 
   /** Returns this coordinator's attempts that wait for this node and are not interactive. */

@@ -252,7 +252,7 @@ class QueryPlacerTest {
   }
 
   @Test
-  void queuesNoLightQueryOnAWorkerThatHasJustStarted() {
+  void queuesNoLightQueryOnAWorkerThatHasJustStartedUnlessItsStandbyHasABacklog() {
     List<Member> workers = TestMembers.createWorkers(8, 1);
     workers.forEach(worker -> TestMembers.setUptime(worker, 600_000));
     ClusterView view = TestMembers.createView(workers);
@@ -265,6 +265,10 @@ class QueryPlacerTest {
 
     owner.addInteractiveLoad(0, 1, 1);
     assertThat(listWorkers(placeQuery(query, 0, view))).doesNotContain(owner);
+
+    Member secondOwner = listWorkers(placeQuery(query, 0, view)).getFirst();
+    secondOwner.addInteractiveLoad(0, 100, 100);
+    assertThat(listWorkers(placeQuery(query, 0, view))).containsExactly(owner);
   }
 
   @Test
