@@ -10,7 +10,6 @@ import ch.qos.logback.core.Appender;
 import ch.qos.logback.core.ConsoleAppender;
 import ch.qos.logback.core.OutputStreamAppender;
 import ch.qos.logback.core.encoder.LayoutWrappingEncoder;
-import ch.qos.logback.core.rolling.FixedWindowRollingPolicy;
 import ch.qos.logback.core.rolling.RollingFileAppender;
 import ch.qos.logback.core.rolling.SizeBasedTriggeringPolicy;
 import ch.qos.logback.core.spi.ContextAwareBase;
@@ -64,11 +63,9 @@ public final class LogConfigurator extends ContextAwareBase implements Configura
     appender.setContext(loggers);
     appender.setFile(file.toString());
 
-    FixedWindowRollingPolicy rolling = new FixedWindowRollingPolicy();
+    NumberedRollingPolicy rolling = new NumberedRollingPolicy(file, QUERY_LOG_ARCHIVE_COUNT);
     rolling.setContext(loggers);
     rolling.setParent(appender);
-    rolling.setFileNamePattern(file + ".%i");
-    rolling.setMaxIndex(QUERY_LOG_ARCHIVE_COUNT);
     rolling.start();
     appender.setRollingPolicy(rolling);
 

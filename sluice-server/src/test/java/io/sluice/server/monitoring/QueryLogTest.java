@@ -69,6 +69,22 @@ class QueryLogTest {
   }
 
   @Test
+  void rotatesAllArchivesInDirectoryWithPatternCharacters() throws IOException {
+    Path file = Files.createDirectory(directory.resolve("100%d (%x) \\")).resolve("queries.jsonl");
+    try (RandomAccessFile sparseFile = new RandomAccessFile(file.toFile(), "rw")) {
+      sparseFile.setLength(128 << 20);
+    }
+    for (int index = 1; index <= 7; index++) {
+      Files.writeString(Path.of(file + "." + index), "archive " + index);
+    }
+    writeLines(file, 3);
+    assertThat(file.getParent().toFile().list()).hasSize(8);
+    assertThat(Path.of(file + ".7")).hasContent("archive 6");
+    assertThat(Files.size(Path.of(file + ".1"))).isGreaterThanOrEqualTo(128 << 20);
+    assertThat(Files.readAllLines(file)).hasSize(3);
+  }
+
+  @Test
   void rotatesAsSoonAsFileIsFull() throws IOException {
     Path file = directory.resolve("queries.jsonl");
     long limitBytes = 128 << 20;

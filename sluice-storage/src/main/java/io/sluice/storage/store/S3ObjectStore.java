@@ -50,6 +50,7 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
   private static final Duration CONNECTION_TIMEOUT = Duration.ofMillis(3100);
   private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(25);
+  private static final Duration CREDENTIALS_TIMEOUT = Duration.ofSeconds(15);
   private static final int UNAUTHORIZED = 401;
   private static final int PRECONDITION_FAILED = 412;
   private static final int RANGE_NOT_SATISFIABLE = 416;
@@ -89,7 +90,7 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
         S3Client.builder()
             .defaultsMode(DefaultsMode.STANDARD)
             .region(region == null ? Region.US_EAST_1 : Region.of(region))
-            .credentialsProvider(chooseCredentials(config))
+            .credentialsProvider(new TimedCredentialsProvider(chooseCredentials(config), CREDENTIALS_TIMEOUT))
             .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
             .httpClient(httpClient)
             .overrideConfiguration(overrides ->

@@ -3,6 +3,9 @@ package io.sluice.storage.store;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import com.sun.net.httpserver.HttpHandler;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
@@ -27,11 +30,22 @@ class WebIdentityTest {
   private static final String LISTING =
       "<ListBucketResult><CommonPrefixes><Prefix>events/</Prefix></CommonPrefixes></ListBucketResult>";
 
+  @TempDir private Path directory;
+
   @Test
-  void exchangesTokenForCredentialsOfRole(@TempDir Path directory) throws IOException {
+  void exchangesTokenForCredentialsOfRole() throws IOException {
+    assertThat(listTables(WebIdentityTest::answerRequest)).containsExactly("events");
+  }
+
+  @Test
+  void failsReadIfStsIsSilent() {
+    assertThatThrownBy(() -> listTables(_ -> {})).hasMessageContaining("got no credentials within");
+  }
+
+  private List<String> listTables(HttpHandler handler) throws IOException {
     HttpServer server =
         HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    server.createContext("/", WebIdentityTest::answerRequest);
+    server.createContext("/", handler);
     server.start();
     URI endpoint = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
     Map<String, String> properties =
@@ -44,7 +58,7 @@ class WebIdentityTest {
                 Files.writeString(directory.resolve("token"), "pod-token").toString());
     properties.forEach(System::setProperty);
     try (S3ObjectStore store = new S3ObjectStore(new S3Config(endpoint, null, false, null))) {
-      assertThat(store.listDirectories("s3://tables")).containsExactly("events");
+      return store.listDirectories("s3://tables");
     } finally {
       properties.keySet().forEach(System::clearProperty);
       server.stop(0);
