@@ -9,3 +9,4 @@ records until the log wrapped.
 the records. The values of deleted rows still stay in dictionaries that other rows use: removing them would change the codes of all of a tenant's segments.
 
 **Test.** `DiskTierTest.erasesDeletedRowsFromFileThatOtherRecordsKeep` and `deletesGroupThatIsEvictedWhileItsRewriteWaits`.
+`regression/lost_changes/deleted_values_stay_in_dictionaries.py` is expected to fail.

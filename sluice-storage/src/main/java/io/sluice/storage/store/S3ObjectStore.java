@@ -90,7 +90,8 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
         S3Client.builder()
             .defaultsMode(DefaultsMode.STANDARD)
             .region(region == null ? Region.US_EAST_1 : Region.of(region))
-            .credentialsProvider(new TimedCredentialsProvider(chooseCredentials(config), CREDENTIALS_TIMEOUT))
+            .credentialsProvider(
+                new TimedCredentialsProvider(chooseCredentials(config), CREDENTIALS_TIMEOUT))
             .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
             .httpClient(httpClient)
             .overrideConfiguration(overrides ->
