@@ -91,7 +91,8 @@ class PageValidationTest extends CatalogFixture {
       zstd.write(page);
     }
     byte[] compressed = output.toByteArray();
-    PageHeader header = createHeader(Encoding.PLAIN, 700_000, page.length);
+    // With few values, no read reaches the checksum at the page's end.
+    PageHeader header = createHeader(Encoding.PLAIN, 100, page.length);
     writeFile(Type.INT64, CompressionCodec.ZSTD, header, compressed);
     assertThat(refreshAndScan(openCatalog(), "value", "value=7")).isEmpty();
     compressed[100] ^= 1;
