@@ -62,6 +62,7 @@ public final class DirectoryWatch implements AutoCloseable {
   /** The root and the links, which can change without an event, with a hash of their status. */
   private final NavigableMap<String, Long> linkHashes = new TreeMap<>();
 
+  private @Nullable PathComponents rootComponents;
   private long scannedEntryCount;
   private boolean isRootMissing;
 
@@ -144,6 +145,9 @@ public final class DirectoryWatch implements AutoCloseable {
             changedLocations.add(link.getKey());
           }
         });
+    if (rootComponents != null && rootComponents.hasChanged()) {
+      changedLocations.add(root.toString());
+    }
     readEvents();
     changedLocations.removeIf(location ->
         !watchesByDirectory.containsKey(location)
@@ -179,6 +183,7 @@ public final class DirectoryWatch implements AutoCloseable {
       if (isRootMissing) {
         return;
       }
+      rootComponents = new PathComponents(root);
     }
     if (status == null && (mask & REMOVAL) != 0) {
       return;

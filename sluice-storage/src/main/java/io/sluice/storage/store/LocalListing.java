@@ -86,6 +86,7 @@ final class LocalListing {
     FileStatus parentStatus =
         FileStatus.readStatus(Objects.requireNonNullElse(root.getParent(), root));
     FileStatus status = FileStatus.readStatus(root);
+    PathComponents components = status == null ? null : new PathComponents(root);
     if (status == null || !status.isDirectory()) {
       recordChange(Change.ROOT_MISSING);
     } else {
@@ -100,6 +101,9 @@ final class LocalListing {
         directories.stream().filter(directory -> !directory.isSkipped),
         directory -> directory.status.path(),
         this::checkDirectory);
+    if (components != null && components.hasChanged()) {
+      recordChange(Change.DIRECTORY_MOVED);
+    }
     Map<Path, Directory> directoriesByPath = HashMap.newHashMap(directories.size());
     directories.forEach(directory -> directoriesByPath.put(directory.status.path(), directory));
     Tree tree = new Tree(directoriesByPath, startNanos, getEpochNanos());
@@ -251,7 +255,7 @@ final class LocalListing {
   private void checkDirectory(Directory directory, @Nullable FileStatus current) {
     if (current == null
         || !isSameDirectory(directory.status, current)
-        || wasMovedAndMovedBack(directory, current)) {
+        || wasMovedAndMovedBack(directory.status, directory.parentStatus, current)) {
       recordChange(Change.DIRECTORY_MOVED);
     } else if (current.changeNanos() != directory.status.changeNanos()
         || (current.changeNanos() >= startNanos && current.changeNanos() <= getEpochNanos())) {
@@ -260,10 +264,11 @@ final class LocalListing {
   }
 
   /** A rename changes only a directory's status, as {@code chmod} does, but modifies its parent. */
-  private static boolean wasMovedAndMovedBack(Directory directory, FileStatus current) {
-    return current.changeNanos() != directory.status.changeNanos()
-        && current.modificationNanos() == directory.status.modificationNanos()
-        && directory.parentStatus instanceof FileStatus parent
+  static boolean wasMovedAndMovedBack(
+      FileStatus known, @Nullable FileStatus parent, FileStatus current) {
+    return current.changeNanos() != known.changeNanos()
+        && current.modificationNanos() == known.modificationNanos()
+        && parent != null
         && !(FileStatus.readStatus(parent.path()) instanceof FileStatus currentParent
             && currentParent.modificationNanos() == parent.modificationNanos());
   }

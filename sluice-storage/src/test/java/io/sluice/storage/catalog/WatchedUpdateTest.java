@@ -196,6 +196,28 @@ class WatchedUpdateTest extends CatalogFixture {
   }
 
   @Test
+  void listsAgainIfLinkAboveTableWasSwitchedAndSwitchedBack() throws Exception {
+    writeText("other/first/0/0", "xx");
+    Path parent = Files.createSymbolicLink(directory.resolve("parent"), directory);
+    Files.delete(table);
+    Files.createSymbolicLink(table, parent.resolve("first"));
+    // A new link needs a later change time than the old one.
+    Thread.sleep(30);
+    Map<String, Long> sizes =
+        updateSizes(readCount -> {
+          if (readCount == 0) {
+            writeText("first/0/0", "xxx");
+          }
+          if (readCount < 2) {
+            Files.delete(parent);
+            Files.createSymbolicLink(
+                parent, readCount == 0 ? directory.resolve("other") : directory);
+          }
+        });
+    assertThat(sizes).isEqualTo(readSizes());
+  }
+
+  @Test
   void takesDeletionOfOtherHardLinkForNoChange() throws Exception {
     for (int index = 0; index < 10; index++) {
       Files.createLink(table.resolve("0/linked-" + index), writeText("spool/" + index, "x"));
