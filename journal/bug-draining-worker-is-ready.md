@@ -8,4 +8,7 @@
 
 **Fix.** A worker's does too.
 
+**A refused connection.** The script that showed the bug once could not connect to the draining worker. It sends SIGTERM 2 s after its query. On a core
+with five busy programs, the query was still queued then, so the worker had nothing to drain and rightly exited at once, which gave the same error.
+
 **Test.** `RetryLimitsTest.reportsDrainingWorkerAsNotReady`.
