@@ -144,10 +144,10 @@ final class SubqueryBinder {
     context.getTypes().getDisplayForms().copyForm(element, array);
     context.getNestedValues().deriveType("array_agg", List.of(element), array);
     AggregateCall call = AggregateCall.createPlain("array_agg", array.type(), element);
-    deferScalar(
+    LogicalPlan.Aggregate collection =
         new LogicalPlan.Aggregate(
-            relation.plan(), List.of(), List.of(new Assignment<>(array, call))),
-        List.of(array));
+            relation.plan(), List.of(), List.of(new Assignment<>(array, call)));
+    deferScalar(binder.hasGuard() ? guard.guardAggregate(collection) : collection, List.of(array));
     Expression empty =
         new Constant(ArrayCodec.encodeArray(element.type(), List.of()), array.type());
     return Expressions.createCall(FunctionNames.COALESCE, array.type(), array, empty);

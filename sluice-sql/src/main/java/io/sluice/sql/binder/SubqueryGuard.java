@@ -76,8 +76,7 @@ final class SubqueryGuard {
         Iterator<LogicalPlan> replacements = inputs.iterator();
         yield PlanRewriter.mapInputs(guarded, _ -> replacements.next());
       }
-      case LogicalPlan.Aggregate aggregate when PartialCalls.hasPartialCall(aggregate) ->
-          PlanRewriter.mapInputs(aggregate, input -> new LogicalPlan.Filter(input, createFlag()));
+      case LogicalPlan.Aggregate aggregate -> guardAggregate(aggregate);
       case LogicalPlan.TableFunction function ->
           new LogicalPlan.TableFunction(
               function.input(),
@@ -87,6 +86,13 @@ final class SubqueryGuard {
               function.ordinality());
       default -> node;
     };
+  }
+
+  /** An aggregate that can fail gets no rows without the flag. */
+  LogicalPlan guardAggregate(LogicalPlan.Aggregate aggregate) {
+    return PartialCalls.hasPartialCall(aggregate) && (Plans.isCorrelated(aggregate) || !Plans.isVolatile(aggregate))
+        ? PlanRewriter.mapInputs(aggregate, input -> new LogicalPlan.Filter(input, createFlag()))
+        : aggregate;
   }
 
   /** A partial set-returning function has no rows if its first argument is NULL. */

@@ -5,6 +5,9 @@ import static io.sluice.plan.Expressions.isCall;
 import static io.sluice.plan.Expressions.isVolatile;
 import static io.sluice.plan.Expressions.splitConjuncts;
 
+import java.util.ArrayList;
+import java.util.stream.Stream;
+import io.sluice.sql.logical.LogicalPlan;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.Call;
 import io.sluice.plan.Expression.ColumnReference;
@@ -57,6 +60,23 @@ public record Equality(Expression left, Expression right, boolean nullsMatch) {
     return splitConjuncts(join.condition()).stream()
         .filter(conjunct -> matchSides(conjunct, leftColumns, rightColumns) == null)
         .toList();
+  }
+
+  /**
+   * Returns whether {@code plan} or {@code conjuncts} has a join key for each of {@code first} and
+   * {@code second}, which are relations in {@code plan}.
+   */
+  static boolean hasKeysOfBoth(
+      LogicalPlan plan, List<Expression> conjuncts, LogicalPlan first, LogicalPlan second) {
+    List<Expression> candidates = new ArrayList<>(conjuncts);
+    Plans.listExpressions(plan).forEach(each -> candidates.addAll(splitConjuncts(each)));
+    return Stream.of(first, second)
+        .allMatch(relation -> {
+          Set<ColumnReference> columns = Plans.getOutputSet(relation);
+          Set<ColumnReference> others = Plans.getOutputSet(plan);
+          others.removeAll(columns);
+          return candidates.stream().anyMatch(each -> matchSides(each, columns, others) != null);
+        });
   }
 
   private static boolean isOver(Expression expression, Set<ColumnReference> columns) {

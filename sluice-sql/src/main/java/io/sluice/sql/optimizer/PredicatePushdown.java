@@ -135,37 +135,47 @@ final class PredicatePushdown {
   }
 
   /**
-   * Moves {@code function} below the joins of the one relation that it reads, if one of {@code
-   * conjuncts} then becomes a join key. Returns null otherwise.
+   * Moves {@code function} below the inner joins of the one relation that it reads, if one of
+   * {@code conjuncts} then replaces a cross product with a key. Returns null otherwise.
    */
   private static @Nullable LogicalPlan lowerFunction(
       TableFunction function, Collection<Expression> conjuncts) {
     LogicalPlan input = function.input();
+    List<LogicalPlan> relations = new ArrayList<>();
+    List<Expression> conditions = new ArrayList<>(conjuncts);
+    Plans.flattenJoins(input, JoinGraph.MAX_RELATION_COUNT, relations, conditions);
     Set<ColumnReference> arguments = new HashSet<>();
     PlanRewriter.visitExpressions(function, call -> Expressions.collectColumns(call, arguments));
-    LogicalPlan relation = Plans.findJoinInput(input, arguments, false);
-    if (relation == input || arguments.isEmpty() || Plans.isVolatile(function)) {
+    LogicalPlan source =
+        relations.stream()
+            .filter(relation -> relation.getOutputs().containsAll(arguments))
+            .findFirst()
+            .orElse(input);
+    if (source == input || arguments.isEmpty() || Plans.isVolatile(function)) {
       return null;
     }
-    LogicalPlan lowered = Plans.replaceInput(function, relation);
-    Set<ColumnReference> relationColumns = Plans.getOutputSet(relation);
+    LogicalPlan lowered = Plans.replaceInput(function, source);
+    Set<ColumnReference> sourceColumns = Plans.getOutputSet(source);
     Set<ColumnReference> results = Plans.getOutputSet(lowered);
-    results.removeAll(relationColumns);
-    Set<ColumnReference> otherColumns = Plans.getOutputSet(input);
-    otherColumns.removeAll(relationColumns);
-    // A condition between the relations may guard a partial function.
-    boolean isGuarded =
-        PartialCalls.hasPartialCall(function)
-            && Plans.concatenateLists(Plans.listExpressions(input), conjuncts).stream()
-                .flatMap(predicate -> splitConjuncts(predicate).stream())
-                .anyMatch(conjunct ->
-                    Plans.readsAny(conjunct, relationColumns)
-                        && Plans.readsAny(conjunct, otherColumns));
-    return !isGuarded
-            && conjuncts.stream()
-                .anyMatch(conjunct -> Equality.matchSides(conjunct, results, otherColumns) != null)
-        ? PlanRewriter.replaceNode(input, relation, lowered)
-        : null;
+    results.removeAll(sourceColumns);
+    // A condition on the source that is no filter of it yet may guard a partial function.
+    if (PartialCalls.hasPartialCall(function)
+        && conditions.stream()
+            .anyMatch(condition ->
+                Plans.readsAny(condition, sourceColumns) && !Plans.readsAny(condition, results)
+                    && !(conjuncts.contains(condition) && Plans.readsOnly(condition, sourceColumns)))) {
+      return null;
+    }
+    for (LogicalPlan partner : relations) {
+      Set<ColumnReference> partnerColumns = Plans.getOutputSet(partner);
+      if (partner != source
+          && conjuncts.stream()
+              .anyMatch(each -> Equality.matchSides(each, results, partnerColumns) != null)
+          && !Equality.hasKeysOfBoth(input, conditions, source, partner)) {
+        return PlanRewriter.replaceNode(input, source, lowered);
+      }
+    }
+    return null;
   }
 
   private static LogicalPlan pushIntoUnion(Union union, Collection<Expression> conjuncts) {

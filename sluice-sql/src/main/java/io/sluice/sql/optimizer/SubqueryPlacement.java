@@ -77,9 +77,8 @@ final class SubqueryPlacement {
           if (!Plans.readsOnly(partner, Plans.getOutputSet(findTables(input)))) {
             continue;
           }
-          input =
-              placeOperand(
-                  input, equality.getArgument(index), joined -> isKey(joined, partner), conjuncts);
+          LogicalPlan tables = findTables(input);
+          input = placeOperand(input, equality.getArgument(index), joined -> isNeededKey(joined, partner, tables, conjuncts), conjuncts);
         }
       }
     }
@@ -105,6 +104,10 @@ final class SubqueryPlacement {
       return plan;
     }
     LogicalPlan relation = Plans.findJoinInput(remainder, inputs, true);
+    if (isJoinOfTables(relation)) {
+      // Isolating it would fix the join order, perhaps with a cross product.
+      return plan;
+    }
     LogicalPlan joined = relation;
     for (DependentJoin subquery : subqueries.reversed()) {
       joined = subquery.withInputs(joined, subquery.right());
@@ -137,10 +140,26 @@ final class SubqueryPlacement {
                 && !columns.containsAll(partial.columns()));
   }
 
-  /** Returns whether {@code partner} belongs to another relation than {@code subquery}. */
-  private static boolean isKey(DependentJoin subquery, Expression partner) {
+  /**
+   * Returns whether {@code partner} belongs to another of {@code tables} than {@code subquery}. A
+   * correlated subquery stays above tables that have other keys, whose joins may remove its rows.
+   */
+  private static boolean isNeededKey(
+      DependentJoin subquery, Expression partner, LogicalPlan tables, List<Expression> conjuncts) {
     return !Expressions.isRowIndependent(partner)
-        && !Plans.readsAny(partner, Plans.getOutputSet(subquery));
+        && !Plans.readsAny(partner, Plans.getOutputSet(subquery))
+        && !(Plans.isCorrelated(subquery.right())
+            && Equality.hasKeysOfBoth(
+                tables,
+                conjuncts,
+                findTables(subquery),
+                Plans.findJoinInput(tables, collectColumns(partner), false)));
+  }
+
+  private static boolean isJoinOfTables(LogicalPlan plan) {
+    return plan instanceof Join
+        || ((plan instanceof Filter || plan instanceof DependentJoin)
+            && isJoinOfTables(plan.getInputs().getFirst()));
   }
 
   /** Returns the plan below the subqueries at the top of {@code plan}. */
