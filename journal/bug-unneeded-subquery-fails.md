@@ -2,7 +2,7 @@
 
 **Found by** a model that tested the system independently. The model that [fixed the other guards](bug-guarded-expression-fails.md) listed these cases.
 
-**Symptom.** Six statements that PostgreSQL 18 answers fail with 22012. In one the outer query has no rows. In the others a `CASE` excludes the subquery: in the condition of an
+**Symptom.** Seven statements that PostgreSQL 18 answers fail with 22012. In one the outer query has no rows, and in one a join has removed the row. In the others a `CASE` excludes the subquery: in the condition of an
 outer join, or with the division in a recursive `WITH` query or a nondeterministic one. No value is wrong.
 
 **Cause.** A subquery becomes a join, which reads its build input before it knows that it has no other rows. Conditions of outer joins get no guard.
@@ -13,6 +13,7 @@ outer join, or with the division in a recursive `WITH` query or a nondeterminist
 | Case | Why it is open |
 |---|---|
 | Outer join | A guard [gave wrong answers](bug-left-join-redraws-volatile-input.md) and [cross products](bug-left-join-alternative-is-quadratic.md). |
+| A row that a join or a limit removes, below a further condition | Exact outer values [made joins quadratic](bug-exact-domain-blocks-join-condition.md). |
 | Volatile subquery | A guard [drew it again for each row](bug-guarded-subquery-is-redrawn.md). |
 | Outer query without rows | A flag on every subquery with a cast would evaluate every outer query twice. Rejected by reasoning, not built. |
 | Recursion | A flag makes it correlated, which decorrelation refuses for `UNION` and most steps. Rejected by reasoning, not built. |

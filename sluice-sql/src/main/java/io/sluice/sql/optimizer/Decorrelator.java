@@ -61,12 +61,24 @@ final class Decorrelator {
   /** ANY results that a filter only tests for FALSE, so that NULL need not differ from TRUE. */
   private final Set<Expression> testedForFalse = new HashSet<>();
 
+  /** The filters and joins around the current node. */
+  private int conditionDepth;
+
   Decorrelator(ColumnAllocator allocator, Reevaluation reevaluation) {
     this.reevaluation = reevaluation;
     this.allocator = allocator;
   }
 
   LogicalPlan decorrelatePlan(LogicalPlan plan) {
+    int increment =
+        plan instanceof Filter || plan instanceof Join || (plan instanceof DependentJoin join && join.isLateral()) ? 1 : 0;
+    conditionDepth += increment;
+    LogicalPlan decorrelated = decorrelateNode(plan);
+    conditionDepth -= increment;
+    return decorrelated;
+  }
+
+  private LogicalPlan decorrelateNode(LogicalPlan plan) {
     return switch (plan) {
       // The filter that ends a MATERIALIZED query must stay.
       case Filter filter when filter.predicate().equals(Expressions.TRUE) ->
@@ -275,7 +287,7 @@ final class Decorrelator {
   }
 
   private DomainPushdown createPushdown(LogicalPlan left, LogicalPlan right, Expression guard) {
-    return new DomainPushdown(left, getOuterColumns(left, right), guard, allocator, reevaluation);
+    return new DomainPushdown(left, getOuterColumns(left, right), guard, conditionDepth > 0, allocator, reevaluation);
   }
 
   private static LogicalPlan joinInputs(

@@ -57,6 +57,10 @@ final class DomainPushdown {
   private final ColumnAllocator allocator;
   private final Reevaluation reevaluation;
   private final Expression guard;
+
+  /** Whether a filter or a join above the subquery may later restrict the outer input. */
+  private final boolean isBelowCondition;
+
   private LogicalPlan outer;
 
   /** Whether the nodes above the current one could fail for values that no outer row has. */
@@ -93,11 +97,13 @@ final class DomainPushdown {
       LogicalPlan outer,
       List<ColumnReference> outerColumns,
       Expression guard,
+      boolean isBelowCondition,
       ColumnAllocator allocator,
       Reevaluation reevaluation) {
     this.outer = outer;
     this.outerColumns = outerColumns;
     this.guard = guard;
+    this.isBelowCondition = isBelowCondition;
     this.needsExactDomain = !guard.equals(Expressions.TRUE);
     this.allocator = allocator;
     this.reevaluation = reevaluation;
@@ -171,13 +177,17 @@ final class DomainPushdown {
   }
 
   private Result createDomain() {
-    if (Reevaluation.needsSpool(findDomainSource(this::removesRows))) {
+    Predicate<LogicalPlan> isStableFilter =
+        node -> node instanceof Filter && !Plans.isNondeterministic(node);
+    // A condition further up reaches neither a copy nor a spool, whose joins could then be huge.
+    Predicate<LogicalPlan> isFinal = isBelowCondition || hasCrossProduct(outer) ? isStableFilter : this::removesRows;
+    if (Reevaluation.needsSpool(findDomainSource(isFinal))) {
       outer = reevaluation.trySpool(outer);
     }
-    LogicalPlan source = findDomainSource(this::removesRows);
+    LogicalPlan source = findDomainSource(isFinal);
     if (Reevaluation.needsSpool(source)) {
       // The outer input has no spool, so a superset is the only alternative to a large copy.
-      source = findDomainSource(node -> node instanceof Filter && !Plans.isNondeterministic(node));
+      source = findDomainSource(isStableFilter);
     }
     if (Plans.isNondeterministic(source)) {
       throw QueryException.createUnsupported(
@@ -193,6 +203,15 @@ final class DomainPushdown {
   private LogicalPlan findDomainSource(Predicate<LogicalPlan> isFinal) {
     return Plans.findSource(
         Plans.addFilter(outer, Expressions.splitConjuncts(guard)), outerColumns, isFinal);
+  }
+
+  private static boolean hasCrossProduct(LogicalPlan plan) {
+    return (plan instanceof Join join
+            && join.type() == JoinType.INNER
+            && join.condition().equals(Expressions.TRUE)
+            && join.getInputs().stream().noneMatch(Plans::hasExactlyOneRow))
+        || (!(plan instanceof Limit)
+            && plan.getInputs().stream().anyMatch(DomainPushdown::hasCrossProduct));
   }
 
   /** Returns whether an input of {@code node} can have outer values that its result lacks. */

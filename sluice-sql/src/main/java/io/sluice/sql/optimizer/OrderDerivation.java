@@ -1,5 +1,6 @@
 package io.sluice.sql.optimizer;
 
+import io.sluice.plan.FunctionNames;
 import io.sluice.columnar.DataType;
 import io.sluice.plan.AggregateCall;
 import io.sluice.plan.Expression;
@@ -226,7 +227,7 @@ final class OrderDerivation {
                 step,
                 next,
                 Expressions.createCall(
-                    "+", DataType.BIGINT, previous, Expressions.createBigint(1))),
+                    "+", DataType.BIGINT, Expressions.createCall(FunctionNames.COALESCE, DataType.BIGINT, previous, Expressions.createBigint(0)), Expressions.createBigint(1))),
             Plans.concatenateLists(recursion.stepColumns(), List.of(nextPosition, next)),
             Plans.concatenateLists(recursion.outputs(), ordinals));
     return new InputOrder(

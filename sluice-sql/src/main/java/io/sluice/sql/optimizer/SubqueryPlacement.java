@@ -142,18 +142,17 @@ final class SubqueryPlacement {
 
   /**
    * Returns whether {@code partner} belongs to another of {@code tables} than {@code subquery}. A
-   * correlated subquery stays above tables that have other keys, whose joins may remove its rows.
+   * subquery stays above tables that have other keys, whose joins may remove its rows.
    */
   private static boolean isNeededKey(
       DependentJoin subquery, Expression partner, LogicalPlan tables, List<Expression> conjuncts) {
     return !Expressions.isRowIndependent(partner)
         && !Plans.readsAny(partner, Plans.getOutputSet(subquery))
-        && !(Plans.isCorrelated(subquery.right())
-            && Equality.hasKeysOfBoth(
+        && !Equality.hasKeysOfBoth(
                 tables,
                 conjuncts,
                 findTables(subquery),
-                Plans.findJoinInput(tables, collectColumns(partner), false)));
+                Plans.findJoinInput(tables, collectColumns(partner), false));
   }
 
   private static boolean isJoinOfTables(LogicalPlan plan) {
