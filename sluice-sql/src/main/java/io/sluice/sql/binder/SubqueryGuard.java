@@ -90,7 +90,8 @@ final class SubqueryGuard {
 
   /** An aggregate that can fail gets no rows without the flag. */
   LogicalPlan guardAggregate(LogicalPlan.Aggregate aggregate) {
-    return PartialCalls.hasPartialCall(aggregate) && (Plans.isCorrelated(aggregate) || !Plans.isVolatile(aggregate))
+    return PartialCalls.hasPartialCall(aggregate)
+            && (Plans.isCorrelated(aggregate) || !Plans.isVolatile(aggregate))
         ? PlanRewriter.mapInputs(aggregate, input -> new LogicalPlan.Filter(input, createFlag()))
         : aggregate;
   }

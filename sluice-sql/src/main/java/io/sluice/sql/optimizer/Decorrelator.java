@@ -71,7 +71,11 @@ final class Decorrelator {
 
   LogicalPlan decorrelatePlan(LogicalPlan plan) {
     int increment =
-        plan instanceof Filter || plan instanceof Join || (plan instanceof DependentJoin join && join.isLateral()) ? 1 : 0;
+        plan instanceof Filter
+                || plan instanceof Join
+                || (plan instanceof DependentJoin join && join.isLateral())
+            ? 1
+            : 0;
     conditionDepth += increment;
     LogicalPlan decorrelated = decorrelateNode(plan);
     conditionDepth -= increment;
@@ -287,7 +291,8 @@ final class Decorrelator {
   }
 
   private DomainPushdown createPushdown(LogicalPlan left, LogicalPlan right, Expression guard) {
-    return new DomainPushdown(left, getOuterColumns(left, right), guard, conditionDepth > 0, allocator, reevaluation);
+    return new DomainPushdown(
+        left, getOuterColumns(left, right), guard, conditionDepth > 0, allocator, reevaluation);
   }
 
   private static LogicalPlan joinInputs(

@@ -180,7 +180,8 @@ final class DomainPushdown {
     Predicate<LogicalPlan> isStableFilter =
         node -> node instanceof Filter && !Plans.isNondeterministic(node);
     // A condition further up reaches neither a copy nor a spool, whose joins could then be huge.
-    Predicate<LogicalPlan> isFinal = isBelowCondition || hasCrossProduct(outer) ? isStableFilter : this::removesRows;
+    Predicate<LogicalPlan> isFinal =
+        isBelowCondition || hasCrossProduct(outer) ? isStableFilter : this::removesRows;
     if (Reevaluation.needsSpool(findDomainSource(isFinal))) {
       outer = reevaluation.trySpool(outer);
     }

@@ -5,17 +5,17 @@ import static io.sluice.plan.Expressions.isCall;
 import static io.sluice.plan.Expressions.isVolatile;
 import static io.sluice.plan.Expressions.splitConjuncts;
 
-import java.util.ArrayList;
-import java.util.stream.Stream;
-import io.sluice.sql.logical.LogicalPlan;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.Call;
 import io.sluice.plan.Expression.ColumnReference;
 import io.sluice.plan.FunctionNames;
+import io.sluice.sql.logical.LogicalPlan;
 import io.sluice.sql.logical.LogicalPlan.Join;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

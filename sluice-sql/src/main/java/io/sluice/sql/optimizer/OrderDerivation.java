@@ -1,11 +1,11 @@
 package io.sluice.sql.optimizer;
 
-import io.sluice.plan.FunctionNames;
 import io.sluice.columnar.DataType;
 import io.sluice.plan.AggregateCall;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.ColumnReference;
 import io.sluice.plan.Expressions;
+import io.sluice.plan.FunctionNames;
 import io.sluice.plan.JoinType;
 import io.sluice.plan.SortKey;
 import io.sluice.sql.budget.PlanningBudget;
@@ -227,7 +227,14 @@ final class OrderDerivation {
                 step,
                 next,
                 Expressions.createCall(
-                    "+", DataType.BIGINT, Expressions.createCall(FunctionNames.COALESCE, DataType.BIGINT, previous, Expressions.createBigint(0)), Expressions.createBigint(1))),
+                    "+",
+                    DataType.BIGINT,
+                    Expressions.createCall(
+                        FunctionNames.COALESCE,
+                        DataType.BIGINT,
+                        previous,
+                        Expressions.createBigint(0)),
+                    Expressions.createBigint(1))),
             Plans.concatenateLists(recursion.stepColumns(), List.of(nextPosition, next)),
             Plans.concatenateLists(recursion.outputs(), ordinals));
     return new InputOrder(

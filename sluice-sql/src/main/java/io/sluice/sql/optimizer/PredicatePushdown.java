@@ -162,8 +162,10 @@ final class PredicatePushdown {
     if (PartialCalls.hasPartialCall(function)
         && conditions.stream()
             .anyMatch(condition ->
-                Plans.readsAny(condition, sourceColumns) && !Plans.readsAny(condition, results)
-                    && !(conjuncts.contains(condition) && Plans.readsOnly(condition, sourceColumns)))) {
+                Plans.readsAny(condition, sourceColumns)
+                    && !Plans.readsAny(condition, results)
+                    && !(conjuncts.contains(condition)
+                        && Plans.readsOnly(condition, sourceColumns)))) {
       return null;
     }
     for (LogicalPlan partner : relations) {

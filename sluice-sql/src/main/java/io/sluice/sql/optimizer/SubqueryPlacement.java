@@ -78,7 +78,12 @@ final class SubqueryPlacement {
             continue;
           }
           LogicalPlan tables = findTables(input);
-          input = placeOperand(input, equality.getArgument(index), joined -> isNeededKey(joined, partner, tables, conjuncts), conjuncts);
+          input =
+              placeOperand(
+                  input,
+                  equality.getArgument(index),
+                  joined -> isNeededKey(joined, partner, tables, conjuncts),
+                  conjuncts);
         }
       }
     }
@@ -149,10 +154,10 @@ final class SubqueryPlacement {
     return !Expressions.isRowIndependent(partner)
         && !Plans.readsAny(partner, Plans.getOutputSet(subquery))
         && !Equality.hasKeysOfBoth(
-                tables,
-                conjuncts,
-                findTables(subquery),
-                Plans.findJoinInput(tables, collectColumns(partner), false));
+            tables,
+            conjuncts,
+            findTables(subquery),
+            Plans.findJoinInput(tables, collectColumns(partner), false));
   }
 
   private static boolean isJoinOfTables(LogicalPlan plan) {
