@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.sluice.columnar.Column;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.NestedType;
-import io.sluice.columnar.TypeKind;
 import io.sluice.storage.parquet.ParquetField;
 import io.sluice.storage.source.FileSchema;
 import io.sluice.storage.source.HivePartitions;
@@ -121,15 +120,14 @@ final class SchemaMerger {
     for (Partition partition : partitions.values()) {
       String key = NestedTypeMerger.getKey(partition.name(), ambiguousNames);
       boolean isTenant = partition.name().equalsIgnoreCase(tenantColumn);
-      DataType type = HivePartitions.inferType(partition.values(), isTenant);
       Column stored = columns.get(key);
       if (stored == null) {
-        columns.put(key, new Column(partition.name(), type));
+        columns.put(
+            key,
+            new Column(partition.name(), HivePartitions.inferType(partition.values(), isTenant)));
       } else if (!isTenant
-          && type.kind() != TypeKind.TEXT
           && !HivePartitions.holdsValues(stored.type(), partition.values())
-          && (type.isDecimal() ? HivePartitions.findFixedScaleType(partition.values()) : type)
-              instanceof DataType storableType
+          && HivePartitions.findStorableType(partition.values()) instanceof DataType storableType
           && TypeWidening.findCommonType(stored.type(), storableType) instanceof DataType widened) {
         columns.put(key, new Column(stored.name(), widened));
       }

@@ -80,6 +80,18 @@ public final class HivePartitions {
     return holdsValues(type, values) ? type : DataType.TEXT;
   }
 
+  /**
+   * Returns the type to which a stored column is widened for {@code values}, or null if they have
+   * no common form. That column shows that they are no text, however they are written.
+   */
+  public static @Nullable DataType findStorableType(Collection<String> values) {
+    DataType type = inferTypeOfForm(values, false);
+    if (!type.equals(DataType.BIGINT) && values.stream().allMatch(DECIMAL.asMatchPredicate())) {
+      return findFixedScaleType(values);
+    }
+    return type.equals(DataType.TEXT) ? null : type;
+  }
+
   private static DataType inferTypeOfForm(Collection<String> values, boolean isTenantColumn) {
     if (values.stream().allMatch(value -> parseValue(DataType.BIGINT, value) != null)) {
       return DataType.BIGINT;
@@ -162,7 +174,7 @@ public final class HivePartitions {
   }
 
   /** Returns a type with one scale for all decimal {@code values}, or null if there is none. */
-  public static @Nullable DataType findFixedScaleType(Collection<String> values) {
+  private static @Nullable DataType findFixedScaleType(Collection<String> values) {
     List<BigDecimal> numbers = values.stream().map(BigDecimal::new).toList();
     int scale = numbers.stream().mapToInt(value -> Math.max(0, value.scale())).max().orElseThrow();
     int precision =

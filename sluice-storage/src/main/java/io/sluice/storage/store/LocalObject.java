@@ -36,12 +36,16 @@ final class LocalObject implements ReadableObject {
     this.stalls = stalls;
     this.object = object;
     this.totalReadBytes = totalReadBytes;
-    Path path = LocalObjectStore.toPath(object.location());
+    // Java cannot read the status of a descriptor, so the path must name one file meanwhile.
+    Path path = stalls.runOperation(object.location(), () -> resolveLinks(object));
+    FileStatus earlierStatus = readStatus(path);
     this.channel = stalls.runOperation(object.location(), () -> openChannel(object, path));
     try {
-      // A status that is read before opening could belong to a file that was replaced in between.
       FileStatus status = readStatus(path);
-      if (status == null || status.size() != object.size()) {
+      if (status == null
+          || earlierStatus == null
+          || status.inode() != earlierStatus.inode()
+          || status.size() != object.size()) {
         throw ObjectStore.createVanishedError(object.location());
       }
       this.openedStatus = status;
@@ -108,6 +112,16 @@ final class LocalObject implements ReadableObject {
       channel.close();
     } catch (IOException exception) {
       throw ObjectStore.createIoError(object.location(), exception);
+    }
+  }
+
+  /** Returns the path as it is if it cannot be resolved, so that opening it reports the cause. */
+  private static Path resolveLinks(StoredObject object) {
+    Path path = LocalObjectStore.toPath(object.location());
+    try {
+      return path.toRealPath();
+    } catch (IOException _) {
+      return path;
     }
   }
 

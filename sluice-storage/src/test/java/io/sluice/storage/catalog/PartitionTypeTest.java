@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.runtime.error.SqlState;
 import io.sluice.storage.CatalogFixture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -58,6 +59,14 @@ class PartitionTypeTest extends CatalogFixture {
     writeFiles(stored, value);
     assertFailure(
         () -> refreshAndScan(openCatalog(), "part"), SqlState.DATATYPE_MISMATCH, "partition value");
+  }
+
+  @Test
+  void widensStoredColumnForValuesThatAloneWouldBeText() throws Exception {
+    writeFiles("7", "1");
+    files.writeFile("t/part=1.0/c.parquet", "SELECT 3 AS id");
+    files.writeFile("t/part=1.5/d.parquet", "SELECT 4 AS id");
+    assertThat(refreshAndScan(openCatalog(), "part")).containsExactly("1.0", "1.0", "1.5", "7.0");
   }
 
   private void writeFiles(String stored, String value) throws Exception {

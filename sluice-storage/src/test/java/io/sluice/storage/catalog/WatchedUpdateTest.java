@@ -197,7 +197,7 @@ class WatchedUpdateTest extends CatalogFixture {
 
   @Test
   void listsAgainIfLinkAboveTableWasSwitchedAndSwitchedBack() throws Exception {
-    writeText("other/first/0/0", "xx");
+    Files.createDirectories(directory.resolve("other/first/0"));
     Path parent = Files.createSymbolicLink(directory.resolve("parent"), directory);
     Files.delete(table);
     Files.createSymbolicLink(table, parent.resolve("first"));
@@ -206,7 +206,7 @@ class WatchedUpdateTest extends CatalogFixture {
     Map<String, Long> sizes =
         updateSizes(readCount -> {
           if (readCount == 0) {
-            writeText("first/0/0", "xxx");
+            Files.move(Files.move(table.resolve("0"), table.resolve(".moved")), table.resolve("0"));
           }
           if (readCount < 2) {
             Files.delete(parent);
