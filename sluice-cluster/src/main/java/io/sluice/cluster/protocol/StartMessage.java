@@ -64,6 +64,11 @@ public final class StartMessage implements Message {
     return sessionId;
   }
 
+  /** Returns the length of the encoded assignment, or 0 for a message to the sender's own node. */
+  public int getEncodedBytes() {
+    return encodedAssignment == null ? 0 : encodedAssignment.length;
+  }
+
   /** Returns the assignment. Call it once for each message of a session, in their order. */
   public Assignment readAssignment(StartDecoder decoder) {
     return assignment != null

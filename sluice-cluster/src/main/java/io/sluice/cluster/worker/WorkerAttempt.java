@@ -65,6 +65,7 @@ final class WorkerAttempt implements InstanceListener {
 
   private final CoordinatorSession session;
   private final Assignment assignment;
+  private final int messageBytes;
   private final AttemptDefinition attempt;
   private final AdmissionControl.AttemptReservation reservation;
   private final QueryMemory memory;
@@ -97,10 +98,12 @@ final class WorkerAttempt implements InstanceListener {
       Worker worker,
       CoordinatorSession session,
       Assignment assignment,
+      int messageBytes,
       AdmissionControl.AttemptReservation reservation) {
     this.worker = worker;
     this.session = session;
     this.assignment = assignment;
+    this.messageBytes = messageBytes;
     this.attempt = assignment.attempt();
     this.reservation = reservation;
     this.memory = reservation.getMemory();
@@ -283,8 +286,8 @@ final class WorkerAttempt implements InstanceListener {
 
   private void runSetup() {
     try {
-      // The attempt keeps its plan alive after the session's dictionary has dropped it.
-      planMemory.reserve(attempt.plan().estimateSentBytes() + attempt.countParameterBytes());
+      // The attempt keeps its plan and manifests alive after the session's dictionary has dropped them.
+      planMemory.reserve(Math.max(messageBytes, attempt.plan().estimateSentBytes() + attempt.countParameterBytes()));
       List<Driver> newDrivers = createDrivers(attempt.plan().compilePlan(ResultSinkOperator::new));
       worker.recordInstanceStarts(newDrivers.size());
       boolean isStopped;
