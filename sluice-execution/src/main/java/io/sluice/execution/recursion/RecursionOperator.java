@@ -28,6 +28,9 @@ final class RecursionOperator implements Operator {
   /** The batches of {@code previousRows} that {@code allRows} still lacks. */
   private Iterator<Batch> uncopiedBatches = Collections.emptyIterator();
 
+  /** The step runs once even after an empty anchor, because it may have rows of its own. */
+  private boolean hasStartedStep;
+
   private int inputIndex;
   private @Nullable Operator step;
   private @Nullable Batch output;
@@ -59,9 +62,10 @@ final class RecursionOperator implements Operator {
     }
     if (uncopiedBatches.hasNext()) {
       allRows.appendBatch(uncopiedBatches.next());
-    } else if (previousRows.listBatches().isEmpty()) {
+    } else if (hasStartedStep && previousRows.listBatches().isEmpty()) {
       return OperatorStatus.FINISHED;
     } else {
+      hasStartedStep = true;
       step = recursion.step.createStep(context, this::listBatches);
     }
     return OperatorStatus.IN_PROGRESS;
