@@ -56,8 +56,11 @@ final class AdmissionControl {
   /** The share of a budget that one tenant may take. */
   private static final double TENANT_SHARE = 0.85;
 
-  /** A tenant's share of the 80% of the pool up to which the pool admits attempts. */
-  private static final double IDLE_TENANT_POOL_SHARE = TENANT_SHARE * 0.8;
+  /** The share up to which the pool admits attempts. */
+  private static final double ADMISSION_POOL_SHARE = 0.8;
+
+  /** A tenant's share of that. */
+  private static final double IDLE_TENANT_POOL_SHARE = TENANT_SHARE * ADMISSION_POOL_SHARE;
 
   /** The minimums of a tenant's attempts leave most of its memory limit for their growth. */
   private static final int TENANT_LIMIT_DIVISOR = 4;
@@ -148,12 +151,15 @@ final class AdmissionControl {
           request == null ? null : request.memory, "the reservation is not granted");
     }
 
-    /**
-     * Returns whether idle attempts have filled their share since this one's ordinary admission.
-     */
+    /** Returns whether idle attempts fill the pool, and it would no longer admit this one. */
     boolean isOverIdleLimit() {
       MemoryRequest request = grantedRequest.get();
-      return request != null && !request.usesHeadroom && idleMemory.isFull();
+      return request != null
+          && !request.usesHeadroom
+          && request.memory instanceof QueryMemory memory
+          && idleMemory.isFull()
+          && pool.getQueryBytes() - Math.max(memory.getReservedBytes(), request.amount)
+              > computeShare(ADMISSION_POOL_SHARE);
     }
 
     boolean hasBacklog() {
@@ -221,9 +227,6 @@ final class AdmissionControl {
 
       @Override
       boolean tryAcquireResource() {
-        if (!usesHeadroom && idleMemory.isFull()) {
-          return false;
-        }
         memory = tryAdmitQuery();
         if (memory == null) {
           pool.addWaiter(memoryWaker);

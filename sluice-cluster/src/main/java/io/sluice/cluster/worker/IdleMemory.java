@@ -17,7 +17,6 @@ final class IdleMemory {
    */
   private static final int SMALL_ATTEMPT_DIVISOR = 16;
 
-  /** The rest of the pool is for the buffers of light queries. */
   private static final double MAX_SMALL_ATTEMPTS_SHARE = 0.6;
 
   private final long poolBytes;
@@ -43,7 +42,7 @@ final class IdleMemory {
     bytesByTenant.merge(tenant, bytes, (known, added) -> known == -added ? null : known + added);
   }
 
-  /** Returns whether small attempts, of any number of tenants, hold all that they may. */
+  /** Returns whether small attempts, of any number of tenants, hold most of the pool. */
   synchronized boolean isFull() {
     return smallAttemptBytes >= poolBytes * MAX_SMALL_ATTEMPTS_SHARE;
   }

@@ -140,7 +140,8 @@ public final class Worker {
           Transport.CONTROL_PRIORITY, new EndMessage(usage, new EndMessage.Refused(), List.of()));
       return;
     }
-    WorkerAttempt attempt = new WorkerAttempt(this, session, assignment, message.getEncodedBytes(), reservation);
+    WorkerAttempt attempt =
+        new WorkerAttempt(this, session, assignment, message.getEncodedBytes(), reservation);
 
     session.addAttempt(attemptId, attempt);
     attempt.startInstances();

@@ -286,8 +286,11 @@ final class WorkerAttempt implements InstanceListener {
 
   private void runSetup() {
     try {
-      // The attempt keeps its plan and manifests alive after the session's dictionary has dropped them.
-      planMemory.reserve(Math.max(messageBytes, attempt.plan().estimateSentBytes() + attempt.countParameterBytes()));
+      // The attempt keeps its plan and manifests alive after the session's dictionary has dropped
+      // them.
+      planMemory.reserve(
+          Math.max(
+              messageBytes, attempt.plan().estimateSentBytes() + attempt.countParameterBytes()));
       List<Driver> newDrivers = createDrivers(attempt.plan().compilePlan(ResultSinkOperator::new));
       worker.recordInstanceStarts(newDrivers.size());
       boolean isStopped;

@@ -40,6 +40,7 @@ final class StreamGate implements StreamQueue.Member {
   /** A stream that needs this share of the most that its query may have fails without a wait. */
   private static final double MAX_STREAM_SHARE = 0.9;
 
+  private final String tenant;
   private final QueryMemory memory;
   private final StreamQueue queue;
   private final Clock clock;
@@ -89,7 +90,9 @@ final class StreamGate implements StreamQueue.Member {
       StreamBudget stream, BooleanSupplier isFinished, CompletableFuture<Void> admission) {}
 
   /** Creates a gate whose {@code releaseAction} makes the queued streams free their buffers. */
-  StreamGate(QueryMemory memory, StreamQueue queue, Clock clock, Runnable releaseAction) {
+  StreamGate(
+      String tenant, QueryMemory memory, StreamQueue queue, Clock clock, Runnable releaseAction) {
+    this.tenant = tenant;
     this.memory = memory;
     this.queue = queue;
     this.clock = clock;
@@ -162,6 +165,11 @@ final class StreamGate implements StreamQueue.Member {
     if (!waiters.isEmpty()) {
       queue.scheduleAction(0, this::admitStreams);
     }
+  }
+
+  @Override
+  public String getTenant() {
+    return tenant;
   }
 
   @Override

@@ -454,7 +454,13 @@ public final class TableScan {
 
   private synchronized StreamGate openStreamGate() {
     if (streamGate == null) {
-      streamGate = new StreamGate(memory, cache.getStreamQueue(), cache.getClock(), idleListener);
+      streamGate =
+          new StreamGate(
+              taskGroup == null ? "" : taskGroup.getTenant(),
+              memory,
+              cache.getStreamQueue(),
+              cache.getClock(),
+              idleListener);
     }
     return streamGate;
   }

@@ -1,0 +1,51 @@
+# Memory under ten times the load, and a soak
+
+## The crash scripts at ten times their size
+
+Each script that once ended a node ran with larger constants, while another tenant sent a light query five times a second. The runs shared 4 cores with builds and a soak,
+so the times are upper bounds. No node exited, and no light query failed. Resident memory is the peak of the fullest node, beside its bound.
+
+| Script | Size | Outcome | Resident MB | Slowest light query |
+|---|---|---|---|---|
+| `concurrent_wide_distinct` | 200 clients | Passes | 1,158 of 1,326 | 1.1 s |
+| `delta_header` | 10 files, 10 clients | XX001 | 220 of 1,326 | 0.3 s |
+| `distinct_schemas` | 78,400 files, only 4 times | Passes | 243 of 481 | 0.2 s |
+| `humongous_values` | 2,000 documents | 53100, since 8.6 GB exceed the 3 GB of spill space | 1,175 of 1,326 | 2.0 s |
+| `jsonb_parameter` | 10 clients | Passes | 238 of 1,326 | 1.7 s |
+| `large_footers` | 1,000 files | Passes | 628 of 763 | 6.4 s |
+| `large_row` | 10 clients | Passes | 1,152 of 1,326 | 1.4 s |
+| `long_values` | 10 clients | Results; 53200 for the list | 628 of 763 | 18.9 s; 4.4 s after the later fixes, without the soak |
+| `many_distinct_calls` | 10 clients | Passes | 636 of 763 | 7.4 s |
+| `many_wide_files` | 20,000 files | Not listed within 300 s beside the soak; passes in 172 s without it | 641 of 763 | 6.1 s |
+| `one_wide_row` | 20 million rows | The result | 999 of 1,326 | 1.2 s |
+| `paused_coordinator` | 720 clients | Passes | 355 of 481 | 10.1 s, of which 7 s are the pause |
+| `repeated_list_values` | 10 clients | Results | 612 of 763 | 1.5 s |
+| `savepoint_names` | 10,000 savepoints | 53200 at the 30th | 207 of 763 | 0.7 s |
+| `stalled_clients` | 1,000 clients | Passes | 626 of 763 | 4.2 s |
+| `unnamed_portals` | 1,500 and 4,000 connections, only 6 times | Passes | 365 of 763 | 0.8 s |
+| `unread_results` | Up to 32,000 cursors; 2,000 sockets | Passes | 368 of 481 | 0.7 s |
+
+## Soak
+
+The [soak that spills](../docs/benchmarks.md#faults) ran for 32 minutes with 210 faults and 4 stalled clients, before the fixes of scans. It had up to 129 MB of spill files on a node.
+
+| Medians by third, of the worker that was never restarted | |
+|---|---|
+| Resident memory, MB | 436, 438, 440 |
+| Heap outside the cache, MB | 117, 90, 66 |
+| Descriptors | 140, 135, 132 |
+| Disk cache, MB | 185, 154, 164 |
+
+Nothing grew or leaked, and no result was wrong, but **the run failed**: 4,686 requests had no progress for 30 s on cores that builds and the scripts above also used, 3 light queries failed with 58P01,
+and 14 exports with [53200](bug-scan-buffers-exceed-query-limit.md). The heap outside the cache varied between 20 and 172 MB with the running queries, so the soak now subtracts all reservations.
+
+## Leads
+
+| Lead | Result |
+|---|---|
+| Footers and planning are not reserved | Streams reserve their footers. Eleven statements that expand exponentially or quadratically gave a result, 54001 or 0A000 on a coordinator of 256 MB. That does not prove the planner's charges complete. |
+| An attempt keeps the manifests of its start message | It now reserves the message's size. There is no test of that. |
+| Windows, rank filters and collections fail under 16 MB | Not reproduced with nine such queries over a million rows. |
+| A query that ends workers is stopped only after two | Unchanged. After one death it cannot be told from the other queries of that worker, which must be retried. |
+| A cancelled local read keeps its buffers | Unchanged. A read takes at most 256 kB and the stream stops after its chunk. A thread that the kernel blocks still refers to its buffers, so releasing their reservation would hide live heap. |
+| A join under a stalled client keeps its table | Unchanged. Light queries are admitted beside it. |
