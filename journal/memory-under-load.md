@@ -39,6 +39,18 @@ The [soak that spills](../docs/benchmarks.md#faults) ran for 32 minutes with 210
 Nothing grew or leaked, and no result was wrong, but **the run failed**: 4,686 requests had no progress for 30 s on cores that builds and the scripts above also used, 3 light queries failed with 58P01,
 and 14 exports with [53200](bug-scan-buffers-exceed-query-limit.md). The heap outside the cache varied between 20 and 172 MB with the running queries, so the soak now subtracts all reservations.
 
+A second run of 205 faults had the fixes of scans, up to 301 MB of spill files, and again builds on its cores. Its resources were flat:
+
+| Medians by third, of the same worker | |
+|---|---|
+| Resident memory, MB | 436, 438, 440 |
+| Heap beyond the reservations, MB | 10, 11, 8 |
+| Descriptors | 133, 134, 132 |
+| Disk cache, MB | 154, 169, 174 |
+
+**It failed too**, with no wrong result or leak: 553 requests without progress for 30 to 45 s, 3 light queries with 58P01, 2 exports with 53200 under the limit of 24 MB, one cancellation of 4.9 s,
+and one logged error, of a background step that set a timer after its node's event loop had stopped. Neither run was repeated on idle cores.
+
 ## Leads
 
 | Lead | Result |
