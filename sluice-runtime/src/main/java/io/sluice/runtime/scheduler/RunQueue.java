@@ -24,10 +24,6 @@ import org.jspecify.annotations.Nullable;
 final class RunQueue {
   private static final int BACKLOG_LEVEL = PriorityLevels.LOWEST - 1;
   private static final int BACKLOG_HOLD_QUANTA = 50;
-
-  /** Makes that time longer than the wait of a heavy group for its floor. */
-  private static final int HEAVY_HOLD_FACTOR = 4;
-
   private static final int DEADLINE_STRETCH = 8;
 
   /** A backlog with over four times the CPU time of the foreground levels is a flood. */
@@ -68,9 +64,6 @@ final class RunQueue {
 
   private long backlogEndNanos;
 
-  /** Until this value of {@link #totalRunNanos}, a heavy group counts as present. */
-  private long heavyEndNanos;
-
   /** The recent time at the foreground levels, minus the weighted time at the backlog level. */
   private long backlogBalanceNanos;
 
@@ -101,11 +94,6 @@ final class RunQueue {
    */
   boolean isOverloaded() {
     return totalRunNanos < backlogEndNanos && backlogBalanceNanos >= 0;
-  }
-
-  /** Returns whether a group that has passed the first background level has recently run. */
-  boolean hasHeavyGroups() {
-    return totalRunNanos < heavyEndNanos;
   }
 
   void setTenantWeights(Map<String, Double> weights) {
@@ -179,9 +167,6 @@ final class RunQueue {
     task.group.addCpuNanos(elapsedNanos);
     queue.virtualNanos += (long) (elapsedNanos / tenant.weight);
     totalRunNanos += elapsedNanos;
-    if (task.group.getPriority() > PriorityLevels.FIRST_BACKGROUND) {
-      heavyEndNanos = totalRunNanos + HEAVY_HOLD_FACTOR * backlogHoldNanos;
-    }
     if (queue.level < PriorityLevels.FIRST_BACKGROUND) {
       changeBacklogBalance(elapsedNanos);
     } else if (queue.level == BACKLOG_LEVEL) {

@@ -29,12 +29,6 @@ public final class ThreadPoolScheduler extends AbstractScheduler implements Auto
   private static final int SHORT_QUERY_MASK = (1 << PriorityLevels.FIRST_BACKGROUND) - 1;
 
   /**
-   * The foreground levels beside heavy queries, whose exchanges, spills and garbage would take the
-   * cores from a large light query on a background thread.
-   */
-  private static final int LIGHT_QUERY_MASK = SHORT_QUERY_MASK << 1 | 1;
-
-  /**
    * A background run that waits this long for a core starves, although the monitor saw no cause.
    */
   private static final long STARVATION_NANOS = 500_000_000;
@@ -192,11 +186,11 @@ public final class ThreadPoolScheduler extends AbstractScheduler implements Auto
     int mask =
         suspendedPeriodIndex != NOT_SUSPENDED || contention.isContended() || runQueue.isOverloaded()
             ? PriorityLevels.ALL_LEVELS_MASK
-            : runQueue.hasHeavyGroups() ? LIGHT_QUERY_MASK : SHORT_QUERY_MASK;
+            : SHORT_QUERY_MASK;
     if (mask != foregroundMask) {
-      ArrayDeque<ComputeThread> idleThreads =
-          mask < foregroundMask ? idleBackgroundThreads : idleForegroundThreads;
       foregroundMask = mask;
+      ArrayDeque<ComputeThread> idleThreads =
+          mask == SHORT_QUERY_MASK ? idleBackgroundThreads : idleForegroundThreads;
       while (!idleThreads.isEmpty()) {
         wakeThread(idleThreads.pollLast());
       }

@@ -153,19 +153,6 @@ class ThreadPoolSchedulerTest {
     }
   }
 
-  @Test
-  void largeLightQueriesMoveToTheForegroundBesideHeavyOnes() throws Exception {
-    try (var scheduler = new ThreadPoolScheduler(1)) {
-      TaskGroup heavyGroup = createGroup(scheduler, Duration.ofSeconds(3));
-      // The second run begins after the first has been charged.
-      runTask(heavyGroup);
-      runTask(heavyGroup);
-
-      assertThat(runTask(createGroup(scheduler, Duration.ofMillis(200))))
-          .isEqualTo("sluice-compute-0");
-    }
-  }
-
   private static TaskGroup createGroup(Scheduler scheduler, Duration cpuTime) {
     TaskGroup group = scheduler.createGroup("tenant");
     group.setRemoteCpuNanos(cpuTime.toNanos());
