@@ -20,7 +20,7 @@ public final class ResourceMonitor {
   private static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(5);
 
   /** Measuring the live heap pauses a node for a full collection, so it is rare. */
-  private static final int SAMPLES_PER_HEAP_SAMPLE = 4;
+  private static final int SAMPLES_PER_HEAP_SAMPLE = 12;
 
   private final NamespaceCluster cluster;
   private final Queue<ResourceSample> samples = new ConcurrentLinkedQueue<>();
