@@ -25,11 +25,13 @@ public final class WorkerRing {
   /**
    * The positions of a key's owners. They are equal only in a ring of one worker.
    *
+   * @param hasStandby whether the second owner is that of the map, and no substitute that has yet
+   *     to load the key's rows
    * @param isReplicable whether other workers may cache the key's rows too
    * @param copyCount how many workers have loaded them ahead: the owners, and then the replicas
    */
   public record Owners(
-      long key, int firstIndex, int secondIndex, boolean isReplicable, int copyCount) {}
+      long key, int firstIndex, int secondIndex, boolean hasStandby, boolean isReplicable, int copyCount) {}
 
   private final Member[] workers;
   private final long[] hashes;
@@ -137,18 +139,18 @@ public final class WorkerRing {
     int firstIndex = findOwnerExcept(key, entry, -1);
     int secondIndex = workers.length == 1 ? 0 : findOwnerExcept(key, entry, firstIndex);
     if (entry == null) {
-      return new Owners(key, firstIndex, secondIndex, true, 2);
+      return new Owners(key, firstIndex, secondIndex, true, true, 2);
     }
     // The worker that replaces an absent one has yet to load the rows.
     int replicaCount = entry.unit().replicaCount();
+    boolean hasStandby = hashes[secondIndex] == entry.secondOwner();
     boolean lacksCopy =
-        replicaCount > 0
-            ? workers.length < map.getWorkerHashes().size()
-            : hashes[secondIndex] != entry.secondOwner();
+        replicaCount > 0 ? workers.length < map.getWorkerHashes().size() : !hasStandby;
     return new Owners(
         key,
         firstIndex,
         secondIndex,
+        hasStandby,
         entry.unit().isReplicable(),
         replicaCount + (lacksCopy ? 1 : 2));
   }

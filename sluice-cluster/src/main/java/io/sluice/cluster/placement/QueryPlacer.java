@@ -133,7 +133,8 @@ public final class QueryPlacer {
       if (!splits.isEmpty()) {
         WorkerRing.Owners owners = ring.findOwners(splits.getFirst().placementKey());
         return share.worker().isColderThan(ring.getWorker(owners.firstIndex()))
-            || share.worker().isColderThan(ring.getWorker(owners.secondIndex()));
+            || (owners.hasStandby()
+                && share.worker().isColderThan(ring.getWorker(owners.secondIndex())));
       }
     }
     return false;

@@ -17,7 +17,8 @@ import java.util.function.IntSupplier;
  *
  * <p>A first owner that has just started gets an interactive attempt only while it has a free
  * thread. The second owner, which served the key meanwhile, takes the rest, so the new worker's
- * share grows with its speed (journal/failover.md).
+ * share grows with its speed (journal/failover.md). A substitute for an absent owner takes nothing,
+ * because loading the rows takes longer than running cold code.
  */
 final class WorkerRangeChooser {
   /** A key gets this many times the workers that its load would fill. */
@@ -80,7 +81,8 @@ final class WorkerRangeChooser {
         keyLoad.recordWork(key, workerCount * TenantTraffic.ATTEMPT_COST_ROWS + rowCount);
     WorkerRing.Owners owners = ring.findOwners(key);
     int chosenIndex = owners.firstIndex();
-    if (isColdAndBusy(ring.getWorker(chosenIndex), ring.getWorker(owners.secondIndex()))) {
+    if (owners.hasStandby()
+        && isColdAndBusy(ring.getWorker(chosenIndex), ring.getWorker(owners.secondIndex()))) {
       chosenIndex = owners.secondIndex();
     }
     if (share * ringSize < MIN_REPLICATED_LOAD * workerCount
