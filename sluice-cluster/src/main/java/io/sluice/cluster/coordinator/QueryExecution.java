@@ -227,7 +227,7 @@ final class QueryExecution implements QueryHandle {
    * file. No row may have been delivered. The query keeps its tenant's slot.
    */
   void retryOnNewSnapshot(CachedQuery plan, QueryException error) {
-    if (!retryPolicy.tryChargeRefresh()) {
+    if (!retryPolicy.tryChargeRefresh(context.runtime().clock().getNanos())) {
       failQuery(error);
       return;
     }

@@ -40,6 +40,12 @@ final class RetryPolicy {
   /** After shorter waits, the timeout of a link's handshake bounds their sum well enough. */
   private static final long MIN_LINK_WAIT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  /** Changed files cause retries for this long after the first one. */
+  private static final long MAX_REFRESH_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  /** A query gets this many of those retries however long its attempts take. */
+  private static final int MIN_REFRESH_COUNT = 2;
+
   private final RetryBudget budget;
   private final long maxMemoryBytes;
   private final WorkerLosses workerLosses = new WorkerLosses();
@@ -52,6 +58,7 @@ final class RetryPolicy {
   private boolean hasRetriedDamage;
   private int memoryFailureCount;
   private int refreshCount;
+  private long firstRefreshNanos;
   private int attemptCount = 1;
 
   RetryPolicy(RetryBudget budget, long maxMemoryBytes) {
@@ -126,9 +133,13 @@ final class RetryPolicy {
   }
 
   /** Records that a file has changed, and returns whether to retry on a new snapshot. */
-  boolean tryChargeRefresh() {
-    refreshCount++;
-    return tryChargeAttempt();
+  boolean tryChargeRefresh(long nowNanos) {
+    if (++refreshCount == 1) {
+      firstRefreshNanos = nowNanos;
+    }
+    return (refreshCount <= MIN_REFRESH_COUNT
+            || nowNanos - firstRefreshNanos < MAX_REFRESH_PERIOD_NANOS)
+        && tryChargeAttempt();
   }
 
   /** Counts a further attempt, unless the query has had all. */
