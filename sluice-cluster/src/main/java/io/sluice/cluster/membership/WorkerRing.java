@@ -31,7 +31,12 @@ public final class WorkerRing {
    * @param copyCount how many workers have loaded them ahead: the owners, and then the replicas
    */
   public record Owners(
-      long key, int firstIndex, int secondIndex, boolean hasStandby, boolean isReplicable, int copyCount) {}
+      long key,
+      int firstIndex,
+      int secondIndex,
+      boolean hasStandby,
+      boolean isReplicable,
+      int copyCount) {}
 
   private final Member[] workers;
   private final long[] hashes;

@@ -111,6 +111,14 @@ public final class CostModel {
         : Math.max(predictedNanos / 2, PriorityLevels.HEAVY_CPU_NANOS);
   }
 
+  /** Returns whether an attempt is interactive, and predicted to take under a core-second. */
+  public boolean predictsLightAttempt(Placement placement) {
+    long rowCount = countRows(placement);
+    return placement.isInteractive()
+        && rowCount < heavyRowCount
+        && predictInteractiveCpuNanos(rowCount) < PriorityLevels.MAX_LIGHT_CPU_NANOS;
+  }
+
   private boolean startsInForeground(Placement placement) {
     long totalNanos = predictInteractiveCpuNanos(countRows(placement));
     int divisor = placement.usesLocalPriority(totalNanos) ? placement.shares().size() : 1;

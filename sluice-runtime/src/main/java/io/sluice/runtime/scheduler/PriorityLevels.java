@@ -16,6 +16,9 @@ public final class PriorityLevels {
   /** Queries beyond this CPU time (0.54 s) have passed that level. */
   public static final long HEAVY_CPU_NANOS = 4 * BACKGROUND_CPU_NANOS;
 
+  /** A query that was predicted to be light is treated as such up to this CPU time. */
+  public static final long MAX_LIGHT_CPU_NANOS = 1_000_000_000;
+
   /** Bit {@code i} of a level mask stands for level {@code i}. */
   static final int ALL_LEVELS_MASK = (1 << COUNT) - 1;
 

@@ -24,6 +24,10 @@ import org.jspecify.annotations.Nullable;
 final class RunQueue {
   private static final int BACKLOG_LEVEL = PriorityLevels.LOWEST - 1;
   private static final int BACKLOG_HOLD_QUANTA = 50;
+
+  /** Several times the wait of a heavy group for its floor. */
+  private static final int HEAVY_HOLD_QUANTA = 1000;
+
   private static final int DEADLINE_STRETCH = 8;
 
   /** A backlog with over four times the CPU time of the foreground levels is a flood. */
@@ -56,6 +60,7 @@ final class RunQueue {
   private final StarvationFloor floor;
   private final int maxBacklogCount;
   private final long backlogHoldNanos;
+  private final long heavyHoldNanos;
   private int waitingMask;
   private long sequence;
 
@@ -63,6 +68,9 @@ final class RunQueue {
   private long totalRunNanos;
 
   private long backlogEndNanos;
+
+  /** Until this value of {@link #totalRunNanos}, a heavy group counts as present. */
+  private long heavyEndNanos;
 
   /** The recent time at the foreground levels, minus the weighted time at the backlog level. */
   private long backlogBalanceNanos;
@@ -76,6 +84,7 @@ final class RunQueue {
     floor = new StarvationFloor(threadCount, quantumNanos);
     maxBacklogCount = 12 + 3 * threadCount;
     backlogHoldNanos = BACKLOG_HOLD_QUANTA * quantumNanos * threadCount;
+    heavyHoldNanos = HEAVY_HOLD_QUANTA * quantumNanos * threadCount;
   }
 
   /** Returns whether a task waits at a higher level than that of {@code turn}. */
@@ -167,6 +176,9 @@ final class RunQueue {
     task.group.addCpuNanos(elapsedNanos);
     queue.virtualNanos += (long) (elapsedNanos / tenant.weight);
     totalRunNanos += elapsedNanos;
+    if (task.group.getPriority() > PriorityLevels.FIRST_BACKGROUND && !task.group.isLight()) {
+      heavyEndNanos = totalRunNanos + heavyHoldNanos;
+    }
     if (queue.level < PriorityLevels.FIRST_BACKGROUND) {
       changeBacklogBalance(elapsedNanos);
     } else if (queue.level == BACKLOG_LEVEL) {
@@ -193,8 +205,21 @@ final class RunQueue {
     }
   }
 
+  /**
+   * Beside heavy groups, a light one descends no further than the last foreground level. Their
+   * exchanges, spills and garbage collection would take the cores from a background thread.
+   */
+  private int selectLevel(ScheduledGroup group) {
+    if (group.isExpedited()) {
+      return 0;
+    }
+    return totalRunNanos < heavyEndNanos && group.isLight()
+        ? Math.min(group.getPriority(), PriorityLevels.FIRST_BACKGROUND - 1)
+        : group.getPriority();
+  }
+
   private void attachGroup(ScheduledGroup group, TenantState tenant) {
-    int level = group.isExpedited() ? 0 : group.getPriority();
+    int level = selectLevel(group);
     group.countedLevel =
         level < PriorityLevels.FIRST_BACKGROUND && !group.isExpedited() ? level : -1;
     if (group.countedLevel >= 0) {

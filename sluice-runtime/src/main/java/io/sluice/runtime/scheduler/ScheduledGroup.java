@@ -31,6 +31,7 @@ final class ScheduledGroup implements TaskGroup {
   private volatile long initialCpuNanos;
   private volatile boolean expedited;
   private volatile boolean backlogged;
+  private volatile boolean markedLight;
 
   ScheduledGroup(AbstractScheduler scheduler, String tenant) {
     this.scheduler = scheduler;
@@ -101,6 +102,15 @@ final class ScheduledGroup implements TaskGroup {
   @Override
   public void markBacklogged() {
     backlogged = true;
+  }
+
+  @Override
+  public void markLight() {
+    markedLight = true;
+  }
+
+  boolean isLight() {
+    return markedLight && getTotalCpuNanos() < PriorityLevels.MAX_LIGHT_CPU_NANOS;
   }
 
   boolean isBacklogged() {

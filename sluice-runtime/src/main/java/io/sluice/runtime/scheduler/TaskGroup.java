@@ -21,6 +21,12 @@ public interface TaskGroup {
   /** Schedules the group as part of a backlog of its tenant, most of which waits for admission. */
   void markBacklogged();
 
+  /**
+   * Keeps the group on the foreground threads beside heavy groups, until it has used {@link
+   * PriorityLevels#MAX_LIGHT_CPU_NANOS}.
+   */
+  void markLight();
+
   /** Returns whether a task waits for a thread. */
   boolean hasQueuedTasks();
 

@@ -38,6 +38,20 @@ class SchedulingPolicyTest {
   }
 
   @Test
+  void longQueriesKeepTheirFloorBesideLargeLightOnes() {
+    TaskGroup heavy = startLongQuery("heavy");
+    runTurns(1);
+    for (int index = 0; index < 8; index++) {
+      TaskGroup light = scheduler.createGroup("light");
+      light.markLight();
+      light.setInitialCpuNanos(PriorityLevels.BACKGROUND_CPU_NANOS);
+      light.createTask(_ -> TaskStatus.YIELDED).wake();
+    }
+    runTurns(5_000);
+    assertThat(heavy.getCpuNanos() / TURN_NANOS).isBetween(600L, 800L);
+  }
+
+  @Test
   void middleLevelsDoNotStarve() {
     startLongQuery("heavy");
     startClient("light", 1, new AtomicInteger());

@@ -153,6 +153,27 @@ class ThreadPoolSchedulerTest {
     }
   }
 
+  @Test
+  void onlyLightGroupsMoveToTheForegroundBesideHeavyOnes() throws Exception {
+    try (var scheduler = new ThreadPoolScheduler(1)) {
+      TaskGroup lightGroup = createGroup(scheduler, Duration.ofMillis(600));
+      lightGroup.markLight();
+      // The second run begins after the first has been charged.
+      runTask(lightGroup);
+      assertThat(runTask(lightGroup)).isEqualTo("sluice-background-0");
+
+      TaskGroup heavyGroup = createGroup(scheduler, Duration.ofSeconds(3));
+      runTask(heavyGroup);
+      runTask(heavyGroup);
+      assertThat(runTask(lightGroup)).isEqualTo("sluice-compute-0");
+      assertThat(runTask(createGroup(scheduler, Duration.ofMillis(200))))
+          .isEqualTo("sluice-background-0");
+
+      lightGroup.setRemoteCpuNanos(PriorityLevels.MAX_LIGHT_CPU_NANOS);
+      assertThat(runTask(lightGroup)).isEqualTo("sluice-background-0");
+    }
+  }
+
   private static TaskGroup createGroup(Scheduler scheduler, Duration cpuTime) {
     TaskGroup group = scheduler.createGroup("tenant");
     group.setRemoteCpuNanos(cpuTime.toNanos());

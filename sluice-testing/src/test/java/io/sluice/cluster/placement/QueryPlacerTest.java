@@ -9,6 +9,8 @@ import io.sluice.cluster.membership.ClusterView;
 import io.sluice.cluster.membership.Member;
 import io.sluice.cluster.membership.TestMembers;
 import io.sluice.cluster.protocol.CostClass;
+import io.sluice.cluster.protocol.PlacementMap;
+import io.sluice.cluster.protocol.PlacementUnit;
 import io.sluice.columnar.Column;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Value;
@@ -20,6 +22,7 @@ import io.sluice.storage.catalog.CatalogSnapshot;
 import io.sluice.storage.catalog.MemoryCatalog;
 import io.sluice.storage.catalog.Split;
 import io.sluice.storage.source.Manifest;
+import io.sluice.storage.source.ShardKeys;
 import io.sluice.storage.source.TenantBuckets;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -269,6 +272,55 @@ class QueryPlacerTest {
     Member secondOwner = listWorkers(placeQuery(query, 0, view)).getFirst();
     secondOwner.addInteractiveLoad(0, 100, 100);
     assertThat(listWorkers(placeQuery(query, 0, view))).containsExactly(owner);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 1", "1, 0"})
+  void keepsQueriesOnAColdOwnerWhileTheOtherOwnerIsAbsent(int firstIndex, int secondIndex) {
+    List<Member> workers = TestMembers.createWorkers(4, 1);
+    workers.forEach(worker -> TestMembers.setUptime(worker, 600_000));
+    PlacementMap.Entry entry =
+        new PlacementMap.Entry(
+            new PlacementUnit(1, null, true, 0),
+            1,
+            workers.get(firstIndex).getPlacementHash(),
+            workers.get(secondIndex).getPlacementHash());
+    List<Long> hashes = workers.stream().map(Member::getPlacementHash).sorted().toList();
+    PlacementMap map = new PlacementMap(1, false, hashes, List.of(entry), ShardKeys.NONE);
+    ClusterView completeView = TestMembers.createView(workers, map);
+    ClusterView reducedView = TestMembers.createView(workers.subList(1, 4), map);
+    Member coldOwner = workers.get(1);
+    TestMembers.setUptime(coldOwner, 1_000);
+    // Another tenant's work keeps the first one from being hot.
+    placeQuery(createTenantQuery(2, 1L << 40), 0, reducedView);
+    PrunedQuery query = createTenantQuery(1, 0);
+
+    Placement placement = placeQuery(query, 0, reducedView);
+    assertThat(QueryPlacer.findColdWorkers(placement, completeView)).containsExactly(coldOwner);
+    assertThat(QueryPlacer.findColdWorkers(placement, reducedView)).isEmpty();
+
+    coldOwner.addInteractiveLoad(0, 1, 1);
+    assertThat(listWorkers(placeQuery(query, 0, completeView))).containsExactly(workers.get(0));
+    assertThat(listWorkers(placeQuery(query, 0, reducedView))).containsExactly(coldOwner);
+  }
+
+  @Test
+  void predictsOnlyCheapInteractiveAttemptsToBeLight() {
+    ClusterView view = TestMembers.createView(TestMembers.createWorkers(1, 1));
+    Placement interactive = placeQuery(createTenantQuery(1, 50_000_000), 0, view);
+    Placement crossTenant =
+        placeQuery(
+            createCrossTenantQuery(MANIFESTS, 2_000_000),
+            0,
+            TestMembers.createView(TestMembers.createWorkers(4, 8)));
+    CostModel model = new CostModel();
+    assertThat(model.predictsLightAttempt(interactive)).isTrue();
+    assertThat(model.predictsLightAttempt(crossTenant)).isFalse();
+
+    for (int index = 0; index < 10; index++) {
+      model.recordCompletion(interactive, 3_000_000_000L, 3_000_000_000L);
+    }
+    assertThat(model.predictsLightAttempt(interactive)).isFalse();
   }
 
   @Test
