@@ -1,5 +1,5 @@
-"""`cluster stop` ends the nodes after their state directory was restored from an older backup, renamed, or mounted
-read-only.
+"""`cluster stop` ends the nodes after their state directory was restored from an older backup, in place or with new
+files, renamed, or mounted read-only.
 
 The script runs in a mount namespace of its own. CONTROL=1 leaves the directory as it is.
 """
@@ -30,13 +30,16 @@ def is_node_running(pid: int) -> bool:
 def check_stop(root: Path, trigger: str) -> list[str]:
     with Cluster(root / "data", "--workers", "0", "--memory", "128MB") as cluster:
         state, other = cluster.state_directory, cluster.state_directory.with_suffix(".other")
-        if trigger == "restored":
+        if trigger in ("restored", "replaced"):
             shutil.copytree(state, other)
             cluster.run_command("restart", "--node", "node-1")
         pid = cluster.list_nodes()[0]["pid"]
         try:
             if trigger == "restored":
                 shutil.copytree(other, state, dirs_exist_ok=True)
+            elif trigger == "replaced":
+                shutil.rmtree(state)
+                shutil.copytree(other, state)
             elif trigger == "renamed":
                 state = state.rename(other)
             elif trigger == "read-only":
@@ -57,7 +60,7 @@ def find_violations() -> list[str]:
     with create_temp_directory() as root:
         (root / "data" / "events").mkdir(parents=True)
         pq.write_table(pa.table({"tenant_id": [1]}), root / "data" / "events" / "0.parquet")
-        return [violation for trigger in (["none"] if IS_CONTROL else ["restored", "renamed", "read-only"]) for violation in check_stop(root, trigger)]
+        return [violation for trigger in (["none"] if IS_CONTROL else ["restored", "replaced", "renamed", "read-only"]) for violation in check_stop(root, trigger)]
 
 
 run_check(find_violations)

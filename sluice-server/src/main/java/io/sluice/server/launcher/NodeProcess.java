@@ -76,8 +76,20 @@ public final class NodeProcess {
   }
 
   private boolean isNodeWithThisLog(ProcessHandle process) {
-    return isSameFile(Path.of("/proc/" + process.pid() + "/fd/1"), getLogFile())
-        && readArguments(process.pid()).anyMatch(argument -> argument.startsWith(MARKER_PREFIX));
+    Path output = Path.of("/proc/" + process.pid() + "/fd/1");
+    if (isSameFile(output, getLogFile())) {
+      return readArguments(process.pid()).anyMatch(argument -> argument.startsWith(MARKER_PREFIX));
+    }
+    // A restore may have replaced the log. A node whose log exists elsewhere has moved with it.
+    return isUnlinked(output) && readArguments(process.pid()).anyMatch(this::isMarker);
+  }
+
+  private static boolean isUnlinked(Path file) {
+    try {
+      return (int) Files.getAttribute(file, "unix:nlink") == 0;
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   /** Compares files and not their paths, because a symbolic link gives a directory several. */
