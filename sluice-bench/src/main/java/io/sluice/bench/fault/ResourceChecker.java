@@ -11,7 +11,8 @@ import java.util.stream.Collectors;
 
 /**
  * Checks that resources stay flat. The first third of a process's samples is its warm-up, and the
- * median of the last third may exceed that of the middle third only by noise.
+ * level of the last third may exceed that of the middle third only by noise. A level is the median,
+ * or for the memory of queries the minimum.
  */
 public final class ResourceChecker {
   /** A younger process still fills its caches in its middle third. */
@@ -19,9 +20,12 @@ public final class ResourceChecker {
 
   private static final double RELATIVE_TOLERANCE = 0.1;
 
+  private static final List<Resource> HEAP_OUTSIDE_CACHE =
+      List.of(Resource.UNRESERVED_HEAP_BYTES, Resource.QUERY_MEMORY_BYTES);
+
   private ResourceChecker() {}
 
-  /** Prints each long-lived process's medians, and returns the violations. */
+  /** Prints each long-lived process's levels, and returns the violations. */
   public static List<String> checkSamples(List<ResourceSample> samples, ByteSize memoryCap) {
     List<String> violations = new ArrayList<>();
     long residentLimit = (long) (1.1 * memoryCap.bytes()) + 200 * ByteSize.MEBIBYTE;
@@ -42,8 +46,9 @@ public final class ResourceChecker {
           if (lifetime.compareTo(MIN_LIFETIME) >= 0) {
             IO.println("%s over %d s:".formatted(process, lifetime.toSeconds()));
             for (Resource resource : Resource.values()) {
-              checkGrowth(process, series, resource, violations);
+              checkGrowth(process, series, List.of(resource), violations);
             }
+            checkGrowth(process, series, HEAP_OUTSIDE_CACHE, violations);
           }
         });
     for (Resource resource : Resource.values()) {
@@ -52,32 +57,38 @@ public final class ResourceChecker {
     return violations;
   }
 
+  /** Checks the sum of the levels of {@code resources}, with the tolerance of the first. */
   private static void checkGrowth(
-      String process, List<ResourceSample> series, Resource resource, List<String> violations) {
-    List<Long> values = listValues(series, resource);
-    if (values.size() < 3) {
+      String process, List<ResourceSample> series, List<Resource> resources, List<String> violations) {
+    if (resources.stream().anyMatch(resource -> listValues(series, resource).size() < 3)) {
       return;
     }
-    long first = findMedian(values, 0);
-    long middle = findMedian(values, 1);
-    long last = findMedian(values, 2);
-    String medians = "%s medians by third: %d, %d, %d".formatted(resource, first, middle, last);
-    IO.println("  " + medians);
+    long first = sumLevels(series, resources, 0);
+    long middle = sumLevels(series, resources, 1);
+    long last = sumLevels(series, resources, 2);
+    String name = resources.stream().map(Resource::name).collect(Collectors.joining(" + "));
+    String levels = "%s by third: %d, %d, %d".formatted(name, first, middle, last);
+    IO.println("  " + levels);
+    long tolerance = resources.getFirst().tolerance;
     // Steady growth that slows down can stay within the absolute tolerance in its last step.
-    boolean isSteady = middle - first > resource.tolerance;
-    if (last - middle
-        > Math.max(isSteady ? 0 : resource.tolerance, (long) (RELATIVE_TOLERANCE * middle))) {
-      violations.add("growth: " + process + " " + medians);
+    boolean isSteady = middle - first > tolerance;
+    if (last - middle > Math.max(isSteady ? 0 : tolerance, (long) (RELATIVE_TOLERANCE * middle))) {
+      violations.add("growth: " + process + " " + levels);
     }
   }
 
-  private static long findMedian(List<Long> values, int thirdIndex) {
+  private static long sumLevels(List<ResourceSample> series, List<Resource> resources, int thirdIndex) {
+    return resources.stream().mapToLong(resource -> findLevel(series, resource, thirdIndex)).sum();
+  }
+
+  private static long findLevel(List<ResourceSample> series, Resource resource, int thirdIndex) {
+    List<Long> values = listValues(series, resource);
     int size = values.size();
     List<Long> sorted =
         values.subList(thirdIndex * size / 3, (thirdIndex + 1) * size / 3).stream()
             .sorted()
             .toList();
-    return sorted.get(sorted.size() / 2);
+    return sorted.get(resource == Resource.QUERY_MEMORY_BYTES ? 0 : sorted.size() / 2);
   }
 
   private static long findMaximum(List<ResourceSample> samples, Resource resource) {

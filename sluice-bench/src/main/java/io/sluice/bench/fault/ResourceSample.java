@@ -10,6 +10,8 @@ public record ResourceSample(Instant time, String nodeId, long pid, Map<Resource
     RESIDENT_BYTES(32 << 20),
     /** The live heap, less what the pool has reserved. */
     UNRESERVED_HEAP_BYTES(16 << 20),
+    /** What queries have reserved. Its minimum counts, because running queries only add to it. */
+    QUERY_MEMORY_BYTES(16 << 20),
     THREADS(2),
     DESCRIPTORS(16),
     DISK_CACHE_BYTES(64 << 20),

@@ -7,6 +7,7 @@ import io.sluice.server.config.ByteSize;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongFunction;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -39,6 +40,24 @@ class ResourceCheckerTest {
   }
 
   @Test
+  void catchesLeakedReservationsBeneathTheVariationOfRunningQueries() {
+    LongUnaryOperator runningBytes = minute -> minute % 5 == 0 ? 0 : (5 * minute) << 20;
+    assertThat(checkMinutes(Resource.QUERY_MEMORY_BYTES, runningBytes)).isEmpty();
+    assertThat(checkMinutes(Resource.QUERY_MEMORY_BYTES, minute -> ((2 * minute) << 20) + runningBytes.applyAsLong(30 - minute)))
+        .singleElement()
+        .asString()
+        .startsWith("growth");
+  }
+
+  @Test
+  void catchesLeakThatIsPartlyReserved() {
+    assertThat(checkMinutes(minute -> Map.of(Resource.QUERY_MEMORY_BYTES, minute << 20, Resource.UNRESERVED_HEAP_BYTES, minute << 20)))
+        .singleElement()
+        .asString()
+        .contains("UNRESERVED_HEAP_BYTES + QUERY_MEMORY_BYTES");
+  }
+
+  @Test
   void catchesResidentMemoryAboveTheCap() {
     assertThat(checkMinutes(Resource.RESIDENT_BYTES, minute -> minute == 3 ? 2L << 30 : 1L << 30))
         .singleElement()
@@ -47,6 +66,10 @@ class ResourceCheckerTest {
   }
 
   private static List<String> checkMinutes(Resource resource, LongUnaryOperator valueByMinute) {
+    return checkMinutes(minute -> Map.of(resource, valueByMinute.applyAsLong(minute)));
+  }
+
+  private static List<String> checkMinutes(LongFunction<Map<Resource, Long>> valuesByMinute) {
     return ResourceChecker.checkSamples(
         LongStream.range(0, 30)
             .mapToObj(minute ->
@@ -54,7 +77,7 @@ class ResourceCheckerTest {
                     Instant.ofEpochSecond(60 * minute),
                     "worker",
                     1,
-                    Map.of(resource, valueByMinute.applyAsLong(minute))))
+                    valuesByMinute.apply(minute)))
             .toList(),
         new ByteSize(ByteSize.GIBIBYTE));
   }
