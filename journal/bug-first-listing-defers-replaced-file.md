@@ -7,4 +7,4 @@
 - **Failed attempt.** Comparing file ids made every growing file a removal, because the id includes the modification time.
 - **Cost.** A further pass at the start.
 - **Open.** In later refreshes, a file that is replaced in this way just after its arrival is deferred by one refresh. That needs the inode in the listing, and has no test.
-- **Test.** `LargeDirectoryListingTest.keepsFileThatLargerOneReplacesDuringTheFirstListing`.
+- **Test.** `LargeDirectoryListingTest.keepsFileThatLargerOneReplacesBeforeItIsRead`.

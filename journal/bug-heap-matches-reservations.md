@@ -5,4 +5,4 @@
 - **Cause.** Only operators and vectors used `HeapRegions`.
 - **Fix.** Exchange frames, result chunks on both nodes, parameters and statement texts use it too.
 - **Cost.** A node holds up to half as many such values before it refuses further ones.
-- **Test.** `regression/crashes/heap_matches_reservations.py`. On ab44bb69 it reports 176 MB for stalled clients, 127 MB for full sessions, up to 97 MB for wide values and 35 MB for wide tables. The rounding of frames has no test of its own, because the operators beside them reserve more than they use.
+- **Test.** `regression/crashes/heap_matches_reservations.py`. On ab44bb69 it reports 176 MB for stalled clients, 127 MB for full sessions, up to 97 MB for wide values and 35 MB for wide tables. `StreamServiceTest.reservesTheHeapRegionsOfALargeFrameAtBothEnds` checks the frames.

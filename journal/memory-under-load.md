@@ -56,7 +56,7 @@ and one logged error, of a background step that set a timer after its node's eve
 | Lead | Result |
 |---|---|
 | Footers and planning are not reserved | Streams reserve their footers. Eleven statements that expand exponentially or quadratically gave a result, 54001 or 0A000 on a coordinator of 256 MB. That does not prove the planner's charges complete. |
-| An attempt keeps the manifests of its start message | It now reserves the message's size. There is no test of that. |
+| An attempt keeps the manifests of its start message | It now reserves the message's size: `RetainedManifestsTest.reservesTheManifestsOfAStartMessageOnTheWorker`. |
 | Windows, rank filters and collections fail under 16 MB | Not reproduced with nine such queries over a million rows. |
 | A query that ends workers is stopped only after two | Unchanged. After one death it cannot be told from the other queries of that worker, which must be retried. |
 | A cancelled local read keeps its buffers | Unchanged. A read takes at most 256 kB and the stream stops after its chunk. A thread that the kernel blocks still refers to its buffers, so releasing their reservation would hide live heap. |

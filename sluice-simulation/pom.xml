@@ -20,4 +20,19 @@
       <version>${project.version}</version>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <systemPropertyVariables>
+            <!-- The heap regions of a node of 1 GB, for the tests of reservations. -->
+            <sluice.heap.regionBytes>8388608</sluice.heap.regionBytes>
+            <sluice.heap.maxExactBytes>1048576</sluice.heap.maxExactBytes>
+          </systemPropertyVariables>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

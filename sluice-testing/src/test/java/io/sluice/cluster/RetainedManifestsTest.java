@@ -36,6 +36,19 @@ class RetainedManifestsTest {
     return query;
   }
 
+  /** The scan needs none of the padding, so only the start message accounts for its bytes. */
+  @Test
+  void reservesTheManifestsOfAStartMessageOnTheWorker() {
+    cluster.startNodes(1, 1);
+    RecordedQuery query = replaceTableAndStall("padded", 0);
+    assertThat(query.hasEnded()).isFalse();
+    assertThat(cluster.getProcess("w0").pool().getQueryBytes()).isGreaterThan(TABLE_BYTES);
+
+    query.setReading(true);
+    cluster.runUntil(query::hasEnded);
+    cluster.assertReleasedWithin(Duration.ofSeconds(2));
+  }
+
   @Test
   void failsOnlyTheOldestQueriesOfAChangingTable() {
     cluster.startNodes(1, 4);

@@ -85,6 +85,25 @@ class StreamServiceTest {
     assertNoLeak(sender, receiver);
   }
 
+  /** This module's pom.xml sets heap regions of 8 MB. */
+  @Test
+  void reservesTheHeapRegionsOfALargeFrameAtBothEnds() {
+    FrameSender sender = openSender(1);
+    sender.sendFrame(0, createFrame(4_300_000, 0), true);
+    simulation.runFor(SETTLE_TIME);
+    assertThat(pool.getUsedBytes()).as("at the sender").isGreaterThanOrEqualTo(8 << 20);
+
+    FrameReceiver receiver = openReceiver(1);
+    simulation.runFor(SETTLE_TIME);
+    assertThat(sender.isComplete()).isTrue();
+    sender.close();
+    assertThat(pool.getUsedBytes()).as("at the receiver").isGreaterThanOrEqualTo(8 << 20);
+
+    receiver.releaseFrame(receivedFrames.getFirst());
+    assertThat(pool.getUsedBytes()).isLessThan(1 << 20);
+    assertNoLeak(sender, receiver);
+  }
+
   /** Deadlock shapes 6 and 7: neither the connection nor its allowance is needed for progress. */
   @Test
   void streamProgressesWhileOthersHoldTheWholeAllowance() {
