@@ -59,7 +59,10 @@ public final class ResourceChecker {
 
   /** Checks the sum of the levels of {@code resources}, with the tolerance of the first. */
   private static void checkGrowth(
-      String process, List<ResourceSample> series, List<Resource> resources, List<String> violations) {
+      String process,
+      List<ResourceSample> series,
+      List<Resource> resources,
+      List<String> violations) {
     if (resources.stream().anyMatch(resource -> listValues(series, resource).size() < 3)) {
       return;
     }
@@ -77,7 +80,8 @@ public final class ResourceChecker {
     }
   }
 
-  private static long sumLevels(List<ResourceSample> series, List<Resource> resources, int thirdIndex) {
+  private static long sumLevels(
+      List<ResourceSample> series, List<Resource> resources, int thirdIndex) {
     return resources.stream().mapToLong(resource -> findLevel(series, resource, thirdIndex)).sum();
   }
 

@@ -80,7 +80,8 @@ public final class ResourceMonitor {
     NodeFiles files = new NodeFiles(node);
     Map<Resource, Long> values = new EnumMap<>(Resource.class);
     values.put(Resource.SPILL_BYTES, (long) api.sumMetrics(Set.of("sluice_spill_bytes")));
-    values.put(Resource.QUERY_MEMORY_BYTES, (long) api.sumMetrics(Set.of("sluice_query_memory_bytes")));
+    values.put(
+        Resource.QUERY_MEMORY_BYTES, (long) api.sumMetrics(Set.of("sluice_query_memory_bytes")));
     ProcessProbe probe = new ProcessProbe(process);
     values.put(Resource.RESIDENT_BYTES, probe.readResidentBytes());
     values.put(Resource.THREADS, probe.readThreadCount());

@@ -43,7 +43,10 @@ class ResourceCheckerTest {
   void catchesLeakedReservationsBeneathTheVariationOfRunningQueries() {
     LongUnaryOperator runningBytes = minute -> minute % 5 == 0 ? 0 : (5 * minute) << 20;
     assertThat(checkMinutes(Resource.QUERY_MEMORY_BYTES, runningBytes)).isEmpty();
-    assertThat(checkMinutes(Resource.QUERY_MEMORY_BYTES, minute -> ((2 * minute) << 20) + runningBytes.applyAsLong(30 - minute)))
+    assertThat(
+            checkMinutes(
+                Resource.QUERY_MEMORY_BYTES,
+                minute -> ((2 * minute) << 20) + runningBytes.applyAsLong(30 - minute)))
         .singleElement()
         .asString()
         .startsWith("growth");
@@ -51,7 +54,13 @@ class ResourceCheckerTest {
 
   @Test
   void catchesLeakThatIsPartlyReserved() {
-    assertThat(checkMinutes(minute -> Map.of(Resource.QUERY_MEMORY_BYTES, minute << 20, Resource.UNRESERVED_HEAP_BYTES, minute << 20)))
+    assertThat(
+            checkMinutes(minute ->
+                Map.of(
+                    Resource.QUERY_MEMORY_BYTES,
+                    minute << 20,
+                    Resource.UNRESERVED_HEAP_BYTES,
+                    minute << 20)))
         .singleElement()
         .asString()
         .contains("UNRESERVED_HEAP_BYTES + QUERY_MEMORY_BYTES");
@@ -74,10 +83,7 @@ class ResourceCheckerTest {
         LongStream.range(0, 30)
             .mapToObj(minute ->
                 new ResourceSample(
-                    Instant.ofEpochSecond(60 * minute),
-                    "worker",
-                    1,
-                    valuesByMinute.apply(minute)))
+                    Instant.ofEpochSecond(60 * minute), "worker", 1, valuesByMinute.apply(minute)))
             .toList(),
         new ByteSize(ByteSize.GIBIBYTE));
   }
