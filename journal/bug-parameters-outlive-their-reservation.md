@@ -11,4 +11,4 @@ settings, and a statement stayed in the planning queue after its client had left
 **Fix.** The link's copy is charged to the query's tenant, the worker's to the attempt, and a queued description to its session's tenant.
 The history keeps no settings.
 
-**Test.** `ResultMemoryTest.reservesParametersInTheLinkAndOnTheWorker`. The history and the planning queue have no test of their own.
+**Test.** `ResultMemoryTest.reservesParametersInTheLinkAndOnTheWorker` and `retainsNoSettingsInTheQueryHistory`, and `ClientMemoryTest.reservesStatementUntilItsPlanningHasEnded`.

@@ -8,7 +8,10 @@ import io.sluice.columnar.Value;
 import io.sluice.execution.result.ResultFormat;
 import io.sluice.runtime.error.SqlState;
 import java.time.Duration;
+import java.time.ZoneOffset;
 import java.util.List;
+import java.util.Map;
+import io.sluice.cluster.api.SessionState;
 import org.junit.jupiter.api.Test;
 
 /** Large rows on their way from a worker to a coordinator. */
@@ -84,6 +87,18 @@ class ResultMemoryTest {
     cluster.runUntil(() -> query.getChunkCount() > 0);
     assertThat(coordinator.clientMemory().getReservedBytes()).isLessThan(ROW_BYTES);
     assertThat(worker.pool().getQueryBytes()).isGreaterThan(10 * ROW_BYTES);
+  }
+
+  @Test
+  void retainsNoSettingsInTheQueryHistory() {
+    SimulatedCluster cluster = new SimulatedCluster(1).startNodes(1, 1);
+    SessionState session = new SessionState("sluice", null, false, ZoneOffset.UTC, 1, 0, 0, Map.of("app.note", "x".repeat(ROW_BYTES)));
+    cluster.runQuery("SELECT count(*) FROM events", 1);
+    long idleBytes = new LiveHeap(List.of(cluster.getProcess("c0").node())).getByteCount();
+
+    cluster.runUntil(cluster.startQuery("c0", session, "SELECT count(*) FROM events")::hasEnded);
+    cluster.assertReleasedWithin(Duration.ofSeconds(5));
+    assertThat(new LiveHeap(List.of(cluster.getProcess("c0").node())).getByteCount() - idleBytes).isLessThan(ROW_BYTES / 2);
   }
 
   @Test

@@ -32,7 +32,7 @@ public final class TypeModifiers {
   /** Returns a string that is combined with {@code character(n)}, unless it ends in a space. */
   public static final String REQUIRE_UNPADDED = "text.unpadded";
 
-  private static final int MAX_NAME_BYTES = 63;
+  public static final int MAX_NAME_BYTES = 63;
 
   private TypeModifiers() {}
 

@@ -199,6 +199,7 @@ final class ExtendedProtocol {
                   types.get(index),
                   value == null ? null : value.readRemainingText(),
                   state.timeZone()));
+      StringParameters.checkParameter(parameters.getLast(), prepared.parameterOids()[index], index);
     }
     return parameters;
   }

@@ -67,6 +67,16 @@ class ClientMemoryTest {
   }
 
   @Test
+  void reservesStatementUntilItsPlanningHasEnded() throws Exception {
+    WireClient client = openSession("greedy");
+    client.sendMessage('P', "", "SELECT unplannable", NONE);
+    client.sendMessage('H');
+    waitUntil(() -> server.service.pendingDescription != null);
+    assertThat(server.pool.getQueryBytes()).isPositive();
+    server.service.pendingDescription.cancel(false);
+  }
+
+  @Test
   void reservesUnreadRowsOfEndedQueries() throws IOException {
     assertRefusedWithin(
         1,

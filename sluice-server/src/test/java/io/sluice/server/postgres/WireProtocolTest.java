@@ -12,6 +12,9 @@ import java.io.IOException;
 import java.net.SocketException;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.nio.charset.StandardCharsets;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
@@ -350,6 +353,22 @@ class WireProtocolTest {
     client.sendMessage(
         'B', "", "", (short) 1, (short) 1, (short) 1, 28, 1, 0, bigintOid, 1, 1, 4, -1, NONE);
     assertThat(client.synchronize()).contains("E 22P03");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1042, ' a', 'a '",
+    "1014, '{a,NULL,\"\"}', '{a,NULL,\"b \"}'",
+    "18, a, ab",
+    "19, 012345678901234567890123456789012345678901234567890123456789012, 012345678901234567890123456789012345678901234567890123456789012x"
+  })
+  void refusesStringThatItsDeclaredTypeWouldShorten(int oid, String accepted, String refused) throws IOException {
+    for (String value : List.of(accepted, refused)) {
+      byte[] bytes = value.getBytes(StandardCharsets.UTF_8);
+      client.sendMessage('P', "", "SELECT echo $1", (short) 1, oid);
+      client.sendMessage('B', "", "", NONE, (short) 1, bytes.length, bytes, NONE);
+      assertThat(client.synchronize()).containsExactly("1", value.equals(accepted) ? "2" : "E 0A000", "Z I");
+    }
   }
 
   @Test

@@ -14,6 +14,7 @@ import java.io.UncheckedIOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -26,6 +27,7 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -119,8 +121,8 @@ class LargeDirectoryListingTest extends CatalogFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void keepsFileThatLargerOneReplacesBeforeItIsRead(boolean isFirstListing) throws Exception {
+  @CsvSource({"true, false", "false, false", "true, true"})
+  void keepsFileThatLargerOneReplacesBeforeItIsRead(boolean isFirstListing, boolean keepsInode) throws Exception {
     Path path = writeText("t/0/replaced", "x");
     Path replacement = writeText(".staging/replacement", "xx");
     listing = isFirstListing ? createListing() : listing;
@@ -129,7 +131,7 @@ class LargeDirectoryListingTest extends CatalogFixture {
           boolean isFirstRead = Files.exists(replacement);
           if (isFirstRead) {
             sleepForTick();
-            assertThat(replacement.toFile().renameTo(path.toFile())).isTrue();
+            replaceFile(path, replacement, keepsInode);
           }
           listedFiles.forEach(file -> {
             boolean hasVanished = isFirstRead && file.getObject().location().endsWith("replaced");
@@ -140,6 +142,19 @@ class LargeDirectoryListingTest extends CatalogFixture {
         () -> {});
     assertThat(listing.streamFiles().filter(file -> file.state.hasRows()).count())
         .isEqualTo(FILE_COUNT + 1);
+  }
+
+  private static void replaceFile(Path path, Path replacement, boolean keepsInode) {
+    try {
+      if (keepsInode) {
+        Files.write(path, Files.readAllBytes(replacement));
+        Files.delete(replacement);
+      } else {
+        Files.move(replacement, path, StandardCopyOption.ATOMIC_MOVE);
+      }
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
   }
 
   @Test
