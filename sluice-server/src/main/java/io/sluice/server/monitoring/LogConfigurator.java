@@ -1,24 +1,19 @@
 package io.sluice.server.monitoring;
 
-import ch.qos.logback.classic.AsyncAppender;
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
 import ch.qos.logback.classic.LoggerContext;
 import ch.qos.logback.classic.spi.Configurator;
 import ch.qos.logback.classic.spi.ILoggingEvent;
-import ch.qos.logback.core.Appender;
 import ch.qos.logback.core.ConsoleAppender;
 import ch.qos.logback.core.OutputStreamAppender;
 import ch.qos.logback.core.encoder.LayoutWrappingEncoder;
-import ch.qos.logback.core.rolling.RollingFileAppender;
-import ch.qos.logback.core.rolling.SizeBasedTriggeringPolicy;
 import ch.qos.logback.core.spi.ContextAwareBase;
-import ch.qos.logback.core.util.Duration;
-import ch.qos.logback.core.util.FileSize;
 import io.sluice.server.config.ConfigurationException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.function.Consumer;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -26,11 +21,10 @@ import org.slf4j.LoggerFactory;
  * every node the start-up time of its XML configuration.
  */
 public final class LogConfigurator extends ContextAwareBase implements Configurator {
-  private static final FileSize QUERY_LOG_FILE_SIZE = new FileSize(128 * FileSize.MB_COEFFICIENT);
+  private static final int QUERY_LOG_FILE_BYTES = 128 << 20;
   private static final int QUERY_LOG_ARCHIVE_COUNT = 7;
-  private static final int QUERY_LOG_QUEUE_CAPACITY = 8192;
-  private static final int NODE_LOG_QUEUE_CAPACITY = 1024;
-  private static final int MAX_FLUSH_MILLIS = 1000;
+  private static final int QUERY_LOG_QUEUE_BYTES = 4 << 20;
+  private static final int NODE_LOG_QUEUE_BYTES = 1 << 20;
   private static final String CONSOLE_NAME = "console";
 
   @Override
@@ -52,39 +46,16 @@ public final class LogConfigurator extends ContextAwareBase implements Configura
 
   /** Writes the query log to {@code file}. Queries never wait for it: a full queue drops lines. */
   public static void openQueryLog(Path file) {
-    LoggerContext loggers = getLoggers();
-    RollingFileAppender<ILoggingEvent> appender =
-        new RollingFileAppender<>() {
-          @Override
-          public void openFile(String name) throws IOException {
-            setOutputStream(new LineFileStream(Path.of(name)));
-          }
-        };
-    appender.setContext(loggers);
-    appender.setFile(file.toString());
-
-    NumberedRollingPolicy rolling = new NumberedRollingPolicy(file, QUERY_LOG_ARCHIVE_COUNT);
-    rolling.setContext(loggers);
-    rolling.setParent(appender);
-    rolling.start();
-    appender.setRollingPolicy(rolling);
-
-    SizeBasedTriggeringPolicy<ILoggingEvent> trigger = new SizeBasedTriggeringPolicy<>();
-    trigger.setContext(loggers);
-    trigger.setMaxFileSize(QUERY_LOG_FILE_SIZE);
-    trigger.setCheckIncrement(Duration.buildByMilliseconds(0));
-    trigger.start();
-    appender.setTriggeringPolicy(trigger);
-    startAppender(loggers, appender);
-    if (!appender.isStarted()) {
-      throw new ConfigurationException(
-          "--query-log cannot open " + file + " for reading and writing");
+    RotatingLineFile lines;
+    try {
+      lines = new RotatingLineFile(file, QUERY_LOG_FILE_BYTES, QUERY_LOG_ARCHIVE_COUNT);
+    } catch (IOException e) {
+      throw new ConfigurationException("--query-log cannot open " + file + " for reading and writing", e);
     }
-
-    Logger logger = loggers.getLogger(QueryLog.LOGGER_NAME);
+    Logger logger = getLoggers().getLogger(QueryLog.LOGGER_NAME);
     logger.setAdditive(false);
     logger.setLevel(Level.INFO);
-    logger.addAppender(createQueue(appender, QUERY_LOG_QUEUE_CAPACITY));
+    logger.addAppender(createQueue(QUERY_LOG_QUEUE_BYTES, lines::writeLine, lines::closeFile));
   }
 
   /** Writes the queued lines of the query log and closes it. */
@@ -98,28 +69,23 @@ public final class LogConfigurator extends ContextAwareBase implements Configura
    */
   public static void startQueueing() {
     Logger root = getLoggers().getLogger(Logger.ROOT_LOGGER_NAME);
-    Appender<ILoggingEvent> console = root.getAppender(CONSOLE_NAME);
-    root.addAppender(createQueue(console, NODE_LOG_QUEUE_CAPACITY));
-    root.detachAppender(console);
+    root.addAppender(createQueue(NODE_LOG_QUEUE_BYTES, System.err::writeBytes, System.err::flush));
+    root.detachAppender(CONSOLE_NAME);
   }
 
   /** Writes the queued lines of the node's log, for up to a second, and ends the log. */
   public static void stopLogging() {
     // Closing the console takes the lock of a blocked write.
     try {
-      Thread.ofPlatform().daemon().start(getLoggers()::stop).join(MAX_FLUSH_MILLIS);
+      Thread.ofPlatform().daemon().start(getLoggers()::stop).join(QueueingAppender.FLUSH_TIMEOUT);
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     }
   }
 
-  private static AsyncAppender createQueue(Appender<ILoggingEvent> appender, int capacity) {
-    AsyncAppender queue = new AsyncAppender();
+  private static QueueingAppender createQueue(int capacityBytes, Consumer<byte[]> lineWriter, Runnable closeAction) {
+    QueueingAppender queue = new QueueingAppender(capacityBytes, lineWriter, closeAction);
     queue.setContext(getLoggers());
-    queue.setQueueSize(capacity);
-    queue.setDiscardingThreshold(0);
-    queue.setNeverBlock(true);
-    queue.addAppender(appender);
     queue.start();
     return queue;
   }

@@ -15,6 +15,12 @@ import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Types;
 import java.util.List;
+import java.nio.charset.StandardCharsets;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.LoggerContext;
+import ch.qos.logback.classic.spi.LoggingEvent;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
@@ -82,6 +88,41 @@ class QueryLogTest {
     assertThat(Path.of(file + ".7")).hasContent("archive 6");
     assertThat(Files.size(Path.of(file + ".1"))).isGreaterThanOrEqualTo(128 << 20);
     assertThat(Files.readAllLines(file)).hasSize(3);
+  }
+
+  @Test
+  void opensFileAgainAfterFailedRotation() throws IOException {
+    Path file = Files.writeString(directory.resolve("queries.jsonl"), "current\n");
+    Files.writeString(directory.resolve("queries.jsonl.1"), "older\n");
+    RotatingLineFile lines = new RotatingLineFile(file, 8, 2);
+    // The open file is full, and no new one can be created at its path.
+    Files.delete(file);
+    Files.createSymbolicLink(file, directory.resolve("absent/file"));
+    lines.writeLine("lost\n".getBytes(StandardCharsets.UTF_8));
+    lines.writeLine("lost\n".getBytes(StandardCharsets.UTF_8));
+    Files.delete(file);
+    lines.writeLine("kept\n".getBytes(StandardCharsets.UTF_8));
+    lines.closeFile();
+    assertThat(file).hasContent("kept");
+    assertThat(directory.resolve("queries.jsonl.1")).hasContent("older");
+  }
+
+  @Test
+  void boundsQueuedLinesByTheirBytes() {
+    CompletableFuture<Void> diskRecovery = new CompletableFuture<>();
+    AtomicLong writtenBytes = new AtomicLong();
+    QueueingAppender queue = new QueueingAppender(100_000, line -> {
+      diskRecovery.join();
+      writtenBytes.addAndGet(line.length);
+    }, () -> {});
+    queue.start();
+    LoggingEvent event = new LoggingEvent("", new LoggerContext().getLogger("query"), Level.INFO, "я".repeat(5_000), null, null);
+    for (int index = 0; index < 100; index++) {
+      queue.doAppend(event);
+    }
+    diskRecovery.complete(null);
+    queue.stop();
+    assertThat(writtenBytes).hasValueBetween(100_000, 125_000);
   }
 
   @Test

@@ -107,16 +107,24 @@ class ClientMemoryTest {
 
   @Test
   void keepsAConnectionWithBufferedInputWhileThePoolIsFull() throws IOException {
-    WireClient client = openSession("innocent");
+    // Together their buffers exceed what the coordinator has reserved ahead.
+    for (int index = 0; index < 100; index++) {
+      openSession("innocent");
+    }
     MemoryAccount query = fillPool();
     byte[] message = WireClient.encodeMessage('C', 'S', "x".repeat(10_000));
-    client.sendBytes(
-        ByteBuffer.allocate(9005).put(WireClient.encodeMessage('S')).put(message, 0, 9000).array());
-    client.readUntil('Z');
-    client.sendBytes(Arrays.copyOfRange(message, 9000, message.length));
-    client.synchronize();
+    for (WireClient client : clients) {
+      client.sendBytes(ByteBuffer.allocate(9005).put(WireClient.encodeMessage('S')).put(message, 0, 9000).array());
+      client.readUntil('Z');
+    }
+    for (WireClient client : clients) {
+      client.sendBytes(Arrays.copyOfRange(message, 9000, message.length));
+      client.synchronize();
+    }
     query.releaseAll();
-    assertThat(client.runQuery("ROLLBACK; SELECT rows(1)")).contains("C SELECT 1");
+    for (WireClient client : clients) {
+      assertThat(client.runQuery("ROLLBACK; SELECT rows(1)")).contains("C SELECT 1");
+    }
   }
 
   @Test
