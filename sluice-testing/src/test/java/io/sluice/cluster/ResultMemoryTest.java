@@ -3,6 +3,7 @@ package io.sluice.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.cluster.api.QueryRequest;
+import io.sluice.cluster.api.SessionState;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Value;
 import io.sluice.execution.result.ResultFormat;
@@ -11,7 +12,6 @@ import java.time.Duration;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
-import io.sluice.cluster.api.SessionState;
 import org.junit.jupiter.api.Test;
 
 /** Large rows on their way from a worker to a coordinator. */
@@ -92,13 +92,23 @@ class ResultMemoryTest {
   @Test
   void retainsNoSettingsInTheQueryHistory() {
     SimulatedCluster cluster = new SimulatedCluster(1).startNodes(1, 1);
-    SessionState session = new SessionState("sluice", null, false, ZoneOffset.UTC, 1, 0, 0, Map.of("app.note", "x".repeat(ROW_BYTES)));
+    SessionState session =
+        new SessionState(
+            "sluice",
+            null,
+            false,
+            ZoneOffset.UTC,
+            1,
+            0,
+            0,
+            Map.of("app.note", "x".repeat(ROW_BYTES)));
     cluster.runQuery("SELECT count(*) FROM events", 1);
     long idleBytes = new LiveHeap(List.of(cluster.getProcess("c0").node())).getByteCount();
 
     cluster.runUntil(cluster.startQuery("c0", session, "SELECT count(*) FROM events")::hasEnded);
     cluster.assertReleasedWithin(Duration.ofSeconds(5));
-    assertThat(new LiveHeap(List.of(cluster.getProcess("c0").node())).getByteCount() - idleBytes).isLessThan(ROW_BYTES / 2);
+    assertThat(new LiveHeap(List.of(cluster.getProcess("c0").node())).getByteCount() - idleBytes)
+        .isLessThan(ROW_BYTES / 2);
   }
 
   @Test

@@ -50,7 +50,8 @@ public final class LogConfigurator extends ContextAwareBase implements Configura
     try {
       lines = new RotatingLineFile(file, QUERY_LOG_FILE_BYTES, QUERY_LOG_ARCHIVE_COUNT);
     } catch (IOException e) {
-      throw new ConfigurationException("--query-log cannot open " + file + " for reading and writing", e);
+      throw new ConfigurationException(
+          "--query-log cannot open " + file + " for reading and writing", e);
     }
     Logger logger = getLoggers().getLogger(QueryLog.LOGGER_NAME);
     logger.setAdditive(false);
@@ -83,7 +84,8 @@ public final class LogConfigurator extends ContextAwareBase implements Configura
     }
   }
 
-  private static QueueingAppender createQueue(int capacityBytes, Consumer<byte[]> lineWriter, Runnable closeAction) {
+  private static QueueingAppender createQueue(
+      int capacityBytes, Consumer<byte[]> lineWriter, Runnable closeAction) {
     QueueingAppender queue = new QueueingAppender(capacityBytes, lineWriter, closeAction);
     queue.setContext(getLoggers());
     queue.start();

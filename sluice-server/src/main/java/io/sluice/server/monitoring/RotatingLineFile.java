@@ -61,7 +61,11 @@ final class RotatingLineFile {
     try (var _ = file) {
       file = null;
     } catch (IOException e) {
-      LOGGER.atWarn().addKeyValue("file", path).addKeyValue("reason", e.getMessage()).log("cannot close the query log");
+      LOGGER
+          .atWarn()
+          .addKeyValue("file", path)
+          .addKeyValue("reason", e.getMessage())
+          .log("cannot close the query log");
     }
   }
 

@@ -3,10 +3,14 @@ package io.sluice.server.monitoring;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.LoggerContext;
+import ch.qos.logback.classic.spi.LoggingEvent;
 import io.sluice.server.config.ConfigurationException;
 import io.sluice.server.node.TestServer;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -15,12 +19,8 @@ import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Types;
 import java.util.List;
-import java.nio.charset.StandardCharsets;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
-import ch.qos.logback.classic.Level;
-import ch.qos.logback.classic.LoggerContext;
-import ch.qos.logback.classic.spi.LoggingEvent;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
@@ -111,12 +111,18 @@ class QueryLogTest {
   void boundsQueuedLinesByTheirBytes() {
     CompletableFuture<Void> diskRecovery = new CompletableFuture<>();
     AtomicLong writtenBytes = new AtomicLong();
-    QueueingAppender queue = new QueueingAppender(100_000, line -> {
-      diskRecovery.join();
-      writtenBytes.addAndGet(line.length);
-    }, () -> {});
+    QueueingAppender queue =
+        new QueueingAppender(
+            100_000,
+            line -> {
+              diskRecovery.join();
+              writtenBytes.addAndGet(line.length);
+            },
+            () -> {});
     queue.start();
-    LoggingEvent event = new LoggingEvent("", new LoggerContext().getLogger("query"), Level.INFO, "я".repeat(5_000), null, null);
+    LoggingEvent event =
+        new LoggingEvent(
+            "", new LoggerContext().getLogger("query"), Level.INFO, "я".repeat(5_000), null, null);
     for (int index = 0; index < 100; index++) {
       queue.doAppend(event);
     }

@@ -114,7 +114,11 @@ class ClientMemoryTest {
     MemoryAccount query = fillPool();
     byte[] message = WireClient.encodeMessage('C', 'S', "x".repeat(10_000));
     for (WireClient client : clients) {
-      client.sendBytes(ByteBuffer.allocate(9005).put(WireClient.encodeMessage('S')).put(message, 0, 9000).array());
+      client.sendBytes(
+          ByteBuffer.allocate(9005)
+              .put(WireClient.encodeMessage('S'))
+              .put(message, 0, 9000)
+              .array());
       client.readUntil('Z');
     }
     for (WireClient client : clients) {

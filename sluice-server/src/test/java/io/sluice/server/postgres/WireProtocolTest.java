@@ -10,16 +10,16 @@ import io.sluice.server.node.TestServer;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.SocketException;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.charset.StandardCharsets;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class WireProtocolTest {
   private static final int CANCEL_REQUEST = 80877102;
@@ -362,12 +362,14 @@ class WireProtocolTest {
     "18, a, ab",
     "19, 012345678901234567890123456789012345678901234567890123456789012, 012345678901234567890123456789012345678901234567890123456789012x"
   })
-  void refusesStringThatItsDeclaredTypeWouldShorten(int oid, String accepted, String refused) throws IOException {
+  void refusesStringThatItsDeclaredTypeWouldShorten(int oid, String accepted, String refused)
+      throws IOException {
     for (String value : List.of(accepted, refused)) {
       byte[] bytes = value.getBytes(StandardCharsets.UTF_8);
       client.sendMessage('P', "", "SELECT echo $1", (short) 1, oid);
       client.sendMessage('B', "", "", NONE, (short) 1, bytes.length, bytes, NONE);
-      assertThat(client.synchronize()).containsExactly("1", value.equals(accepted) ? "2" : "E 0A000", "Z I");
+      assertThat(client.synchronize())
+          .containsExactly("1", value.equals(accepted) ? "2" : "E 0A000", "Z I");
     }
   }
 

@@ -28,7 +28,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Changes a local table without a watch between the passes of one update, of which later ones skip
@@ -122,7 +121,8 @@ class LargeDirectoryListingTest extends CatalogFixture {
 
   @ParameterizedTest
   @CsvSource({"true, false", "false, false", "true, true"})
-  void keepsFileThatLargerOneReplacesBeforeItIsRead(boolean isFirstListing, boolean keepsInode) throws Exception {
+  void keepsFileThatLargerOneReplacesBeforeItIsRead(boolean isFirstListing, boolean keepsInode)
+      throws Exception {
     Path path = writeText("t/0/replaced", "x");
     Path replacement = writeText(".staging/replacement", "xx");
     listing = isFirstListing ? createListing() : listing;
