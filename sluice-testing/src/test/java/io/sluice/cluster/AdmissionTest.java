@@ -8,6 +8,7 @@ import io.sluice.cluster.config.QueryLimits;
 import io.sluice.cluster.config.TenantPolicy;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.runtime.memory.MemoryAccount;
+import io.sluice.runtime.memory.MemoryPool;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -285,12 +286,63 @@ class AdmissionTest {
 
     assertThat(queries).allMatch(RecordedQuery::hasEnded);
     queries.forEach(query -> assertThat(query.getRows()).containsExactly("1000"));
-    // A result that its client may leave unread does not keep the headroom.
-    assertThat(cursors).allMatch(query -> query.getChunkCount() == 0 && !query.hasEnded());
+    // Only the tenant's one attempt in the headroom for streams waits for its client on the worker.
+    assertThat(cluster.getProcess("w0").node().measureUsage().liveInstanceCount()).isOne();
     accounts.forEach(MemoryAccount::releaseAll);
     cursors.forEach(query -> query.setReading(true));
     cursors.forEach(query -> cluster.runUntil(query::hasEnded));
     cluster.assertReleasedWithin(Duration.ofSeconds(2));
+  }
+
+  /** The first result is held back until it is complete, and the second is too large for that. */
+  @ParameterizedTest
+  @ValueSource(ints = {100, 500})
+  void returnsLargeResultsOfLightQueriesWhileThePoolIsFull(int repetitionCount) {
+    startWorkerWithFullPool(256 << 20);
+    String sql = "SELECT repeat(label, %d) FROM events".formatted(repetitionCount);
+    List<RecordedQuery> queries =
+        IntStream.range(0, 6).mapToObj(_ -> cluster.startQuery("c0", SESSION, sql)).toList();
+    cluster.getSimulation().runFor(Duration.ofSeconds(10));
+
+    queries.forEach(query -> assertThat(query.getRows()).hasSize(1_000));
+  }
+
+  @Test
+  void returnsALargeResultWhileCursorsOfManyTenantsWaitForTheHeadroom() {
+    startWorkerWithFullPool(256 << 20);
+    long initialBytes = cluster.getProcess("w0").pool().getQueryBytes();
+    for (int tenant = 2; tenant < SimulatedCluster.TENANT_COUNT; tenant++) {
+      startStalledQuery("c0", Integer.toString(tenant));
+    }
+    cluster.getSimulation().runFor(Duration.ofSeconds(5));
+
+    RecordedQuery query = cluster.startQuery("c0", SESSION, "SELECT repeat(label, 20) FROM events");
+    cluster.getSimulation().runFor(Duration.ofSeconds(2));
+
+    assertThat(query.getRows()).hasSize(1_000);
+    assertThat(cluster.getProcess("w0").pool().getQueryBytes())
+        .isLessThanOrEqualTo(initialBytes + (256 << 20) / 32);
+  }
+
+  @Test
+  void runsSeveralShortQueriesOfATenantBesideItsIdleCursors() {
+    long poolBytes = 128 << 20;
+    cluster.setResources(poolBytes, 1, 8 << 10).startNodes(1, 1);
+    cluster.runQuery(LIGHT_QUERY + 1, 0);
+    MemoryPool pool = cluster.getProcess("w0").pool();
+    for (int index = 0; index < 60; index++) {
+      cluster.startQuery("c0", SESSION, "SELECT repeat(label, 300) FROM events").setReading(false);
+      cluster.getSimulation().runFor(Duration.ofSeconds(1));
+    }
+    assertThat(pool.getQueryBytes()).isGreaterThan(poolBytes / 4);
+    pool.createQueryMemory().createAccount().reserve(poolBytes * 82 / 100 - pool.getQueryBytes());
+    cluster.startQuery("c0", SESSION, LARGE_RESULT).setReading(false);
+    cluster.getSimulation().runFor(Duration.ofSeconds(1));
+    cluster.startQuery("c0", SESSION, HEAVY_QUERY);
+    cluster.getSimulation().runFor(Duration.ofMillis(200));
+
+    assertThat(cluster.runQuery(LIGHT_QUERY + 1, 0).getHandle().takeSnapshot().queuedMillis())
+        .isLessThan(100);
   }
 
   @Test

@@ -39,6 +39,19 @@ class RetryLimitsTest {
   }
 
   @Test
+  void holdsBackAFewLargeRowsUntilTheResultIsComplete() {
+    SimulatedCluster cluster = new SimulatedCluster(1).startNodes(1, 2);
+    RecordedQuery query =
+        cluster.startQuery("SELECT repeat(label, 12000) FROM events WHERE event_id % 4000 = 0", 2);
+    cluster.runUntil(() -> query.getChunkCount() > 0);
+
+    cluster.getProcess("w0").host().crash();
+    cluster.runUntil(query::hasEnded);
+
+    assertThat(query.getRows()).hasSize(5);
+  }
+
+  @Test
   void countsNoLostAttemptTowardCpuLimit() {
     long cpuMillis = 1000;
     long noLimit = QueryLimits.NO_LIMIT;

@@ -7,7 +7,6 @@ import io.sluice.cluster.protocol.AttemptControlMessage;
 import io.sluice.cluster.protocol.AttemptDefinition;
 import io.sluice.cluster.protocol.AttemptUsage;
 import io.sluice.cluster.protocol.ChunkMessage;
-import io.sluice.cluster.protocol.CostClass;
 import io.sluice.cluster.protocol.EndMessage;
 import io.sluice.cluster.protocol.GrantMessage;
 import io.sluice.cluster.protocol.ResultTotals;
@@ -51,6 +50,7 @@ final class Attempt {
   private final QueryRecord record;
   private final Placement placement;
   private final long attemptId;
+  private final boolean streamsResult;
   private final ResultBuffer result;
   private final StallTracker stalls = new StallTracker();
 
@@ -82,14 +82,20 @@ final class Attempt {
       CoordinatorContext context,
       AttemptSupervisor supervisor,
       Placement placement,
+      boolean streamsResult,
       ResultTotals deliveredPrefix) {
     this.context = context;
     this.supervisor = supervisor;
     this.record = supervisor.getRecord();
     this.placement = placement;
+    this.streamsResult = streamsResult;
     this.attemptId = context.allocateId();
     this.result =
-        new ResultBuffer(context.runtime().pool(), supervisor.getResultMemory(), deliveredPrefix);
+        new ResultBuffer(
+            context.runtime().pool(),
+            context.holdBackBudget(),
+            supervisor.getResultMemory(),
+            deliveredPrefix);
     this.usages = new AttemptUsage[placement.shares().size()];
     this.interactiveWork =
         placement.isInteractive() ? supervisor.getCostModel().predictWork(placement) : null;
@@ -125,8 +131,9 @@ final class Attempt {
     return state == State.RUNNING;
   }
 
-  boolean usesHeadroom() {
-    return usesHeadroom;
+  /** Returns whether it holds headroom that it may not keep while it waits for its client. */
+  boolean mustCompleteBeforeDelivery() {
+    return usesHeadroom && !streamsResult;
   }
 
   boolean isQueued() {
@@ -150,8 +157,8 @@ final class Attempt {
 
   void handleGrant(GrantMessage grant) {
     if (state == State.RESERVING) {
-      if (grant.usesHeadroom()) {
-        usesHeadroom = true;
+      usesHeadroom |= grant.usesHeadroom();
+      if (mustCompleteBeforeDelivery()) {
         result.requireFullWindow();
       }
       acquireNextReservation();
@@ -334,7 +341,7 @@ final class Attempt {
           new QueryException(
               SqlState.CONNECTION_FAILURE, "a worker began to drain while the query was queued"),
           true);
-    } else if (usesHeadroom && supervisor.predictCostClass(placement) != CostClass.SHORT) {
+    } else if (usesHeadroom && !supervisor.isPredictedShort(placement)) {
       supervisor.queueAgain(this);
     } else {
       startWorkers();

@@ -236,11 +236,12 @@ final class AttemptSupervisor {
   }
 
   void handleResultProgress(Attempt attempt) {
-    if (committedAttempt == null && !attempt.getResult().mustDeliver()) {
+    boolean awaitsCompletion = attempt.mustCompleteBeforeDelivery();
+    if (committedAttempt == null && attempt.getResult().tryHoldBack(awaitsCompletion)) {
       attempt.sendResultCredit();
       return;
     }
-    if (committedAttempt == null && attempt.usesHeadroom() && !attempt.getResult().isComplete()) {
+    if (committedAttempt == null && awaitsCompletion && !attempt.getResult().isComplete()) {
       // Its client could stop reading, and it would then keep the headroom for minutes.
       hasLargeResult = true;
       handleRefusal(attempt);
@@ -468,7 +469,8 @@ final class AttemptSupervisor {
    * workers would then set it up in vain.
    */
   private void addAttempt(Placement placement) {
-    Attempt attempt = new Attempt(context, this, placement, deliveredTotals);
+    Attempt attempt =
+        new Attempt(context, this, placement, streamsResult(placement), deliveredTotals);
     liveAttempts.add(attempt);
     if (mustQueue || context.backlogs().hasBacklog(getQueueKey(placement))) {
       attempt.beginAttempt(
@@ -492,16 +494,35 @@ final class AttemptSupervisor {
 
   private ResourceDemand computeDemand(Placement placement, int workerIndex) {
     return placement.computeDemand(
-        workerIndex, predictCostClass(placement), retryPolicy.getMemoryFailureCount());
+        workerIndex,
+        predictCostClass(placement),
+        retryPolicy.getMemoryFailureCount(),
+        streamsResult(placement));
   }
 
   private Backlogs.Key getQueueKey(Placement placement) {
     return new Backlogs.Key(query.tenant(), predictCostClass(placement), placement.scansManyRows());
   }
 
-  CostClass predictCostClass(Placement placement) {
-    CostClass costClass = costModel.predictCostClass(placement).raiseToCover(measuredCpuNanos);
+  boolean isPredictedShort(Placement placement) {
+    return predictCpuClass(placement) == CostClass.SHORT;
+  }
+
+  /** An attempt that has lacked memory needs its whole minimum, which the headroom may not give. */
+  private boolean streamsResult(Placement placement) {
+    return hasLargeResult
+        && retryPolicy.getMemoryFailureCount() == 0
+        && isPredictedShort(placement);
+  }
+
+  /** A large result may wait long for memory, so it takes no slot of the short class. */
+  private CostClass predictCostClass(Placement placement) {
+    CostClass costClass = predictCpuClass(placement);
     return hasLargeResult && costClass == CostClass.SHORT ? CostClass.MEDIUM : costClass;
+  }
+
+  private CostClass predictCpuClass(Placement placement) {
+    return costModel.predictCostClass(placement).raiseToCover(measuredCpuNanos);
   }
 
   private void removeAttempt(Attempt attempt) {

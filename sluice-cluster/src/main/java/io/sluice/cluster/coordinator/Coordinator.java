@@ -102,6 +102,7 @@ public final class Coordinator implements QueryService {
             new RetryBudget(),
             new TenantSlots(runtime.eventLoop(), settings.tenants()),
             new Backlogs(runtime.clock()),
+            new HoldBackBudget(runtime.pool()),
             new CoordinatorContext.Counters(new LongAdder(), new LongAdder()),
             attempts,
             new ConcurrentHashMap<>(),

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * begun does not run out of memory. Larger chunks are reserved one by one, and the next is sent
  * only when the client has begun to take the previous one. Until the window has filled or the
  * result has ended, the buffer holds its chunks back, and the attempt can be replaced without the
- * client's notice.
+ * client's notice. Within the {@link HoldBackBudget}, it can hold back further windows.
  */
 final class ResultBuffer {
   private static final int FULL_WINDOW_CHUNKS = AttemptControlMessage.MAX_WINDOW_CREDIT;
@@ -36,7 +36,11 @@ final class ResultBuffer {
 
   private static final int MAX_ORDINARY_CHUNK_BYTES = 2 * ResultEncoder.TARGET_CHUNK_BYTES;
 
+  /** A result of large chunks is held back up to this size, so that a retry can replace it. */
+  private static final int MAX_SMALL_RESULT_BYTES = 2 << 20;
+
   private final MemoryPool pool;
+  private final HoldBackBudget holdBackBudget;
   private final ClientMemory.Account memory;
   private final ArrayDeque<ResultChunk> chunks = new ArrayDeque<>(0);
   private ResultTotals totals;
@@ -53,6 +57,12 @@ final class ResultBuffer {
   private long receivedCost;
   private long takenCost;
 
+  /** The cost of the chunks that are held back outside the window. */
+  private long extensionCost;
+
+  /** What remains of their charge to {@code holdBackBudget}. */
+  private long extensionBytes;
+
   /**
    * The cost of the large chunk that waits in the client's connection, which is not yet returned as
    * credit.
@@ -62,7 +72,12 @@ final class ResultBuffer {
   private long grantedChunkCount = AttemptControlMessage.INITIAL_CREDIT;
   private EndMessage.@Nullable Completed completion;
 
-  ResultBuffer(MemoryPool pool, ClientMemory.Account memory, ResultTotals deliveredPrefix) {
+  ResultBuffer(
+      MemoryPool pool,
+      HoldBackBudget holdBackBudget,
+      ClientMemory.Account memory,
+      ResultTotals deliveredPrefix) {
+    this.holdBackBudget = holdBackBudget;
     this.pool = pool;
     this.memory = memory;
     this.totals = deliveredPrefix;
@@ -123,9 +138,24 @@ final class ResultBuffer {
     return completion != null;
   }
 
-  /** Returns whether the buffer can hold no more back. */
-  boolean mustDeliver() {
-    return completion != null || receivedCost - takenCost >= windowChunkCount;
+  /**
+   * Returns whether the buffer can hold further chunks back, before any is taken. It extends its
+   * window for the large chunks of a small result, and for any number of chunks if {@code
+   * awaitsCompletion}.
+   */
+  boolean tryHoldBack(boolean awaitsCompletion) {
+    boolean isSmall = chunks.size() < windowChunkCount && heldBytes <= MAX_SMALL_RESULT_BYTES;
+    if (completion != null || !(isSmall || awaitsCompletion)) {
+      return false;
+    } else if (receivedCost - extensionCost < windowChunkCount) {
+      return true;
+    } else if (memory.isLimitHalfFree()
+        && holdBackBudget.tryRaiseCharge(extensionBytes, heldBytes)) {
+      extensionBytes = heldBytes;
+      extensionCost = receivedCost;
+      return true;
+    }
+    return false;
   }
 
   /**
@@ -145,6 +175,7 @@ final class ResultBuffer {
   /** Passes the reservation of {@code chunk} to {@code receiver}. */
   void transferBytes(ResultChunk chunk, Runnable receiver) {
     heldBytes -= chunk.measureHeapBytes();
+    reduceExtensionBytes(heldBytes);
     memory.transferBytes(chunk.measureHeapBytes(), receiver);
   }
 
@@ -160,7 +191,7 @@ final class ResultBuffer {
 
   /** Returns the new cumulative credit if half of the window is free, and otherwise 0. */
   long takeCredit() {
-    long credit = takenCost - deferredCost + windowChunkCount;
+    long credit = Math.max(takenCost - deferredCost, extensionCost) + windowChunkCount;
     if (completion != null || credit - grantedChunkCount < Math.max(1, windowChunkCount / 2)) {
       return 0;
     }
@@ -172,11 +203,19 @@ final class ResultBuffer {
     chunks.clear();
     unfinishedChunk = null;
     completion = null;
+    reduceExtensionBytes(0);
     if (heldBytes + windowBytes > 0) {
       memory.addBytes(-heldBytes);
       memory.addMinimumBytes(-windowBytes);
       heldBytes = 0;
       windowBytes = 0;
+    }
+  }
+
+  private void reduceExtensionBytes(long maxBytes) {
+    if (extensionBytes > maxBytes) {
+      holdBackBudget.releaseBytes(extensionBytes - maxBytes);
+      extensionBytes = maxBytes;
     }
   }
 

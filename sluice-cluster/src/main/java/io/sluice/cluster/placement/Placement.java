@@ -82,11 +82,12 @@ public record Placement(
 
   /** Returns what a worker must grant, after {@code memoryFailureCount} attempts lacked memory. */
   public ResourceDemand computeDemand(
-      int workerIndex, CostClass costClass, int memoryFailureCount) {
+      int workerIndex, CostClass costClass, int memoryFailureCount, boolean streamsResult) {
     return new ResourceDemand(
         computeMinimumBytes(workerIndex, memoryFailureCount),
         costClass,
-        Math.ceilDiv(partitionCount, shares.size()));
+        Math.ceilDiv(partitionCount, shares.size()),
+        streamsResult);
   }
 
   /**

@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  * memory. Small and large minimums wait in separate queues and have separate budgets, so that large
  * attempts can neither delay the small ones nor be starved by them. A short attempt that is queued
  * also waits for a share of the pool's headroom, above the limit of the others, and takes whichever
- * comes first. Its coordinator releases that share if the attempt turns out to be heavy.
+ * comes first. Its coordinator releases that share if the attempt turns out to be heavy, or its
+ * result too large to be held back. The latter then waits for a separate, smaller share.
  */
 final class AdmissionControl {
   /** An idle attempt keeps this much of a small minimum beyond what it uses. */
@@ -47,7 +48,10 @@ final class AdmissionControl {
   /** The budget for other minimums of up to this share, which are cut to a small one there. */
   private static final double LARGE_HEADROOM_SHARE = 1.0 / 16;
 
-  /** The share of those budgets for one tenant, whose attempts may become idle. */
+  /** The budget for attempts that stream their results. Each counts as a whole small minimum. */
+  private static final double STREAMING_HEADROOM_SHARE = 2 * LARGE_MINIMUM_SHARE;
+
+  /** The share of those budgets for one tenant. */
   private static final double TENANT_HEADROOM_SHARE = 0.25;
 
   private static final double SMALL_BUDGET_SHARE = 0.6;
@@ -71,14 +75,15 @@ final class AdmissionControl {
   private final FairSemaphore largeMinimums;
   private final FairSemaphore smallHeadroom;
   private final FairSemaphore largeHeadroom;
+  private final FairSemaphore streamingHeadroom;
   private final FairSemaphore tenantSlots;
   private final Waker memoryWaker;
   private final IdleMemory idleMemory;
   private final AtomicLong headroomRequestCount = new AtomicLong();
 
   /**
-   * A tenant that is behind its idle attempts runs one more at a time, so that a session does not
-   * wait for its own cursors.
+   * A tenant that is behind its idle attempts runs one more that can become idle, so that a session
+   * does not wait for its own cursors.
    */
   private final Map<String, FairSemaphore.Request> excessRequests = new ConcurrentHashMap<>();
 
@@ -104,20 +109,16 @@ final class AdmissionControl {
     AttemptReservation(
         String tenant, ResourceDemand demand, long waitedNanos, Consumer<Boolean> grantAction) {
       this.grantAction = grantAction;
-      long bytes = demand.minimumBytes();
+      // A retry raises the minimum, but the attempt cannot use more than its limits.
+      long limitBytes = Math.min(queryLimitBytes, tenants.getMemoryLimit(tenant));
+      long bytes = Math.min(demand.minimumBytes(), limitBytes);
       MemoryRequest ordinary =
-          new MemoryRequest(isLarge(bytes) ? largeMinimums : smallMinimums, tenant, bytes, false);
+          new MemoryRequest(
+              isLarge(bytes) ? largeMinimums : smallMinimums, tenant, bytes, bytes, false);
       memoryRequests =
-          demand.costClass() == CostClass.SHORT && bytes <= computeShare(LARGE_HEADROOM_SHARE)
-              ? List.of(
-                  ordinary,
-                  new MemoryRequest(
-                      isLarge(bytes) || bytes > MAX_SMALL_HEADROOM_BYTES
-                          ? largeHeadroom
-                          : smallHeadroom,
-                      tenant,
-                      Math.min(bytes, computeShare(LARGE_MINIMUM_SHARE)),
-                      true))
+          (demand.costClass() == CostClass.SHORT || demand.streamsResult())
+                  && bytes <= computeShare(LARGE_HEADROOM_SHARE)
+              ? List.of(ordinary, createHeadroomRequest(tenant, bytes, demand.streamsResult()))
               : List.of(ordinary);
       slot =
           executionSlots
@@ -187,6 +188,17 @@ final class AdmissionControl {
       }
     }
 
+    private MemoryRequest createHeadroomRequest(String tenant, long bytes, boolean streamsResult) {
+      long maxBytes = computeShare(LARGE_MINIMUM_SHARE);
+      long minimumBytes = Math.min(bytes, maxBytes);
+      if (streamsResult) {
+        return new MemoryRequest(streamingHeadroom, tenant, maxBytes, minimumBytes, true);
+      }
+      FairSemaphore budget =
+          isLarge(bytes) || bytes > MAX_SMALL_HEADROOM_BYTES ? largeHeadroom : smallHeadroom;
+      return new MemoryRequest(budget, tenant, minimumBytes, minimumBytes, true);
+    }
+
     /** Returns the change of the idle bytes. */
     private synchronized long recordIdleBytes(MemoryRequest memoryRequest, boolean isIdle) {
       QueryMemory memory = memoryRequest.memory;
@@ -209,14 +221,23 @@ final class AdmissionControl {
     }
 
     private final class MemoryRequest extends FairSemaphore.Request {
+      private final long minimumBytes;
       private final boolean usesHeadroom;
+      private final boolean canBecomeIdle;
       private final long requestNumber;
       private volatile @Nullable QueryMemory memory;
 
-      MemoryRequest(FairSemaphore semaphore, String tenant, long bytes, boolean usesHeadroom) {
-        super(semaphore, tenant, bytes);
+      MemoryRequest(
+          FairSemaphore semaphore,
+          String tenant,
+          long budgetBytes,
+          long minimumBytes,
+          boolean usesHeadroom) {
+        super(semaphore, tenant, budgetBytes);
+        this.minimumBytes = minimumBytes;
         this.usesHeadroom = usesHeadroom;
-        this.requestNumber = usesHeadroom ? headroomRequestCount.incrementAndGet() : 0;
+        this.canBecomeIdle = !usesHeadroom || semaphore == streamingHeadroom;
+        this.requestNumber = canBecomeIdle ? 0 : headroomRequestCount.incrementAndGet();
       }
 
       /** The headroom goes to the newest request. The oldest are the likeliest to be heavy. */
@@ -227,12 +248,15 @@ final class AdmissionControl {
 
       @Override
       boolean tryAcquireResource() {
+        if (usesHeadroom && canBecomeIdle && idleMemory.holdsHalfOfPool()) {
+          return false;
+        }
         memory = tryAdmitQuery();
         if (memory == null) {
           pool.addWaiter(memoryWaker);
           memory = tryAdmitQuery();
         }
-        if (memory != null && isBehindIdleAttempts(tenant)) {
+        if (memory != null && !usesHeadroom && isBehindIdleAttempts(tenant)) {
           excessRequests.putIfAbsent(tenant, this);
         }
         return memory != null;
@@ -264,9 +288,14 @@ final class AdmissionControl {
 
       private @Nullable QueryMemory tryAdmitQuery() {
         MemoryQuota quota = findQuota(tenant);
+        // A raised minimum would otherwise add to a limit that the tenant's other attempts fill.
+        long bytes =
+            quota == null
+                ? minimumBytes
+                : Math.min(minimumBytes, Math.max(quota.getFreeBytes(), MAX_SMALL_HEADROOM_BYTES));
         return usesHeadroom
-            ? pool.tryAdmitQueryInHeadroom(amount, queryLimitBytes, quota)
-            : pool.tryAdmitQuery(amount, queryLimitBytes, quota);
+            ? pool.tryAdmitQueryInHeadroom(bytes, queryLimitBytes, quota)
+            : pool.tryAdmitQuery(bytes, queryLimitBytes, quota);
       }
 
       private void closeMemory() {
@@ -284,10 +313,11 @@ final class AdmissionControl {
     pool = runtime.pool();
     idleMemory = new IdleMemory(pool.getCapacityBytes());
     queryLimitBytes = settings.limits().maxMemoryBytes();
-    smallMinimums = createMemorySemaphore(SMALL_BUDGET_SHARE, TENANT_SHARE);
-    largeMinimums = createMemorySemaphore(LARGE_BUDGET_SHARE, TENANT_SHARE);
-    smallHeadroom = createMemorySemaphore(SMALL_HEADROOM_SHARE, TENANT_HEADROOM_SHARE);
-    largeHeadroom = createMemorySemaphore(LARGE_HEADROOM_SHARE, TENANT_HEADROOM_SHARE);
+    smallMinimums = createMemorySemaphore(SMALL_BUDGET_SHARE);
+    largeMinimums = createMemorySemaphore(LARGE_BUDGET_SHARE);
+    smallHeadroom = createHeadroomSemaphore(SMALL_HEADROOM_SHARE);
+    largeHeadroom = createHeadroomSemaphore(LARGE_HEADROOM_SHARE);
+    streamingHeadroom = createHeadroomSemaphore(STREAMING_HEADROOM_SHARE);
     tenantSlots = new FairSemaphore(Long.MAX_VALUE, tenant -> tenants.getConcurrencyLimit(tenant));
     executionSlots =
         new ExecutionSlots(
@@ -360,15 +390,25 @@ final class AdmissionControl {
     smallMinimums.grantWaitingRequests();
     smallHeadroom.grantWaitingRequests();
     largeHeadroom.grantWaitingRequests();
+    streamingHeadroom.grantWaitingRequests();
   }
 
-  private FairSemaphore createMemorySemaphore(double poolShare, double tenantShare) {
-    long tenantBytes = computeShare(poolShare * tenantShare);
+  private FairSemaphore createMemorySemaphore(double poolShare) {
     return new FairSemaphore(
         computeShare(poolShare),
         tenant ->
             isBehindIdleAttempts(tenant) && excessRequests.containsKey(tenant)
                 ? 0
-                : Math.min(tenantBytes, tenants.getMemoryLimit(tenant) / TENANT_LIMIT_DIVISOR));
+                : computeTenantBytes(tenant, poolShare * TENANT_SHARE));
+  }
+
+  private FairSemaphore createHeadroomSemaphore(double poolShare) {
+    return new FairSemaphore(
+        computeShare(poolShare),
+        tenant -> computeTenantBytes(tenant, poolShare * TENANT_HEADROOM_SHARE));
+  }
+
+  private long computeTenantBytes(String tenant, double poolShare) {
+    return Math.min(computeShare(poolShare), tenants.getMemoryLimit(tenant) / TENANT_LIMIT_DIVISOR);
   }
 }

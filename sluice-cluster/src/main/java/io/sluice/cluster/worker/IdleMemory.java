@@ -47,6 +47,11 @@ final class IdleMemory {
     return smallAttemptBytes >= poolBytes * MAX_SMALL_ATTEMPTS_SHARE;
   }
 
+  /** Returns whether attempts of any size hold half of the pool. */
+  synchronized boolean holdsHalfOfPool() {
+    return totalBytes >= poolBytes / 2;
+  }
+
   private long countIfSmall(long bytes) {
     return bytes < poolBytes / SMALL_ATTEMPT_DIVISOR ? bytes : 0;
   }

@@ -16,6 +16,11 @@ public final class MemoryQuota {
     this.limitBytes = limitBytes;
   }
 
+  /** Returns the bytes that no query has reserved; negative if the limit was lowered below them. */
+  public long getFreeBytes() {
+    return limitBytes - usedBytes.get();
+  }
+
   long getLimitBytes() {
     return limitBytes;
   }

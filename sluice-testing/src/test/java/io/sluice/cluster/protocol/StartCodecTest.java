@@ -89,7 +89,11 @@ class StartCodecTest {
     encoder
         .encodeAssignment(
             new Assignment(
-                attempt, 1, new ResourceDemand(4096, CostClass.SHORT, 1), List.of(splits), null),
+                attempt,
+                1,
+                new ResourceDemand(4096, CostClass.SHORT, 1, false),
+                List.of(splits),
+                null),
             false)
         .encode(buffer);
     int byteCount = buffer.readableBytes();
