@@ -19,6 +19,9 @@ public final class RecursionFactory implements OperatorFactory {
   final StepFactory step;
   final boolean readsAllRows;
 
+  /** Whether the step may return rows after an empty anchor. */
+  final boolean hasIndependentRows;
+
   /**
    * Creates the operators of one iteration, whose leaves read the batches that {@code buffers}
    * returns.
@@ -35,11 +38,31 @@ public final class RecursionFactory implements OperatorFactory {
             .anyMatch(part ->
                 part instanceof PlanNode.RecursionRead read
                     && read.inputIndex() == PlanNode.RecursionRead.ALL_ROWS);
+    hasIndependentRows = !requiresPreviousRows(node.step());
   }
 
   @Override
   public Operator createOperator(OperatorContext context) {
     return new RecursionOperator(this, context);
+  }
+
+  /** Returns true only if {@code node} has no rows when the previous iteration has none. */
+  private static boolean requiresPreviousRows(PlanNode node) {
+    return switch (node) {
+      case PlanNode.RecursionRead read -> read.inputIndex() == PlanNode.RecursionRead.PREVIOUS_ROWS;
+      case PlanNode.Aggregate aggregate when aggregate.keyIndexes().isEmpty() -> false;
+      case PlanNode.Unary unary -> requiresPreviousRows(unary.input());
+      case PlanNode.Union union ->
+          union.inputs().stream().allMatch(RecursionFactory::requiresPreviousRows);
+      case PlanNode.Join join -> {
+        boolean isLeftEmpty = requiresPreviousRows(join.left());
+        boolean isRightEmpty = requiresPreviousRows(join.right());
+        yield (isLeftEmpty || isRightEmpty)
+            && (isLeftEmpty || !join.type().keepsUnmatchedLeftRows())
+            && (isRightEmpty || !join.type().keepsUnmatchedRightRows());
+      }
+      default -> false;
+    };
   }
 
   private static StepFactory compileStep(

@@ -28,8 +28,8 @@ final class RecursionOperator implements Operator {
   /** The batches of {@code previousRows} that {@code allRows} still lacks. */
   private Iterator<Batch> uncopiedBatches = Collections.emptyIterator();
 
-  /** The step runs once even after an empty anchor, because it may have rows of its own. */
-  private boolean hasStartedStep;
+  /** A step that may have rows of its own runs once even after an empty anchor. */
+  private boolean needsFirstStep;
 
   private int inputIndex;
   private @Nullable Operator step;
@@ -39,6 +39,7 @@ final class RecursionOperator implements Operator {
   RecursionOperator(RecursionFactory recursion, OperatorContext context) {
     this.recursion = recursion;
     this.context = context;
+    this.needsFirstStep = recursion.hasIndependentRows;
     List<List<DataType>> types = recursion.inputTypes;
     types
         .subList(0, types.size() - 1)
@@ -62,10 +63,10 @@ final class RecursionOperator implements Operator {
     }
     if (uncopiedBatches.hasNext()) {
       allRows.appendBatch(uncopiedBatches.next());
-    } else if (hasStartedStep && previousRows.listBatches().isEmpty()) {
+    } else if (!needsFirstStep && previousRows.listBatches().isEmpty()) {
       return OperatorStatus.FINISHED;
     } else {
-      hasStartedStep = true;
+      needsFirstStep = false;
       step = recursion.step.createStep(context, this::listBatches);
     }
     return OperatorStatus.IN_PROGRESS;
