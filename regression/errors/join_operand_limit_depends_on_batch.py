@@ -9,8 +9,15 @@ import pyarrow.parquet as pq
 from harness import IS_CONTROL, Cluster, create_temp_directory, run_check
 
 ROW_COUNT = 3000
-OPERAND = f"length(repeat(a.id::text, {6 if IS_CONTROL else 60_000})) % 3"
-CONDITIONS = [f"b.id BETWEEN a.id AND a.id + {OPERAND}", f"b.id = a.id OR b.id = a.id + {OPERAND}"]
+REPEAT_COUNT = 6 if IS_CONTROL else 60_000
+OPERAND = f"length(repeat(a.id::text, {REPEAT_COUNT})) % 3"
+KEY = f"repeat(({{}}.id + 1000)::text, {REPEAT_COUNT})"
+CONDITIONS = [
+    f"b.id BETWEEN a.id AND a.id + {OPERAND}",
+    f"b.id = a.id OR b.id = a.id + {OPERAND}",
+    f"b.id BETWEEN a.id + {OPERAND} AND a.id AND a.id <= b.id + {OPERAND.replace('a.id', 'b.id')}",
+    f"b.id = -a.id - 1 OR {KEY.format('a')} = {KEY.format('b')}",
+]
 
 
 def find_violations() -> list[str]:

@@ -217,7 +217,8 @@ public final class EvaluationContext implements CallBudget {
     }
   }
 
-  void discardEvaluators() {
+  /** Invalidates all evaluators, and lets new ones use their memory. */
+  public void discardEvaluators() {
     isSuspended = false;
     buffers.clear();
     bufferBytes = 0;

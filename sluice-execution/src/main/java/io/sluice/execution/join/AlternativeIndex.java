@@ -4,14 +4,12 @@ import static io.sluice.execution.join.AlternativeHasher.NO_HASH;
 import static io.sluice.execution.join.WordIndex.NO_ROW;
 
 import io.sluice.columnar.Batch;
-import io.sluice.columnar.ColumnVector;
 import io.sluice.execution.operator.QueryContext;
 import io.sluice.execution.rows.ReadableColumn;
 import io.sluice.execution.state.PagedInts;
 import io.sluice.execution.state.StateArena;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntFunction;
 
 /**
  * The index of a join such as {@code a = b OR c = d}: one hash table for each {@link
@@ -36,10 +34,10 @@ final class AlternativeIndex implements JoinIndex {
       HashChains chains = new HashChains(alternative);
       AlternativeHasher hasher =
           new AlternativeHasher(alternative.right(), query, table.getArena());
-      schedule.addSerialPhase(
+      schedule.addResumablePhase(
           table.getRowCount(),
           table.getStepRowCount(),
-          (start, end) -> chains.hashRows(hasher, start, end));
+          (start, end) -> chains.tryHashRows(hasher, start, end));
     }
     schedule.addAction(() -> tables.forEach(chains -> chains.scheduleLinks(schedule)));
   }
@@ -89,15 +87,12 @@ final class AlternativeIndex implements JoinIndex {
           : new UnmatchedRowCursor(nextRows, table.getMatchedRows(), arena);
     }
 
-    void hashRows(AlternativeHasher hasher, int start, int end) {
-      int[] rows = new int[end - start];
+    boolean tryHashRows(AlternativeHasher hasher, int start, int end) {
+      if (!hasher.tryEvaluateRows(index -> RightColumns.gatherColumn(getColumn(index - join.leftTypes.size()), start, end), end - start)) {
+        return false;
+      }
       int[] rowHashes = new int[end - start];
-      IntFunction<ColumnVector> columns =
-          index ->
-              new RightColumns(getColumn(index - join.leftTypes.size()))
-                  .gatherRange(start, end, rows)
-                  .getColumn(0);
-      if (hasher.hashRows(columns, end - start, rowHashes)) {
+      if (hasher.writeHashes(end - start, rowHashes)) {
         if (endRow == 0) {
           tables.add(this);
         }
@@ -105,6 +100,7 @@ final class AlternativeIndex implements JoinIndex {
         hashes.ensureLength(end);
         hashes.writeRange(start, end - start, rowHashes);
       }
+      return true;
     }
 
     void scheduleLinks(BuildSchedule schedule) {
@@ -133,6 +129,7 @@ final class AlternativeIndex implements JoinIndex {
     private int[] firstRows = {};
     private int leftRowCount;
     private int tableIndex;
+    private int hasherIndex;
 
     AlternativeCursor(QueryContext query, StateArena arena) {
       this.arena = arena;
@@ -143,13 +140,24 @@ final class AlternativeIndex implements JoinIndex {
       this.cursors = tables.stream().map(chains -> chains.createCursor(arena)).toList();
     }
 
+    @Override
+    public boolean tryEvaluateOperands(Batch left) {
+      for (; hasherIndex < hashers.size(); hasherIndex++) {
+        if (!hashers.get(hasherIndex).tryEvaluateRows(left::getColumn, left.getRowCount())) {
+          return false;
+        }
+      }
+      hasherIndex = 0;
+      return true;
+    }
+
     /** A left row has several chains, so {@link #startChains} finds their first rows. */
     @Override
     public void findFirstRows(Batch left, int[] unusedRows) {
       leftRowCount = left.getRowCount();
       for (int index = 0; index < leftHashes.length; index++) {
         leftHashes[index] = arena.ensureBuffer(leftHashes[index], leftRowCount);
-        hashers.get(index).hashRows(left::getColumn, leftRowCount, leftHashes[index]);
+        hashers.get(index).writeHashes(leftRowCount, leftHashes[index]);
       }
     }
 

@@ -1,5 +1,6 @@
 package io.sluice.execution.join;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.execution.operator.OperatorContext;
 import io.sluice.execution.operator.OperatorStatus;
@@ -34,6 +35,12 @@ final class BuildSchedule {
     void runRange(int start, int end);
   }
 
+  /** One step of the work on the items in {@code [start, end)}; returns whether it is complete. */
+  @FunctionalInterface
+  interface ResumableTask {
+    boolean tryRunRange(int start, int end);
+  }
+
   private sealed interface Phase {}
 
   private record RangePhase(int itemCount, int stepSize, boolean parallel, RangeTask task)
@@ -57,6 +64,22 @@ final class BuildSchedule {
   synchronized void addSerialPhase(int itemCount, int stepSize, RangeTask task) {
     if (itemCount > 0) {
       phases.add(new RangePhase(itemCount, stepSize, false, task));
+    }
+  }
+
+  /**
+   * Like {@link #addSerialPhase}, and repeats {@code task} for each range until it returns true.
+   */
+  void addResumablePhase(int itemCount, int stepSize, ResumableTask task) {
+    if (itemCount > 0) {
+      AtomicInteger position = new AtomicInteger();
+      addLoopPhase(() -> {
+        int end = Math.min(position.get() + stepSize, itemCount);
+        if (task.tryRunRange(position.get(), end)) {
+          position.set(end);
+        }
+        return position.get() == itemCount;
+      });
     }
   }
 

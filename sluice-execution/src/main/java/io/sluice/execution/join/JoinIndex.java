@@ -10,6 +10,14 @@ sealed interface JoinIndex permits KeyIndex, AlternativeIndex, RangeIndex {
   /** The lookups of one instance. */
   interface Finder {
     /**
+     * Does one step of the evaluation that {@link #findFirstRows} needs for {@code left}, and
+     * returns whether it is complete.
+     */
+    default boolean tryEvaluateOperands(Batch left) {
+      return true;
+    }
+
+    /**
      * Writes the first row of each left row's chain, or {@link WordIndex#NO_ROW} if it is empty.
      * Unless {@link #hasKeyCollisions}, all rows of that chain have the left row's keys.
      */

@@ -147,6 +147,9 @@ final class Prober implements Operator {
   }
 
   private int probeBatch() {
+    if (!finder.tryEvaluateOperands(left)) {
+      return 0;
+    }
     int rowCount = left.getRowCount();
     matches = arena.ensureBuffer(matches, rowCount);
     finder.findFirstRows(left, matches);

@@ -1,5 +1,8 @@
 package io.sluice.execution.join;
 
+import java.util.ArrayList;
+import java.util.function.IntFunction;
+import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Int64Vector;
@@ -37,7 +40,7 @@ final class RangeIndex implements JoinIndex {
   private final PagedInts nextRows;
   private final RowStore rightValues;
   private final PagedLongs[] envelopes;
-  private final OperandEvaluator[] rightEvaluators;
+  private final BoundOperands rightOperands;
   private @Nullable RowSorter sorter;
 
   /** Creates the index of {@code table}, which is complete once {@code schedule} has run. */
@@ -50,15 +53,10 @@ final class RangeIndex implements JoinIndex {
     this.rightValues = new RowStore(types, table.getArena());
     this.envelopes = new PagedLongs[bounds.size()];
     Arrays.setAll(envelopes, _ -> new PagedLongs(table.getArena(), 0));
-    this.rightEvaluators =
-        bounds.stream()
-            .map(bound ->
-                new OperandEvaluator(
-                    bound.right(), bound.getPassingValue(true), query, table.getArena()))
-            .toArray(OperandEvaluator[]::new);
+    this.rightOperands = new BoundOperands(true, query, table.getArena());
     if (!bounds.isEmpty()) {
-      schedule.addSerialPhase(
-          rowCount, table.getStepRowCount(), (start, end) -> appendValues(join, start, end));
+      schedule.addResumablePhase(
+          rowCount, table.getStepRowCount(), (start, end) -> tryAppendValues(join, start, end));
       schedule.addLoopPhase(() -> sortRows(types));
       schedule.addSerialPhase(rowCount, Batch.MAX_ROW_COUNT, this::extendEnvelopes);
       schedule.addSerialPhase(
@@ -99,22 +97,20 @@ final class RangeIndex implements JoinIndex {
     return false;
   }
 
-  private void appendValues(JoinFactory join, int start, int end) {
+  private boolean tryAppendValues(JoinFactory join, int start, int end) {
+    IntFunction<ColumnVector> columns =
+        index -> RightColumns.gatherColumn(getColumn(index - join.leftTypes.size()), start, end);
+    if (!rightOperands.tryEvaluateRows(columns, end - start)) {
+      return false;
+    }
     Batch values = new Batch(bounds.size());
     for (int index = 0; index < bounds.size(); index++) {
-      JoinExpression right = bounds.get(index).right();
-      int[] columnIndexes =
-          Arrays.stream(right.columnIndexes())
-              .map(column -> column - join.leftTypes.size())
-              .toArray();
-      Batch columns =
-          new RightColumns(table.getColumns(columnIndexes))
-              .gatherRange(start, end, new int[end - start]);
-      values.setColumn(index, rightEvaluators[index].evaluateRows(columns));
+      values.setColumn(index, rightOperands.getValues(index));
       envelopes[index].ensureLength(end);
     }
     values.setRowCount(end - start);
     rightValues.appendBatch(values);
+    return true;
   }
 
   /** Does one step of the sort, and returns whether it is complete. */
@@ -188,23 +184,49 @@ final class RangeIndex implements JoinIndex {
     }
   }
 
+  /** The left or the right operands of all bounds. */
+  private final class BoundOperands {
+    private final List<OperandEvaluator> evaluators = new ArrayList<>();
+    private int nextIndex;
+
+    BoundOperands(boolean isRight, QueryContext query, StateArena arena) {
+      for (RangeBound bound : bounds) {
+        JoinExpression operand = isRight ? bound.right() : bound.left();
+        evaluators.add(new OperandEvaluator(operand, bound.getPassingValue(isRight), query, arena));
+      }
+    }
+
+    /** See {@link OperandEvaluator#tryEvaluateRows}. */
+    boolean tryEvaluateRows(IntFunction<ColumnVector> columns, int count) {
+      for (; nextIndex < evaluators.size(); nextIndex++) {
+        if (!evaluators.get(nextIndex).tryEvaluateRows(columns, count)) {
+          return false;
+        }
+      }
+      nextIndex = 0;
+      return true;
+    }
+
+    Int64Vector getValues(int boundIndex) {
+      return evaluators.get(boundIndex).getValues();
+    }
+  }
+
   private final class SectionFinder implements Finder {
     private final StateArena arena;
-    private final OperandEvaluator[] evaluators = new OperandEvaluator[bounds.size()];
+    private final BoundOperands operands;
     private int[] ends = {};
     private int[] positions = {};
     private long[] searchedValues = {};
 
     SectionFinder(QueryContext query, StateArena arena) {
       this.arena = arena;
-      Arrays.setAll(
-          evaluators,
-          index ->
-              new OperandEvaluator(
-                  bounds.get(index).left(),
-                  bounds.get(index).getPassingValue(false),
-                  query,
-                  arena));
+      this.operands = new BoundOperands(false, query, arena);
+    }
+
+    @Override
+    public boolean tryEvaluateOperands(Batch left) {
+      return rowCount == 0 || operands.tryEvaluateRows(left::getColumn, left.getRowCount());
     }
 
     @Override
@@ -213,7 +235,7 @@ final class RangeIndex implements JoinIndex {
       ends = arena.ensureBuffer(ends, leftCount);
       Arrays.fill(firstRows, 0, leftCount, 0);
       Arrays.fill(ends, 0, leftCount, rowCount);
-      for (int index = 0; index < evaluators.length && rowCount > 0; index++) {
+      for (int index = 0; index < bounds.size() && rowCount > 0; index++) {
         narrowSections(index, left, firstRows);
       }
       for (int row = 0; row < leftCount; row++) {
@@ -228,8 +250,7 @@ final class RangeIndex implements JoinIndex {
 
     private void narrowSections(int index, Batch left, int[] starts) {
       RangeBound bound = bounds.get(index);
-      Batch columns = bound.left().createInput(left::getColumn, left.getRowCount());
-      Int64Vector values = (Int64Vector) evaluators[index].evaluateFlat(columns);
+      Int64Vector values = operands.getValues(index);
       int count = left.getRowCount();
       positions = arena.ensureBuffer(positions, count);
       searchedValues = arena.ensureBuffer(searchedValues, count);

@@ -33,6 +33,11 @@ final class RightColumns {
     return batch;
   }
 
+  /** Returns the rows in {@code [start, end)} of {@code column} in a new vector. */
+  static ColumnVector gatherColumn(ReadableColumn column, int start, int end) {
+    return new RightColumns(column).gatherRange(start, end, new int[end - start]).getColumn(0);
+  }
+
   /** Like {@link #gatherRows} for the rows in {@code [start, end)}, listed in {@code buffer}. */
   Batch gatherRange(int start, int end, int[] buffer) {
     RowKernels.fillAscending(start, end - start, buffer);
