@@ -11,12 +11,6 @@ public final class DecimalTypes {
   /** The sum of 10^14 values of this precision has at most 38 digits. */
   public static final int MAX_SUMMED_PRECISION = 24;
 
-  /**
-   * Up to this scale, a result keeps its fixed scale even if it could exceed 38 digits. It then has
-   * at least 28 integer digits, and overflow is a run-time error.
-   */
-  private static final int MAX_CHECKED_SCALE = 10;
-
   private DecimalTypes() {}
 
   /** Returns the narrowest decimal type that holds the values of {@code type}. */
@@ -50,7 +44,7 @@ public final class DecimalTypes {
 
   public static DataType getSumType(DataType left, DataType right) {
     return haveFixedScales(left, right)
-        ? createResultType(
+        ? createExactType(
             Math.max(getIntegerDigits(left), getIntegerDigits(right)) + 1,
             Math.max(left.scale(), right.scale()))
         : DataType.NUMERIC;
@@ -58,7 +52,7 @@ public final class DecimalTypes {
 
   public static DataType getProductType(DataType left, DataType right) {
     return haveFixedScales(left, right)
-        ? createResultType(
+        ? createExactType(
             getIntegerDigits(left) + getIntegerDigits(right), left.scale() + right.scale())
         : DataType.NUMERIC;
   }
@@ -82,15 +76,6 @@ public final class DecimalTypes {
     return integerDigits + scale <= DataType.MAX_DECIMAL_PRECISION
         ? DataType.createDecimal((int) Math.max(integerDigits + scale, 1), scale)
         : DataType.NUMERIC;
-  }
-
-  /** Creates the type of results that have {@code scale} and at most {@code integerDigits}. */
-  public static DataType createResultType(int integerDigits, int scale) {
-    return createExactType(
-        scale <= MAX_CHECKED_SCALE
-            ? Math.min(integerDigits, DataType.MAX_DECIMAL_PRECISION - scale)
-            : integerDigits,
-        scale);
   }
 
   private static boolean haveFixedScales(DataType left, DataType right) {

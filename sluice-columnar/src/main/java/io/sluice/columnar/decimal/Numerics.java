@@ -19,6 +19,9 @@ public final class Numerics {
 
   private static final int HEADER_BYTES = 2;
 
+  /** An encoding of at most this length has an unscaled value of 64 bits. */
+  public static final int MAX_NARROW_BYTES = HEADER_BYTES + Long.BYTES;
+
   /** Sign extension to this density keeps the size of a text proportional to its encoding's. */
   private static final int MAX_FRACTION_DIGITS_PER_BYTE = 4;
 
@@ -100,16 +103,25 @@ public final class Numerics {
 
   /** Decodes {@code data[start, end)}. */
   public static BigDecimal decodeNumber(byte[] data, int start, int end) {
-    int scale = (data[start] & 0xFF) << Byte.SIZE | (data[start + 1] & 0xFF);
+    int scale = decodeScale(data, start);
     int first = start + HEADER_BYTES;
-    if (end - first > Long.BYTES) {
-      return new BigDecimal(new BigInteger(data, first, end - first), scale);
-    }
+    return end - start > MAX_NARROW_BYTES
+        ? new BigDecimal(new BigInteger(data, first, end - first), scale)
+        : BigDecimal.valueOf(decodeUnscaled(data, start, end), scale);
+  }
+
+  public static int decodeScale(byte[] data, int start) {
+    return (data[start] & 0xFF) << Byte.SIZE | (data[start + 1] & 0xFF);
+  }
+
+  /** Decodes the unscaled value of an encoding of at most {@link #MAX_NARROW_BYTES}. */
+  public static long decodeUnscaled(byte[] data, int start, int end) {
+    int first = start + HEADER_BYTES;
     long unscaled = data[first];
     for (int index = first + 1; index < end; index++) {
       unscaled = unscaled << Byte.SIZE | (data[index] & 0xFF);
     }
-    return BigDecimal.valueOf(unscaled, scale);
+    return unscaled;
   }
 
   /** Compares the values in {@code left[leftStart, leftEnd)} and in the like range of the right. */

@@ -208,7 +208,7 @@ public final class Invocation {
   }
 
   /** Returns the flags of the rows that are NULL by strictness, or null if there are none. */
-  boolean @Nullable [] findNullRows() {
+  public boolean @Nullable [] findNullRows() {
     boolean[] merged = null;
     for (FlatVector argument : arguments) {
       if (strict && argument.mayHaveNulls()) {

@@ -1,5 +1,9 @@
 package io.sluice.function.number;
 
+import io.sluice.columnar.FlatVector;
+import io.sluice.function.kernel.Invocation;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.decimal.DecimalTypes;
 import io.sluice.columnar.decimal.MutableInt128;
@@ -78,18 +82,18 @@ public final class ArithmeticFunctions {
     registry.addKernel(
         "+" + binary,
         sumTyper,
-        () -> createDecimalKernel(call -> DecimalArithmetic.addRows(call, 1), BigDecimal::add));
+        () -> createDecimalKernel(call -> DecimalArithmetic.addRows(call, 1), call -> DecimalArithmetic.tryAddNumerics(call, 1), BigDecimal::add));
     registry.addKernel(
         "-" + binary,
         sumTyper,
         () ->
-            createDecimalKernel(call -> DecimalArithmetic.addRows(call, -1), BigDecimal::subtract));
+            createDecimalKernel(call -> DecimalArithmetic.addRows(call, -1), call -> DecimalArithmetic.tryAddNumerics(call, -1), BigDecimal::subtract));
     registry.addKernel(
         "*" + binary,
         (types, _) -> DecimalTypes.getProductType(types.get(0), types.get(1)),
         () ->
             createDecimalKernel(
-                DecimalArithmetic::multiplyRows, ArithmeticFunctions::multiplyNumbers));
+                DecimalArithmetic::multiplyRows, DecimalArithmetic::tryMultiplyNumerics, ArithmeticFunctions::multiplyNumbers));
     registry.addRowFunction("/" + binary, row -> row.returnDecimal(computeQuotient(row)));
     registry.addRowFunction(
         "%; mod" + binary,
@@ -108,13 +112,17 @@ public final class ArithmeticFunctions {
 
   /** Creates a kernel that is {@code fixedScaleKernel} unless the result type has no scale. */
   private static Kernel createDecimalKernel(
-      Kernel fixedScaleKernel, BinaryOperator<BigDecimal> operator) {
+      Kernel fixedScaleKernel, Function<Invocation, @Nullable FlatVector> narrowKernel, BinaryOperator<BigDecimal> operator) {
     Kernel numericKernel =
         new RowKernel(
             row -> row.returnDecimal(operator.apply(row.getDecimal(0), row.getDecimal(1))));
-    return call ->
-        (call.getResultType().kind() == TypeKind.NUMERIC ? numericKernel : fixedScaleKernel)
-            .computeRows(call);
+    return call -> {
+      if (call.getResultType().kind() != TypeKind.NUMERIC) {
+        return fixedScaleKernel.computeRows(call);
+      }
+      FlatVector result = narrowKernel.apply(call);
+      return result != null ? result : numericKernel.computeRows(call);
+    };
   }
 
   private static BigDecimal multiplyNumbers(BigDecimal left, BigDecimal right) {

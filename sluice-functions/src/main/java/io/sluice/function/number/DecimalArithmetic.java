@@ -1,5 +1,9 @@
 package io.sluice.function.number;
 
+import io.sluice.columnar.BytesVector;
+import io.sluice.columnar.TypeKind;
+import io.sluice.columnar.decimal.Numerics;
+import java.util.function.LongBinaryOperator;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int128Vector;
@@ -70,6 +74,58 @@ public final class DecimalArithmetic {
         call,
         (left, right) -> left.multiply(right.getHigh(), right.getLow()),
         BigDecimal::multiply);
+  }
+
+  /** Like {@link #addRows} for a result without a fixed scale; see {@link #tryEncodeRows}. */
+  static @Nullable FlatVector tryAddNumerics(Invocation call, int sign) {
+    int scale = Math.max(call.getType(0).scale(), call.getType(1).scale());
+    if (scale > MAX_FACTOR_DIGITS) {
+      return null;
+    }
+    long leftFactor = Decimals.getPowerOfTen(scale - call.getType(0).scale());
+    long rightFactor = sign * Decimals.getPowerOfTen(scale - call.getType(1).scale());
+    return tryEncodeRows(
+        call,
+        scale,
+        (left, right) ->
+            Math.addExact(
+                Math.multiplyExact(left, leftFactor), Math.multiplyExact(right, rightFactor)));
+  }
+
+  /** Like {@link #multiplyRows} for a result without a fixed scale; see {@link #tryEncodeRows}. */
+  static @Nullable FlatVector tryMultiplyNumerics(Invocation call) {
+    return tryEncodeRows(
+        call, call.getType(0).scale() + call.getType(1).scale(), Math::multiplyExact);
+  }
+
+  /**
+   * Computes results whose types allow more than 38 digits. Returns null unless both arguments have
+   * fixed scales, and all values and results fit in 64 bits.
+   */
+  private static @Nullable FlatVector tryEncodeRows(
+      Invocation call, int scale, LongBinaryOperator exactOperator) {
+    if (call.getType(0).kind() != TypeKind.DECIMAL || call.getType(1).kind() != TypeKind.DECIMAL) {
+      return null;
+    }
+    long[] left = findNarrowValues(call, 0);
+    long[] right = findNarrowValues(call, 1);
+    if (left == null || right == null) {
+      return null;
+    }
+    BytesVector result = (BytesVector) call.startAppendedResult();
+    boolean[] nulls = call.findNullRows();
+    try {
+      for (int row = 0, count = call.getRowCount(); row < count; row++) {
+        if (nulls != null && nulls[row]) {
+          result.appendNull();
+        } else {
+          Numerics.appendUnscaled(exactOperator.applyAsLong(left[row], right[row]), scale, result);
+        }
+      }
+      return result;
+    } catch (ArithmeticException _) {
+      return null;
+    }
   }
 
   /** Multiplies by a power of ten, rounding if it is negative. Returns false on overflow. */

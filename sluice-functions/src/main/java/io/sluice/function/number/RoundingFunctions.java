@@ -38,6 +38,9 @@ public final class RoundingFunctions {
   /** The power of ten that adds zeros, and the products from which it is computed. */
   private static final int BYTES_PER_ADDED_DIGIT = 16;
 
+  /** A double that is rounded to at most this many digits has a fixed scale, and may overflow. */
+  private static final int MAX_FIXED_DOUBLE_SCALE = 10;
+
   private RoundingFunctions() {}
 
   /**
@@ -94,12 +97,12 @@ public final class RoundingFunctions {
       return DataType.NUMERIC;
     }
     int scale = Math.clamp(count, 0, Numerics.MAX_DIGIT_COUNT);
-    if (types.getFirst().isFloatingPoint()) {
-      return DecimalTypes.createResultType(DataType.MAX_DECIMAL_PRECISION, scale);
+    if (types.getFirst().isFloatingPoint() && scale <= MAX_FIXED_DOUBLE_SCALE) {
+      return DataType.createDecimal(DataType.MAX_DECIMAL_PRECISION, scale);
     }
     return source.kind() == TypeKind.NUMERIC
         ? source
-        : DecimalTypes.createResultType(DecimalTypes.getIntegerDigits(source) + 1, scale);
+        : DecimalTypes.createExactType(DecimalTypes.getIntegerDigits(source) + 1, scale);
   }
 
   /**

@@ -35,6 +35,11 @@ public final class NumericAccumulator extends Accumulator {
   /** For each group, the reserved bytes of each of its sums. */
   private final GroupWords reservedBytes;
 
+  /** For each group, an unscaled part of its first sum, and the scale of that part. */
+  private final GroupWords subtotals;
+
+  private final GroupWords subtotalScales;
+
   private long maxReservedBytes;
 
   public NumericAccumulator(AggregateFunction function, StateArena arena) {
@@ -43,6 +48,8 @@ public final class NumericAccumulator extends Accumulator {
     this.hasSquares = function.getFamily() == AggregateFunction.Family.UNIVARIATE;
     this.counts = new CountAccumulator(arena);
     this.reservedBytes = new GroupWords(arena, 0);
+    this.subtotals = new GroupWords(arena, 0);
+    this.subtotalScales = new GroupWords(arena, 0);
     sums.add(new PagedObjects<>(arena));
     if (hasSquares) {
       sums.add(new PagedObjects<>(arena));
@@ -72,11 +79,15 @@ public final class NumericAccumulator extends Accumulator {
   public void ensureGroupCount(int groupCount) {
     counts.ensureGroupCount(groupCount);
     reservedBytes.ensureLength(groupCount);
+    subtotals.ensureLength(groupCount);
+    subtotalScales.ensureLength(groupCount);
   }
 
   @Override
   public void clearGroups(int groupCount) {
     counts.clearGroups(groupCount);
+    subtotals.resetPrefix(groupCount);
+    subtotalScales.resetPrefix(groupCount);
     for (int group = 0; maxReservedBytes > 0 && group < groupCount; group++) {
       if (sums.getFirst().getElement(group) != null) {
         arena.reserveBytes(-sums.size() * reservedBytes.getLong(group));
@@ -95,6 +106,9 @@ public final class NumericAccumulator extends Accumulator {
     int[] indexes = VectorRows.getIndexes(inputs[0]);
     int[] ids = groups.getGroupIds();
     for (int row = 0; row < groups.getRowCount(); row++) {
+      if (!hasSquares && tryAddToSubtotal(ids[row], values, indexes[row])) {
+        continue;
+      }
       reserveSums(ids[row], sums.size() * values.getLength(indexes[row]));
       BigDecimal value = Numerics.decodeRow(values, indexes[row]);
       addTerm(0, ids[row], value);
@@ -173,10 +187,42 @@ public final class NumericAccumulator extends Accumulator {
   }
 
   private void addTerm(int sumIndex, int group, BigDecimal term) {
-    sums.get(sumIndex).setElement(group, getSum(sumIndex, group).add(term));
+    BigDecimal sum = sums.get(sumIndex).getElement(group);
+    sums.get(sumIndex).setElement(group, sum == null ? term : sum.add(term));
+  }
+
+  /** Adds a value of 64 bits without an allocation, unless it changes the scale or overflows. */
+  private boolean tryAddToSubtotal(int group, BytesVector values, int row) {
+    int start = values.getOffset(row);
+    int end = values.getOffset(row + 1);
+    if (end - start > Numerics.MAX_NARROW_BYTES) {
+      return false;
+    }
+    int scale = Numerics.decodeScale(values.getData(), start);
+    long subtotal = subtotals.getLong(group);
+    long subtotalScale = subtotalScales.getLong(group);
+    long term = Numerics.decodeUnscaled(values.getData(), start, end);
+    long total = subtotal + term;
+    boolean overflows = ((subtotal ^ total) & (term ^ total)) < 0;
+    if (scale < subtotalScale) {
+      // The subtotal already gives the sum a greater scale.
+      return term == 0;
+    }
+    if (overflows || (scale > subtotalScale && subtotal != 0)) {
+      reserveSums(group, Numerics.MAX_NARROW_BYTES);
+      addTerm(0, group, BigDecimal.valueOf(subtotal, (int) subtotalScale));
+      total = term;
+    }
+    subtotals.setLong(group, total);
+    subtotalScales.setLong(group, scale);
+    return true;
   }
 
   private BigDecimal getSum(int sumIndex, int group) {
-    return Objects.requireNonNullElse(sums.get(sumIndex).getElement(group), BigDecimal.ZERO);
+    BigDecimal sum =
+        Objects.requireNonNullElse(sums.get(sumIndex).getElement(group), BigDecimal.ZERO);
+    return sumIndex > 0
+        ? sum
+        : sum.add(BigDecimal.valueOf(subtotals.getLong(group), (int) subtotalScales.getLong(group)));
   }
 }
