@@ -13,9 +13,9 @@ outer join, or with the division in a recursive `WITH` query or a nondeterminist
 | Case | Why it is open |
 |---|---|
 | Outer join | A guard [gave wrong answers](bug-left-join-redraws-volatile-input.md) and [cross products](bug-left-join-alternative-is-quadratic.md). |
-| A row that a join or a limit removes, below a further condition | Exact outer values [made joins quadratic](bug-exact-domain-blocks-join-condition.md). |
+| A row that a join removes, below a further condition | Exact outer values [made joins quadratic](bug-exact-domain-blocks-join-condition.md). |
 | Volatile subquery | A guard [drew it again for each row](bug-guarded-subquery-is-redrawn.md). |
-| Outer query without rows | A flag on every subquery with a cast would evaluate every outer query twice. Rejected by reasoning, not built. |
+| Outer query without rows | A flag on every subquery with a cast would evaluate every outer query twice. Rejected by reasoning, not built. Only [a final ratio](bug-ratio-subquery-fails-without-rows.md) is fixed. |
 | Recursion | A flag makes it correlated, which decorrelation refuses for `UNION` and most steps. Rejected by reasoning, not built. |
 
 **Test.** `regression/errors/unneeded_subquery_fails.py`, which is expected to fail.

@@ -76,7 +76,7 @@ final class SubqueryGuard {
         Iterator<LogicalPlan> replacements = inputs.iterator();
         yield PlanRewriter.mapInputs(guarded, _ -> replacements.next());
       }
-      case LogicalPlan.Aggregate aggregate -> guardAggregate(aggregate);
+      case LogicalPlan.Aggregate _, LogicalPlan.Window _ -> guardAggregate(node);
       case LogicalPlan.TableFunction function ->
           new LogicalPlan.TableFunction(
               function.input(),
@@ -88,8 +88,8 @@ final class SubqueryGuard {
     };
   }
 
-  /** An aggregate that can fail gets no rows without the flag. */
-  LogicalPlan guardAggregate(LogicalPlan.Aggregate aggregate) {
+  /** An aggregation or a window that can fail gets no rows without the flag. */
+  LogicalPlan guardAggregate(LogicalPlan aggregate) {
     return PartialCalls.hasPartialCall(aggregate)
             && (Plans.isCorrelated(aggregate) || !Plans.isVolatile(aggregate))
         ? PlanRewriter.mapInputs(aggregate, input -> new LogicalPlan.Filter(input, createFlag()))

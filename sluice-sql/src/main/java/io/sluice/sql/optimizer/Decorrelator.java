@@ -164,7 +164,7 @@ final class Decorrelator {
     return switch (join.kind()) {
       case SCALAR ->
           Plans.hasExactlyOneRow(right) && findGuard(join).equals(Expressions.TRUE)
-              ? joinLateral(left, right)
+              ? joinSingleRow(left, right)
               : joinGuarded(JoinType.SINGLE, join, right);
       case EXISTS -> joinGuarded(JoinType.MARK, join, removeUnobservable(right));
       case ANY -> joinAny(left, right, join.condition(), Objects.requireNonNull(join.mark()));
@@ -242,6 +242,28 @@ final class Decorrelator {
         type, pushdown.getOuterInput(), result.plan(), combineConjuncts(conjuncts), join.mark());
   }
 
+  /**
+   * Computes a ratio of aggregates above the join, so that it cannot fail if {@code left} has no
+   * rows. Below a condition it stays in {@code right}, where it may become a key or a bound.
+   */
+  private LogicalPlan joinSingleRow(LogicalPlan left, LogicalPlan right) {
+    return conditionDepth == 0 && endsWithPartialArithmetic(right)
+        ? Plans.replaceInput((Project) right, joinSingleRow(left, right.getInputs().getFirst()))
+        : joinLateral(left, right);
+  }
+
+  /** Returns whether the top projections of {@code plan} read only numbers, and can fail. */
+  private static boolean endsWithPartialArithmetic(LogicalPlan plan) {
+    return plan instanceof Project project
+        && project.assignments().stream()
+            .map(Assignment::value)
+            .allMatch(value ->
+                !Expressions.isVolatile(value)
+                    && Expressions.collectColumns(value).stream()
+                        .allMatch(column -> column.type().isNumeric()))
+        && (PartialCalls.hasPartialCall(project) || endsWithPartialArithmetic(project.input()));
+  }
+
   /** Joins each row of {@code left} with the rows of {@code right}, lifting operators above. */
   private LogicalPlan joinLateral(LogicalPlan left, LogicalPlan right) {
     List<ColumnReference> outerColumns = getOuterColumns(left, right);
@@ -270,8 +292,28 @@ final class Decorrelator {
     // PostgreSQL also computes such a key for all rows. A domain would build all pairs before it.
     boolean hasKeyInSelectList =
         !condition.equals(Expressions.TRUE)
-            && (type == JoinType.LEFT || (mark != null && testedForTrue.contains(mark)));
+            && (type == JoinType.LEFT || (mark != null && testedForTrue.contains(mark)))
+            && (hasJoinKey(left, right, condition) || !isCorrelatedOnlyByKeys(left, right));
     return joinInputs(type, separateInputs(left, right, hasKeyInSelectList), condition, mark);
+  }
+
+  private static boolean hasJoinKey(LogicalPlan left, LogicalPlan right, Expression condition) {
+    return !Equality.listEqualities(new Join(JoinType.INNER, left, right, condition)).isEmpty();
+  }
+
+  /** Returns whether each row of {@code right} belongs to at most one set of outer values. */
+  private static boolean isCorrelatedOnlyByKeys(LogicalPlan left, LogicalPlan right) {
+    Set<ColumnReference> outerColumns = Plans.getOutputSet(left);
+    Set<ColumnReference> innerColumns = Plans.collectDefinedColumns(right);
+    List<Expression> conjuncts = new ArrayList<>();
+    liftCorrelatedFilters(right, outerColumns, true, conjuncts);
+    Set<Expression> keys = new HashSet<>();
+    for (Expression conjunct : conjuncts) {
+      if (Equality.matchSides(conjunct, outerColumns, innerColumns) instanceof Equality equality) {
+        keys.add(equality.left());
+      }
+    }
+    return keys.containsAll(getOuterColumns(left, right));
   }
 
   /** The inputs of a join without correlation, and the conjuncts that replace it. */
@@ -358,7 +400,7 @@ final class Decorrelator {
   private LogicalPlan joinAny(
       LogicalPlan left, LogicalPlan right, Expression condition, ColumnReference mark) {
     if (testedForTrue.contains(mark)) {
-      return joinSubquery(JoinType.MARK, left, right, condition, mark);
+      return joinTwoValued(left, right, condition, mark);
     }
     if (!Reevaluation.needsSpool(right)) {
       return joinThreeValued(left, right, condition, mark);
@@ -367,6 +409,24 @@ final class Decorrelator {
     LogicalPlan spooled = reevaluation.trySpool(decorrelatePlan(inputs.right()));
     return joinThreeValued(
         inputs.left(), Plans.addFilter(spooled, inputs.conjuncts()), condition, mark);
+  }
+
+  /**
+   * Moves a partial select list into a comparison that is no join key. There it follows the
+   * subquery's correlated conjuncts, which may guard it.
+   */
+  private LogicalPlan joinTwoValued(
+      LogicalPlan left, LogicalPlan right, Expression condition, ColumnReference mark) {
+    if (right instanceof Project project
+        && PartialCalls.hasPartialCall(project)
+        && !Plans.isVolatile(project)
+        && !getOuterColumns(left, project.input()).isEmpty()
+        && !hasJoinKey(left, right, condition)
+        && !isCorrelatedOnlyByKeys(left, right)) {
+      Expression comparison = Plans.substituteColumns(condition, Plans.getDefinitions(project));
+      return joinSubquery(JoinType.MARK, left, project.input(), comparison, mark);
+    }
+    return joinSubquery(JoinType.MARK, left, right, condition, mark);
   }
 
   /** Reads {@code right} twice: for matches, and for rows on which {@code condition} is NULL. */

@@ -180,12 +180,16 @@ final class DomainPushdown {
     Predicate<LogicalPlan> isStableFilter =
         node -> node instanceof Filter && !Plans.isNondeterministic(node);
     // A condition further up reaches neither a copy nor a spool, whose joins could then be huge.
+    // No condition passes a limit in any case.
+    boolean awaitsCondition = isBelowCondition || hasCrossProduct(outer);
     Predicate<LogicalPlan> isFinal =
-        isBelowCondition || hasCrossProduct(outer) ? isStableFilter : this::removesRows;
-    if (Reevaluation.needsSpool(findDomainSource(isFinal))) {
-      outer = reevaluation.trySpool(outer);
-    }
+        awaitsCondition ? isStableFilter.or(Limit.class::isInstance) : this::removesRows;
     LogicalPlan source = findDomainSource(isFinal);
+    if (Reevaluation.needsSpool(source)) {
+      LogicalPlan spooled = awaitsCondition && source instanceof Limit ? source : outer;
+      outer = PlanRewriter.replaceNode(outer, spooled, reevaluation.trySpool(spooled));
+      source = findDomainSource(isFinal);
+    }
     if (Reevaluation.needsSpool(source)) {
       // The outer input has no spool, so a superset is the only alternative to a large copy.
       source = findDomainSource(isStableFilter);

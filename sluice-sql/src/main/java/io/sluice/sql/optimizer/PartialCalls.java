@@ -66,10 +66,10 @@ public final class PartialCalls {
   /** Returns whether {@code node} itself can fail on the ordinary values of its input. */
   public static boolean hasPartialCall(LogicalPlan node) {
     if (node instanceof LogicalPlan.Aggregate aggregate) {
-      // The arrays that array_agg collects must have equal dimensions.
-      return aggregate.calls().stream()
-          .map(call -> call.value().type().element())
-          .anyMatch(element -> element != null && element.kind() == TypeKind.ARRAY);
+      return aggregate.calls().stream().anyMatch(call -> collectsArrays(call.column().type()));
+    }
+    if (node instanceof LogicalPlan.Window window) {
+      return window.calls().stream().anyMatch(call -> collectsArrays(call.column().type()));
     }
     List<Expression> expressions = new ArrayList<>();
     PlanRewriter.visitExpressions(node, expressions::add);
@@ -227,6 +227,11 @@ public final class PartialCalls {
             && !Expressions.isCall(call.getArgument(0), FunctionNames.PREFILTER)
         ? call.getArgument(0)
         : conjunct;
+  }
+
+  /** The arrays that array_agg collects must have equal dimensions. */
+  private static boolean collectsArrays(DataType resultType) {
+    return resultType.element() instanceof DataType element && element.kind() == TypeKind.ARRAY;
   }
 
   private static boolean parsesValue(TypeKind source, TypeKind target) {
