@@ -122,7 +122,12 @@ final class CastBinder {
     if (name.array()) {
       return applyArrayModifier(types.convertType(operand, type), name, baseType);
     }
-    return convertScalar(operand, type, name, baseType);
+    Expression result = convertScalar(operand, type, name, baseType);
+    // A column may have other uses. SelectList gives an item that only casts one a new column.
+    if (!name.modifiers().isEmpty() && !(result instanceof Expression.ColumnReference)) {
+      types.getPrecisions().declarePrecision(result);
+    }
+    return result;
   }
 
   /** Returns whether {@code name} is a {@code bit(n)} whose bits fit in {@code integerType}. */

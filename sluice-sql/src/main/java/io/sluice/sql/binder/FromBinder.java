@@ -122,6 +122,7 @@ final class FromBinder {
       context
           .getNestedValues()
           .declareTableColumn(columns.get(index), table.columns().get(index).nestedType());
+      context.getTypes().getPrecisions().declarePrecision(columns.get(index));
     }
     LogicalPlan plan =
         table.isVirtual()

@@ -2,6 +2,7 @@ package io.sluice.sql.binder;
 
 import static io.sluice.sql.binder.BindErrors.createUnsupported;
 
+import io.sluice.columnar.DataType;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.Call;
 import io.sluice.plan.Expression.ColumnReference;
@@ -26,6 +27,7 @@ import java.util.Set;
 final class JoinBinder {
   private final Environment environment;
   private final BindContext context;
+  private final DeclaredPrecisions precisions;
   private final JoinKind kind;
   private final FromItem left;
   private final FromItem right;
@@ -36,6 +38,7 @@ final class JoinBinder {
       Environment environment, JoinKind kind, FromItem left, FromItem right, boolean lateral) {
     this.environment = environment;
     this.context = environment.context();
+    this.precisions = context.getTypes().getPrecisions();
     this.kind = kind;
     this.left = left;
     this.right = right;
@@ -135,18 +138,21 @@ final class JoinBinder {
     Set<Scope.Field> hiddenFields = new HashSet<>();
     List<Expression> equalities = new ArrayList<>();
     List<Expression> mergedValues = new ArrayList<>();
+    List<List<Expression>> unifiedPairs = new ArrayList<>();
     for (String name : names) {
       Scope.Field leftField = findUsingField(left.scope(), name, "left");
       Scope.Field rightField = findUsingField(right.scope(), name, "right");
       hiddenFields.addAll(List.of(leftField, rightField));
       List<Expression> pair = List.of(leftField.column(), rightField.column());
       List<Expression> unified = context.getTypes().unifyTypes("JOIN/USING", pair);
+      unifiedPairs.add(unified);
       equalities.add(context.getTypes().resolveCall(FunctionNames.EQUAL, pair));
       mergedValues.add(
           switch (kind) {
             // PostgreSQL prefers the side that needs no conversion, which shows in the digits.
             case INNER ->
-                leftField.column().type().isInteger() && rightField.column().type().isDecimal()
+                hasCommonType(rightField.column(), unified.getFirst().type())
+ && !hasCommonType(leftField.column(), unified.getFirst().type())
                     ? unified.getLast()
                     : unified.getFirst();
             case LEFT -> unified.getFirst();
@@ -160,6 +166,7 @@ final class JoinBinder {
             createJoin(left.plan(), right.plan(), Expressions.combineConjuncts(equalities)));
     List<ColumnReference> mergedColumns = builder.projectExpressions(mergedValues);
     for (int index = 0; index < mergedColumns.size(); index++) {
+      precisions.combinePrecisions(unifiedPairs.get(index), mergedColumns.get(index));
       if (mergedValues.get(index) instanceof Call value) {
         context.declareMergedColumn(mergedColumns.get(index), value);
       }
@@ -174,6 +181,13 @@ final class JoinBinder {
               : field);
     }
     return new FromItem(builder.buildPlan(), new Scope(fields, scope.tables()));
+  }
+
+  /** Returns whether a number has {@code commonType}, which for decimals is without a precision. */
+  private boolean hasCommonType(ColumnReference column, DataType commonType) {
+    return commonType.isDecimal()
+        ? column.type().isDecimal() && !precisions.hasPrecision(column)
+        : commonType.isNumeric() && column.type().equals(commonType);
   }
 
   /** Returns the scope of the result of a join on {@code condition}. */

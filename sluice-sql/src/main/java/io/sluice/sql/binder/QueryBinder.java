@@ -116,6 +116,7 @@ final class QueryBinder {
     for (int index = 0; index < columnCount; index++) {
       context.getTypes().copyDeclaredType(rows.getFirst().get(index), columns.get(index));
     }
+    context.getTypes().getPrecisions().combineRows(rows, columns);
     context.getNestedValues().copyRowOrigins(rows, columns);
     List<String> names =
         IntStream.rangeClosed(1, columnCount)

@@ -214,6 +214,7 @@ final class RecursionBinder {
     }
     List<ColumnReference> outputs = allocateColumns(columnTypes);
     context.getNestedValues().copyRowOrigins(List.of(anchorColumns, stepColumns), outputs);
+    context.getTypes().getPrecisions().combineRows(List.of(anchorColumns), outputs);
     return new Relation(
         new LogicalPlan.Recursion(
             anchorBuilder.buildPlan(),

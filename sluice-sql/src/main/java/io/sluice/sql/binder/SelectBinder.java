@@ -145,6 +145,7 @@ final class SelectBinder {
               .toList();
     }
     addSortAndLimit(sortKeys, columns, sortsBeforeFunctions);
+    columns = selectList.applyCastPrecisions(columns);
     LogicalPlan plan = builder.buildPlan();
     if (combinesRows && sortKeys.isEmpty() && Plans.isVolatile(plan) && Plans.isCorrelated(plan)) {
       // PostgreSQL runs this whole SELECT for each outer row. OFFSET 0 distinguishes its own

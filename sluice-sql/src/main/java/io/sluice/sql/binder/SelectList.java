@@ -73,6 +73,27 @@ final class SelectList {
         .toList();
   }
 
+  /** Returns the {@code columns} of all items, with the precisions that their casts declare. */
+  List<ColumnReference> applyCastPrecisions(List<ColumnReference> columns) {
+    BindContext context = block.environment().context();
+    DeclaredPrecisions precisions = context.getTypes().getPrecisions();
+    List<ColumnReference> results = new ArrayList<>(columns);
+    for (int index = 0; index < columns.size(); index++) {
+      ColumnReference column = columns.get(index);
+      if (column.type().isDecimal()
+          && nodes.get(index) instanceof ExpressionNode.Cast cast
+          && cast.type().modifiers().isEmpty() == precisions.hasPrecision(column)) {
+        ColumnReference copy = context.allocateColumn(column.type());
+        block.builder().assignColumn(copy, column);
+        if (!precisions.hasPrecision(column)) {
+          precisions.declarePrecision(copy);
+        }
+        results.set(index, copy);
+      }
+    }
+    return results;
+  }
+
   /** Binds a GROUP BY key, in which a name prefers an input column to an item. */
   Expression bindGroupingKey(ExpressionNode node) {
     return isInputName(node)

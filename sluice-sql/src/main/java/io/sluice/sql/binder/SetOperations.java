@@ -45,6 +45,7 @@ final class SetOperations {
     List<ColumnReference> outputs =
         inputColumns.getFirst().stream().map(context::allocateColumn).toList();
     context.getNestedValues().copyRowOrigins(inputColumns, outputs);
+    types.getPrecisions().combineRows(inputColumns, outputs);
     List<ColumnReference> columns = outputs.subList(0, columnTypes.size());
     PlanBuilder builder =
         new PlanBuilder(context, new LogicalPlan.Union(inputs, inputColumns, outputs));

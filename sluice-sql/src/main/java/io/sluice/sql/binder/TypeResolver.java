@@ -31,6 +31,7 @@ final class TypeResolver {
 
   private final Map<DataType, String> aliasNames = new HashMap<>();
   private final NameValues nameValues = new NameValues();
+  private final DeclaredPrecisions precisions = new DeclaredPrecisions();
   private final PaddedText paddedText = new PaddedText(this);
   private final DisplayForms displayForms = new DisplayForms(this);
 
@@ -41,6 +42,10 @@ final class TypeResolver {
 
   NameValues getNameValues() {
     return nameValues;
+  }
+
+  DeclaredPrecisions getPrecisions() {
+    return precisions;
   }
 
   PaddedText getPaddedText() {
@@ -65,6 +70,7 @@ final class TypeResolver {
   void copyDeclaredType(Expression source, Expression column) {
     displayForms.copyForm(source, column);
     nameValues.copyType(source, column);
+    precisions.combinePrecisions(List.of(source), column);
   }
 
   /** Pins and returns the text of the literal {@code expression}, or null for anything else. */
@@ -132,9 +138,12 @@ final class TypeResolver {
     }
     if (type.kind() == TypeKind.DECIMAL && (other.isInteger() || other.isDecimal())) {
       DataType compared = DecimalTypes.getComparedType(type, DecimalTypes.convertToDecimal(other));
-      return convertType(
-          resolveCall("nullif", convertType(value, compared), convertType(excluded, compared)),
-          type);
+      Expression result =
+          convertType(
+              resolveCall("nullif", convertType(value, compared), convertType(excluded, compared)),
+              type);
+      precisions.combinePrecisions(List.of(value), result);
+      return result;
     }
     boolean widens =
         type.isNumeric()
