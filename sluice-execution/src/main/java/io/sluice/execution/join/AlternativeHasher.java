@@ -34,7 +34,9 @@ final class AlternativeHasher {
             .map(each -> new OperandEvaluator(each, Values.TRUE, query, arena))
             .toList();
     this.keys =
-        side.keys().stream().map(each -> OperandEvaluator.createHashing(each, query, arena)).toList();
+        side.keys().stream()
+            .map(each -> OperandEvaluator.createHashing(each, query, arena))
+            .toList();
     this.arena = arena;
   }
 

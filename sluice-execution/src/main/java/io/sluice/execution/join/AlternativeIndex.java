@@ -88,7 +88,9 @@ final class AlternativeIndex implements JoinIndex {
     }
 
     boolean tryHashRows(AlternativeHasher hasher, int start, int end) {
-      if (!hasher.tryEvaluateRows(index -> RightColumns.gatherColumn(getColumn(index - join.leftTypes.size()), start, end), end - start)) {
+      if (!hasher.tryEvaluateRows(
+          index -> RightColumns.gatherColumn(getColumn(index - join.leftTypes.size()), start, end),
+          end - start)) {
         return false;
       }
       int[] rowHashes = new int[end - start];

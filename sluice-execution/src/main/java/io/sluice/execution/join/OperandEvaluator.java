@@ -1,21 +1,21 @@
 package io.sluice.execution.join;
 
-import io.sluice.columnar.VectorHasher;
-import io.sluice.expression.EvaluationContext;
-import io.sluice.expression.EvaluationSuspendedException;
-import java.util.Objects;
-import java.util.function.IntFunction;
-import org.jspecify.annotations.Nullable;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.Value;
+import io.sluice.columnar.VectorHasher;
 import io.sluice.execution.operator.BatchSlicer;
 import io.sluice.execution.operator.QueryContext;
 import io.sluice.execution.state.StateArena;
+import io.sluice.expression.EvaluationContext;
+import io.sluice.expression.EvaluationSuspendedException;
 import io.sluice.expression.Evaluator;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
+import java.util.Objects;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Evaluates a part of a join condition for an index, on rows that the condition itself might not

@@ -1,9 +1,7 @@
 package io.sluice.execution.join;
 
-import java.util.ArrayList;
-import java.util.function.IntFunction;
-import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.Batch;
+import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.RowKernels;
@@ -19,9 +17,11 @@ import io.sluice.execution.state.PagedLongs;
 import io.sluice.execution.state.StateArena;
 import io.sluice.plan.Expression.ColumnReference;
 import io.sluice.plan.SortKey;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,15 +1,13 @@
 package io.sluice.function.number;
 
 import io.sluice.columnar.FlatVector;
-import io.sluice.function.kernel.Invocation;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.decimal.DecimalTypes;
 import io.sluice.columnar.decimal.MutableInt128;
 import io.sluice.columnar.decimal.NumericRounding;
 import io.sluice.columnar.decimal.Numerics;
 import io.sluice.function.kernel.Implementation;
+import io.sluice.function.kernel.Invocation;
 import io.sluice.function.kernel.Kernel;
 import io.sluice.function.kernel.NumericErrors;
 import io.sluice.function.kernel.Registry;
@@ -20,6 +18,8 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.List;
 import java.util.function.BinaryOperator;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The arithmetic and bitwise operators. */
 public final class ArithmeticFunctions {
@@ -82,18 +82,27 @@ public final class ArithmeticFunctions {
     registry.addKernel(
         "+" + binary,
         sumTyper,
-        () -> createDecimalKernel(call -> DecimalArithmetic.addRows(call, 1), call -> DecimalArithmetic.tryAddNumerics(call, 1), BigDecimal::add));
+        () ->
+            createDecimalKernel(
+                call -> DecimalArithmetic.addRows(call, 1),
+                call -> DecimalArithmetic.tryAddNumerics(call, 1),
+                BigDecimal::add));
     registry.addKernel(
         "-" + binary,
         sumTyper,
         () ->
-            createDecimalKernel(call -> DecimalArithmetic.addRows(call, -1), call -> DecimalArithmetic.tryAddNumerics(call, -1), BigDecimal::subtract));
+            createDecimalKernel(
+                call -> DecimalArithmetic.addRows(call, -1),
+                call -> DecimalArithmetic.tryAddNumerics(call, -1),
+                BigDecimal::subtract));
     registry.addKernel(
         "*" + binary,
         (types, _) -> DecimalTypes.getProductType(types.get(0), types.get(1)),
         () ->
             createDecimalKernel(
-                DecimalArithmetic::multiplyRows, DecimalArithmetic::tryMultiplyNumerics, ArithmeticFunctions::multiplyNumbers));
+                DecimalArithmetic::multiplyRows,
+                DecimalArithmetic::tryMultiplyNumerics,
+                ArithmeticFunctions::multiplyNumbers));
     registry.addRowFunction("/" + binary, row -> row.returnDecimal(computeQuotient(row)));
     registry.addRowFunction(
         "%; mod" + binary,
@@ -112,7 +121,9 @@ public final class ArithmeticFunctions {
 
   /** Creates a kernel that is {@code fixedScaleKernel} unless the result type has no scale. */
   private static Kernel createDecimalKernel(
-      Kernel fixedScaleKernel, Function<Invocation, @Nullable FlatVector> narrowKernel, BinaryOperator<BigDecimal> operator) {
+      Kernel fixedScaleKernel,
+      Function<Invocation, @Nullable FlatVector> narrowKernel,
+      BinaryOperator<BigDecimal> operator) {
     Kernel numericKernel =
         new RowKernel(
             row -> row.returnDecimal(operator.apply(row.getDecimal(0), row.getDecimal(1))));

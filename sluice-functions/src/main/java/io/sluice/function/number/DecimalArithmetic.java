@@ -1,15 +1,14 @@
 package io.sluice.function.number;
 
 import io.sluice.columnar.BytesVector;
-import io.sluice.columnar.TypeKind;
-import io.sluice.columnar.decimal.Numerics;
-import java.util.function.LongBinaryOperator;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int128Vector;
 import io.sluice.columnar.Layout;
+import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.decimal.Decimals;
 import io.sluice.columnar.decimal.MutableInt128;
+import io.sluice.columnar.decimal.Numerics;
 import io.sluice.function.kernel.Bounds;
 import io.sluice.function.kernel.Invocation;
 import io.sluice.function.kernel.Row;
@@ -17,6 +16,7 @@ import io.sluice.function.kernel.Vectors;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.function.BinaryOperator;
+import java.util.function.LongBinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**

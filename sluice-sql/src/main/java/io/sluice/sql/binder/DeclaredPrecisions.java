@@ -1,8 +1,8 @@
 package io.sluice.sql.binder;
 
-import java.util.ArrayList;
 import io.sluice.plan.Expression;
 import io.sluice.plan.FunctionNames;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

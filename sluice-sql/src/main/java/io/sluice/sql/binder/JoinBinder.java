@@ -152,7 +152,7 @@ final class JoinBinder {
             // PostgreSQL prefers the side that needs no conversion, which shows in the digits.
             case INNER ->
                 hasCommonType(rightField.column(), unified.getFirst().type())
- && !hasCommonType(leftField.column(), unified.getFirst().type())
+                        && !hasCommonType(leftField.column(), unified.getFirst().type())
                     ? unified.getLast()
                     : unified.getFirst();
             case LEFT -> unified.getFirst();

@@ -223,6 +223,7 @@ public final class NumericAccumulator extends Accumulator {
         Objects.requireNonNullElse(sums.get(sumIndex).getElement(group), BigDecimal.ZERO);
     return sumIndex > 0
         ? sum
-        : sum.add(BigDecimal.valueOf(subtotals.getLong(group), (int) subtotalScales.getLong(group)));
+        : sum.add(
+            BigDecimal.valueOf(subtotals.getLong(group), (int) subtotalScales.getLong(group)));
   }
 }
