@@ -41,6 +41,10 @@ import org.slf4j.LoggerFactory;
  *   <li>A removal, a replacement or a moved directory needs a new cutoff.
  * </ul>
  *
+ * <p>A file can be removed before any pass has seen it. The first pass never chooses the cutoff, so
+ * that only happens to one that lives for less than a pass. To be exact then too, the first passes
+ * of an update choose none, and two of them must find no change.
+ *
  * <p>In a large table, later passes skip known files where the store offers that, so that a short
  * pause of removals suffices. A last pass then only checks that none of them had been overwritten.
  *
@@ -52,6 +56,9 @@ final class DirectoryListing<S extends DirectoryListing.ReadOutcome> {
   static final Duration UPDATE_TIMEOUT = Duration.ofSeconds(5);
 
   static final int MIN_PASS_COUNT = 6;
+
+  /** This many passes of an update wait for a pause of all changes, within its timeout. */
+  private static final int STRICT_PASS_COUNT = 3;
 
   private static final int MIN_SKIPPING_FILE_COUNT = 1000;
 
@@ -88,6 +95,8 @@ final class DirectoryListing<S extends DirectoryListing.ReadOutcome> {
   private int updateNumber;
 
   private int changeUpdateNumber;
+  private int updatePassCount;
+  private long updateStartNanos;
 
   /** The last two updates that lacked a file which the update before each had added. */
   private int lossUpdateNumber = Integer.MIN_VALUE;
@@ -187,6 +196,8 @@ final class DirectoryListing<S extends DirectoryListing.ReadOutcome> {
     cutoffNanos = null;
     skipsKnownFiles = false;
     updateNumber++;
+    updatePassCount = 0;
+    updateStartNanos = System.nanoTime();
     try {
       if ((isChanging || !runPass(reader, removalListener))
           && !tryWatchedUpdate(reader, removalListener)) {
@@ -405,6 +416,7 @@ final class DirectoryListing<S extends DirectoryListing.ReadOutcome> {
     Pass pass = new Pass(isPassUnfinished);
     isPassUnfinished = true;
     passNumber++;
+    updatePassCount++;
     if (skipsKnownFiles) {
       files.stream()
           .filter(file -> !isSettled(file))
@@ -421,15 +433,24 @@ final class DirectoryListing<S extends DirectoryListing.ReadOutcome> {
       confirmingPassCount = 0;
       confirmingNanos = 0;
       // Only the next pass is sure to find all arrivals that preceded a removal.
-      cutoffNanos = pass.hasRemoval ? null : Math.max(outcome.endNanos(), pass.maxArrivalNanos);
+      cutoffNanos =
+          pass.hasRemoval || updatePassCount == 1 || isStrictPass(updatePassCount + 1)
+              ? null
+              : Math.max(outcome.endNanos(), pass.maxArrivalNanos);
       return false;
     }
     confirmingPassCount++;
     confirmingNanos += elapsedNanos;
-    return !pass.mayMissArrival(outcome)
+    return (updatePassCount == 1 || confirmingPassCount > 1 || !isStrictPass(updatePassCount))
+        && !pass.mayMissArrival(outcome)
         && streamUndeferredFiles().allMatch(file -> file.state != null && !file.state.hasVanished())
         && (outcome.change() == Change.NONE_KNOWN || isConfirmedDespiteChanges())
         && (!pass.hasSkippedFile || verifySkippedFiles());
+  }
+
+  private boolean isStrictPass(int passCount) {
+    return passCount <= STRICT_PASS_COUNT
+        && System.nanoTime() - updateStartNanos < UPDATE_TIMEOUT.toNanos();
   }
 
   /**

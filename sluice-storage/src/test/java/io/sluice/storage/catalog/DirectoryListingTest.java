@@ -2,6 +2,8 @@ package io.sluice.storage.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.params.provider.CsvSource;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.storage.CatalogFixture;
 import io.sluice.storage.store.ListingPass;
@@ -82,6 +84,30 @@ class DirectoryListingTest extends CatalogFixture implements ObjectStore {
       assertThat(updateFiles(listing)).isIn(history);
       assertThat(passCount).isLessThan(8);
     }
+  }
+
+  /** The young file is in the middle of the keys, and its compaction's output precedes them. */
+  @ParameterizedTest
+  @CsvSource({"PRECISE, 1", "COARSE, 1", "PRECISE, 2", "COARSE, 2", "NONE, 2"})
+  void keepsRowsOfFileThatIsCompactedBeforeAnyPassReachesIt(StoreClock clock, int compactionPass) {
+    storeClock = clock;
+    DirectoryListing<Outcome> listing = createListing();
+    int arrivalVisit = compactionPass == 1 ? 1 : FILE_COUNT - 1;
+    int compactionVisit = compactionPass == 1 ? 2 : FILE_COUNT + 3;
+    AtomicInteger visitCount = new AtomicInteger();
+    writer =
+        () -> {
+          if (visitCount.incrementAndGet() == arrivalVisit) {
+            addFile("/t/5-young");
+            addFile("/t/later");
+          } else if (visitCount.get() == compactionVisit) {
+            nowNanos += 3 * FILE_COUNT;
+            addFile("/t/0-compacted");
+            arrivalTimes.remove("/t/5-young");
+          }
+        };
+
+    assertThat(updateFiles(listing)).isEqualTo(arrivalTimes.keySet()).contains("/t/0-compacted");
   }
 
   @Test
@@ -215,7 +241,11 @@ class DirectoryListingTest extends CatalogFixture implements ObjectStore {
   }
 
   private void addFile() {
-    arrivalTimes.put("/t/" + random.nextLong(Long.MAX_VALUE), ++nowNanos);
+    addFile("/t/" + random.nextLong(Long.MAX_VALUE));
+  }
+
+  private void addFile(String location) {
+    arrivalTimes.put(location, ++nowNanos);
     history.add(new TreeSet<>(arrivalTimes.keySet()));
   }
 

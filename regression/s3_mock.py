@@ -1,0 +1,93 @@
+"""An S3 server in the script's process, with ListObjectsV2 and ranged GetObject for the bucket `bucket`."""
+
+import io
+import threading
+import time
+from collections.abc import Callable
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from urllib.parse import parse_qsl, unquote, urlparse
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+from harness import BASE_PORT, Cluster
+
+S3_PORT = BASE_PORT + 50
+TABLE_PREFIX = "data/events/"
+
+
+class S3Server(ThreadingHTTPServer):
+    """Each page of a listing is atomic. `before_page` receives the key after which a page of the table starts."""
+
+    request_queue_size = 512
+
+    def __init__(self, page_key_count: int = 1000) -> None:
+        super().__init__(("127.0.0.1", S3_PORT), S3Handler)
+        self.page_key_count = page_key_count
+        self.before_page: Callable[[str], None] = lambda _: None
+        self.objects: dict[str, tuple[bytes, float]] = {}
+        threading.Thread(target=self.serve_forever, daemon=True).start()
+
+    def put_file(self, name: str, columns: dict[str, list[int]], upload_time: float | None = None) -> None:
+        output = io.BytesIO()
+        pq.write_table(pa.table(columns), output)
+        self.objects[TABLE_PREFIX + name] = (output.getvalue(), time.time() if upload_time is None else upload_time)
+
+    def delete_file(self, name: str) -> None:
+        del self.objects[TABLE_PREFIX + name]
+
+    def create_cluster(self, *options: str) -> Cluster:
+        return Cluster("s3://bucket/data", "--s3-endpoint", f"http://127.0.0.1:{S3_PORT}", "--workers", "1", "--memory", "512MB",
+                       *options, env={"AWS_ACCESS_KEY_ID": "test", "AWS_SECRET_ACCESS_KEY": "test"})
+
+    def __exit__(self, *_: object) -> None:
+        self.shutdown()
+        self.server_close()
+
+    def handle_error(self, *_: object) -> None:
+        """Ignores the connections that a stopped node resets."""
+
+
+class S3Handler(BaseHTTPRequestHandler):
+    protocol_version = "HTTP/1.1"
+    disable_nagle_algorithm = True
+    server: S3Server
+
+    def log_message(self, *_: object) -> None:
+        pass
+
+    def send_body(self, status: int, body: bytes) -> None:
+        self.send_response(status)
+        self.send_header("Content-Length", str(len(body)))
+        self.end_headers()
+        self.wfile.write(body)
+
+    def do_GET(self) -> None:
+        url = urlparse(self.path)
+        parameters = dict(parse_qsl(url.query))
+        if "list-type" in parameters:
+            self.send_body(200, self.build_listing(parameters))
+        elif (stored := self.server.objects.get(unquote(url.path).removeprefix("/bucket/"))) is None:
+            self.send_body(404, b"<Error><Code>NoSuchKey</Code></Error>")
+        else:
+            first, last = map(int, self.headers["Range"].removeprefix("bytes=").split("-"))
+            self.send_body(206, stored[0][first:last + 1])
+
+    def build_listing(self, parameters: dict[str, str]) -> bytes:
+        prefix, start_key = parameters["prefix"], parameters.get("continuation-token") or parameters.get("start-after", "")
+        if prefix == TABLE_PREFIX:
+            self.server.before_page(start_key.removeprefix(prefix))
+        objects = dict(self.server.objects)
+        keys = sorted(key for key in objects if key.startswith(prefix) and key > start_key)
+        trailer = "<IsTruncated>false</IsTruncated>"
+        if "delimiter" in parameters:
+            entries = [f"<CommonPrefixes><Prefix>{prefix}{name}/</Prefix></CommonPrefixes>"
+                       for name in {key.removeprefix(prefix).split("/")[0] for key in keys}]
+        else:
+            page_keys = keys[:self.server.page_key_count]
+            entries = [f'<Contents><Key>{key}</Key><Size>{len(objects[key][0])}</Size><ETag>"1"</ETag><LastModified>'
+                       f"{time.strftime('%Y-%m-%dT%H:%M:%SZ', time.gmtime(objects[key][1]))}</LastModified></Contents>"
+                       for key in page_keys]
+            if len(page_keys) < len(keys):
+                trailer = f"<IsTruncated>true</IsTruncated><NextContinuationToken>{page_keys[-1]}</NextContinuationToken>"
+        header = f"<Name>bucket</Name><Prefix>{prefix}</Prefix><KeyCount>{len(entries)}</KeyCount>"
+        return f"<ListBucketResult>{header}{''.join(entries)}{trailer}</ListBucketResult>".encode()
