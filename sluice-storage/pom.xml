@@ -88,6 +88,12 @@
       <artifactId>iceberg-api</artifactId>
       <version>${iceberg.version}</version>
     </dependency>
+    <!-- The version whose parsers and mappers iceberg-core takes. -->
+    <dependency>
+      <groupId>com.fasterxml.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+      <version>2.22.2</version>
+    </dependency>
     <!-- The AWS SDK loads this for web identity tokens and profiles with role_arn. -->
     <dependency>
       <groupId>software.amazon.awssdk</groupId>

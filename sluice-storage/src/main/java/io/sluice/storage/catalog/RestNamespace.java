@@ -1,5 +1,6 @@
 package io.sluice.storage.catalog;
 
+import org.apache.iceberg.TableMetadata;
 import io.sluice.storage.iceberg.RestCatalogClient;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -19,7 +20,10 @@ record RestNamespace(RestCatalogClient client) implements TableNamespace {
   @Override
   public Supplier<TableState> createReader(String name, TableContext context) {
     IcebergTable table = new IcebergTable(context, false);
-    return () -> table.refreshState(client.loadMetadata(name));
+    Supplier<TableMetadata> loader =
+        client.createLoader(
+            name, context.footers().getParseMemory(), context.reservation()::setMetadataBytes);
+    return () -> table.refreshState(loader.get());
   }
 
   @Override

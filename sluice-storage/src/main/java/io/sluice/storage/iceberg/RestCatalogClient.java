@@ -1,5 +1,9 @@
 package io.sluice.storage.iceberg;
 
+import io.sluice.storage.store.TransientMemory;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import org.apache.iceberg.Table;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.storage.store.ObjectStore;
@@ -47,7 +51,7 @@ public final class RestCatalogClient implements AutoCloseable {
     String[] parts = location.substring(SCHEME_PREFIX.length()).split("\\?", 2);
     properties.put("rest.client.connection-timeout-ms", TIMEOUT_MILLIS);
     properties.put("rest.client.socket-timeout-ms", TIMEOUT_MILLIS);
-    // The whole history of a table may not fit in memory.
+    // The history of a table would only be skipped.
     properties.put("snapshot-loading-mode", "refs");
     // Every OAuth server renews a token for client credentials, but few support token exchange.
     properties.put(
@@ -78,13 +82,26 @@ public final class RestCatalogClient implements AutoCloseable {
     }
   }
 
-  /** Fails with 42501 if access is denied, with 42P01 if the table is gone, and else with 58030. */
-  public TableMetadata loadMetadata(String tableName) {
+  /**
+   * Returns a supplier of the table's current metadata. It fails with 42501 if access is denied,
+   * with 42P01 if the table is gone, with 53200 if the metadata does not fit, and else with 58030.
+   *
+   * @param retainedBytesListener receives the size of metadata before it is kept, and may refuse it
+   */
+  public Supplier<TableMetadata> createLoader(
+      String tableName, TransientMemory parseMemory, LongConsumer retainedBytesListener) {
+    MetadataReader reader = new MetadataReader(store, parseMemory);
+    return () -> loadMetadata(tableName, reader, retainedBytesListener);
+  }
+
+  private TableMetadata loadMetadata(
+      String tableName, MetadataReader reader, LongConsumer retainedBytesListener) {
     try {
-      TableIdentifier identifier = TableIdentifier.of(namespace, tableName);
-      return ((HasTableOperations) callCatalog(current -> current.loadTable(session, identifier)))
-          .operations()
-          .current();
+      return reader.runAttempts(
+          uri + "/" + tableName,
+          attempt -> requestMetadata(tableName, attempt, retainedBytesListener));
+    } catch (QueryException failure) {
+      throw failure;
     } catch (ForbiddenException | NotAuthorizedException | NoSuchTableException failure) {
       throw new QueryException(
           failure instanceof NoSuchTableException
@@ -100,6 +117,24 @@ public final class RestCatalogClient implements AutoCloseable {
   @Override
   public void close() {
     closeCatalog(catalog);
+  }
+
+  /** Memory is reserved once the reply has begun, so that a silent catalog holds none. */
+  private TableMetadata requestMetadata(
+      String tableName, MetadataReader.Attempt attempt, LongConsumer retainedBytesListener) {
+    TableIdentifier identifier = TableIdentifier.of(namespace, tableName);
+    Table table =
+        TableReplyDeserializer.runRequest(
+            parser ->
+                attempt.runReserved(
+                    0,
+                    () -> {
+                      MetadataReader.ParsedMetadata parsed = attempt.parseMetadata(parser);
+                      retainedBytesListener.accept(parsed.retainedBytes());
+                      return parsed.metadata();
+                    }),
+            () -> callCatalog(current -> current.loadTable(session, identifier)));
+    return ((HasTableOperations) table).operations().current();
   }
 
   /**
@@ -132,6 +167,7 @@ public final class RestCatalogClient implements AutoCloseable {
             config ->
                 HTTPClient.builder(config)
                     .uri(config.get(CatalogProperties.URI))
+                    .withObjectMapper(TableReplyDeserializer.MAPPER)
                     .withHeaders(RESTUtil.configHeaders(config))
                     .build(),
             (_, _) -> new StoreFileIo(store));

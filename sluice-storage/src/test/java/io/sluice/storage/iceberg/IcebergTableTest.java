@@ -3,6 +3,8 @@ package io.sluice.storage.iceberg;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.Arrays;
+import java.util.Random;
 import com.sun.net.httpserver.HttpServer;
 import io.sluice.columnar.Column;
 import io.sluice.columnar.ColumnPath;
@@ -667,34 +669,8 @@ class IcebergTableTest extends CatalogFixture {
     createTable(2, PartitionSpec.unpartitioned());
     appendFile("a", ROWS + " WHERE i < 6000", "", FIELD_IDS);
     appendFile("b", ROWS + " WHERE i >= 6000", "", FIELD_IDS);
-    TableMetadata metadata = table.operations().current();
-    Map<String, String> responses =
-        new ConcurrentHashMap<>(
-            Map.of(
-                "/v1/config", "{\"defaults\": {}, \"overrides\": {}}",
-                "/v1/namespaces/web/tables",
-                    "{\"identifiers\": [{\"namespace\": [\"web\"], \"name\": \"t\"}, {\"namespace\": [\"web\"], \"name\": \"forbidden\"}]}",
-                "/v1/namespaces/web/tables/t",
-                    "{\"metadata-location\": \"%s\", \"metadata\": %s}"
-                        .formatted(
-                            metadata.metadataFileLocation(),
-                            TableMetadataParser.toJson(metadata))));
-    HttpServer server =
-        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    server.createContext(
-        "/",
-        exchange -> {
-          String path = exchange.getRequestURI().getPath();
-          byte[] body = responses.getOrDefault(path, "{}").getBytes(StandardCharsets.UTF_8);
-          exchange.sendResponseHeaders(responses.containsKey(path) ? 200 : 403, body.length);
-          exchange.getResponseBody().write(body);
-          exchange.close();
-        });
-    server.start();
-    worker =
-        new TestWorker(
-            "iceberg+http://127.0.0.1:%d?namespace=web".formatted(server.getAddress().getPort()),
-            1 << 28);
+    Map<String, String> responses = new ConcurrentHashMap<>();
+    HttpServer server = startRestCatalog(responses);
     try (RefreshingCatalog catalog = worker.getStorage().openCatalog("tenant_id")) {
       assertRows(catalog, ROWS);
       worker.runOperations();
@@ -711,6 +687,94 @@ class IcebergTableTest extends CatalogFixture {
     } finally {
       server.stop(0);
     }
+  }
+
+  @Test
+  void readsRepliesOfRestCatalogWithinReservedMemory() throws Exception {
+    createTable(2, PartitionSpec.builderFor(SCHEMA).identity("name").build());
+    appendFile("a", "SELECT 1 AS id", "name=x", "FIELD_IDS {id: 1}");
+    long firstId = table.currentSnapshot().snapshotId();
+    appendFile("b", "SELECT 2 AS id", "name=x", "FIELD_IDS {id: 1}");
+    table.updateSpec().removeField("name").commit();
+    table.updateSchema().deleteColumn("name").commit();
+    for (int index = 0; index < 50; index++) {
+      table.newFastAppend().commit();
+    }
+    table.updateProperties().set("comment", "x".repeat(100_000)).commit();
+    Map<String, String> responses = new ConcurrentHashMap<>();
+    HttpServer server = startRestCatalog(responses);
+    try (RefreshingCatalog catalog = openCatalog()) {
+      assertThat(refreshAndScan(catalog, "id")).containsExactly("1", "2");
+      table.manageSnapshots().rollbackTo(firstId).commit();
+      publishMetadata(responses);
+      assertThat(refreshAndScan(catalog, "id")).containsExactly("1");
+      table.updateProperties().set("comment", "x".repeat(12_000_000)).commit();
+      publishMetadata(responses);
+      assertFailure(() -> refreshAndScan(catalog, "id"), SqlState.OUT_OF_MEMORY, "metadata");
+      table.updateProperties().remove("comment").commit();
+      publishMetadata(responses);
+      assertThat(refreshAndScan(catalog, "id")).containsExactly("1");
+    } finally {
+      server.stop(0);
+    }
+  }
+
+  @Test
+  void refusesManifestThatDoesNotFitInMemory() throws Exception {
+    createTable(2, PartitionSpec.unpartitioned());
+    byte[] bound = new byte[6 << 20];
+    new Random(1).nextBytes(bound);
+    DataFile file =
+        DataFiles.builder(table.spec())
+            .copy(writeDataFile("a", ROWS, 12000))
+            .withMetrics(new Metrics(12000L, null, null, null, null, Map.of(3, ByteBuffer.wrap(bound)), null))
+            .build();
+    table.newAppend().appendFile(file).commit();
+    assertRows(openCatalog(), ROWS);
+    worker = new TestWorker(directory.toString(), 8 << 20);
+    assertFailure(() -> refreshAndScan(openCatalog(), "id"), SqlState.OUT_OF_MEMORY, "-m0.avro");
+  }
+
+  /** Serves {@link #table} and replaces {@link #worker} by a node that reads it. */
+  private HttpServer startRestCatalog(Map<String, String> responses) throws IOException {
+    responses.put("/v1/config", "{\"defaults\": {}, \"overrides\": {}}");
+    responses.put(
+        "/v1/namespaces/web/tables",
+        "{\"identifiers\": [{\"namespace\": [\"web\"], \"name\": \"t\"}, {\"namespace\": [\"web\"], \"name\": \"forbidden\"}]}");
+    publishMetadata(responses);
+    HttpServer server =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          String path = exchange.getRequestURI().getPath();
+          byte[] body = responses.getOrDefault(path, "{}").getBytes(StandardCharsets.UTF_8);
+          String entityTag = Integer.toString(Arrays.hashCode(body));
+          exchange.getResponseHeaders().add("ETag", entityTag);
+          if (entityTag.equals(exchange.getRequestHeaders().getFirst("If-None-Match"))) {
+            exchange.sendResponseHeaders(304, -1);
+          } else {
+            exchange.sendResponseHeaders(responses.containsKey(path) ? 200 : 403, body.length);
+            exchange.getResponseBody().write(body);
+          }
+          exchange.close();
+        });
+    server.start();
+    worker =
+        new TestWorker(
+            "iceberg+http://127.0.0.1:%d?namespace=web".formatted(server.getAddress().getPort()),
+            1 << 28);
+    return server;
+  }
+
+  /** The id of the current snapshot follows the snapshots, which the specification permits. */
+  private void publishMetadata(Map<String, String> responses) {
+    String metadata = TableMetadataParser.toJson(table.operations().current());
+    String idField = "\"current-snapshot-id\":" + table.currentSnapshot().snapshotId();
+    responses.put(
+        "/v1/namespaces/web/tables/t",
+        "{\"config\": {}, \"metadata\": %s, %s}}"
+            .formatted(metadata.substring(0, metadata.length() - 1).replace(idField + ",", ""), idField));
   }
 
   private static void awaitUnreadableFileCount(RefreshingCatalog catalog, int expectedCount)

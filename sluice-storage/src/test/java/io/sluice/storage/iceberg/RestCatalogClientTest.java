@@ -3,6 +3,8 @@ package io.sluice.storage.iceberg;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.sluice.storage.store.TransientMemory;
+import io.sluice.runtime.memory.MemoryPool;
 import com.sun.net.httpserver.HttpServer;
 import io.sluice.storage.store.RoutingObjectStore;
 import io.sluice.storage.store.S3Config;
@@ -48,7 +50,7 @@ class RestCatalogClientTest {
       firstValidToken = tokenCount.get() + 1;
       assertThat(client.listTableNames()).containsExactly("Bearer token" + tokenCount.get());
       firstValidToken = Integer.MAX_VALUE;
-      assertThatThrownBy(() -> client.loadMetadata("t")).hasMessageContaining("refuses table");
+      assertThatThrownBy(client.createLoader("t", new TransientMemory(new MemoryPool(1 << 28), null), _ -> {})::get).hasMessageContaining("refuses table");
     }
   }
 
