@@ -39,12 +39,17 @@ record FileStatus(
 
   /** Returns the status of {@code path} or its target, or null if it does not exist. */
   static @Nullable FileStatus readStatus(Path path) {
-    FileStatus entry = readAttributes(path, 0, LinkOption.NOFOLLOW_LINKS);
+    FileStatus entry = readAttributes(path, path, 0, LinkOption.NOFOLLOW_LINKS);
     return entry != null
             && entry.isDanglingLink()
-            && readAttributes(path, entry.changeNanos) instanceof FileStatus target
+            && readAttributes(path, path, entry.changeNanos) instanceof FileStatus target
         ? target
         : entry;
+  }
+
+  /** Returns the status of the file of {@code descriptor}, which was at {@code path}. */
+  static @Nullable FileStatus readStatus(Path path, PathDescriptor descriptor) {
+    return readAttributes(path, descriptor.getStablePath(), 0);
   }
 
   /** Returns a hash that survives a rename, or 0 if the file has several names. */
@@ -77,11 +82,11 @@ record FileStatus(
   }
 
   private static @Nullable FileStatus readAttributes(
-      Path path, long symlinkNanos, LinkOption... options) {
+      Path path, Path source, long symlinkNanos, LinkOption... options) {
     try {
       Map<String, Object> attributes =
           Files.readAttributes(
-              path, "unix:mode,size,dev,ino,nlink,lastModifiedTime,ctime,creationTime", options);
+              source, "unix:mode,size,dev,ino,nlink,lastModifiedTime,ctime,creationTime", options);
       Function<String, Object> getter = name -> requireNonNull(attributes.get(name));
       return new FileStatus(
           path,

@@ -1,14 +1,15 @@
 package io.sluice.storage.store;
 
+import static io.sluice.storage.store.NativeCalls.CLOSE_ON_EXEC;
+import static io.sluice.storage.store.NativeCalls.ENOENT;
+import static io.sluice.storage.store.NativeCalls.callFunction;
+import static io.sluice.storage.store.NativeCalls.linkFunction;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.io.IOException;
 import java.lang.foreign.Arena;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 
@@ -47,8 +48,6 @@ final class Inotify implements AutoCloseable {
           | ONLY_DIRECTORY
           | EXCLUDE_UNLINKED;
   private static final int NONBLOCKING = 0x800;
-  private static final int CLOSE_ON_EXEC = 0x8_0000;
-  private static final int ENOENT = 2;
   private static final int EAGAIN = 11;
   private static final int ENOTDIR = 20;
 
@@ -65,10 +64,9 @@ final class Inotify implements AutoCloseable {
       linkFunction("inotify_add_watch", JAVA_INT, JAVA_INT, ADDRESS, JAVA_INT);
   private static final MethodHandle READ =
       linkFunction("read", JAVA_LONG, JAVA_INT, ADDRESS, JAVA_LONG);
-  private static final MethodHandle CLOSE = linkFunction("close", JAVA_INT, JAVA_INT);
 
   private final Arena arena = Arena.ofConfined();
-  private final MemorySegment callState = arena.allocate(Linker.Option.captureStateLayout());
+  private final MemorySegment callState = NativeCalls.allocateCallState(arena);
   private final MemorySegment buffer = arena.allocate(BUFFER_BYTES, Integer.BYTES);
   private final int descriptor;
 
@@ -127,41 +125,14 @@ final class Inotify implements AutoCloseable {
     Thread.ofPlatform()
         .daemon()
         .name("sluice-inotify-close")
-        .start(() -> {
-          try (Arena callArena = Arena.ofConfined()) {
-            callFunction(CLOSE, callArena.allocate(Linker.Option.captureStateLayout()), descriptor);
-          }
-        });
+        .start(() -> NativeCalls.closeDescriptor(descriptor));
   }
 
   private int getErrorNumber() {
-    return callState.get(
-        JAVA_INT,
-        Linker.Option.captureStateLayout()
-            .byteOffset(MemoryLayout.PathElement.groupElement("errno")));
+    return NativeCalls.getErrorNumber(callState);
   }
 
   private IOException createFailure(String functionName) {
     return new IOException("%s failed with errno=%d".formatted(functionName, getErrorNumber()));
-  }
-
-  private static long callFunction(MethodHandle function, Object... arguments) {
-    try {
-      return ((Number) function.invokeWithArguments(arguments)).longValue();
-    } catch (RuntimeException | Error failure) {
-      throw failure;
-    } catch (Throwable failure) {
-      throw new AssertionError(failure);
-    }
-  }
-
-  @SuppressWarnings("restricted")
-  private static MethodHandle linkFunction(
-      String name, MemoryLayout result, MemoryLayout... parameters) {
-    Linker linker = Linker.nativeLinker();
-    return linker.downcallHandle(
-        linker.defaultLookup().findOrThrow(name),
-        FunctionDescriptor.of(result, parameters),
-        Linker.Option.captureCallState("errno"));
   }
 }

@@ -31,28 +31,16 @@ final class LocalObject implements ReadableObject {
   private final FileStatus openedStatus;
   private byte @Nullable [] verifiedContent;
 
+  private record OpenFile(FileChannel channel, FileStatus status) {}
+
   /** Opens {@code object}, or fails with 58P01 if no file of its size exists. */
   LocalObject(StoredObject object, LongAdder totalReadBytes, StallMonitor stalls) {
     this.stalls = stalls;
     this.object = object;
     this.totalReadBytes = totalReadBytes;
-    // Java cannot read the status of a descriptor, so the path must name one file meanwhile.
-    Path path = stalls.runOperation(object.location(), () -> resolveLinks(object));
-    FileStatus earlierStatus = readStatus(path);
-    this.channel = stalls.runOperation(object.location(), () -> openChannel(object, path));
-    try {
-      FileStatus status = readStatus(path);
-      if (status == null
-          || earlierStatus == null
-          || status.inode() != earlierStatus.inode()
-          || status.size() != object.size()) {
-        throw ObjectStore.createVanishedError(object.location());
-      }
-      this.openedStatus = status;
-    } catch (QueryException failure) {
-      close();
-      throw failure;
-    }
+    OpenFile file = stalls.runOperation(object.location(), () -> openFile(object));
+    this.channel = file.channel();
+    this.openedStatus = file.status();
   }
 
   FileStatus getOpenedStatus() {
@@ -125,9 +113,21 @@ final class LocalObject implements ReadableObject {
     }
   }
 
-  private static FileChannel openChannel(StoredObject object, Path path) {
-    try {
-      return FileChannel.open(path);
+  /** The channel and the status are those of one file, whatever is renamed meanwhile. */
+  private static OpenFile openFile(StoredObject object) {
+    Path path = resolveLinks(object);
+    try (PathDescriptor descriptor = new PathDescriptor(path)) {
+      FileChannel channel = FileChannel.open(descriptor.getStablePath());
+      try {
+        FileStatus status = FileStatus.readStatus(path, descriptor);
+        if (status == null || status.size() != object.size()) {
+          throw ObjectStore.createVanishedError(object.location());
+        }
+        return new OpenFile(channel, status);
+      } catch (QueryException failure) {
+        channel.close();
+        throw failure;
+      }
     } catch (IOException exception) {
       if (exception instanceof NoSuchFileException
           && object.location().indexOf(REPLACEMENT_CHARACTER) >= 0) {
