@@ -83,7 +83,7 @@ final class DeleteResolver implements MemoryBudget, AutoCloseable {
 
   /** Returns the deleted rows of {@code range}, counted from its first row. */
   RoaringBitmap findDeletedRows(RowGroupRange range, ParquetFooter footer) {
-    ColumnBinding[] bindings = binder.bindColumns(range.object(), footer, range.overlay());
+    ColumnBinding[] bindings = binder.bindColumns(range.object(), footer, range.overlay(), footers);
     Roaring64NavigableMap positions = new Roaring64NavigableMap();
     List<RowGroup> rowGroups =
         footer.rowGroups().subList(range.firstRowGroup(), range.endRowGroup());
@@ -146,7 +146,7 @@ final class DeleteResolver implements MemoryBudget, AutoCloseable {
     List<ColumnBinding> bindings =
         file instanceof FileOverlay.EqualityDeletes(_, List<Integer> columns)
             ? new KeyColumns(columns, List.of())
-                .selectBindings(binder.bindColumns(object, footer, FileOverlay.NONE), object)
+                .selectBindings(binder.bindColumns(object, footer, FileOverlay.NONE, footers), object)
             : bindPositions(object, footer);
     createReader().readBatches(object, footer.rowGroups(), bindings, (_, _, _) -> {});
   }
@@ -216,12 +216,12 @@ final class DeleteResolver implements MemoryBudget, AutoCloseable {
     }
   }
 
-  private static List<ColumnBinding> bindPositions(StoredObject object, ParquetFooter footer) {
+  private List<ColumnBinding> bindPositions(StoredObject object, ParquetFooter footer) {
     List<Column> columns =
         List.of(new Column("file_path", DataType.TEXT), new Column("pos", DataType.BIGINT));
     FileBinder byName =
         new FileBinder(TableLayout.createLayout(columns, -1), object.location(), List.of());
-    return requireStored(object, List.of(byName.bindColumns(object, footer, FileOverlay.NONE)));
+    return requireStored(object, List.of(byName.bindColumns(object, footer, FileOverlay.NONE, footers)));
   }
 
   private Map<Value, Roaring64NavigableMap> readPositions(StoredObject object) {
@@ -250,7 +250,7 @@ final class DeleteResolver implements MemoryBudget, AutoCloseable {
 
   private Map.Entry<KeyColumns, EqualityKeys> readKeys(StoredObject object, List<Integer> columns) {
     ParquetFooter footer = footers.getFooter(object);
-    ColumnBinding[] bindings = binder.bindColumns(object, footer, FileOverlay.NONE);
+    ColumnBinding[] bindings = binder.bindColumns(object, footer, FileOverlay.NONE, footers);
     KeyColumns keyColumns =
         new KeyColumns(
             columns,

@@ -1,5 +1,8 @@
 package io.sluice.storage.source;
 
+import java.util.function.Predicate;
+import java.util.Set;
+import java.util.HashSet;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.NestedType;
 import io.sluice.columnar.Values;
@@ -17,8 +20,9 @@ import org.jspecify.annotations.Nullable;
  * Maps a field of a file to the type that it has in the table.
  *
  * @param nullLeaves the indexes of the leaves that fit any type, because they hold only NULLs
+ * @param isEmpty matches further lists and maps that fit any other, because they have no element
  */
-record FieldProjector(BitSet nullLeaves) {
+record FieldProjector(BitSet nullLeaves, Predicate<ParquetField.Repeated> isEmpty) {
   /** Returns null if some part of {@code field} cannot be read as that part of {@code target}. */
   @Nullable FieldProjection projectField(
       ParquetField field, NestedType target, @Nullable FieldIdentity identity) {
@@ -91,6 +95,7 @@ record FieldProjector(BitSet nullLeaves) {
       ParquetField.Struct struct, NestedType target, @Nullable FieldIdentity identity) {
     MemberIndex memberIndex = new MemberIndex(struct, target.fields().keySet());
     SequencedMap<String, FieldProjection> members = new LinkedHashMap<>();
+    Set<String> readNames = new HashSet<>();
     for (Map.Entry<String, NestedType> entry : target.fields().entrySet()) {
       FieldIdentity child = identity == null ? null : identity.children().get(members.size());
       int index = memberIndex.findMember(entry.getKey(), child);
@@ -103,17 +108,29 @@ record FieldProjector(BitSet nullLeaves) {
         return null;
       }
       members.put(entry.getKey(), member);
+      if (index >= 0) {
+        readNames.add(struct.members().get(index).name());
+      }
     }
-    return new FieldProjection.Struct(struct, members);
+    // Only a table format can drop a member. Otherwise the table's type has left this one out.
+    return identity != null
+            || struct.members().stream()
+                .allMatch(member -> readNames.contains(member.name()) || lacksValues(member.field()))
+        ? new FieldProjection.Struct(struct, members)
+        : null;
   }
 
   private @Nullable FieldProjection projectEmpty(ParquetField.Repeated field, NestedType target) {
     return target.element() != null
             && !field.listLeaves().isEmpty()
-            && field.listLeaves().stream()
-                .allMatch(leaf -> leaf.isNullType() || nullLeaves.get(leaf.leafIndex()))
+            && (lacksValues(field) || isEmpty.test(field))
         ? new FieldProjection.OnlyEmpty(target.type(), field, target.keyType() != null)
         : null;
+  }
+
+  private boolean lacksValues(ParquetField field) {
+    return field.listLeaves().stream()
+        .allMatch(leaf -> leaf.isNullType() || nullLeaves.get(leaf.leafIndex()));
   }
 
   private @Nullable FieldProjection projectRepeated(

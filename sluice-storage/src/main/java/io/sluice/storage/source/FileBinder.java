@@ -27,11 +27,24 @@ import org.jspecify.annotations.Nullable;
  * by {@code identities} if the table has those.
  */
 public record FileBinder(TableLayout layout, String location, List<FieldIdentity> identities) {
-  ColumnBinding[] bindColumns(StoredObject object, ParquetFooter footer, FileOverlay overlay) {
-    return bindColumns(object, FileSchema.summarizeFooter(footer), overlay);
+  /** Blocks to read the lists and maps of another type that may be empty, as the catalog has. */
+  ColumnBinding[] bindColumns(
+      StoredObject object, ParquetFooter footer, FileOverlay overlay, FooterCache footers) {
+    FileSchema schema = FileSchema.summarizeFooter(footer);
+    return bindColumns(
+        object,
+        schema,
+        overlay,
+        new FieldProjector(
+            schema.nullLeaves(), field -> NullColumnProbe.isEmpty(field, object, footer, footers)));
   }
 
   ColumnBinding[] bindColumns(StoredObject object, FileSchema schema, FileOverlay overlay) {
+    return bindColumns(object, schema, overlay, new FieldProjector(schema.nullLeaves(), _ -> false));
+  }
+
+  private ColumnBinding[] bindColumns(
+      StoredObject object, FileSchema schema, FileOverlay overlay, FieldProjector projector) {
     MemberIndex members =
         new MemberIndex(schema.root(), layout.columns().stream().map(Column::name).toList());
     if (!identities.isEmpty()
@@ -52,7 +65,7 @@ public record FileBinder(TableLayout layout, String location, List<FieldIdentity
               : members.findMember(column.name(), identity);
       bindings[index] =
           memberIndex >= 0
-              ? bindMember(schema, memberIndex, column, identity)
+              ? bindMember(schema, memberIndex, column, identity, projector)
               : partitions.getOrDefault(
                   index,
                   new ColumnBinding.Constant(
@@ -141,12 +154,12 @@ public record FileBinder(TableLayout layout, String location, List<FieldIdentity
   }
 
   private static ColumnBinding bindMember(
-      FileSchema schema, int memberIndex, Column column, @Nullable FieldIdentity identity) {
+      FileSchema schema, int memberIndex, Column column, @Nullable FieldIdentity identity, FieldProjector projector) {
     ParquetField field = schema.root().members().get(memberIndex).field();
     NestedType target =
         Objects.requireNonNullElse(column.nestedType(), NestedType.createPlain(column.type()));
     FieldProjection projection =
-        new FieldProjector(schema.nullLeaves()).projectField(field, target, identity);
+        projector.projectField(field, target, identity);
     if (projection != null
         && !(column.type().isFloatingPoint() && schema.exactMembers().get(memberIndex))) {
       return new ColumnBinding.Stored(projection);

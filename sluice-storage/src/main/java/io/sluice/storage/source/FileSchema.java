@@ -20,7 +20,7 @@ import java.util.stream.Collectors;
  * @param nullMembers the indexes of the columns that hold only NULLs, and so fit any type
  * @param exactMembers the indexes of the columns with a bound that a double cannot hold
  * @param nullLeaves the indexes of the leaves of nested columns that hold only NULLs
- * @param nullFields further columns and struct members in which a read has found only NULLs
+ * @param nullFields further columns, members and leaves in which a read has found only NULLs
  */
 public record FileSchema(
     ParquetField.Struct root,
@@ -58,6 +58,7 @@ public record FileSchema(
                   .allMatch(
                       chunk -> chunk.nullCount() == chunk.valueCount() && chunk.min().isNull()));
         }
+        markEmptyMaps(members.get(index).field(), nullLeaves);
       }
       nullMembers.set(index, hasOnlyNulls);
     }
@@ -68,6 +69,26 @@ public record FileSchema(
         new FileSchema(ROOTS.intern(root), nullMembers, exactMembers, nullLeaves, Set.of()));
   }
 
+  /** pyarrow counts an empty map among the NULLs of its keys, but not of all its value leaves. */
+  private static void markEmptyMaps(ParquetField field, BitSet nullLeaves) {
+    switch (field) {
+      case ParquetField.Repeated map
+          when map.isMap()
+              && map.getKey() instanceof ParquetField.Primitive key
+              && key.definitionLevel() == map.definitionLevel() + 1
+              && nullLeaves.get(key.leafIndex()) ->
+          markLeaves(map, nullLeaves);
+      case ParquetField.Repeated repeated -> markEmptyMaps(repeated.element(), nullLeaves);
+      case ParquetField.Struct struct ->
+          struct.members().forEach(member -> markEmptyMaps(member.field(), nullLeaves));
+      case ParquetField.Primitive _ -> {}
+    }
+  }
+
+  private static void markLeaves(ParquetField field, BitSet leaves) {
+    field.listLeaves().forEach(leaf -> leaves.set(leaf.leafIndex()));
+  }
+
   /** Returns the type of {@code field}, in which each part of NULLs has Parquet's null type. */
   public NestedType buildValueType(ParquetField field) {
     return field.buildNestedType(part ->
@@ -75,7 +96,7 @@ public record FileSchema(
             || (!nullFields.isEmpty() && nullFields.contains(part)));
   }
 
-  /** Returns this schema with further columns and struct members that hold only NULLs. */
+  /** Returns this schema with further columns, members and leaves that hold only NULLs. */
   public FileSchema withNullFields(Set<ParquetField> fields) {
     BitSet united = (BitSet) nullMembers.clone();
     for (int index = 0; index < root.members().size(); index++) {
@@ -83,7 +104,9 @@ public record FileSchema(
         united.set(index);
       }
     }
-    return SCHEMAS.intern(new FileSchema(root, united, exactMembers, nullLeaves, fields));
+    BitSet unitedLeaves = (BitSet) nullLeaves.clone();
+    fields.forEach(field -> markLeaves(field, unitedLeaves));
+    return SCHEMAS.intern(new FileSchema(root, united, exactMembers, unitedLeaves, fields));
   }
 
   /** Returns the folded form of each name that occurs in several spellings among {@code names}. */

@@ -31,7 +31,7 @@ public final class NullColumnProbe implements MemoryBudget {
 
   /**
    * Returns the columns among {@code foldedNames}, and the members of their structs, that have only
-   * NULLs. Blocks.
+   * NULLs, and the leaves of the lists and maps among them that have no element. Blocks.
    */
   public static Set<ParquetField> findNullFields(
       StoredObject object, Set<String> foldedNames, FooterCache footers) {
@@ -47,15 +47,39 @@ public final class NullColumnProbe implements MemoryBudget {
     return Set.copyOf(nullFields);
   }
 
+  /** Returns whether {@code field} has no element, or false if it is unreadable or within a list. Blocks. */
+  static boolean isEmpty(
+      ParquetField.Repeated field, StoredObject object, ParquetFooter footer, FooterCache footers) {
+    try {
+      return field.repetitionLevel() == 1 && mayLackValues(field, footer) && tryRead(object, footer, projectAsEmpty(field), footers);
+    } catch (QueryException failure) {
+      if (failure.getSqlState() != SqlState.DATA_CORRUPTED
+          && failure.getSqlState() != SqlState.FEATURE_NOT_SUPPORTED) {
+        throw failure;
+      }
+      return false;
+    }
+  }
+
+  private static FieldProjection projectAsEmpty(ParquetField.Repeated field) {
+    return new FieldProjection.OnlyEmpty(DataType.JSON, field, true);
+  }
+
   /** Each leaf has the levels of all its ancestors, so a member is read without its structs. */
   private static void collectNullFields(
       ParquetField field,
       ParquetFooter footer,
       Predicate<FieldProjection> isReadable,
       Set<ParquetField> nullFields) {
-    if (mayHaveOnlyNulls(field, footer)
+    boolean mayLackValues = mayLackValues(field, footer);
+    if (mayLackValues
+        && field.definitionLevel() > 0
         && isReadable.test(new FieldProjection.OnlyNull(DataType.JSON, field))) {
       nullFields.add(field);
+    } else if (mayLackValues
+        && field instanceof ParquetField.Repeated repeated
+        && isReadable.test(projectAsEmpty(repeated))) {
+      nullFields.addAll(field.listLeaves());
     } else if (field instanceof ParquetField.Struct struct) {
       struct
           .members()
@@ -73,9 +97,8 @@ public final class NullColumnProbe implements MemoryBudget {
     memory.release(bytes);
   }
 
-  private static boolean mayHaveOnlyNulls(ParquetField field, ParquetFooter footer) {
-    return field.definitionLevel() > 0
-        && !field.listLeaves().isEmpty()
+  private static boolean mayLackValues(ParquetField field, ParquetFooter footer) {
+    return !field.listLeaves().isEmpty()
         && footer.rowGroups().stream()
             .allMatch(rowGroup ->
                 field.listLeaves().stream()
