@@ -7,6 +7,7 @@ from collections.abc import Callable
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from urllib.parse import parse_qsl, unquote, urlparse
 
+import psycopg
 import pyarrow as pa
 import pyarrow.parquet as pq
 from harness import BASE_PORT, Cluster
@@ -91,3 +92,23 @@ class S3Handler(BaseHTTPRequestHandler):
                 trailer = f"<IsTruncated>true</IsTruncated><NextContinuationToken>{page_keys[-1]}</NextContinuationToken>"
         header = f"<Name>bucket</Name><Prefix>{prefix}</Prefix><KeyCount>{len(entries)}</KeyCount>"
         return f"<ListBucketResult>{header}{''.join(entries)}{trailer}</ListBucketResult>".encode()
+
+
+def find_gaps(server: S3Server, writer: Callable[[str], None], last_number: int) -> list[str]:
+    """Runs `writer` before each page, until the table has `last_number`. Each answer must have a prefix of the numbers."""
+    query = "SELECT count(DISTINCT number), max(number) FROM events"
+    with server.create_cluster("--refresh-interval", "2s") as cluster, cluster.connect() as connection:
+        connection.execute(query)
+        server.before_page = writer
+        deadline = time.monotonic() + 60
+        while time.monotonic() < deadline:
+            try:
+                count, last = connection.execute(query).fetchall()[0]
+            except psycopg.Error as error:
+                return [f"sqlstate={error.sqlstate} {error}"]
+            if count != last + 1:
+                return [f"count(DISTINCT number): expected={last + 1} actual={count}"]
+            if last >= last_number:
+                return []
+            time.sleep(0.05)
+        return [f"last_number={last_number} did not become visible"]

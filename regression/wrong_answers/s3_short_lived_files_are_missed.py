@@ -5,15 +5,12 @@ is always on the page that is not being listed. CONTROL=1 keeps the input of eac
 """
 
 import itertools
-import time
 
 from harness import IS_CONTROL, run_check
-from s3_mock import S3Server
+from s3_mock import S3Server, find_gaps
 
 PAGE_KEY_COUNT = 400
 OLD_FILE_COUNT = PAGE_KEY_COUNT + 1
-TIMEOUT_SECONDS = 60
-QUERY = "SELECT count(DISTINCT number), max(number) FROM events"
 
 
 def find_violations() -> list[str]:
@@ -34,18 +31,7 @@ def find_violations() -> list[str]:
                 if not IS_CONTROL:
                     server.delete_file(previous_name)
 
-        with server.create_cluster("--refresh-interval", "1s") as cluster, cluster.connect() as connection:
-            connection.execute(QUERY)
-            server.before_page = write_files
-            deadline = time.monotonic() + TIMEOUT_SECONDS
-            while time.monotonic() < deadline:
-                count, last = connection.execute(QUERY).fetchall()[0]
-                if count != last + 1:
-                    return [f"count(DISTINCT number): expected={last + 1} actual={count}"]
-                if last > OLD_FILE_COUNT + 50:
-                    return []
-                time.sleep(0.05)
-            return ["the arrivals did not become visible"]
+        return find_gaps(server, write_files, OLD_FILE_COUNT + 50)
 
 
 run_check(find_violations)

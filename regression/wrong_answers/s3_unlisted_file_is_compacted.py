@@ -9,12 +9,11 @@ import time
 from collections.abc import Callable, Iterator
 
 from harness import IS_CONTROL, run_check
-from s3_mock import S3Server
+from s3_mock import S3Server, find_gaps
 
 PAGE_KEY_COUNT = 5
 OLD_NAMES = ("a0", "a1", "a2", "a3", "a4", "m0", "m1", "m2", "m3", "m4", "z0")
 YOUNG_NUMBER = len(OLD_NAMES)
-QUERY = "SELECT count(DISTINCT number), max(number) FROM events"
 
 
 def compact_file(server: S3Server) -> None:
@@ -47,25 +46,14 @@ def check_history(writer: Callable[[S3Server], Iterator[None]]) -> list[str]:
     with S3Server(PAGE_KEY_COUNT) as server:
         for number, name in enumerate(OLD_NAMES):
             server.put_file(f"{name}.parquet", {"number": [number]}, upload_time=0)
-        with server.create_cluster("--refresh-interval", "3s") as cluster, cluster.connect() as connection:
-            connection.execute(QUERY)
-            steps = writer(server)
+        steps = writer(server)
 
-            def start_writer(start_key: str) -> None:
-                if not start_key:
-                    server.before_page = lambda _: next(steps, None)
-                    next(steps)
+        def start_writer(start_key: str) -> None:
+            if not start_key:
+                server.before_page = lambda _: next(steps, None)
+                next(steps)
 
-            server.before_page = start_writer
-            deadline = time.monotonic() + 30
-            while time.monotonic() < deadline:
-                count, last = connection.execute(QUERY).fetchall()[0]
-                if count != last + 1:
-                    return [f"{writer.__name__}: count(DISTINCT number): expected={last + 1} actual={count}"]
-                if last > YOUNG_NUMBER:
-                    return []
-                time.sleep(0.05)
-            return [f"{writer.__name__}: the arrivals did not become visible"]
+        return [f"{writer.__name__}: {gap}" for gap in find_gaps(server, start_writer, YOUNG_NUMBER + 1)]
 
 
 run_check(lambda: check_history(compact_in_first_listing) + check_history(compact_in_second_listing))

@@ -39,6 +39,8 @@ import org.slf4j.LoggerFactory;
  *   <li>A newly found file that may have arrived during that pass, but is not deferred, needs a
  *       further pass.
  *   <li>A removal, a replacement or a moved directory needs a new cutoff.
+ *   <li>So does a <em>backdated</em> file, whose time precedes its arrival. If those keep arriving,
+ *       the result is what one pass has found, and all later files are deferred.
  * </ul>
  *
  * <p>A file can be removed before any pass has seen it. The first pass never chooses the cutoff, so
@@ -59,6 +61,9 @@ final class DirectoryListing<S extends DirectoryListing.ReadOutcome> {
 
   /** This many passes of an update wait for a pause of all changes, within its timeout. */
   private static final int STRICT_PASS_COUNT = 3;
+
+  /** After this many passes with a backdated arrival, an update stops comparing times. */
+  private static final int MAX_BACKDATED_PASS_COUNT = 2;
 
   private static final int MIN_SKIPPING_FILE_COUNT = 1000;
 
@@ -97,6 +102,12 @@ final class DirectoryListing<S extends DirectoryListing.ReadOutcome> {
   private int changeUpdateNumber;
   private int updatePassCount;
   private long updateStartNanos;
+  private int backdatedPassCount;
+
+  /** The latest time that the last pass has listed, and the one before it. */
+  private long lastListedNanos = ListingPass.BACKDATED_TIME;
+
+  private long earlierListedNanos = ListingPass.BACKDATED_TIME;
 
   /** The last two updates that lacked a file which the update before each had added. */
   private int lossUpdateNumber = Integer.MIN_VALUE;
@@ -197,6 +208,7 @@ final class DirectoryListing<S extends DirectoryListing.ReadOutcome> {
     skipsKnownFiles = false;
     updateNumber++;
     updatePassCount = 0;
+    backdatedPassCount = 0;
     updateStartNanos = System.nanoTime();
     try {
       if ((isChanging || !runPass(reader, removalListener))
@@ -283,7 +295,9 @@ final class DirectoryListing<S extends DirectoryListing.ReadOutcome> {
         }
         uncertainLocations.addAll(pass.changedLocations);
         if (cutoffNanos == null) {
-          cutoffNanos = Math.max(outcome.endNanos(), pass.maxArrivalNanos);
+          cutoffNanos = chooseCutoff(pass, outcome);
+        } else if (pass.breaksCutoff) {
+          cutoffNanos = null;
         } else if (!pass.mayMissArrival(outcome)) {
           streamUndeferredFiles()
               .filter(file -> file.state != null && file.state.hasVanished())
@@ -429,14 +443,15 @@ final class DirectoryListing<S extends DirectoryListing.ReadOutcome> {
     isPassUnfinished = false;
     previousPass = outcome;
     skipsKnownFiles = files.size() >= MIN_SKIPPING_FILE_COUNT;
-    if (pass.hasRemoval || (cutoffNanos == null && pass.hasArrival)) {
+    boolean needsNewCutoff = pass.hasRemoval || pass.breaksCutoff;
+    if (needsNewCutoff || (cutoffNanos == null && pass.hasArrival)) {
       confirmingPassCount = 0;
       confirmingNanos = 0;
       // Only the next pass is sure to find all arrivals that preceded a removal.
       cutoffNanos =
-          pass.hasRemoval || updatePassCount == 1 || isStrictPass(updatePassCount + 1)
+          needsNewCutoff || updatePassCount == 1 || isStrictPass(updatePassCount + 1)
               ? null
-              : Math.max(outcome.endNanos(), pass.maxArrivalNanos);
+              : chooseCutoff(pass, outcome);
       return false;
     }
     confirmingPassCount++;
@@ -446,6 +461,12 @@ final class DirectoryListing<S extends DirectoryListing.ReadOutcome> {
         && streamUndeferredFiles().allMatch(file -> file.state != null && !file.state.hasVanished())
         && (outcome.change() == Change.NONE_KNOWN || isConfirmedDespiteChanges())
         && (!pass.hasSkippedFile || verifySkippedFiles());
+  }
+
+  private long chooseCutoff(Pass pass, ListingPass outcome) {
+    return backdatedPassCount >= MAX_BACKDATED_PASS_COUNT
+        ? Long.MIN_VALUE
+        : Math.max(outcome.endNanos(), pass.maxArrivalNanos);
   }
 
   private boolean isStrictPass(int passCount) {
@@ -495,6 +516,9 @@ final class DirectoryListing<S extends DirectoryListing.ReadOutcome> {
         throw createMissingRootError();
       }
       pass.hasRemoval |= outcome.change() == Change.DIRECTORY_MOVED;
+      backdatedPassCount += pass.hasBackdatedArrival ? 1 : 0;
+      earlierListedNanos = lastListedNanos;
+      lastListedNanos = pass.maxListedNanos;
       for (ListedFile<S> file : files) {
         if (file.parent.skipPassNumber == passNumber) {
           file.passNumber = passNumber;
@@ -542,6 +566,12 @@ final class DirectoryListing<S extends DirectoryListing.ReadOutcome> {
     boolean hasUntimedArrival;
     long maxArrivalNanos = ListingPass.UNKNOWN_TIME;
 
+    long maxListedNanos = ListingPass.BACKDATED_TIME;
+    boolean hasBackdatedArrival;
+
+    /** Whether a backdated file may have arrived after one that is deferred. */
+    boolean breaksCutoff;
+
     Pass(boolean hasRemoval) {
       this.hasRemoval = hasRemoval;
     }
@@ -569,15 +599,28 @@ final class DirectoryListing<S extends DirectoryListing.ReadOutcome> {
         }
       }
       recordVisit(file, fingerprint, fileId, inode);
+      maxListedNanos = Math.max(maxListedNanos, arrivalNanos);
       boolean hasRows = file.state != null && file.state.hasRows();
       if ((isNewVersion || file.isDeferred) && !hasRows) {
         file.isDeferred = cutoffNanos != null && arrivalNanos > cutoffNanos;
+        if (isNewVersion && isBackdated(arrivalNanos) && !isTemporary(location)) {
+          hasBackdatedArrival = true;
+          breaksCutoff |= cutoffNanos != null && !file.isDeferred;
+        }
         if (!file.isDeferred && !isTemporary(location)) {
           hasArrival = true;
           hasUntimedArrival |= arrivalNanos == ListingPass.UNKNOWN_TIME;
           maxArrivalNanos = Math.max(maxArrivalNanos, arrivalNanos);
         }
       }
+    }
+
+    /** A file that the previous pass lacked has arrived after all files of the one before that. */
+    private boolean isBackdated(long arrivalNanos) {
+      return previousPass != null
+          && previousPass.startNanos() == ListingPass.UNKNOWN_TIME
+          && arrivalNanos != ListingPass.UNKNOWN_TIME
+          && (arrivalNanos == ListingPass.BACKDATED_TIME || arrivalNanos < earlierListedNanos);
     }
 
     /** Returns whether a file from before the cutoff may have arrived behind this pass. */

@@ -14,6 +14,9 @@ public record ListingPass(
     Change change, long startNanos, long endNanos, @Nullable Continuation continuation) {
   public static final long UNKNOWN_TIME = Long.MIN_VALUE;
 
+  /** The arrival time of an object whose modification time may be long before its arrival. */
+  public static final long BACKDATED_TIME = UNKNOWN_TIME + 1;
+
   /** A pass of a store that has neither directories nor a precise clock. */
   public static final ListingPass UNTIMED =
       new ListingPass(Change.NONE_KNOWN, UNKNOWN_TIME, UNKNOWN_TIME, null);

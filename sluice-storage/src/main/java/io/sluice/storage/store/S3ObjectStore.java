@@ -1,5 +1,6 @@
 package io.sluice.storage.store;
 
+import java.util.regex.Pattern;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.sluice.runtime.error.QueryException;
@@ -54,6 +55,7 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
   private static final int UNAUTHORIZED = 401;
   private static final int PRECONDITION_FAILED = 412;
   private static final int RANGE_NOT_SATISFIABLE = 416;
+  private static final Pattern MULTIPART_TAG = Pattern.compile("\"?\\p{XDigit}{32}-[0-9]+\"?");
 
   private final SdkHttpClient httpClient;
   private final S3Client client;
@@ -282,16 +284,18 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
     }
     if (!key.endsWith("/")) {
       StoredObject listed = new StoredObject(directory.root() + key, object.size(), object.eTag());
-      visitor.visitObject(
-          listed.location(),
-          () -> listed,
-          0,
-          0,
-          0,
-          object.lastModified() == null
-              ? ListingPass.UNKNOWN_TIME
-              : TimeUnit.MILLISECONDS.toNanos(object.lastModified().toEpochMilli()));
+      visitor.visitObject(listed.location(), () -> listed, 0, 0, 0, getArrivalNanos(object));
     }
+  }
+
+  /** The modification time of a multipart upload is that of its start. */
+  private static long getArrivalNanos(S3Object object) {
+    if (object.lastModified() == null) {
+      return ListingPass.UNKNOWN_TIME;
+    }
+    return MULTIPART_TAG.matcher(object.eTag()).matches()
+        ? ListingPass.BACKDATED_TIME
+        : TimeUnit.MILLISECONDS.toNanos(object.lastModified().toEpochMilli());
   }
 
   private static QueryException describeReadFailure(String location, RuntimeException failure) {

@@ -2,6 +2,9 @@ package io.sluice.storage.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Map;
+import java.util.HashMap;
+import org.junit.jupiter.params.provider.ValueSource;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.params.provider.CsvSource;
 import io.sluice.runtime.error.SqlState;
@@ -32,6 +35,8 @@ class DirectoryListingTest extends CatalogFixture implements ObjectStore {
   private final NavigableMap<String, Long> arrivalTimes = new TreeMap<>();
   private final List<Set<String>> history = new ArrayList<>();
   private Runnable writer = () -> {};
+  private Runnable passWriter = () -> {};
+  private final Map<String, Long> listedTimes = new HashMap<>();
   private StoreClock storeClock = StoreClock.PRECISE;
   private long nowNanos;
   private int passCount;
@@ -110,6 +115,30 @@ class DirectoryListingTest extends CatalogFixture implements ObjectStore {
     assertThat(updateFiles(listing)).isEqualTo(arrivalTimes.keySet()).contains("/t/0-compacted");
   }
 
+  /** Each pass is atomic, as one page of keys is. Every second file has an earlier time. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, ListingPass.BACKDATED_TIME})
+  void returnsSetsThatStoreHasHadDespiteSteadyBackdatedArrivals(long backdatedNanos) {
+    storeClock = StoreClock.COARSE;
+    nowNanos = 10 * FILE_COUNT;
+    DirectoryListing<Outcome> listing = createListing();
+    passWriter =
+        () -> {
+          for (int index = random.nextInt(4); index > 0; index--) {
+            addFile();
+            String location = "/t/backdated-" + nowNanos;
+            addFile(location);
+            listedTimes.put(location, backdatedNanos);
+          }
+        };
+    for (int round = 0; round < 30; round++) {
+      history.subList(0, history.size() - 1).clear();
+      passCount = 0;
+      assertThat(updateFiles(listing)).isIn(history);
+      assertThat(passCount).isLessThan(10);
+    }
+  }
+
   @Test
   void needsOnePassWithoutChange() {
     DirectoryListing<Outcome> listing = createListing();
@@ -163,6 +192,7 @@ class DirectoryListingTest extends CatalogFixture implements ObjectStore {
   @Override
   public ListingPass visitObjects(String location, ListingVisitor visitor) {
     passCount++;
+    passWriter.run();
     long startNanos = ++nowNanos;
     for (String key = arrivalTimes.firstKey(); key != null; key = arrivalTimes.higherKey(key)) {
       StoredObject object = new StoredObject(key, 1, "1");
@@ -172,7 +202,7 @@ class DirectoryListingTest extends CatalogFixture implements ObjectStore {
             case COARSE -> arrivalTimes.get(key) / (3 * FILE_COUNT);
             case NONE -> ListingPass.UNKNOWN_TIME;
           };
-      visitor.visitObject(key, () -> object, 0, 0, 0, arrivalNanos);
+      visitor.visitObject(key, () -> object, 0, 0, 0, listedTimes.getOrDefault(key, arrivalNanos));
       nowNanos++;
       writer.run();
     }

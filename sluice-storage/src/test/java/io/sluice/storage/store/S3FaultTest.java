@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.List;
+import java.util.ArrayList;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
@@ -60,6 +62,18 @@ class S3FaultTest {
   void rejectsIncompleteListing(String body) {
     handler = exchange -> sendReply(exchange, 200, body);
     assertListingsFail(SqlState.IO_ERROR);
+  }
+
+  @Test
+  void distrustsModificationTimeOfMultipartUpload() {
+    String entry =
+        "<Contents><Key>t/%s</Key><Size>1</Size><ETag>\"%s\"</ETag><LastModified>1970-01-01T00:00:01Z</LastModified></Contents>";
+    String hash = "0a".repeat(16);
+    String body = "<ListBucketResult>%s%s</ListBucketResult>".formatted(entry.formatted("a", hash), entry.formatted("b", hash + "-2"));
+    handler = exchange -> sendReply(exchange, 200, body);
+    List<Long> arrivalTimes = new ArrayList<>();
+    store.visitObjects("s3://bucket/t", (_, _, _, _, _, nanos) -> arrivalTimes.add(nanos));
+    assertThat(arrivalTimes).containsExactly(1_000_000_000L, ListingPass.BACKDATED_TIME);
   }
 
   @Test
