@@ -1,5 +1,6 @@
 package io.sluice.cluster.cache;
 
+import java.util.function.Consumer;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -106,7 +107,9 @@ public final class ExtractService implements AutoCloseable {
   private CompletableFuture<Optional<byte[]>> sendRequest(
       PeerRequest request, Duration timeout, boolean isRetry) {
     NodeAddress peer = chooseDecoder(request.computeReadId());
-    if (peer == null) {
+    Runnable releaseAction =
+        peer == null ? null : cache.getExtractServer().tryReserveRequest(request);
+    if (peer == null || releaseAction == null) {
       return CompletableFuture.completedFuture(Optional.empty());
     }
     hasSentRequest = true;
@@ -124,7 +127,10 @@ public final class ExtractService implements AutoCloseable {
               }
             });
     transport.send(peer, PRIORITY, new ExtractRequestMessage(requestId, request));
-    return pending.content().whenComplete((_, _) -> expiry.cancel());
+    return pending.content().whenComplete((_, _) -> {
+      expiry.cancel();
+      releaseAction.run();
+    });
   }
 
   private @Nullable NodeAddress chooseDecoder(long chunkId) {
@@ -135,11 +141,23 @@ public final class ExtractService implements AutoCloseable {
   }
 
   private void handleRequest(NodeAddress sender, ExtractRequestMessage message) {
+    Consumer<ExtractReplyMessage> replySender =
+        fragment -> transport.send(sender, PRIORITY, fragment);
+    Runnable releaseAction = cache.getExtractServer().tryReserveRequest(message.request());
+    if (releaseAction == null) {
+      createRefusal(message).forEach(replySender);
+      return;
+    }
     // Finding deleted rows mostly waits for storage, and must not delay extracts.
     Executor executor =
         message.request() instanceof DeleteRequest ? Thread::startVirtualThread : serverExecutor;
-    executor.execute(
-        () -> createReply(message).forEach(fragment -> transport.send(sender, PRIORITY, fragment)));
+    executor.execute(() -> {
+      try {
+        createReply(message).forEach(replySender);
+      } finally {
+        releaseAction.run();
+      }
+    });
   }
 
   private List<ExtractReplyMessage> createReply(ExtractRequestMessage message) {
@@ -148,10 +166,14 @@ public final class ExtractService implements AutoCloseable {
       return ExtractReplyMessage.divideExtract(
           message.requestId(), extract.content(), extract.releaseAction());
     } catch (QueryException failure) {
-      // The requesting worker reads the files itself, and reports their errors to its query.
       LOGGER.debug("cannot supply an extract: {}", failure.getMessage());
-      return ExtractReplyMessage.divideExtract(message.requestId(), new byte[0], () -> {});
+      return createRefusal(message);
     }
+  }
+
+  /** The requesting worker reads the files itself, and reports their errors to its query. */
+  private static List<ExtractReplyMessage> createRefusal(ExtractRequestMessage message) {
+    return ExtractReplyMessage.divideExtract(message.requestId(), new byte[0], () -> {});
   }
 
   private void handleReply(ExtractReplyMessage reply) {

@@ -1,5 +1,7 @@
 package io.sluice.storage.cache;
 
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import io.sluice.storage.segment.DeleteRequest;
 import io.sluice.storage.segment.ExtractRequest;
 import io.sluice.storage.segment.PeerRequest;
@@ -16,11 +18,18 @@ public final class ExtractServer {
   /** Decoding for one request may take at most one part in this many of the pool. */
   private static final int CAPACITY_DIVISOR = 4;
 
+  /** The requests that a worker has sent or has yet to answer take at most this share. */
+  private static final int REQUESTS_DIVISOR = 8;
+
+  /** A receiver decodes a request before it can reserve it. */
+  private static final int REQUEST_DIVISOR = 64;
+
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(4);
 
   private final CacheResources resources;
   private final EvictionQueue queue;
   private final Map<Long, CachedChunk> chunks = new ConcurrentHashMap<>();
+  private final AtomicLong requestBytes = new AtomicLong();
 
   /** An encoded extract, whose memory stays reserved until {@code releaseAction} runs. */
   public record Extract(byte[] content, Runnable releaseAction) {}
@@ -47,6 +56,24 @@ public final class ExtractServer {
       chunk.lastUseNanos = resources.clock().getNanos();
       chunk.releasePin();
     }
+  }
+
+  /**
+   * Reserves a copy of {@code request}, and returns the action that releases it. Returns null if it
+   * does not fit: the worker that needs the reply must then read the files itself.
+   */
+  public @Nullable Runnable tryReserveRequest(PeerRequest request) {
+    long bytes = request.estimateRetainedBytes();
+    if (requestBytes.addAndGet(bytes) > queue.getCapacityBytes() / REQUESTS_DIVISOR
+        || bytes > queue.getCapacityBytes() / REQUEST_DIVISOR
+        || !queue.tryReserve(bytes, true)) {
+      requestBytes.addAndGet(-bytes);
+      return null;
+    }
+    return () -> {
+      queue.release(bytes);
+      requestBytes.addAndGet(-bytes);
+    };
   }
 
   private CachedChunk pinChunk(long chunkId) {

@@ -1,5 +1,7 @@
 package io.sluice.storage.segment;
 
+import io.sluice.storage.source.FilePart;
+import io.sluice.storage.source.TableDefinition;
 import io.netty.buffer.ByteBuf;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.BatchCodec;
@@ -23,6 +25,16 @@ public record ExtractRequest(SourceChunk chunk, BitSet buckets, List<Integer> co
         chunk,
         BitSet.valueOf(WirePrimitives.readBytes(input)),
         WirePrimitives.readList(input, () -> chunk.table().getLayout().decodeColumnIndex(input)));
+  }
+
+  @Override
+  public TableDefinition table() {
+    return chunk.table();
+  }
+
+  @Override
+  public List<FilePart> parts() {
+    return chunk.parts();
   }
 
   @Override

@@ -1,5 +1,8 @@
 package io.sluice.storage.segment;
 
+import io.sluice.storage.source.FilePart;
+import io.sluice.storage.source.TableDefinition;
+import java.util.List;
 import io.netty.buffer.ByteBuf;
 
 /** Asks for the result of a read that one worker does for all the others. */
@@ -13,6 +16,16 @@ public sealed interface PeerRequest permits ExtractRequest, DeleteRequest {
   }
 
   void encode(ByteBuf output);
+
+  TableDefinition table();
+
+  List<FilePart> parts();
+
+  /** Returns the size of the decoded request, which bounds that of the encoded one. */
+  default long estimateRetainedBytes() {
+    return table().estimateRetainedBytes()
+        + parts().stream().mapToLong(FilePart::estimateRetainedBytes).sum();
+  }
 
   /** Returns a hash that is equal for the requests that share a read. It selects their worker. */
   long computeReadId();

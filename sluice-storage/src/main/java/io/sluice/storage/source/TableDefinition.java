@@ -207,7 +207,7 @@ public final class TableDefinition {
         encodeRange(range.withDeletes(List.copyOf(deletes))));
   }
 
-  long estimateRetainedBytes() {
+  public long estimateRetainedBytes() {
     return (long) BYTES_PER_DESCRIPTOR_BYTE * descriptor.length;
   }
 
