@@ -1,5 +1,7 @@
 package io.sluice.storage.cache;
 
+import java.util.function.BiPredicate;
+import java.util.function.IntPredicate;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.storage.segment.SegmentCodec;
 import io.sluice.storage.store.MemoryBudget;
@@ -51,7 +53,7 @@ public final class DiskTier implements AutoCloseable {
 
   private static final int MAX_RECORD_COUNT = 1 << 24;
 
-  /** Unused dictionaries are sought whenever deleted groups have freed this fraction of the log. */
+  /** Dictionaries whose columns were displaced are sought whenever this share has been freed. */
   private static final int SWEEP_DIVISOR = 16;
 
   private final Path directory;
@@ -184,40 +186,46 @@ public final class DiskTier implements AutoCloseable {
   }
 
   /**
-   * Deletes the records of the file groups in {@code groupIds}, and in time the dictionaries that
-   * only they used.
+   * Deletes the records of the file groups in {@code groupIds}, and the dictionaries that only they
+   * used.
    */
   synchronized void deleteGroups(LongPredicate groupIds) {
     long previousBytes = usedBytes.get();
+    RoaringBitmap previouslyUsedIds = collectUsedDictionaryIds();
     LongPredicate deletedIds = groupIds.and(groupId -> groupId != RecordKey.NO_GROUP);
-    List<LogFile> affectedFiles =
-        files.values().stream()
-            .filter(file -> file.listGroupIds().stream().anyMatch(deletedIds::test))
-            .toList();
+    List<LogFile> affectedFiles = listFilesOfGroups(deletedIds);
     affectedFiles.forEach(file -> file.removeGroups(groupIds));
-    replaceSparseFiles();
-    affectedFiles.stream()
-        .filter(file -> files.containsKey(file.getStartPosition()))
-        .forEach(file -> eraseRecords(file, deletedIds));
+    eraseRecords(affectedFiles, (key, _) -> deletedIds.test(key.groupId()));
     freedBytesSinceSweep += previousBytes - usedBytes.get();
-    if (freedBytesSinceSweep > usedBytes.get() / SWEEP_DIVISOR) {
-      freedBytesSinceSweep = 0;
-      forgetUnusedDictionaries();
-      replaceSparseFiles();
-    }
+    boolean isSweep = freedBytesSinceSweep > usedBytes.get() / SWEEP_DIVISOR;
+    freedBytesSinceSweep = isSweep ? 0 : freedBytesSinceSweep;
+    RoaringBitmap usedIds = collectUsedDictionaryIds();
+    deleteDictionaries(id -> (isSweep || previouslyUsedIds.contains(id)) && !usedIds.contains(id));
+  }
+
+  private List<LogFile> listFilesOfGroups(LongPredicate groupIds) {
+    return files.values().stream()
+        .filter(file -> file.listGroupIds().stream().anyMatch(groupIds::test))
+        .toList();
   }
 
   /** A file that other records keep alive must not keep the rows of deleted files. */
-  private void eraseRecords(LogFile file, LongPredicate groupIds) {
-    try {
-      file.visitRecords((key, extent) -> {
-        if (groupIds.test(key.groupId())) {
-          index.removeExtent(key.computeHash(), extent);
-          file.eraseRecord(key, extent);
+  private void eraseRecords(
+      List<LogFile> affectedFiles, BiPredicate<RecordKey, RecordIndex.Extent> isDeleted) {
+    replaceSparseFiles();
+    for (LogFile file : affectedFiles) {
+      try {
+        if (files.containsKey(file.getStartPosition())) {
+          file.visitRecords((key, extent) -> {
+            if (isDeleted.test(key, extent)) {
+              index.removeExtent(key.computeHash(), extent);
+              file.eraseRecord(key, extent);
+            }
+          });
         }
-      });
-    } catch (IOException failure) {
-      discardFile(file, failure);
+      } catch (IOException failure) {
+        discardFile(file, failure);
+      }
     }
   }
 
@@ -229,18 +237,30 @@ public final class DiskTier implements AutoCloseable {
     }
   }
 
-  private void forgetUnusedDictionaries() {
+  private RoaringBitmap collectUsedDictionaryIds() {
     RoaringBitmap usedIds = new RoaringBitmap();
     index.visitTaggedRecords((extent, _) -> {
       if (extent.dictionaryTag() > 0 && findFile(extent) != null) {
         usedIds.add(extent.dictionaryTag());
       }
     });
+    return usedIds;
+  }
+
+  /** Also erases their records that later ones have replaced. */
+  private void deleteDictionaries(IntPredicate dictionaryIds) {
+    RoaringBitmap deletedIds = new RoaringBitmap();
     index.visitTaggedRecords((extent, hash) -> {
-      if (extent.dictionaryTag() < 0 && !usedIds.contains(-extent.dictionaryTag())) {
+      if (extent.dictionaryTag() < 0 && dictionaryIds.test(-extent.dictionaryTag())) {
+        deletedIds.add(-extent.dictionaryTag());
         forgetRecord(RecordKey.NO_GROUP, hash, extent);
       }
     });
+    if (!deletedIds.isEmpty()) {
+      eraseRecords(
+          listFilesOfGroups(groupId -> groupId == RecordKey.NO_GROUP),
+          (_, extent) -> extent.dictionaryTag() < 0 && deletedIds.contains(-extent.dictionaryTag()));
+    }
   }
 
   private void forgetRecord(long groupId, long hash, RecordIndex.@Nullable Extent extent) {

@@ -142,10 +142,9 @@ final class GroupWriter implements AutoCloseable {
 
   /** Writes what the disk tier lacks of the segments. The caller holds no claim. */
   void storeSegments() {
-    if (diskTier == null || group.isRetired()) {
+    if (diskTier == null || group.isRetired() || !group.getResources().storedGroups().tryAddGroup(group)) {
       return;
     }
-    group.getResources().storedGroups().addGroup(group);
     for (int bucket = 0; bucket < TenantBuckets.COUNT; bucket++) {
       BucketDirectory directory = group.findDirectory(bucket);
       if (directory != null) {

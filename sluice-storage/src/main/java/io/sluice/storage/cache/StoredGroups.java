@@ -22,7 +22,17 @@ import org.jspecify.annotations.Nullable;
  * forms the same groups again, so that those records serve it. Thread-safe.
  */
 final class StoredGroups {
+  /** Like the tier's index, the ids have a fixed share of the heap outside the pool. */
+  private static final int POOL_DIVISOR = 64;
+
+  /** A group's entries in both maps. */
+  private static final int BYTES_PER_GROUP = 160;
+
   private final @Nullable DiskTier diskTier;
+  private final long limitBytes;
+
+  @GuardedBy("this")
+  private long retainedBytes;
 
   @GuardedBy("this")
   private final Map<Long, long[]> partIdsByGroup = new HashMap<>();
@@ -34,23 +44,35 @@ final class StoredGroups {
   /** Reads the groups of earlier processes. Blocks. */
   StoredGroups(@Nullable DiskTier diskTier, EvictionQueue queue) {
     this.diskTier = diskTier;
+    this.limitBytes = queue.getCapacityBytes() / POOL_DIVISOR;
     if (diskTier == null) {
       return;
     }
+    Set<Long> refusedIds = new HashSet<>();
     try (LoadBudget budget = new LoadBudget(queue, false, 1)) {
       for (long groupId : diskTier.listGroupIds()) {
+        if (isFull()) {
+          refusedIds.add(groupId);
+          continue;
+        }
         long[] partIds =
             diskTier.readRecord(
                 RecordKey.forParts(groupId), RecordSelector.ALL, budget, StoredGroups::decodeIds);
         putGroup(groupId, Objects.requireNonNullElse(partIds, new long[] {groupId}));
       }
     }
+    if (!refusedIds.isEmpty()) {
+      diskTier.deleteGroups(refusedIds::contains);
+    }
   }
 
-  /** Records {@code group} before any of its segments is stored. Blocks. */
-  void addGroup(FileGroup group) {
+  /** Records {@code group}, and returns whether its segments may be stored. Blocks. */
+  boolean tryAddGroup(FileGroup group) {
     RecordKey key = RecordKey.forParts(group.getId());
     if (diskTier != null && !(hasGroup(group.getId()) && diskTier.hasRecord(key))) {
+      if (!hasGroup(group.getId()) && !tryMakeRoom(diskTier)) {
+        return false;
+      }
       long[] partIds = group.getParts().stream().mapToLong(FilePart::id).toArray();
       ByteBuffer content =
           ByteBuffer.allocate(Long.BYTES * partIds.length).order(ByteOrder.LITTLE_ENDIAN);
@@ -58,6 +80,7 @@ final class StoredGroups {
       diskTier.writeRecord(key, RecordIndex.NO_DICTIONARY, content);
       putGroup(group.getId(), partIds);
     }
+    return true;
   }
 
   /** Removes the stored groups that {@code parts} contain from them, and returns those groups. */
@@ -100,8 +123,27 @@ final class StoredGroups {
     return partIdsByGroup.containsKey(groupId);
   }
 
+  private synchronized boolean isFull() {
+    return retainedBytes >= limitBytes;
+  }
+
+  /** Forgets the groups whose records later ones have displaced, if there is no room otherwise. */
+  private synchronized boolean tryMakeRoom(DiskTier tier) {
+    if (isFull()) {
+      Set<Long> displacedIds = new HashSet<>(partIdsByGroup.keySet());
+      displacedIds.removeAll(tier.listGroupIds());
+      displacedIds.forEach(this::removeGroup);
+    }
+    return !isFull();
+  }
+
+  private static long estimateBytes(long[] partIds) {
+    return BYTES_PER_GROUP + (long) Long.BYTES * partIds.length;
+  }
+
   private synchronized void putGroup(long groupId, long[] partIds) {
     if (partIdsByGroup.putIfAbsent(groupId, partIds) == null) {
+      retainedBytes += estimateBytes(partIds);
       partIdsByFirstPart.merge(
           partIds[0], partIds, (known, added) -> known.length > added.length ? known : added);
     }
@@ -109,6 +151,7 @@ final class StoredGroups {
 
   private synchronized boolean removeGroup(long groupId) {
     long[] partIds = partIdsByGroup.remove(groupId);
+    retainedBytes -= partIds == null ? 0 : estimateBytes(partIds);
     if (partIds != null && partIdsByFirstPart.remove(partIds[0], partIds)) {
       // A rewritten group is smaller than the one that it replaces.
       for (long[] other : partIdsByGroup.values()) {

@@ -2,6 +2,8 @@ package io.sluice.storage.cache;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.ByteBuffer;
+import java.util.Set;
 import io.sluice.columnar.Value;
 import io.sluice.storage.DuckDbFiles;
 import io.sluice.storage.TestWorker;
@@ -124,6 +126,54 @@ class DiskTierTest {
     assertThat(readCacheFiles().contains("secret-")).isFalse();
     Files.delete(parquetFile);
     TestWorker.assertSameRows(startWorker(1 << 30).readTable(table), expectedRows);
+  }
+
+  @Test
+  void erasesDictionaryWithItsLastColumn() throws Exception {
+    TestWorker worker = fillDiskTier(1 << 30);
+    TableSnapshot small = table;
+    for (int step = 0; step < 2; step++) {
+      small =
+          addFile(
+              "small",
+              "SELECT 1 AS tenant_id, 'secret-%d-' || i %% 3 AS secret FROM range(9000) t(i)"
+                  .formatted(step));
+      worker.readTable(small);
+      worker.runOperations();
+    }
+    assertThat(readCacheFiles()).contains("secret-0", "secret-1");
+
+    worker.deleteTable(small);
+
+    assertThat(readCacheFiles().contains("secret-")).isFalse();
+    Files.delete(parquetFile);
+    TestWorker.assertSameRows(startWorker(1 << 30).readTable(table), expectedRows);
+  }
+
+  @Test
+  void boundsPartIdsOfStoredGroupsAndForgetsDisplacedOnes() throws IOException {
+    int partCount = 4096;
+    try (DiskTier tier = new DiskTier(directory.resolve("cache"), 1 << 30, POOL_BYTES)) {
+      for (int groupId = 1; groupId <= 100; groupId++) {
+        tier.writeRecord(
+            RecordKey.forParts(groupId),
+            RecordIndex.NO_DICTIONARY,
+            ByteBuffer.allocate(Long.BYTES * partCount));
+      }
+    }
+    TestWorker worker = startWorker(1 << 30);
+    worker.readTable(table);
+    FileGroup group =
+        worker.getCache().streamTables().findFirst().orElseThrow().listGroups().iterator().next();
+    StoredGroups groups = group.getResources().storedGroups();
+    Set<Long> groupIds = groups.findGroups(_ -> true);
+
+    assertThat(groupIds).hasSize((int) (POOL_BYTES / 64 / Long.BYTES / partCount));
+    assertThat(group.findDiskTier().listGroupIds()).isEqualTo(groupIds);
+    assertThat(groups.tryAddGroup(group)).isFalse();
+    group.findDiskTier().deleteGroups(groupIds::contains);
+    assertThat(groups.tryAddGroup(group)).isTrue();
+    assertThat(groups.findGroups(_ -> true)).containsExactly(group.getId());
   }
 
   @Test
