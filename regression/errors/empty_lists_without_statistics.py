@@ -15,6 +15,9 @@ CASES = {
     "lists": (TEXTS, pa.array([[]], pa.list_(pa.int32())), False, "cardinality(tags)"),
     "mostly_empty": (TEXTS, pa.array([[], None] * 50, pa.list_(pa.int32())), False, "cardinality(tags)"),
     "structs": (TEXTS, pa.array([[]] * 5, pa.list_(POINT)), True, "cardinality(tags)"),
+    "null_elements": (TEXTS, pa.array([[None, None], []] * 5, pa.list_(POINT)), False, "cardinality(array_remove(tags, NULL))"),
+    "inner_lists": (pa.array([[{"items": [2]}]]), pa.array([[{"items": []}] * 3] * 5, pa.list_(pa.struct([("items", pa.list_(POINT))]))),
+                    False, "((tags[1]).items)[1]"),
     "maps": (pa.array([[("a", 2)]], pa.map_(pa.string(), pa.int64())), pa.array([[]] * 5, pa.map_(pa.int32(), POINT)), False,
              "tags['a']"),
     "members": (pa.array([{"items": [1, 1]}]), pa.array([{"items": []}] * 5, pa.struct([("items", pa.list_(pa.string()))])), False,
@@ -39,6 +42,9 @@ def find_violations() -> list[str]:
         write_file("conflict/day=2/a.parquet", pa.array([[1]]), False)
         expected_by_query["SELECT sum(cardinality(tags)) FROM conflict"] = "sqlstate=42804"
         expected_by_query["SELECT sum(cardinality(tags)) FROM conflict WHERE day = 1"] = 2
+        write_file("late_value/a.parquet", pa.array([[{"x": 9}]]), False)
+        write_file("late_value/b.parquet", pa.array([[{"x": None}, {"x": None}, {"x": "red"}]]), False)
+        expected_by_query["SELECT count(point.x) FROM late_value, unnest(tags) point"] = 2
         violations = []
         with Cluster(directory, "--workers", "0", "--memory", "256MB") as cluster:
             for sql, expected in [*expected_by_query.items()] * 3:

@@ -61,11 +61,13 @@ final class NestedTypeMerger {
   }
 
   /**
-   * Returns whether a member of the struct {@code stored} is text in {@code merged} by conflict.
+   * Returns whether a part of {@code stored} is text in {@code merged} by conflict.
    */
   static boolean hasMemberConflict(NestedType stored, NestedType merged) {
     if (merged.equals(TEXT)) {
       return mergeTypes(stored, TEXT) == null;
+    } else if (stored.element() != null && merged.element() != null) {
+      return hasMemberConflict(stored.element(), merged.element());
     }
     return stored.fields().entrySet().stream()
         .anyMatch(member ->

@@ -37,15 +37,15 @@ final class NullColumnResolver {
   /** Adds the columns of {@code state} that have a conflict, and returns whether any is new. */
   boolean addConflicts(TableState state, Stream<TableFile> files) {
     List<String> names = new ArrayList<>(state.defects().listColumnNames());
-    Map<String, NestedType> structsByName = new HashMap<>();
+    Map<String, NestedType> nestedTypesByName = new HashMap<>();
     for (Column column :
         state.snapshot() == null ? List.<Column>of() : state.snapshot().getColumns()) {
-      if (column.nestedType() instanceof NestedType type && !type.fields().isEmpty()) {
-        structsByName.put(FileSchema.foldName(column.name()), type);
+      if (column.nestedType() instanceof NestedType type && type.containsObjects()) {
+        nestedTypesByName.put(FileSchema.foldName(column.name()), type);
       }
     }
     Set<FileSchema> schemas = Collections.newSetFromMap(new IdentityHashMap<>());
-    if (!structsByName.isEmpty()) {
+    if (!nestedTypesByName.isEmpty()) {
       files.forEach(file -> {
         if (file instanceof TableFile.Parsed parsed) {
           schemas.add(parsed.schema());
@@ -54,7 +54,7 @@ final class NullColumnResolver {
     }
     for (FileSchema schema : schemas) {
       for (ParquetField.Member member : schema.root().members()) {
-        if (structsByName.get(FileSchema.foldName(member.name())) instanceof NestedType merged
+        if (nestedTypesByName.get(FileSchema.foldName(member.name())) instanceof NestedType merged
             && NestedTypeMerger.hasMemberConflict(schema.buildValueType(member.field()), merged)) {
           names.add(member.name());
         }

@@ -20,9 +20,9 @@ import org.jspecify.annotations.Nullable;
  * Maps a field of a file to the type that it has in the table.
  *
  * @param nullLeaves the indexes of the leaves that fit any type, because they hold only NULLs
- * @param isEmpty matches further lists and maps that fit any other, because they have no element
+ * @param hasOnlyNulls matches further fields that fit any type, and is asked only after a mismatch
  */
-record FieldProjector(BitSet nullLeaves, Predicate<ParquetField.Repeated> isEmpty) {
+record FieldProjector(BitSet nullLeaves, Predicate<ParquetField> hasOnlyNulls) {
   /** Returns null if some part of {@code field} cannot be read as that part of {@code target}. */
   @Nullable FieldProjection projectField(
       ParquetField field, NestedType target, @Nullable FieldIdentity identity) {
@@ -123,14 +123,23 @@ record FieldProjector(BitSet nullLeaves, Predicate<ParquetField.Repeated> isEmpt
   private @Nullable FieldProjection projectEmpty(ParquetField.Repeated field, NestedType target) {
     return target.element() != null
             && !field.listLeaves().isEmpty()
-            && (lacksValues(field) || isEmpty.test(field))
+            && lacksValues(field.element())
         ? new FieldProjection.OnlyEmpty(target.type(), field, target.keyType() != null)
         : null;
   }
 
   private boolean lacksValues(ParquetField field) {
     return field.listLeaves().stream()
-        .allMatch(leaf -> leaf.isNullType() || nullLeaves.get(leaf.leafIndex()));
+        .allMatch(leaf -> leaf.isNullType() || nullLeaves.get(leaf.leafIndex()))
+        || hasOnlyNulls.test(field);
+  }
+
+  private @Nullable FieldProjection projectElement(
+      ParquetField element, NestedType target, @Nullable FieldIdentity identity) {
+    FieldProjection projection = projectField(element, target, identity);
+    return projection == null && !element.listLeaves().isEmpty() && lacksValues(element)
+        ? new FieldProjection.OnlyNull(target.type(), element)
+        : projection;
   }
 
   private @Nullable FieldProjection projectRepeated(
@@ -147,7 +156,7 @@ record FieldProjector(BitSet nullLeaves, Predicate<ParquetField.Repeated> isEmpt
     FieldProjection element =
         field.isMap()
             ? projectMember(field.getValue(), target.element(), child)
-            : projectField(field.getValue(), target.element(), child);
+            : projectElement(field.getValue(), target.element(), child);
     return element == null || field.isMap() != (key != null)
         ? null
         : new FieldProjection.Repeated(target.type(), field, key, element);

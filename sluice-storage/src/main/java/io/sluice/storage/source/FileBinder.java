@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * by {@code identities} if the table has those.
  */
 public record FileBinder(TableLayout layout, String location, List<FieldIdentity> identities) {
-  /** Blocks to read the lists and maps of another type that may be empty, as the catalog has. */
+  /** Blocks to read the elements of another type that may all be NULL, as the catalog has. */
   ColumnBinding[] bindColumns(
       StoredObject object, ParquetFooter footer, FileOverlay overlay, FooterCache footers) {
     FileSchema schema = FileSchema.summarizeFooter(footer);
@@ -36,11 +36,11 @@ public record FileBinder(TableLayout layout, String location, List<FieldIdentity
         schema,
         overlay,
         new FieldProjector(
-            schema.nullLeaves(), field -> NullColumnProbe.isEmpty(field, object, footer, footers)));
+            schema.nullLeaves(), field -> NullColumnProbe.hasOnlyNulls(field, object, footer, footers)));
   }
 
   ColumnBinding[] bindColumns(StoredObject object, FileSchema schema, FileOverlay overlay) {
-    return bindColumns(object, schema, overlay, new FieldProjector(schema.nullLeaves(), _ -> false));
+    return bindColumns(object, schema, overlay, new FieldProjector(schema.nullLeaves(), schema.nullFields()::contains));
   }
 
   private ColumnBinding[] bindColumns(

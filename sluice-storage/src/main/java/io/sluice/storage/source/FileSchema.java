@@ -20,7 +20,7 @@ import java.util.stream.Collectors;
  * @param nullMembers the indexes of the columns that hold only NULLs, and so fit any type
  * @param exactMembers the indexes of the columns with a bound that a double cannot hold
  * @param nullLeaves the indexes of the leaves of nested columns that hold only NULLs
- * @param nullFields further columns, members and leaves in which a read has found only NULLs
+ * @param nullFields further columns and parts of them in which a read has found only NULLs
  */
 public record FileSchema(
     ParquetField.Struct root,
@@ -96,7 +96,7 @@ public record FileSchema(
             || (!nullFields.isEmpty() && nullFields.contains(part)));
   }
 
-  /** Returns this schema with further columns, members and leaves that hold only NULLs. */
+  /** Returns this schema with further columns and parts of them that hold only NULLs. */
   public FileSchema withNullFields(Set<ParquetField> fields) {
     BitSet united = (BitSet) nullMembers.clone();
     for (int index = 0; index < root.members().size(); index++) {

@@ -29,62 +29,60 @@ public final class NullColumnProbe implements MemoryBudget {
     this.memory = footers.getPool().createQueryMemory().createAccount();
   }
 
-  /**
-   * Returns the columns among {@code foldedNames}, and the members of their structs, that have only
-   * NULLs, and the leaves of the lists and maps among them that have no element. Blocks.
-   */
+  /** Returns the columns among {@code foldedNames}, and their parts, that have only NULLs. Blocks. */
   public static Set<ParquetField> findNullFields(
       StoredObject object, Set<String> foldedNames, FooterCache footers) {
     ParquetFooter footer = footers.getFooter(object);
     Set<ParquetField> nullFields = new HashSet<>();
-    Predicate<FieldProjection> isReadable =
-        projection -> tryRead(object, footer, projection, footers);
     for (ParquetField.Member member : footer.schema().members()) {
       if (foldedNames.contains(FileSchema.foldName(member.name()))) {
-        collectNullFields(member.field(), footer, isReadable, nullFields);
+        collectNullFields(
+            member.field(), field -> hasOnlyNulls(field, object, footer, footers), nullFields);
       }
     }
     return Set.copyOf(nullFields);
   }
 
-  /** Returns whether {@code field} has no element, or false if it is unreadable or within a list. Blocks. */
-  static boolean isEmpty(
-      ParquetField.Repeated field, StoredObject object, ParquetFooter footer, FooterCache footers) {
-    try {
-      return field.repetitionLevel() == 1 && mayLackValues(field, footer) && tryRead(object, footer, projectAsEmpty(field), footers);
-    } catch (QueryException failure) {
-      if (failure.getSqlState() != SqlState.DATA_CORRUPTED
-          && failure.getSqlState() != SqlState.FEATURE_NOT_SUPPORTED) {
-        throw failure;
-      }
-      return false;
-    }
+  /**
+   * Returns whether {@code field} has only NULLs, as the elements of empty lists and maps have.
+   * Returns false if it is unreadable. Blocks.
+   */
+  static boolean hasOnlyNulls(
+      ParquetField field, StoredObject object, ParquetFooter footer, FooterCache footers) {
+    return field.definitionLevel() > 0
+        && mayLackValues(field, footer)
+        && tryRead(object, footer, projectPath(footer.schema(), field), footers);
   }
 
-  private static FieldProjection projectAsEmpty(ParquetField.Repeated field) {
-    return new FieldProjection.OnlyEmpty(DataType.JSON, field, true);
-  }
-
-  /** Each leaf has the levels of all its ancestors, so a member is read without its structs. */
   private static void collectNullFields(
-      ParquetField field,
-      ParquetFooter footer,
-      Predicate<FieldProjection> isReadable,
-      Set<ParquetField> nullFields) {
-    boolean mayLackValues = mayLackValues(field, footer);
-    if (mayLackValues
-        && field.definitionLevel() > 0
-        && isReadable.test(new FieldProjection.OnlyNull(DataType.JSON, field))) {
+      ParquetField field, Predicate<ParquetField> hasOnlyNulls, Set<ParquetField> nullFields) {
+    if (hasOnlyNulls.test(field)) {
       nullFields.add(field);
-    } else if (mayLackValues
-        && field instanceof ParquetField.Repeated repeated
-        && isReadable.test(projectAsEmpty(repeated))) {
-      nullFields.addAll(field.listLeaves());
+    } else if (field instanceof ParquetField.Repeated repeated) {
+      collectNullFields(repeated.element(), hasOnlyNulls, nullFields);
     } else if (field instanceof ParquetField.Struct struct) {
-      struct
-          .members()
-          .forEach(member -> collectNullFields(member.field(), footer, isReadable, nullFields));
+      struct.members().forEach(member -> collectNullFields(member.field(), hasOnlyNulls, nullFields));
     }
+  }
+
+  /** Reads only {@code target} in {@code field}. Its leaves have the levels of all its structs. */
+  private static FieldProjection projectPath(ParquetField field, ParquetField target) {
+    if (field.equals(target)) {
+      return new FieldProjection.OnlyNull(DataType.JSON, target);
+    } else if (field instanceof ParquetField.Repeated repeated) {
+      FieldProjection element = projectPath(repeated.element(), target);
+      return new FieldProjection.Repeated(
+          DataType.createArray(element.type()), repeated, null, element);
+    }
+    ParquetField.Primitive leaf = target.listLeaves().getFirst();
+    return projectPath(
+        ((ParquetField.Struct) field)
+            .members().stream()
+                .map(ParquetField.Member::field)
+                .filter(member -> member.listLeaves().contains(leaf))
+                .findFirst()
+                .orElseThrow(),
+        target);
   }
 
   @Override
@@ -123,7 +121,9 @@ public final class NullColumnProbe implements MemoryBudget {
               (_, _, _) -> {});
       return true;
     } catch (QueryException failure) {
-      if (failure.getSqlState() != SqlState.DATATYPE_MISMATCH) {
+      if (failure.getSqlState() != SqlState.DATATYPE_MISMATCH
+          && failure.getSqlState() != SqlState.DATA_CORRUPTED
+          && failure.getSqlState() != SqlState.FEATURE_NOT_SUPPORTED) {
         throw failure;
       }
       return false;
