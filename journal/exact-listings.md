@@ -21,12 +21,14 @@ for the next compaction, and takes the instant after it.
 ## Without them
 
 This rule serves S3, network file systems, and tables that exceed the kernel's limit of watches. A pass that finds arrivals chooses a cutoff time. Later passes defer what arrived after it, and must find nothing else. Arrivals therefore never have to pause.
+The first pass never chooses the cutoff, because it cannot know what was compacted ahead of it. Within its first 5 s, an update chooses none before the third pass, and accepts a pause only after two passes without a change.
 
 | A pass finds | Then |
 |---|---|
 | No change | The previous set stands, after one pass. |
 | A removal, a replacement or a moved directory | The next pass defers nothing and chooses the cutoff. A compaction's output precedes the removal of its inputs, so that pass has it. |
 | A new file from before the cutoff | It is included. Another pass follows, unless a local change time shows that the file preceded this one. |
+| A backdated file: a multipart upload, or one that is older than files that preceded it | The next pass chooses a new cutoff. After two such passes, the result is what one pass has found. |
 | A listed file that cannot be opened | Another pass tells whether it grows, which is an arrival, or was removed. |
 | A local directory that changed meanwhile | Three passes, or 100 ms of them, must agree. If a file was removed twice within 16 passes, it is moving, and no directory may change. |
 
@@ -43,7 +45,7 @@ file had been overwritten by then. Removals during that check do not matter. The
 
 ### Cost
 
-A refresh that finds arrivals takes at least two passes instead of one, and one that finds a removal two or three. Removals must pause for two passes, which are short only on a local disk. If they never do, the previous snapshot
+A refresh that finds arrivals takes three passes instead of one, and at least four if they never pause. With passes of over 5 s, that is two and three. Removals must pause for two passes, which are short only on a local disk. If they never do, the previous snapshot
 serves until it expires, and queries then fail with 72000 where the union used to serve.
 
 The last check delays a snapshot by one full pass, so files that live for less time are gone before a worker can load them. In a table of 30,000 files on four shared cores, one tenant got 50 files a second,
@@ -63,9 +65,24 @@ Leaving the check out would serve that case, but could publish a set that the ta
 A reader is a function of what it can observe, so it gives both the same answer, yet the second history needs the doubled count. Waiting does not help: the deletion may come at any time, and an arrival must be
 visible within the refresh interval. The writer has to state its intent, by an Iceberg commit or by swapping a directory in one rename.
 
-**A file that no pass sees.** A file that appears behind one pass and is removed ahead of the next leaves only a new time on its directory, like any hidden file. Without notifications, if directories never stop changing, a snapshot can
-lack such a file while it has a later arrival. The further passes make that unlikely, not impossible. A directory that is renamed into the table and modified within the same pass is ordered by that modification.
-Likewise, the time of a multipart upload is that of its start, so it can be ordered before an upload that finished earlier.
+Each argument below gives two histories with the same replies and no common set of files. A reader that must publish something new is then wrong in one.
+S3 answers a page of keys at a time, and tells neither of deleted keys nor of the time at which a key appeared.
+
+**A file that no pass sees.** Let the table have two pages, and let the writer take one step before each request of the reader:
+
+| History | Step `k` |
+|---|---|
+| A | Adds `g(k)`, and adds `c(k-1)`. |
+| B | Adds `f(k)` on the page that is not requested, adds `g(k)`, adds `c(k-1)` with the rows of `f(k-1)`, and deletes `f(k-1)`. |
+
+If the same page is requested twice, B moves `f` to the other page's range beforehand, so no reply has any `f`. Every set of B after the first step has an `f`, and no set of A has one.
+A has only arrivals, so the reader must publish them, and that set never existed in B. It lacks the rows of one `f`, and has the later `g`. This needs a file that lives for less than one pass.
+`regression/wrong_answers/s3_short_lived_files_are_missed.py` is history B. A directory that is renamed into a table on a network file system and modified within the same pass is ordered by that modification, for the same reason.
+
+**The order of multipart uploads.** Their time is that of their start. Between two requests for the first page, `a` completes on it, and `z` completes on the second page, which is requested in between. In one history `a` precedes `z`, and in the
+other it follows that request. Only the sets with both or neither are common to them. If such pairs overlap without a pause, no set is, unless a single page has all arrivals.
+Sluice then publishes what one pass has found, which can lack an upload that completed during that pass. `regression/wrong_answers/s3_multipart_order_is_lost_across_pages.py` shows it.
+Failing with 72000 instead would refuse each large table of a streaming writer.
 
 **Removals that never pause.** A listing of S3 tells that a key was gone when its page was read, but not since when. Let a writer add `x` and delete `y`, on different pages, between two passes. Both orders give the same replies,
 and one history has the set with both keys and the other the set with neither. Only the set after both changes is certain, and only if nothing else was removed meanwhile. If every pass overlaps a removal, no set is.

@@ -1,0 +1,6 @@
+# Requests between workers had no reservation
+
+- **Found by.** The model that fixed equality deletes, while reading the code.
+- **Cause.** A request for an extract or for deleted rows carries the descriptors of its file parts, with all their delete files, and could wait in any number.
+- **Fix.** Sender and receiver reserve it, up to an eighth of the pool in all and a 64th for one. Beyond that, the worker reads the files itself.
+- **Test.** `ExtractServiceTest`.
