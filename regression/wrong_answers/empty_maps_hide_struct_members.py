@@ -3,6 +3,8 @@
 CONTROL=1 gives that file one map with an entry.
 """
 
+from pathlib import Path
+
 import psycopg
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -17,7 +19,7 @@ EXPECTED_BY_QUERY = {
 }
 
 
-def write_column(path, name: str, values: list, column_type: pa.DataType) -> None:
+def write_column(path: Path, name: str, values: list, column_type: pa.DataType) -> None:
     path.parent.mkdir(exist_ok=True)
     pq.write_table(pa.table({name: pa.array(values, column_type)}), path)
 

@@ -5,6 +5,7 @@ CONTROL=1 declares the same type in both files.
 """
 
 from datetime import timedelta
+from pathlib import Path
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -16,7 +17,7 @@ EXPECTED_BY_QUERY = {
 }
 
 
-def write_column(path, name: str, values: list, column_type: pa.DataType, **options: bool) -> None:
+def write_column(path: Path, name: str, values: list, column_type: pa.DataType, **options: bool) -> None:
     path.parent.mkdir(exist_ok=True)
     pq.write_table(pa.table({name: pa.array(values, column_type)}), path, **options)
 

@@ -1,6 +1,5 @@
 package io.sluice.cluster.cache;
 
-import java.util.function.Consumer;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -26,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -127,10 +127,12 @@ public final class ExtractService implements AutoCloseable {
               }
             });
     transport.send(peer, PRIORITY, new ExtractRequestMessage(requestId, request));
-    return pending.content().whenComplete((_, _) -> {
-      expiry.cancel();
-      releaseAction.run();
-    });
+    return pending
+        .content()
+        .whenComplete((_, _) -> {
+          expiry.cancel();
+          releaseAction.run();
+        });
   }
 
   private @Nullable NodeAddress chooseDecoder(long chunkId) {

@@ -1,7 +1,5 @@
 package io.sluice.storage.cache;
 
-import java.util.function.BiPredicate;
-import java.util.function.IntPredicate;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.storage.segment.SegmentCodec;
 import io.sluice.storage.store.MemoryBudget;
@@ -18,7 +16,9 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -259,7 +259,8 @@ public final class DiskTier implements AutoCloseable {
     if (!deletedIds.isEmpty()) {
       eraseRecords(
           listFilesOfGroups(groupId -> groupId == RecordKey.NO_GROUP),
-          (_, extent) -> extent.dictionaryTag() < 0 && deletedIds.contains(-extent.dictionaryTag()));
+          (_, extent) ->
+              extent.dictionaryTag() < 0 && deletedIds.contains(-extent.dictionaryTag()));
     }
   }
 

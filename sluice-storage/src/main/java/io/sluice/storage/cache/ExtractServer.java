@@ -1,13 +1,13 @@
 package io.sluice.storage.cache;
 
-import java.util.concurrent.atomic.AtomicLong;
-import org.jspecify.annotations.Nullable;
 import io.sluice.storage.segment.DeleteRequest;
 import io.sluice.storage.segment.ExtractRequest;
 import io.sluice.storage.segment.PeerRequest;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers requests for extracts, decoding each column of a chunk once, and those for deleted rows.

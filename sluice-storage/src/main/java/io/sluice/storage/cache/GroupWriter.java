@@ -142,7 +142,9 @@ final class GroupWriter implements AutoCloseable {
 
   /** Writes what the disk tier lacks of the segments. The caller holds no claim. */
   void storeSegments() {
-    if (diskTier == null || group.isRetired() || !group.getResources().storedGroups().tryAddGroup(group)) {
+    if (diskTier == null
+        || group.isRetired()
+        || !group.getResources().storedGroups().tryAddGroup(group)) {
       return;
     }
     for (int bucket = 0; bucket < TenantBuckets.COUNT; bucket++) {

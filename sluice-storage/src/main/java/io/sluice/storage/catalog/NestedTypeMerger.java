@@ -60,9 +60,7 @@ final class NestedTypeMerger {
                 && type.fields().values().stream().allMatch(NestedTypeMerger::lacksValues));
   }
 
-  /**
-   * Returns whether a part of {@code stored} is text in {@code merged} by conflict.
-   */
+  /** Returns whether a part of {@code stored} is text in {@code merged} by conflict. */
   static boolean hasMemberConflict(NestedType stored, NestedType merged) {
     if (merged.equals(TEXT)) {
       return mergeTypes(stored, TEXT) == null;

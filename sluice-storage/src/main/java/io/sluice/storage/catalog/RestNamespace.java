@@ -1,9 +1,9 @@
 package io.sluice.storage.catalog;
 
-import org.apache.iceberg.TableMetadata;
 import io.sluice.storage.iceberg.RestCatalogClient;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.apache.iceberg.TableMetadata;
 
 /** A namespace of an Iceberg REST catalog. */
 record RestNamespace(RestCatalogClient client) implements TableNamespace {

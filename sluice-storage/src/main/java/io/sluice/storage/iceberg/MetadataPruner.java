@@ -162,7 +162,9 @@ final class MetadataPruner {
       currentIds.put(versions.currentIdName(), id);
       lacksCurrent |=
           id != NO_ID
-              && root.path(entry.getKey()).valueStream().noneMatch(each -> hasId(each, versions, id));
+              && root.path(entry.getKey())
+                  .valueStream()
+                  .noneMatch(each -> hasId(each, versions, id));
     }
     if (lacksCurrent && !currentIds.equals(earlierIds)) {
       throw new RereadException(limitBytes, currentIds);

@@ -1,20 +1,20 @@
 package io.sluice.storage.iceberg;
 
-import io.sluice.storage.store.TransientMemory;
-import java.util.function.LongConsumer;
-import java.util.function.Supplier;
-import org.apache.iceberg.Table;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.storage.store.ObjectStore;
+import io.sluice.storage.store.TransientMemory;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.apache.iceberg.CatalogProperties;
 import org.apache.iceberg.HasTableOperations;
+import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.SessionCatalog;

@@ -1,12 +1,12 @@
 package io.sluice.storage.segment;
 
-import io.sluice.storage.source.FilePart;
-import io.sluice.storage.source.TableDefinition;
 import io.netty.buffer.ByteBuf;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.BatchCodec;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.wire.WirePrimitives;
+import io.sluice.storage.source.FilePart;
+import io.sluice.storage.source.TableDefinition;
 import io.sluice.storage.source.TableLayout;
 import java.nio.ByteBuffer;
 import java.util.BitSet;

@@ -1,9 +1,9 @@
 package io.sluice.storage.segment;
 
+import io.netty.buffer.ByteBuf;
 import io.sluice.storage.source.FilePart;
 import io.sluice.storage.source.TableDefinition;
 import java.util.List;
-import io.netty.buffer.ByteBuf;
 
 /** Asks for the result of a read that one worker does for all the others. */
 public sealed interface PeerRequest permits ExtractRequest, DeleteRequest {

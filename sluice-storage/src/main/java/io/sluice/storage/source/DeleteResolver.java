@@ -146,7 +146,8 @@ final class DeleteResolver implements MemoryBudget, AutoCloseable {
     List<ColumnBinding> bindings =
         file instanceof FileOverlay.EqualityDeletes(_, List<Integer> columns)
             ? new KeyColumns(columns, List.of())
-                .selectBindings(binder.bindColumns(object, footer, FileOverlay.NONE, footers), object)
+                .selectBindings(
+                    binder.bindColumns(object, footer, FileOverlay.NONE, footers), object)
             : bindPositions(object, footer);
     createReader().readBatches(object, footer.rowGroups(), bindings, (_, _, _) -> {});
   }
@@ -221,7 +222,8 @@ final class DeleteResolver implements MemoryBudget, AutoCloseable {
         List.of(new Column("file_path", DataType.TEXT), new Column("pos", DataType.BIGINT));
     FileBinder byName =
         new FileBinder(TableLayout.createLayout(columns, -1), object.location(), List.of());
-    return requireStored(object, List.of(byName.bindColumns(object, footer, FileOverlay.NONE, footers)));
+    return requireStored(
+        object, List.of(byName.bindColumns(object, footer, FileOverlay.NONE, footers)));
   }
 
   private Map<Value, Roaring64NavigableMap> readPositions(StoredObject object) {

@@ -1,8 +1,5 @@
 package io.sluice.storage.source;
 
-import java.util.function.Predicate;
-import java.util.Set;
-import java.util.HashSet;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.NestedType;
 import io.sluice.columnar.Values;
@@ -11,9 +8,12 @@ import io.sluice.runtime.error.SqlState;
 import io.sluice.storage.parquet.FieldProjection;
 import io.sluice.storage.parquet.ParquetField;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -115,22 +115,21 @@ record FieldProjector(BitSet nullLeaves, Predicate<ParquetField> hasOnlyNulls) {
     // Only a table format can drop a member. Otherwise the table's type has left this one out.
     return identity != null
             || struct.members().stream()
-                .allMatch(member -> readNames.contains(member.name()) || lacksValues(member.field()))
+                .allMatch(
+                    member -> readNames.contains(member.name()) || lacksValues(member.field()))
         ? new FieldProjection.Struct(struct, members)
         : null;
   }
 
   private @Nullable FieldProjection projectEmpty(ParquetField.Repeated field, NestedType target) {
-    return target.element() != null
-            && !field.listLeaves().isEmpty()
-            && lacksValues(field.element())
+    return target.element() != null && !field.listLeaves().isEmpty() && lacksValues(field.element())
         ? new FieldProjection.OnlyEmpty(target.type(), field, target.keyType() != null)
         : null;
   }
 
   private boolean lacksValues(ParquetField field) {
     return field.listLeaves().stream()
-        .allMatch(leaf -> leaf.isNullType() || nullLeaves.get(leaf.leafIndex()))
+            .allMatch(leaf -> leaf.isNullType() || nullLeaves.get(leaf.leafIndex()))
         || hasOnlyNulls.test(field);
   }
 

@@ -36,11 +36,16 @@ public record FileBinder(TableLayout layout, String location, List<FieldIdentity
         schema,
         overlay,
         new FieldProjector(
-            schema.nullLeaves(), field -> NullColumnProbe.hasOnlyNulls(field, object, footer, footers)));
+            schema.nullLeaves(),
+            field -> NullColumnProbe.hasOnlyNulls(field, object, footer, footers)));
   }
 
   ColumnBinding[] bindColumns(StoredObject object, FileSchema schema, FileOverlay overlay) {
-    return bindColumns(object, schema, overlay, new FieldProjector(schema.nullLeaves(), schema.nullFields()::contains));
+    return bindColumns(
+        object,
+        schema,
+        overlay,
+        new FieldProjector(schema.nullLeaves(), schema.nullFields()::contains));
   }
 
   private ColumnBinding[] bindColumns(
@@ -154,12 +159,15 @@ public record FileBinder(TableLayout layout, String location, List<FieldIdentity
   }
 
   private static ColumnBinding bindMember(
-      FileSchema schema, int memberIndex, Column column, @Nullable FieldIdentity identity, FieldProjector projector) {
+      FileSchema schema,
+      int memberIndex,
+      Column column,
+      @Nullable FieldIdentity identity,
+      FieldProjector projector) {
     ParquetField field = schema.root().members().get(memberIndex).field();
     NestedType target =
         Objects.requireNonNullElse(column.nestedType(), NestedType.createPlain(column.type()));
-    FieldProjection projection =
-        projector.projectField(field, target, identity);
+    FieldProjection projection = projector.projectField(field, target, identity);
     if (projection != null
         && !(column.type().isFloatingPoint() && schema.exactMembers().get(memberIndex))) {
       return new ColumnBinding.Stored(projection);

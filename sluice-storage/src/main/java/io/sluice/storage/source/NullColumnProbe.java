@@ -29,7 +29,9 @@ public final class NullColumnProbe implements MemoryBudget {
     this.memory = footers.getPool().createQueryMemory().createAccount();
   }
 
-  /** Returns the columns among {@code foldedNames}, and their parts, that have only NULLs. Blocks. */
+  /**
+   * Returns the columns among {@code foldedNames}, and their parts, that have only NULLs. Blocks.
+   */
   public static Set<ParquetField> findNullFields(
       StoredObject object, Set<String> foldedNames, FooterCache footers) {
     ParquetFooter footer = footers.getFooter(object);
@@ -61,7 +63,9 @@ public final class NullColumnProbe implements MemoryBudget {
     } else if (field instanceof ParquetField.Repeated repeated) {
       collectNullFields(repeated.element(), hasOnlyNulls, nullFields);
     } else if (field instanceof ParquetField.Struct struct) {
-      struct.members().forEach(member -> collectNullFields(member.field(), hasOnlyNulls, nullFields));
+      struct
+          .members()
+          .forEach(member -> collectNullFields(member.field(), hasOnlyNulls, nullFields));
     }
   }
 

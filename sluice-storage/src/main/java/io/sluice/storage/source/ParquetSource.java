@@ -80,7 +80,9 @@ final class ParquetSource implements SourceData {
       ParquetFooter footer = rangeFooters.get(position);
       addRowGroups(
           new BoundFile(
-              range, binder.layout(), binder.bindColumns(range.object(), footer, range.overlay(), footers)),
+              range,
+              binder.layout(),
+              binder.bindColumns(range.object(), footer, range.overlay(), footers)),
           footer);
     }
     this.index =

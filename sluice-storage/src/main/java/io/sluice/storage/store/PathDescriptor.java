@@ -36,7 +36,8 @@ final class PathDescriptor implements AutoCloseable {
         int errorNumber = NativeCalls.getErrorNumber(callState);
         throw errorNumber == NativeCalls.ENOENT
             ? new NoSuchFileException(path.toString())
-            : new FileSystemException(path.toString(), null, NativeCalls.describeError(errorNumber));
+            : new FileSystemException(
+                path.toString(), null, NativeCalls.describeError(errorNumber));
       }
     }
   }

@@ -2,11 +2,6 @@ package io.sluice.storage.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Map;
-import java.util.HashMap;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.concurrent.atomic.AtomicInteger;
-import org.junit.jupiter.params.provider.CsvSource;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.storage.CatalogFixture;
 import io.sluice.storage.store.ListingPass;
@@ -15,17 +10,22 @@ import io.sluice.storage.store.ObjectStore;
 import io.sluice.storage.store.ReadableObject;
 import io.sluice.storage.store.StoredObject;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Lists a store whose writer runs between the visits of two keys. */
 class DirectoryListingTest extends CatalogFixture implements ObjectStore {

@@ -3,8 +3,6 @@ package io.sluice.storage.iceberg;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.Arrays;
-import java.util.Random;
 import com.sun.net.httpserver.HttpServer;
 import io.sluice.columnar.Column;
 import io.sluice.columnar.ColumnPath;
@@ -28,9 +26,11 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DataFile;
@@ -727,7 +727,9 @@ class IcebergTableTest extends CatalogFixture {
     DataFile file =
         DataFiles.builder(table.spec())
             .copy(writeDataFile("a", ROWS, 12000))
-            .withMetrics(new Metrics(12000L, null, null, null, null, Map.of(3, ByteBuffer.wrap(bound)), null))
+            .withMetrics(
+                new Metrics(
+                    12000L, null, null, null, null, Map.of(3, ByteBuffer.wrap(bound)), null))
             .build();
     table.newAppend().appendFile(file).commit();
     assertRows(openCatalog(), ROWS);
@@ -774,7 +776,8 @@ class IcebergTableTest extends CatalogFixture {
     responses.put(
         "/v1/namespaces/web/tables/t",
         "{\"config\": {}, \"metadata\": %s, %s}}"
-            .formatted(metadata.substring(0, metadata.length() - 1).replace(idField + ",", ""), idField));
+            .formatted(
+                metadata.substring(0, metadata.length() - 1).replace(idField + ",", ""), idField));
   }
 
   private static void awaitUnreadableFileCount(RefreshingCatalog catalog, int expectedCount)

@@ -3,11 +3,11 @@ package io.sluice.storage.iceberg;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.sluice.storage.store.TransientMemory;
-import io.sluice.runtime.memory.MemoryPool;
 import com.sun.net.httpserver.HttpServer;
+import io.sluice.runtime.memory.MemoryPool;
 import io.sluice.storage.store.RoutingObjectStore;
 import io.sluice.storage.store.S3Config;
+import io.sluice.storage.store.TransientMemory;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -50,7 +50,10 @@ class RestCatalogClientTest {
       firstValidToken = tokenCount.get() + 1;
       assertThat(client.listTableNames()).containsExactly("Bearer token" + tokenCount.get());
       firstValidToken = Integer.MAX_VALUE;
-      assertThatThrownBy(client.createLoader("t", new TransientMemory(new MemoryPool(1 << 28), null), _ -> {})::get).hasMessageContaining("refuses table");
+      assertThatThrownBy(
+              client.createLoader("t", new TransientMemory(new MemoryPool(1 << 28), null), _ -> {})
+                  ::get)
+          .hasMessageContaining("refuses table");
     }
   }
 

@@ -4,8 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.List;
-import java.util.ArrayList;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
@@ -15,7 +13,9 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -69,7 +69,9 @@ class S3FaultTest {
     String entry =
         "<Contents><Key>t/%s</Key><Size>1</Size><ETag>\"%s\"</ETag><LastModified>1970-01-01T00:00:01Z</LastModified></Contents>";
     String hash = "0a".repeat(16);
-    String body = "<ListBucketResult>%s%s</ListBucketResult>".formatted(entry.formatted("a", hash), entry.formatted("b", hash + "-2"));
+    String body =
+        "<ListBucketResult>%s%s</ListBucketResult>"
+            .formatted(entry.formatted("a", hash), entry.formatted("b", hash + "-2"));
     handler = exchange -> sendReply(exchange, 200, body);
     List<Long> arrivalTimes = new ArrayList<>();
     store.visitObjects("s3://bucket/t", (_, _, _, _, _, nanos) -> arrivalTimes.add(nanos));

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.cluster.config.NodeRuntime;
 import io.sluice.cluster.config.ProcessUsage;
+import io.sluice.cluster.protocol.ExtractReplyMessage;
+import io.sluice.cluster.protocol.ExtractRequestMessage;
 import io.sluice.columnar.Column;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Value;
@@ -16,16 +18,14 @@ import io.sluice.storage.Storage;
 import io.sluice.storage.StorageConfig;
 import io.sluice.storage.cache.SegmentCache;
 import io.sluice.storage.catalog.MemoryCatalog;
-import io.sluice.storage.source.TableDefinition;
-import java.util.stream.LongStream;
-import io.sluice.storage.segment.SourceChunk;
 import io.sluice.storage.segment.ExtractRequest;
-import io.sluice.cluster.protocol.ExtractReplyMessage;
-import io.sluice.cluster.protocol.ExtractRequestMessage;
+import io.sluice.storage.segment.SourceChunk;
+import io.sluice.storage.source.TableDefinition;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class ExtractServiceTest {
@@ -40,16 +40,35 @@ class ExtractServiceTest {
     SimulatedNode host = simulation.startNode(WORKER, 1);
     MemoryPool pool = new MemoryPool(POOL_BYTES);
     NodeRuntime runtime =
-        new NodeRuntime(simulation, host, host.getTransport(), pool, host, host, host, List::of, () -> ProcessUsage.NONE, 1);
+        new NodeRuntime(
+            simulation,
+            host,
+            host.getTransport(),
+            pool,
+            host,
+            host,
+            host,
+            List::of,
+            () -> ProcessUsage.NONE,
+            1);
     SegmentCache cache =
-        new Storage(StorageConfig.forDirectory("simulated"), pool, simulation, host.getIoExecutor(), host)
+        new Storage(
+                StorageConfig.forDirectory("simulated"),
+                pool,
+                simulation,
+                host.getIoExecutor(),
+                host)
             .getSegmentCache();
     List<Runnable> waitingTasks = new ArrayList<>();
     var _ = new ExtractService(runtime, cache, waitingTasks::add);
     Transport peer = simulation.startNode(new NodeAddress("peer", 1), 1).getTransport();
     List<Integer> replySizes = new ArrayList<>();
-    peer.registerHandler(ExtractReplyMessage.TYPE, (_, reply) -> replySizes.add(reply.extractBytes()));
-    List<List<Value>> rows = LongStream.range(0, 10_000).mapToObj(id -> List.of(Value.fromLong(id * id * id * 999_983))).toList();
+    peer.registerHandler(
+        ExtractReplyMessage.TYPE, (_, reply) -> replySizes.add(reply.extractBytes()));
+    List<List<Value>> rows =
+        LongStream.range(0, 10_000)
+            .mapToObj(id -> List.of(Value.fromLong(id * id * id * 999_983)))
+            .toList();
     SourceChunk chunk =
         new SourceChunk(TABLE, List.of(MemoryCatalog.describeRows(TABLE, rows, 1)), 0, rows.size());
     BitSet buckets = new BitSet();
