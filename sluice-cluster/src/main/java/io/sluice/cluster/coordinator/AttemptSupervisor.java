@@ -220,6 +220,7 @@ final class AttemptSupervisor {
         placement.maxReaderCount(),
         placement.scans(),
         costModel.computeInitialCpuNanos(placement),
+        costModel.predictsLightAttempt(placement),
         query.isAnalyzed() || !placement.isInteractive(),
         query.request().session().reusesPartialResults());
   }

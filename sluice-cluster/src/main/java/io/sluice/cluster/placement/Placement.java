@@ -1,5 +1,6 @@
 package io.sluice.cluster.placement;
 
+import io.sluice.runtime.scheduler.PriorityLevels;
 import io.sluice.cluster.membership.Member;
 import io.sluice.cluster.protocol.CostClass;
 import io.sluice.cluster.protocol.ResourceDemand;
@@ -36,7 +37,6 @@ public record Placement(
   private static final int MINIMUM_GROWTH_FACTOR = 8;
 
   private static final int MIN_WIDE_WORKER_COUNT = 5;
-  private static final long MAX_WIDE_LIGHT_CPU_NANOS = 1_000_000_000;
 
   /** A minimum of this share of the pool is admitted only while no other large one is. */
   private static final double EXCLUSIVE_POOL_SHARE = 0.45;
@@ -56,7 +56,7 @@ public record Placement(
   public boolean usesLocalPriority(long totalCpuNanos) {
     return isInteractive
         && shares.size() >= MIN_WIDE_WORKER_COUNT
-        && totalCpuNanos < MAX_WIDE_LIGHT_CPU_NANOS;
+        && totalCpuNanos < PriorityLevels.MAX_LIGHT_CPU_NANOS;
   }
 
   /**

@@ -15,6 +15,7 @@ import java.util.List;
  * @param partitionCount the partitions of each parallel stage
  * @param scans by scan id; empty for a single instance
  * @param initialCpuNanos the CPU time that sets the priority at which the attempt starts
+ * @param isLight whether the attempt is interactive, and predicted to take under a core-second
  */
 public record AttemptDefinition(
     long attemptId,
@@ -27,6 +28,7 @@ public record AttemptDefinition(
     int maxReaderCount,
     List<ScanPlacement> scans,
     long initialCpuNanos,
+    boolean isLight,
     boolean isProfiled,
     boolean reusesPartialResults) {
   /** Returns the bytes of the parameters that are not of a fixed size. */

@@ -61,6 +61,7 @@ public final class StartDecoder {
                     BitSet.valueOf(WirePrimitives.readBytes(input)), input.readBoolean())),
         input.readLong(),
         input.readBoolean(),
+        input.readBoolean(),
         input.readBoolean());
   }
 

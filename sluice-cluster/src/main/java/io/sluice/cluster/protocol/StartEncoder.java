@@ -118,8 +118,8 @@ public final class StartEncoder {
           WirePrimitives.writeBytes(output, scan.workerIndexes().toByteArray());
           output.writeBoolean(scan.isReplicated());
         });
-    output.writeLong(attempt.initialCpuNanos()).writeBoolean(attempt.isProfiled());
-    output.writeBoolean(attempt.reusesPartialResults());
+    output.writeLong(attempt.initialCpuNanos()).writeBoolean(attempt.isLight());
+    output.writeBoolean(attempt.isProfiled()).writeBoolean(attempt.reusesPartialResults());
   }
 
   private void writeSplits(ByteBuf output, List<Split> splits) {

@@ -110,6 +110,9 @@ final class WorkerAttempt implements InstanceListener {
     this.planMemory = memory.createAccount();
     this.taskGroup = worker.getServices().scheduler().createGroup(attempt.tenant());
     taskGroup.setInitialCpuNanos(attempt.initialCpuNanos());
+    if (attempt.isLight()) {
+      taskGroup.markLight();
+    }
     this.stallDetector =
         new StallDetector(taskGroup, worker.getClock(), this::waitsOnlyForOtherNodes);
     this.scanInputs =
