@@ -95,17 +95,17 @@ public final class CostModel {
 
   /**
    * Returns the CPU time at whose priority an attempt starts. A heavy query would reach it anyway,
-   * but would compete with lighter ones until then. Without a sample, the bound keeps a scan that
-   * ends early ahead of the queries that have really run long.
+   * but would compete with lighter ones until then. Without a sample, it starts at the first
+   * background level: behind the light queries, and ahead of those that have really run long.
    */
   public long computeInitialCpuNanos(Placement placement) {
     if (placement.isInteractive()) {
       return startsInForeground(placement) ? 0 : PriorityLevels.BACKGROUND_CPU_NANOS;
     }
-    long predictedNanos = predictCpuNanos(placement);
     if (nanosPerRow == UNKNOWN) {
-      return Math.min(predictedNanos, PriorityLevels.BACKGROUND_CPU_NANOS);
+      return PriorityLevels.BACKGROUND_CPU_NANOS;
     }
+    long predictedNanos = predictCpuNanos(placement);
     return predictedNanos < PriorityLevels.HEAVY_CPU_NANOS
         ? predictedNanos / 2
         : Math.max(predictedNanos / 2, PriorityLevels.HEAVY_CPU_NANOS);

@@ -1,10 +1,10 @@
 package io.sluice.cluster.placement;
 
-import io.sluice.runtime.scheduler.PriorityLevels;
 import io.sluice.cluster.membership.Member;
 import io.sluice.cluster.protocol.CostClass;
 import io.sluice.cluster.protocol.ResourceDemand;
 import io.sluice.execution.exchange.ScanPlacement;
+import io.sluice.runtime.scheduler.PriorityLevels;
 import io.sluice.storage.catalog.Split;
 import java.util.List;
 import java.util.stream.IntStream;

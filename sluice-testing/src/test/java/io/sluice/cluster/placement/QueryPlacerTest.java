@@ -65,6 +65,18 @@ class QueryPlacerTest {
   }
 
   @Test
+  void unknownStatementOfAllTenantsStartsInTheBackground() {
+    ClusterView view = TestMembers.createView(TestMembers.createWorkers(4, 8));
+    Placement placement = placeQuery(createCrossTenantQuery(MANIFESTS, 2_000_000), 0, view);
+    CostModel model = new CostModel();
+    assertThat(PriorityLevels.computeLevel(model.computeInitialCpuNanos(placement)))
+        .isEqualTo(PriorityLevels.FIRST_BACKGROUND);
+
+    model.recordCompletion(placement, 0, 20_000_000);
+    assertThat(model.computeInitialCpuNanos(placement)).isBetween(9_000_000L, 11_000_000L);
+  }
+
+  @Test
   void givesALargeTenantOnlyTheThreadsThatAreFree() {
     List<Member> workers = TestMembers.createWorkers(4, 8);
     ClusterView view = TestMembers.createView(workers);
