@@ -19,7 +19,7 @@ final class DistributionFunction implements WindowFunction {
   /** Only for {@code ntile}. */
   private final @Nullable Argument bucketArgument;
 
-  /** The argument of {@code ntile} in the partition's first row, or 0 if that is NULL. */
+  /** The first argument of {@code ntile} in the partition that is not NULL; 0 before that row. */
   private long bucketCount;
 
   private long bucket;
@@ -80,8 +80,10 @@ final class DistributionFunction implements WindowFunction {
     }
     for (int offset = startOffset; offset < endOffset; offset++) {
       long index = block.startRow + offset - starts[offset];
-      if (index == 0) {
+      if (index == 0 || bucketCount == 0) {
         bucketCount = readBucketCount(bucketArgument, block, offset);
+        bucket = 0;
+        bucketEnd = index;
       }
       if (bucketCount == 0) {
         results.setNull(bias + offset);
@@ -106,10 +108,6 @@ final class DistributionFunction implements WindowFunction {
 
   /** The first {@code rowCount % bucketCount} buckets have one more row than the others. */
   private long advanceBucket(long index, long rowCount) {
-    if (index == 0) {
-      bucket = 0;
-      bucketEnd = 0;
-    }
     if (index == bucketEnd) {
       bucketEnd += rowCount / bucketCount + (bucket++ < rowCount % bucketCount ? 1 : 0);
     }

@@ -1,5 +1,8 @@
 package io.sluice.sql.binder;
 
+import java.util.Set;
+import io.sluice.columnar.TypeKind;
+import io.sluice.function.kernel.TypeCoercion;
 import io.sluice.columnar.DataType;
 import io.sluice.plan.AggregateCall;
 import io.sluice.plan.Expression;
@@ -21,6 +24,10 @@ import java.util.stream.IntStream;
  * and their ALL forms repeat the row as often as the counts require.
  */
 final class SetOperations {
+  /** The types that can change a value on its way to a wider type. */
+  private static final Set<TypeKind> LOSSY_KINDS =
+      Set.of(TypeKind.REAL, TypeKind.DATE, TypeKind.TIMESTAMP);
+
   private final BindContext context;
   private final TypeResolver types;
 
@@ -33,8 +40,12 @@ final class SetOperations {
     List<DataType> columnTypes = findColumnTypes(operator, operands);
     List<LogicalPlan> inputs = new ArrayList<>();
     List<List<ColumnReference>> inputColumns = new ArrayList<>();
+    List<List<Expression>> rows = operands.stream().map(SetOperations::listValues).toList();
+    for (int index = 0; index < columnTypes.size(); index++) {
+      convertPrefixes(operator, rows, index);
+    }
     for (Relation operand : operands) {
-      List<Expression> values = types.convertAll(listValues(operand), columnTypes);
+      List<Expression> values = types.convertAll(rows.get(inputs.size()), columnTypes);
       if (operator != SetOperator.UNION) {
         values.add(inputs.isEmpty() ? Expressions.TRUE : Expressions.FALSE);
       }
@@ -55,6 +66,30 @@ final class SetOperations {
       builder.addNode(input -> new LogicalPlan.Aggregate(input, outputs, List.of()));
     }
     return new Relation(builder.buildPlan(), columns, operands.getFirst().names());
+  }
+
+  /**
+   * PostgreSQL combines a chain pairwise. So the operands before one that widens a column first
+   * take their own common type, which may round a number or drop a part of a literal.
+   */
+  private void convertPrefixes(SetOperator operator, List<List<Expression>> rows, int columnIndex) {
+    DataType prefixType = DataType.UNKNOWN;
+    for (int index = 0; index < rows.size(); index++) {
+      Expression value = rows.get(index).get(columnIndex);
+      if (TypeResolver.isUntyped(value)) {
+        continue;
+      }
+      DataType type =
+          TypeCoercion.findCommonType(operator.name(), List.of(prefixType, value.type()));
+      if (index > 1
+          && !type.equals(prefixType)
+          && LOSSY_KINDS.contains(prefixType.getScalarType().kind())) {
+        for (List<Expression> row : rows.subList(0, index)) {
+          row.set(columnIndex, types.convertType(row.get(columnIndex), prefixType));
+        }
+      }
+      prefixType = type;
+    }
   }
 
   /** Returns the columns of the result, whose values are those of the first operand. */
