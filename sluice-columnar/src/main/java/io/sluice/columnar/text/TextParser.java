@@ -210,7 +210,7 @@ public final class TextParser {
 
   private static @Nullable Double parseNonFinite(String text) {
     return switch (text.toLowerCase(Locale.ROOT)) {
-      case "nan" -> Double.NaN;
+      case "nan", "+nan", "-nan" -> Double.NaN;
       case "infinity", "+infinity", "inf", "+inf" -> Double.POSITIVE_INFINITY;
       case "-infinity", "-inf" -> Double.NEGATIVE_INFINITY;
       default -> null;

@@ -99,6 +99,9 @@ final class ArgumentAdapter {
         COMPARISONS.contains(name)
             && arguments.stream().anyMatch(types.getDisplayForms()::hasForm)
             && arguments.stream().anyMatch(this::isObjectName);
+    if (name.equals("collation.key") && arguments.getFirst().type().element() != null) {
+      throw QueryException.createUnsupported("an ICU collation of an array");
+    }
     List<Expression> adapted = new ArrayList<>(arguments);
     if (arguments.stream().anyMatch(this::isZonedTime)) {
       checkZonedTimeOperands(operator, arguments);

@@ -239,9 +239,17 @@ final class ColumnResolver {
         : outerScope == null ? null : outerScope.findScope(tableName);
   }
 
+  /** Resolves {@code field} without its name, which its table may have more than once. */
   private Expression resolveColumn(Scope.Field field, int position) {
-    return resolveName(
-        new ColumnName(List.of(Objects.requireNonNull(field.tableName()), field.name()), position));
+    String tableName = Objects.requireNonNull(field.tableName());
+    ColumnReference column =
+        block.scope().containsTable(tableName)
+            ? field.column()
+            : Objects.requireNonNull(block.environment().outerScope()).captureField(field);
+    if (binder.getClause().followsGrouping()) {
+      block.grouping().recordUse(column, new ColumnName(List.of(tableName, field.name()), position));
+    }
+    return column;
   }
 
   private Expression selectFields(Expression struct, List<String> fieldNames, boolean asText) {

@@ -32,16 +32,24 @@ final class OuterScope {
       @Nullable String tableName, String name, boolean ignoreCase) {
     Scope.Field field = scope.findField(tableName, name, ignoreCase);
     if (field != null) {
-      ColumnReference column =
-          binder != null && binder.getClause().followsGrouping()
-              ? binder.getBlock().grouping().findKeyColumn(field.column())
-              : field.column();
-      capturedColumns.add(column);
-      return column;
+      return captureField(field);
     }
     return parent == null || (tableName != null && scope.containsTable(tableName))
         ? null
         : parent.findColumn(tableName, name, ignoreCase);
+  }
+
+  /** Returns the column of {@code field}, which belongs to this scope or to a parent. */
+  ColumnReference captureField(Scope.Field field) {
+    if (parent != null && !scope.fields().contains(field)) {
+      return parent.captureField(field);
+    }
+    ColumnReference column =
+        binder != null && binder.getClause().followsGrouping()
+            ? binder.getBlock().grouping().findKeyColumn(field.column())
+            : field.column();
+    capturedColumns.add(column);
+    return column;
   }
 
   /** Returns the innermost scope that has {@code tableName}, or null. */
