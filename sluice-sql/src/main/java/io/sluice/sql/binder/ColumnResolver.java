@@ -247,7 +247,9 @@ final class ColumnResolver {
             ? field.column()
             : Objects.requireNonNull(block.environment().outerScope()).captureField(field);
     if (binder.getClause().followsGrouping()) {
-      block.grouping().recordUse(column, new ColumnName(List.of(tableName, field.name()), position));
+      block
+          .grouping()
+          .recordUse(column, new ColumnName(List.of(tableName, field.name()), position));
     }
     return column;
   }

@@ -1,9 +1,8 @@
 package io.sluice.sql.binder;
 
-import java.util.Set;
+import io.sluice.columnar.DataType;
 import io.sluice.columnar.TypeKind;
 import io.sluice.function.kernel.TypeCoercion;
-import io.sluice.columnar.DataType;
 import io.sluice.plan.AggregateCall;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.Call;
@@ -17,6 +16,7 @@ import io.sluice.sql.logical.Assignment;
 import io.sluice.sql.logical.LogicalPlan;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /**

@@ -99,8 +99,10 @@ final class ExpressionBuilder extends SqlBaseVisitor<ExpressionNode> {
           && operand.predicate() == null
           && operand.operand() instanceof CollateContext collate
           && buildSystemName(collate.qualifiedName()).matches("unicode|.+-x-icu")) {
-        if (item.getParent().getParent() instanceof FunctionCallContext call && call.withinGroup != null) {
-          throw createUnsupported("an ICU collation in WITHIN GROUP", collate.COLLATE().getSymbol());
+        if (item.getParent().getParent() instanceof FunctionCallContext call
+            && call.withinGroup != null) {
+          throw createUnsupported(
+              "an ICU collation in WITHIN GROUP", collate.COLLATE().getSymbol());
         }
         buildCollatedKeys(collate)
             .forEach(key -> items.add(new SortItem(key, descending, nullsFirst)));
