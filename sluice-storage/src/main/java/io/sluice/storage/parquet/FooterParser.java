@@ -55,7 +55,8 @@ final class FooterParser {
             metadata.isSetColumn_orders()
                 && metadata.getColumn_orders().get(index).isSetTYPE_ORDER();
         ColumnMetaData column = rowGroup.getColumns().get(index).getMeta_data();
-        chunks[index] = parseChunk(column, leaves.get(index), hasTypeOrder, dataEnd);
+        boolean hasValidBounds = !WriterConventions.hasCategoryBounds(metadata, column);
+        chunks[index] = parseChunk(column, leaves.get(index), hasValidBounds, hasTypeOrder, dataEnd);
       }
       rowGroups.add(new RowGroup(Math.toIntExact(rowGroup.getNum_rows()), chunks));
     }
@@ -67,7 +68,7 @@ final class FooterParser {
   }
 
   private static ColumnChunk parseChunk(
-      ColumnMetaData column, ParquetField.Primitive leaf, boolean hasTypeOrder, long dataEnd) {
+      ColumnMetaData column, ParquetField.Primitive leaf, boolean hasValidBounds, boolean hasTypeOrder, long dataEnd) {
     PrimitiveType type = leaf.type();
     long offset = column.getData_page_offset();
     long dictionaryOffset = column.getDictionary_page_offset();
@@ -86,7 +87,7 @@ final class FooterParser {
             : new Statistics();
     Value min = Values.NULL;
     Value max = Values.NULL;
-    if (hasOrderedBounds(type)) {
+    if (hasValidBounds && hasOrderedBounds(type)) {
       if (statistics.isSetMin_value() && (hasTypeOrder || hasSignedOrder(type))) {
         min = parseBound(statistics.getMin_value(), type, false);
         max = parseBound(statistics.getMax_value(), type, true);

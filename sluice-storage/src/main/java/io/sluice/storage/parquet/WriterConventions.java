@@ -1,5 +1,7 @@
 package io.sluice.storage.parquet;
 
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.Encoding;
 import io.sluice.columnar.Intervals;
 import io.sluice.columnar.TypeKind;
 import java.time.LocalDate;
@@ -13,7 +15,7 @@ import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.KeyValue;
 import org.apache.parquet.format.Type;
 
-/** What Spark's and Hive's entries in a footer say about the meaning of the file's values. */
+/** What the writer's entries in a footer say about the meaning of the file's values. */
 final class WriterConventions {
   /** The legacy calendar is the Julian one before this day. */
   private static final long FIRST_GREGORIAN_DAY = LocalDate.of(1582, 10, 15).toEpochDay();
@@ -57,6 +59,17 @@ final class WriterConventions {
   boolean isUnannotatedVariant(List<String> fieldNames) {
     return fieldNames.equals(List.of("value", "metadata"))
         && getEntry("org.apache.spark.sql.parquet.row.metadata").contains(":\"variant\"");
+  }
+
+  /**
+   * fastparquet writes a dictionary only for a categorical column, and computes its bounds in the
+   * order of the categories instead of that of the values.
+   */
+  static boolean hasCategoryBounds(FileMetaData metadata, ColumnMetaData column) {
+    return metadata.isSetCreated_by()
+        && metadata.getCreated_by().startsWith("fastparquet")
+        && (column.getEncodings().contains(Encoding.PLAIN_DICTIONARY)
+            || column.getEncodings().contains(Encoding.RLE_DICTIONARY));
   }
 
   private boolean hasLegacyCalendar(boolean isInt96) {
