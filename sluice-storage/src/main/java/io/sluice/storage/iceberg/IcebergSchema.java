@@ -1,5 +1,6 @@
 package io.sluice.storage.iceberg;
 
+import io.sluice.columnar.Values;
 import io.sluice.columnar.Column;
 import io.sluice.columnar.Value;
 import io.sluice.storage.source.FieldIdentity;
@@ -111,11 +112,18 @@ public record IcebergSchema(
               field.fieldId(),
               mapped == null ? List.of() : mapped.names().stream().sorted().toList(),
               IcebergTypes.convertValue(field.type(), field.initialDefault()),
-              field.type().isNestedType()
-                  ? identifyFields(field.type().asNestedType().fields(), mapping)
-                  : List.of());
+              identifyChildren(field.type(), mapping));
         })
         .toList();
+  }
+
+  private static List<FieldIdentity> identifyChildren(Type type, NameMapping mapping) {
+    List<FieldIdentity> children =
+        type.isNestedType() ? identifyFields(type.asNestedType().fields(), mapping) : List.of();
+    // An entry has no field id of its own.
+    return IcebergTypes.isEntryList(type)
+        ? List.of(new FieldIdentity(-1, List.of(), Values.NULL, children))
+        : children;
   }
 
   private static Value convertBound(Types.NestedField field, ByteBuffer bound) {

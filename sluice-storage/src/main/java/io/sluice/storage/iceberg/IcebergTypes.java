@@ -47,9 +47,12 @@ final class IcebergTypes {
     return switch (type.typeId()) {
       case LIST -> NestedType.createList(convertNestedType(type.asListType().elementType()));
       case MAP ->
-          NestedType.createMap(
-              convertType(type.asMapType().keyType()),
-              convertNestedType(type.asMapType().valueType()));
+          isEntryList(type)
+              ? NestedType.createList(
+                  convertNestedType(Types.StructType.of(type.asMapType().fields())))
+              : NestedType.createMap(
+                  convertType(type.asMapType().keyType()),
+                  convertNestedType(type.asMapType().valueType()));
       case STRUCT ->
           NestedType.createStruct(
               type.asStructType().fields().stream()
@@ -62,6 +65,11 @@ final class IcebergTypes {
 
       default -> NestedType.createScalar(convertType(type));
     };
+  }
+
+  /** Returns whether {@code type} is a map that is read as the list of its entries. */
+  static boolean isEntryList(Type type) {
+    return type.isMapType() && type.asMapType().keyType().isNestedType();
   }
 
   /** Returns whether Iceberg's bounds of {@code type} are also bounds in SQL's order. */
