@@ -119,6 +119,11 @@ public final class JsonScanner {
     return (String) JsonTree.parseJson(data, keyStart, keyEnd - keyStart);
   }
 
+  /** Returns the decoded key of the current member of a map, which may contain U+0000. */
+  public String getStoredKey() {
+    return JsonTree.parseStoredString(data, keyStart, keyEnd - keyStart);
+  }
+
   /** Returns whether the key of the current member is the UTF-8 text {@code name}. */
   public boolean hasKey(byte[] name) {
     int extraLength = keyEnd - keyStart - 2 - name.length;
@@ -128,7 +133,7 @@ public final class JsonScanner {
     }
     return extraLength > 0
         && hasEscape(data, keyStart, keyEnd)
-        && getKey().equals(new String(name, StandardCharsets.UTF_8));
+        && getStoredKey().equals(new String(name, StandardCharsets.UTF_8));
   }
 
   public static boolean hasEscape(byte[] data, int start, int end) {

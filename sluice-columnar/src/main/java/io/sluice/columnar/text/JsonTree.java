@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -137,12 +138,22 @@ public final class JsonTree {
 
   /** Parses one JSON value, or throws 22P02. */
   public static Object parseJson(byte[] data, int offset, int length) {
+    return parseDocument(data, offset, length, JsonTree::readNode);
+  }
+
+  /** Decodes a JSON string that may contain U+0000, as the strings of a struct or a map may. */
+  public static String parseStoredString(byte[] data, int offset, int length) {
+    return parseDocument(data, offset, length, parser -> checkSurrogates(parser.getString()));
+  }
+
+  private static <T> T parseDocument(
+      byte[] data, int offset, int length, Function<JsonParser, T> reader) {
     try (JsonParser parser =
         FACTORY.createParser(ObjectReadContext.empty(), data, offset, length)) {
       if (parser.nextToken() == null) {
         throw createSyntaxError("the input is empty");
       }
-      Object node = readNode(parser);
+      T node = reader.apply(parser);
       if (parser.nextToken() != null) {
         throw createSyntaxError("expected the end of the input");
       }
@@ -184,12 +195,16 @@ public final class JsonTree {
 
   /** Rejects the escapes that have no value of type text. */
   private static String checkString(String text) {
+    if (text.indexOf(0) >= 0) {
+      throw new QueryException(
+          SqlState.UNTRANSLATABLE_CHARACTER, "unsupported Unicode escape sequence: code_point=0");
+    }
+    return checkSurrogates(text);
+  }
+
+  private static String checkSurrogates(String text) {
     for (int index = 0; index < text.length(); index++) {
       char character = text.charAt(index);
-      if (character == 0) {
-        throw new QueryException(
-            SqlState.UNTRANSLATABLE_CHARACTER, "unsupported Unicode escape sequence: code_point=0");
-      }
       if (Character.isSurrogate(character) && Character.isBmpCodePoint(text.codePointAt(index++))) {
         throw createSyntaxError("a Unicode surrogate is not part of a pair");
       }

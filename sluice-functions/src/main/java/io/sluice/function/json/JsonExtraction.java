@@ -29,9 +29,13 @@ public final class JsonExtraction implements Kernel, RowFunction {
   /** Selects the part that {@code #>} would select after a cast of the document to jsonb. */
   public static final String JSONB_PATH_IN_TEXT = JsonFunctions.TEXT_PREFIX + "#>";
 
+  /** Selects a string of a struct or a map. Unlike {@code ->>}, it accepts U+0000. */
+  public static final String STORED_TEXT = "json.stored_text";
+
   /** How the arguments after the document identify the part. */
   private enum PathKind {
     KEY,
+    STORED_KEY,
     INDEX,
     ARRAY,
     ARGUMENTS
@@ -82,6 +86,7 @@ public final class JsonExtraction implements Kernel, RowFunction {
           "%s_extract_path_text(%s, text...) text".formatted(part, source),
           PathKind.ARGUMENTS);
     }
+    addFunction(registry, STORED_TEXT + "(json, text) text", PathKind.STORED_KEY);
     addFunction(registry, "subscript(jsonb, text) jsonb", PathKind.ARGUMENTS);
     registry.addKernel(
         JSONB_PATH_IN_TEXT + "(text, text[]) json",
@@ -93,8 +98,13 @@ public final class JsonExtraction implements Kernel, RowFunction {
     registry.addKernel(signature, () -> new JsonExtraction(pathKind, keepsRepeatedKeys));
   }
 
-  /** Appends a JSON value as it is or, for type text, with a string unquoted and null as NULL. */
-  static void appendValue(byte[] data, int start, int end, DataType type, BytesVector target) {
+  /**
+   * Appends a JSON value as it is or, for type text, with a string unquoted and null as NULL.
+   *
+   * @param isStored whether the value is part of a struct or a map, and so may contain U+0000
+   */
+  static void appendValue(
+      byte[] data, int start, int end, DataType type, boolean isStored, BytesVector target) {
     if (type.kind() != TypeKind.TEXT || (data[start] != '"' && data[start] != 'n')) {
       target.appendBytes(data, start, end - start);
     } else if (data[start] == 'n') {
@@ -102,7 +112,10 @@ public final class JsonExtraction implements Kernel, RowFunction {
     } else if (JsonScanner.hasEscape(data, start, end)) {
       // The decoded string is garbage at once, but needs memory like the result does.
       target.reserveData(end - start);
-      target.appendText((String) JsonTree.parseJson(data, start, end - start));
+      target.appendText(
+          isStored
+              ? JsonTree.parseStoredString(data, start, end - start)
+              : (String) JsonTree.parseJson(data, start, end - start));
     } else {
       target.appendBytes(data, start + 1, end - start - 2);
     }
@@ -115,7 +128,7 @@ public final class JsonExtraction implements Kernel, RowFunction {
       kernel =
           keys.isEmpty() || keys.size() > (keepsRepeatedKeys ? 1 : MAX_KEY_COUNT)
               ? new RowKernel(this)
-              : new JsonMemberKernel(keys);
+              : new JsonMemberKernel(keys, pathKind == PathKind.STORED_KEY);
     }
     return kernel.computeRows(call);
   }
@@ -127,7 +140,7 @@ public final class JsonExtraction implements Kernel, RowFunction {
     start = row.getStart(0);
     end = row.getEnd(0);
     switch (pathKind) {
-      case KEY -> selectMember(data, row.getValue(1).toBytes());
+      case KEY, STORED_KEY -> selectMember(data, row.getValue(1).toBytes());
       case INDEX -> {
         // A jsonb scalar counts as an array of itself.
         boolean selectsScalar =
@@ -154,7 +167,13 @@ public final class JsonExtraction implements Kernel, RowFunction {
     if (start < 0) {
       row.returnNull();
     } else {
-      appendValue(data, start, end, row.getCall().getResultType(), (BytesVector) row.getResult());
+      appendValue(
+          data,
+          start,
+          end,
+          row.getCall().getResultType(),
+          pathKind == PathKind.STORED_KEY,
+          (BytesVector) row.getResult());
     }
   }
 
@@ -168,6 +187,7 @@ public final class JsonExtraction implements Kernel, RowFunction {
             ? ArrayCodec.decodeArray(DataType.TEXT, row.getValue(1))
             : IntStream.range(1, row.getArgumentCount()).mapToObj(row::getValue).toList();
     return pathKind == PathKind.KEY
+            || pathKind == PathKind.STORED_KEY
             || steps.stream()
                 .noneMatch(step -> step.isNull() || ARRAY_INDEX.matcher(step.toText()).matches())
         ? steps.stream().map(Value::toBytes).toList()

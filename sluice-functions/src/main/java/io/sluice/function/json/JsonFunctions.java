@@ -158,6 +158,7 @@ public final class JsonFunctions {
                 scanner.getValueStart(),
                 scanner.getValueEnd(),
                 type,
+                false,
                 (BytesVector) target));
   }
 
@@ -175,6 +176,7 @@ public final class JsonFunctions {
           scanner.getValueStart(),
           scanner.getValueEnd(),
           isNull ? DataType.TEXT : row.getCall().getResultType().getElementType(),
+          true,
           elements);
     }
     row.returnArray(elements);
@@ -284,7 +286,7 @@ public final class JsonFunctions {
     JsonScanner scanner = new JsonScanner();
     if (scanner.openDocument(row.getData(0), row.getStart(0), row.getEnd(0)) == '{') {
       while (scanner.advanceItem()) {
-        keys.appendText(scanner.getKey());
+        keys.appendText(scanner.getStoredKey());
       }
     }
     row.returnArray(keys);

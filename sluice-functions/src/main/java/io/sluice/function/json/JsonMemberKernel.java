@@ -11,10 +11,12 @@ import java.util.List;
 /** Follows a path of object keys that is the same in all rows, one key at a time. */
 final class JsonMemberKernel implements Kernel {
   private final List<JsonMemberFinder> finders;
+  private final boolean isStored;
   private int[] starts = {};
   private int[] ends = {};
 
-  JsonMemberKernel(List<byte[]> keys) {
+  JsonMemberKernel(List<byte[]> keys, boolean isStored) {
+    this.isStored = isStored;
     this.finders = keys.stream().map(JsonMemberFinder::new).toList();
   }
 
@@ -41,7 +43,7 @@ final class JsonMemberKernel implements Kernel {
       if (starts[row] < 0) {
         result.appendNull();
       } else {
-        JsonExtraction.appendValue(data, starts[row], ends[row], type, result);
+        JsonExtraction.appendValue(data, starts[row], ends[row], type, isStored, result);
       }
     }
     return result;

@@ -3,6 +3,7 @@ package io.sluice.sql.binder;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.NestedType;
 import io.sluice.columnar.TypeKind;
+import io.sluice.function.json.JsonExtraction;
 import io.sluice.function.json.JsonFunctions;
 import io.sluice.function.kernel.TypeCoercion;
 import io.sluice.function.kernel.TypeModifiers;
@@ -265,6 +266,9 @@ final class NestedValues {
     boolean isList = type.kind() == TypeKind.ARRAY;
     if (isList && type.getElementType().kind() == TypeKind.ARRAY) {
       return types.resolveCall("->", object, key);
+    }
+    if (type.kind() == TypeKind.TEXT) {
+      return types.resolveCall(JsonExtraction.STORED_TEXT, object, key);
     }
     Expression json =
         types.resolveCall(isList || type.kind() == TypeKind.JSON ? "->" : "->>", object, key);

@@ -1,6 +1,7 @@
 package io.sluice.sql.budget;
 
 import io.sluice.columnar.Layout;
+import io.sluice.function.json.JsonExtraction;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expressions;
 import io.sluice.plan.FunctionNames;
@@ -36,6 +37,7 @@ public final class ConstantCost {
           "md5",
           "->",
           "->>",
+          JsonExtraction.STORED_TEXT,
           "array",
           "subscript",
           "array_position",

@@ -8,6 +8,7 @@ import io.sluice.columnar.NestedType;
 import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.text.JsonTree;
+import io.sluice.function.json.JsonExtraction;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.Call;
 import io.sluice.plan.Expression.ColumnReference;
@@ -193,7 +194,7 @@ final class PathPushdown {
     }
     boolean mayIndexArrays;
     switch (call.name()) {
-      case "->", "->>" -> mayIndexArrays = false;
+      case "->", "->>", JsonExtraction.STORED_TEXT -> mayIndexArrays = false;
       case "#>",
           "#>>",
           "subscript",

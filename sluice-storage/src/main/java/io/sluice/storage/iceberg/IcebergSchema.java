@@ -1,8 +1,8 @@
 package io.sluice.storage.iceberg;
 
-import io.sluice.columnar.Values;
 import io.sluice.columnar.Column;
 import io.sluice.columnar.Value;
+import io.sluice.columnar.Values;
 import io.sluice.storage.source.FieldIdentity;
 import io.sluice.storage.source.FileDefect;
 import java.nio.ByteBuffer;

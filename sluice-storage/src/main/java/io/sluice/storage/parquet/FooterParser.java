@@ -56,7 +56,8 @@ final class FooterParser {
                 && metadata.getColumn_orders().get(index).isSetTYPE_ORDER();
         ColumnMetaData column = rowGroup.getColumns().get(index).getMeta_data();
         boolean hasValidBounds = !WriterConventions.hasCategoryBounds(metadata, column);
-        chunks[index] = parseChunk(column, leaves.get(index), hasValidBounds, hasTypeOrder, dataEnd);
+        chunks[index] =
+            parseChunk(column, leaves.get(index), hasValidBounds, hasTypeOrder, dataEnd);
       }
       rowGroups.add(new RowGroup(Math.toIntExact(rowGroup.getNum_rows()), chunks));
     }
@@ -68,7 +69,11 @@ final class FooterParser {
   }
 
   private static ColumnChunk parseChunk(
-      ColumnMetaData column, ParquetField.Primitive leaf, boolean hasValidBounds, boolean hasTypeOrder, long dataEnd) {
+      ColumnMetaData column,
+      ParquetField.Primitive leaf,
+      boolean hasValidBounds,
+      boolean hasTypeOrder,
+      long dataEnd) {
     PrimitiveType type = leaf.type();
     long offset = column.getData_page_offset();
     long dictionaryOffset = column.getDictionary_page_offset();

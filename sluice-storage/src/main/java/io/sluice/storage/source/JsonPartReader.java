@@ -126,7 +126,7 @@ final class JsonPartReader implements ColumnReader {
     } else if (isTyped) {
       String text =
           data[start] == '"'
-              ? (String) JsonTree.parseJson(data, start, length)
+              ? JsonTree.parseStoredString(data, start, length)
               : new String(data, start, length, StandardCharsets.UTF_8);
       parts.appendValue(TextParser.parseValue(type, text, ZoneOffset.UTC));
     } else {
