@@ -1,5 +1,6 @@
 package io.sluice.storage.cache;
 
+import io.sluice.storage.store.ReadProgress;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.storage.segment.SegmentKey;
@@ -25,8 +26,11 @@ import org.jspecify.annotations.Nullable;
 final class LoadClaims {
   private record Key(FileGroup group, SegmentKey segmentKey) {}
 
+  /** What another load waits for. */
+  private record Conflict(CompletableFuture<Void> end, ReadProgress progress) {}
+
   /** The {@code release} completes when {@code byteCount} no longer counts against the bound. */
-  private record ScratchClaim(long byteCount, CompletableFuture<Void> release) {}
+  private record ScratchClaim(long byteCount, Conflict release) {}
 
   private static final int MAX_DEFERRAL_COUNT = 4;
 
@@ -42,7 +46,7 @@ final class LoadClaims {
           .asMap();
 
   @GuardedBy("this")
-  private final Map<Key, CompletableFuture<Void>> futures = new HashMap<>();
+  private final Map<Key, Conflict> futures = new HashMap<>();
 
   @GuardedBy("this")
   private final SequencedSet<ScratchClaim> scratchClaims = new LinkedHashSet<>();
@@ -62,13 +66,16 @@ final class LoadClaims {
         load.group().isSmall() ? List.of(new SegmentKey.Whole()) : load.keys();
     List<Key> keys = segmentKeys.stream().map(key -> new Key(load.group(), key)).toList();
     CompletableFuture<Void> end = new CompletableFuture<>();
-    ScratchClaim scratch = new ScratchClaim(scratchBytes, new CompletableFuture<>());
-    CompletableFuture<Void> conflictingLoad = tryClaim(load, keys, scratch, end);
-    if (conflictingLoad != null) {
-      return new LoadOutcome.Deferred(conflictingLoad);
+    ReadProgress progress = new ReadProgress();
+    ScratchClaim scratch =
+        new ScratchClaim(scratchBytes, new Conflict(new CompletableFuture<>(), progress));
+    if (tryClaim(load, keys, scratch, new Conflict(end, progress)) instanceof Conflict conflict) {
+      conflict.progress().addCurrentWaiter();
+      return new LoadOutcome.Deferred(conflict.end());
     }
+    progress.addCurrentWaiter();
     try {
-      return StallMonitor.runHolder(stalls, () -> releaseScratch(scratch), action);
+      return StallMonitor.runHolder(stalls, () -> releaseScratch(scratch), () -> progress.runReads(action));
     } finally {
       synchronized (this) {
         keys.forEach(futures::remove);
@@ -82,12 +89,12 @@ final class LoadClaims {
       claimedScratchBytes -= scratch.byteCount();
       scratchClaims.remove(scratch);
     }
-    scratch.release().complete(null);
+    scratch.release().end().complete(null);
   }
 
-  /** Returns null on success, or else the future of a load that is in the way. */
-  private synchronized @Nullable CompletableFuture<Void> tryClaim(
-      SegmentLoad load, List<Key> keys, ScratchClaim scratch, CompletableFuture<Void> end) {
+  /** Returns null on success, or else a load that is in the way. */
+  private synchronized @Nullable Conflict tryClaim(
+      SegmentLoad load, List<Key> keys, ScratchClaim scratch, Conflict end) {
     long scratchBytes = scratch.byteCount();
     for (Key key : keys) {
       if (futures.containsKey(key)) {

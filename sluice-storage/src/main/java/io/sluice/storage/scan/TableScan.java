@@ -1,5 +1,6 @@
 package io.sluice.storage.scan;
 
+import io.sluice.storage.store.ReadProgress;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.io.IoExecutor;
@@ -502,11 +503,8 @@ public final class TableScan {
       ColdReads reads = findOpenReads();
       if (reads == null) {
         task.discard();
-      } else if (task instanceof StreamTask) {
-        reads.cancellation.runReads(() -> task.run(new TaskOutput()));
       } else {
-        // Other scans may wait for a load, and its buffers are not the query's.
-        task.run(new TaskOutput());
+        reads.runTask(task);
       }
     } catch (Throwable throwable) {
       taskFailure = QueryException.wrapFailure(throwable);
@@ -539,7 +537,8 @@ public final class TableScan {
 
   /** Connects the scan to its reads, so that either can end the other. */
   private final class ColdReads implements Consumer<QueryException> {
-    final ReadCancellation cancellation = new ReadCancellation();
+    private final ReadCancellation cancellation = new ReadCancellation();
+    private final ReadProgress progress = new ReadProgress();
     private final @Nullable StallMonitor stalls = cache.getStallMonitor();
 
     ColdReads() {
@@ -548,11 +547,23 @@ public final class TableScan {
       }
     }
 
+    void runTask(ColdTask task) {
+      progress.runReads(() -> {
+        if (task instanceof StreamTask) {
+          cancellation.runReads(() -> task.run(new TaskOutput()));
+        } else {
+          // Other scans may wait for a load, and its buffers are not the query's.
+          task.run(new TaskOutput());
+        }
+        return task;
+      });
+    }
+
     /** The scan's tasks may be stalled themselves, or wait for a load or a thread that is. */
     @Override
     public void accept(QueryException stall) {
       synchronized (TableScan.this) {
-        stallReportCount = cancellation.pollProgress() ? 0 : stallReportCount;
+        stallReportCount = progress.pollProgress() ? 0 : stallReportCount;
         if (failure != null
             || runningTaskCount + heldTaskCount == 0
             || ++stallReportCount < MAX_STALL_REPORT_COUNT) {

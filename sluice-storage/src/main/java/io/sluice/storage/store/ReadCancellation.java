@@ -5,7 +5,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Aborts the remote requests of reads whose result nobody needs any more. Thread-safe. */
 public final class ReadCancellation {
@@ -16,8 +15,6 @@ public final class ReadCancellation {
 
   @GuardedBy("this")
   private boolean isCanceled;
-
-  private final AtomicBoolean hasProgress = new AtomicBoolean();
 
   /** Runs {@code reader}, whose remote requests fail after {@link #cancelReads}. */
   public void runReads(Runnable reader) {
@@ -33,17 +30,6 @@ public final class ReadCancellation {
     }
     // Closing a TLS connection may wait for its peer.
     actions.forEach(Thread::startVirtualThread);
-  }
-
-  /** Returns whether a local operation of these reads has ended since the last call. */
-  public boolean pollProgress() {
-    return hasProgress.getAndSet(false);
-  }
-
-  static void recordProgress() {
-    if (CURRENT.isBound()) {
-      CURRENT.get().hasProgress.set(true);
-    }
   }
 
   /** Returns {@code reader} with the cancellation of the calling thread, to run on another. */

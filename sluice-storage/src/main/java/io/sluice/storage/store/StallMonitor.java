@@ -84,7 +84,7 @@ public final class StallMonitor {
       return call.get();
     } finally {
       operations.remove(Thread.currentThread());
-      ReadCancellation.recordProgress();
+      ReadProgress.recordOperation();
     }
   }
 

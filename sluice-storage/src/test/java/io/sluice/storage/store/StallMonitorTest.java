@@ -40,7 +40,7 @@ class StallMonitorTest extends CatalogFixture {
 
   @Test
   void reportsProgressOnlyToReadsThatMadeIt() {
-    ReadCancellation reads = new ReadCancellation();
+    ReadProgress reads = new ReadProgress();
     stalls.runOperation("/other", () -> 0);
     assertThat(reads.pollProgress()).isFalse();
     reads.runReads(() -> stalls.runOperation("/own", () -> 0));
