@@ -112,3 +112,30 @@ def find_gaps(server: S3Server, writer: Callable[[str], None], last_number: int)
                 return []
             time.sleep(0.05)
         return [f"last_number={last_number} did not become visible"]
+
+
+def prepare_compaction(server: S3Server, tenant_count: int, removes_inputs: bool) -> Callable[[], int]:
+    """Gives each tenant two files, and compacts the next tenant's before each page, from the first call of the result.
+
+    That returns the last compacted tenant. Tenant 0 is never compacted, and the others are again after a round.
+    """
+    names = {tenant: [f"tenant_id={tenant}/input-{index}.parquet" for index in (0, 1)] for tenant in range(tenant_count)}
+    for tenant, inputs in names.items():
+        for index, name in enumerate(inputs):
+            server.put_file(name, {"value": [2 * tenant + index]}, upload_time=0)
+    compacted_tenants = [0]
+
+    def compact_tenant(_: str) -> None:
+        time.sleep(0.2)
+        tenant = compacted_tenants[-1] % (tenant_count - 1) + 1
+        inputs, names[tenant] = names[tenant], [f"tenant_id={tenant}/output-{len(compacted_tenants)}.parquet"]
+        server.put_file(names[tenant][0], {"value": [2 * tenant, 2 * tenant + 1]})
+        for name in inputs if removes_inputs else []:
+            server.delete_file(name)
+        compacted_tenants.append(tenant)
+
+    def get_last_tenant() -> int:
+        server.before_page = compact_tenant
+        return compacted_tenants[-1]
+
+    return get_last_tenant

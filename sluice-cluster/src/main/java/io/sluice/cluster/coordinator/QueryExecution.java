@@ -335,10 +335,20 @@ final class QueryExecution implements QueryHandle {
       PreparedQuery query = prepareQuery(planRequest, statement, virtualRows);
       submitUnlessEnded(() -> runQuery(query, statement));
     } catch (QueryException error) {
-      if (error.getSqlState() != SqlState.UNDEFINED_FILE) {
+      boolean isUncertain =
+          error.getSqlState() == SqlState.SNAPSHOT_TOO_OLD
+              && statement.plan().listTableNames().stream()
+                  .anyMatch(planRequest.snapshot()::hasUncertainFiles);
+      if (!isUncertain && error.getSqlState() != SqlState.UNDEFINED_FILE) {
         throw error;
       }
-      submitUnlessEnded(() -> retryOnNewSnapshot(statement.plan(), error));
+      submitUnlessEnded(() -> {
+        if (isUncertain && !retryPolicy.mayAwaitCertainFiles()) {
+          failQuery(error);
+        } else {
+          retryOnNewSnapshot(statement.plan(), error);
+        }
+      });
     }
   }
 

@@ -46,6 +46,9 @@ final class RetryPolicy {
   /** A query gets this many of those retries however long its attempts take. */
   private static final int MIN_REFRESH_COUNT = 2;
 
+  /** Each takes up to 5 s, and a query of a whole table may never get a snapshot. */
+  private static final int MAX_UNCERTAIN_REFRESH_COUNT = 4;
+
   private final RetryBudget budget;
   private final long maxMemoryBytes;
   private final WorkerLosses workerLosses = new WorkerLosses();
@@ -140,6 +143,11 @@ final class RetryPolicy {
     return (refreshCount <= MIN_REFRESH_COUNT
             || nowNanos - firstRefreshNanos < MAX_REFRESH_PERIOD_NANOS)
         && tryChargeAttempt();
+  }
+
+  /** Returns whether to wait for a snapshot that may be certain of the files that the query needs. */
+  boolean mayAwaitCertainFiles() {
+    return refreshCount < MAX_UNCERTAIN_REFRESH_COUNT;
   }
 
   /** Counts a further attempt, unless the query has had all. */

@@ -68,6 +68,11 @@ public final class CatalogSnapshot implements CatalogMetadata {
     return requireNonNull(tablesByName.get(tableName), tableName).selectSplits(prunable);
   }
 
+  /** Returns whether a scan of the table may fail with 72000 that its next refresh would serve. */
+  public boolean hasUncertainFiles(String tableName) {
+    return defectsByTable.getOrDefault(tableName, TableDefects.NONE).hasUncertainFiles();
+  }
+
   /** Returns the warnings for the queries of each table, by its name. */
   public Map<String, SkipWarning> getWarnings() {
     return warningsByTable;

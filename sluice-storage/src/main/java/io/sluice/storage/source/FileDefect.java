@@ -32,6 +32,10 @@ public final class FileDefect {
     this.statistics = statistics;
   }
 
+  SqlState getSqlState() {
+    return sqlState;
+  }
+
   String getLocation() {
     return location;
   }

@@ -1,5 +1,6 @@
 package io.sluice.storage.source;
 
+import io.sluice.runtime.error.SqlState;
 import io.sluice.columnar.Column;
 import io.sluice.runtime.error.QueryException;
 import java.util.ArrayList;
@@ -48,6 +49,11 @@ public final class TableDefects {
   /** Returns the names of the columns that are unreadable in some files. */
   public List<String> listColumnNames() {
     return groupsByColumn.keySet().stream().flatMap(Optional::stream).toList();
+  }
+
+  /** Returns whether a file counts as unreadable because it was removed during the listing. */
+  public boolean hasUncertainFiles() {
+    return defects.stream().anyMatch(defect -> defect.getSqlState() == SqlState.SNAPSHOT_TOO_OLD);
   }
 
   /** Returns the failure of the first defect, or null if there is none. */
