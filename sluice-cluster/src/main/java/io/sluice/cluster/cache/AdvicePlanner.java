@@ -78,6 +78,11 @@ final class AdvicePlanner {
             .toList());
   }
 
+  /** See {@link PartInventory#addLateManifests}. */
+  void addLateManifests(List<Manifest> manifests, long nanos) {
+    inventory.addLateManifests(manifests, nanos);
+  }
+
   /** Returns the advice that brings a new worker to the state after the last changes. */
   CacheAdvice describeState() {
     return new CacheAdvice(

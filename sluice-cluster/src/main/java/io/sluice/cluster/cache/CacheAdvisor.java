@@ -131,6 +131,7 @@ public final class CacheAdvisor implements AutoCloseable {
           view.members().stream()
               .filter(member -> member.getDescription().role().isWorker())
               .toList());
+      planner.addLateManifests(catalog.takeLateManifests(), lastRoundNanos);
       advisedSnapshot = snapshot;
       advisedView = view;
       heldSnapshots.put(arrivalSequence, snapshot);

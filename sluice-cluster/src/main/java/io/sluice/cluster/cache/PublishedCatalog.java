@@ -1,5 +1,9 @@
 package io.sluice.cluster.cache;
 
+import io.sluice.storage.catalog.Split;
+import io.sluice.storage.source.Manifest;
+import java.util.List;
+import java.util.concurrent.ConcurrentHashMap;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.runtime.io.Clock;
 import io.sluice.storage.catalog.Catalog;
@@ -43,6 +47,7 @@ public final class PublishedCatalog implements Catalog {
   private final Deque<Candidate> candidates = new ArrayDeque<>();
 
   private volatile @Nullable CatalogSnapshot published;
+  private final Map<Long, Manifest> lateManifestsById = new ConcurrentHashMap<>();
 
   public PublishedCatalog(Catalog source, Clock clock) {
     this.source = source;
@@ -79,6 +84,19 @@ public final class PublishedCatalog implements Catalog {
   @Override
   public Map<String, TableStatus> getTableStatuses() {
     return source.getTableStatuses();
+  }
+
+  @Override
+  public void reportLateRead(List<Split> splits) {
+    splits.forEach(split ->
+        split.manifests().forEach(manifest -> lateManifestsById.putIfAbsent(manifest.id(), manifest)));
+  }
+
+  /** Returns and forgets the manifests of {@link #reportLateRead}. */
+  List<Manifest> takeLateManifests() {
+    List<Manifest> manifests = List.copyOf(lateManifestsById.values());
+    manifests.forEach(manifest -> lateManifestsById.remove(manifest.id()));
+    return manifests;
   }
 
   /** Returns the source's latest snapshot, published or not. */

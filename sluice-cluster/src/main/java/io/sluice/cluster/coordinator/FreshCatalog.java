@@ -1,5 +1,6 @@
 package io.sluice.cluster.coordinator;
 
+import io.sluice.storage.catalog.Split;
 import io.sluice.storage.catalog.Catalog;
 import io.sluice.storage.catalog.CatalogSnapshot;
 import io.sluice.storage.catalog.TableStatus;
@@ -39,6 +40,11 @@ final class FreshCatalog {
   /** See {@link Catalog#addReaderOrigin}. */
   void addReaderOrigin(String origin) {
     source.addReaderOrigin(origin);
+  }
+
+  /** See {@link Catalog#reportLateRead}. */
+  void reportLateRead(List<Split> splits) {
+    source.reportLateRead(splits);
   }
 
   Map<String, TableStatus> getTableStatuses() {

@@ -1,5 +1,8 @@
 package io.sluice.cluster.coordinator;
 
+import io.sluice.storage.catalog.Split;
+import io.sluice.storage.catalog.PartInventory;
+import java.time.Duration;
 import io.sluice.cluster.api.QueryHandle;
 import io.sluice.cluster.api.QueryListener;
 import io.sluice.cluster.api.QueryRequest;
@@ -42,6 +45,9 @@ import org.slf4j.LoggerFactory;
  */
 final class QueryExecution implements QueryHandle {
   private static final Logger LOGGER = LoggerFactory.getLogger(QueryExecution.class);
+
+  /** A longer query may have read a file after the workers had deleted its rows. */
+  private static final Duration LATE_READ_TIME = PartInventory.RETENTION_TIME.dividedBy(2);
 
   private enum State implements MachineState<State> {
     NEW,
@@ -92,6 +98,7 @@ final class QueryExecution implements QueryHandle {
 
   private TenantSlots.@Nullable Slot tenantSlot;
   private @Nullable AttemptSupervisor supervisor;
+  private List<List<Split>> splits = List.of();
   private long demand = INITIAL_DEMAND;
   private boolean isAnalyzed;
   private volatile boolean avoidsShards;
@@ -394,6 +401,7 @@ final class QueryExecution implements QueryHandle {
   private void runQuery(PreparedQuery query, PlannedStatement<CachedQuery> statement) {
 
     context.queries().retainSplits(this, query, context.catalog().peekSnapshot());
+    splits = query.pruned().splits();
     isAnalyzed = query.isAnalyzed();
     boolean returnsRows = statement.explainMode() == ExplainMode.NONE;
     List<Column> columns =
@@ -494,6 +502,11 @@ final class QueryExecution implements QueryHandle {
     if (tenantSlot != null) {
       context.tenantSlots().releaseSlot(tenantSlot);
     }
+    if (request.session().statement().pinsSnapshot()
+        || context.runtime().clock().getNanos() - startNanos > LATE_READ_TIME.toNanos()) {
+      splits.forEach(context.catalog()::reportLateRead);
+    }
+    splits = List.of();
     context.queries().finishQuery(record, error);
     return true;
   }

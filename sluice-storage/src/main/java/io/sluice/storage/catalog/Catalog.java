@@ -1,5 +1,6 @@
 package io.sluice.storage.catalog;
 
+import java.util.List;
 import java.util.Collection;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -30,6 +31,9 @@ public interface Catalog {
 
   /** Makes later refreshes give files versions that a worker with this data origin can verify. */
   default void addReaderOrigin(String origin) {}
+
+  /** Notes that workers may have cached {@code splits} after their files had left the catalog. */
+  default void reportLateRead(List<Split> splits) {}
 
   /** Returns the status of each table that is refreshed, by name. */
   default Map<String, TableStatus> getTableStatuses() {

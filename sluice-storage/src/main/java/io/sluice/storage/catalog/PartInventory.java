@@ -1,5 +1,7 @@
 package io.sluice.storage.catalog;
 
+import java.util.Set;
+import java.util.HashSet;
 import io.sluice.storage.source.FilePart;
 import io.sluice.storage.source.Manifest;
 import io.sluice.storage.source.RowGroupIndex;
@@ -47,6 +49,36 @@ public final class PartInventory {
           }
         });
     tables = current;
+  }
+
+  /** Makes the removed parts of {@code manifests} obsolete again, because a query has read them. */
+  public void addLateManifests(List<Manifest> manifests, long nanos) {
+    if (manifests.isEmpty()) {
+      return;
+    }
+    List<Manifest> currentManifests =
+        tables.values().stream().flatMap(table -> indexManifests(table).values().stream()).toList();
+    Map<Long, Manifest> currentByKey = new HashMap<>();
+    currentManifests.forEach(each -> currentByKey.put(each.key(), each));
+    Set<Long> partIds = new HashSet<>();
+    for (Manifest sharded : manifests) {
+      Manifest manifest = sharded.selectShard(null);
+      Manifest current = currentByKey.get(manifest.key());
+      if (current == null || current.id() != manifest.id()) {
+        manifest.parts().forEach(part -> partIds.add(part.id()));
+        Stream.ofNullable(current).forEach(each -> subtractParts(partIds, each));
+      }
+    }
+    partIds.removeIf(removalNanos::containsKey);
+    // A part rarely moves to another manifest, so only the rest needs a search of all.
+    if (!partIds.isEmpty()) {
+      currentManifests.forEach(each -> subtractParts(partIds, each));
+      partIds.forEach(partId -> removalNanos.putLast(partId, nanos));
+    }
+  }
+
+  private static void subtractParts(Set<Long> partIds, Manifest manifest) {
+    manifest.parts().forEach(part -> partIds.remove(part.id()));
   }
 
   /** Returns and forgets the parts whose retention has ended. */
