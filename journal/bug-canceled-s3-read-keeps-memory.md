@@ -8,3 +8,6 @@ Found by a model that tested the system independently. While S3 delayed its repl
 into the cache go on, because other scans may wait for them.
 
 **Test.** `S3FaultTest.abortsRunningReadWhenItIsCanceled` and `regression/hangs/canceled_s3_read_keeps_memory.py`.
+
+**Open.** A read of a local file cannot be aborted, and its thread still references the buffers, so releasing their reservation would only hide them.
+`regression/hangs/canceled_local_read_keeps_memory.py` is expected to fail.

@@ -86,6 +86,9 @@ Failing with 72000 instead would refuse each large table of a streaming writer.
 
 **Removals that never pause.** A listing of S3 tells that a key was gone when its page was read, but not since when. Let a writer add `x` and delete `y`, on different pages, between two passes. Both orders give the same replies,
 and one history has the set with both keys and the other the set with neither. Only the set after both changes is certain, and only if nothing else was removed meanwhile. If every pass overlaps a removal, no set is.
+Requesting pages more often only narrows the time in which the order is unknown to that of one request. S3 does not promise that even one page is atomic.
+`regression/errors/s3_nonstop_removals_fail_whole_table.py` shows the 72000.
 
 What is certain is each file that no pass found removed, with the arrivals up to a cutoff. So a refresh that has timed out builds a partial snapshot, in which the removed files are unreadable with 72000.
 A query whose conditions exclude their partition directories has the exact answer of that instant. The partial snapshot serves only once the last exact one has expired.
+Any other query waits for up to four refreshes of at most 5 s, in case the compaction has moved on to other partitions.
