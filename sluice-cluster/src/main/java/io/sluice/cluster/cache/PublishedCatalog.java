@@ -1,20 +1,20 @@
 package io.sluice.cluster.cache;
 
-import io.sluice.storage.catalog.Split;
-import io.sluice.storage.source.Manifest;
-import java.util.List;
-import java.util.concurrent.ConcurrentHashMap;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.runtime.io.Clock;
 import io.sluice.storage.catalog.Catalog;
 import io.sluice.storage.catalog.CatalogSnapshot;
+import io.sluice.storage.catalog.Split;
 import io.sluice.storage.catalog.TableStatus;
+import io.sluice.storage.source.Manifest;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,7 +89,9 @@ public final class PublishedCatalog implements Catalog {
   @Override
   public void reportLateRead(List<Split> splits) {
     splits.forEach(split ->
-        split.manifests().forEach(manifest -> lateManifestsById.putIfAbsent(manifest.id(), manifest)));
+        split
+            .manifests()
+            .forEach(manifest -> lateManifestsById.putIfAbsent(manifest.id(), manifest)));
   }
 
   /** Returns and forgets the manifests of {@link #reportLateRead}. */

@@ -1,8 +1,8 @@
 package io.sluice.cluster.coordinator;
 
-import io.sluice.storage.catalog.Split;
 import io.sluice.storage.catalog.Catalog;
 import io.sluice.storage.catalog.CatalogSnapshot;
+import io.sluice.storage.catalog.Split;
 import io.sluice.storage.catalog.TableStatus;
 import java.util.Collection;
 import java.util.List;

@@ -1,8 +1,5 @@
 package io.sluice.cluster.coordinator;
 
-import io.sluice.storage.catalog.Split;
-import io.sluice.storage.catalog.PartInventory;
-import java.time.Duration;
 import io.sluice.cluster.api.QueryHandle;
 import io.sluice.cluster.api.QueryListener;
 import io.sluice.cluster.api.QueryRequest;
@@ -28,7 +25,10 @@ import io.sluice.sql.PlannedStatement;
 import io.sluice.sql.ast.ExplainMode;
 import io.sluice.sql.session.BackendSignal;
 import io.sluice.storage.catalog.CatalogSnapshot;
+import io.sluice.storage.catalog.PartInventory;
 import io.sluice.storage.catalog.SkipWarning;
+import io.sluice.storage.catalog.Split;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -145,7 +145,9 @@ final class RetryPolicy {
         && tryChargeAttempt();
   }
 
-  /** Returns whether to wait for a snapshot that may be certain of the files that the query needs. */
+  /**
+   * Returns whether to wait for a snapshot that may be certain of the files that the query needs.
+   */
   boolean mayAwaitCertainFiles() {
     return refreshCount < MAX_UNCERTAIN_REFRESH_COUNT;
   }

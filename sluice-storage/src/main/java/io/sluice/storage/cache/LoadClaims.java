@@ -1,9 +1,9 @@
 package io.sluice.storage.cache;
 
-import io.sluice.storage.store.ReadProgress;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.storage.segment.SegmentKey;
+import io.sluice.storage.store.ReadProgress;
 import io.sluice.storage.store.StallMonitor;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -75,7 +75,8 @@ final class LoadClaims {
     }
     progress.addCurrentWaiter();
     try {
-      return StallMonitor.runHolder(stalls, () -> releaseScratch(scratch), () -> progress.runReads(action));
+      return StallMonitor.runHolder(
+          stalls, () -> releaseScratch(scratch), () -> progress.runReads(action));
     } finally {
       synchronized (this) {
         keys.forEach(futures::remove);

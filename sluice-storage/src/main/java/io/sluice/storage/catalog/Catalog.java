@@ -1,7 +1,7 @@
 package io.sluice.storage.catalog;
 
-import java.util.List;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 

@@ -1,7 +1,5 @@
 package io.sluice.storage.catalog;
 
-import java.util.Set;
-import java.util.HashSet;
 import io.sluice.storage.source.FilePart;
 import io.sluice.storage.source.Manifest;
 import io.sluice.storage.source.RowGroupIndex;
@@ -10,10 +8,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

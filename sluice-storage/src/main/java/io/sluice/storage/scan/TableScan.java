@@ -1,6 +1,5 @@
 package io.sluice.storage.scan;
 
-import io.sluice.storage.store.ReadProgress;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.io.IoExecutor;
@@ -14,6 +13,7 @@ import io.sluice.storage.catalog.Split;
 import io.sluice.storage.segment.EncodedColumn;
 import io.sluice.storage.source.RowGroupIndex;
 import io.sluice.storage.store.ReadCancellation;
+import io.sluice.storage.store.ReadProgress;
 import io.sluice.storage.store.StallMonitor;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

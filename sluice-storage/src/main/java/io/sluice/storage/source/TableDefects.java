@@ -1,8 +1,8 @@
 package io.sluice.storage.source;
 
-import io.sluice.runtime.error.SqlState;
 import io.sluice.columnar.Column;
 import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

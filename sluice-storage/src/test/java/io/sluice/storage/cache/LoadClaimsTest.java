@@ -30,8 +30,8 @@ class LoadClaimsTest extends CatalogFixture {
             0,
             () -> {
               assertThat(
-                      CompletableFuture.supplyAsync(
-                              () -> waitingScan.runReads(() -> claims.runClaimed(load, 0, () -> loaded)))
+                      CompletableFuture.supplyAsync(() ->
+                              waitingScan.runReads(() -> claims.runClaimed(load, 0, () -> loaded)))
                           .join())
                   .isInstanceOf(LoadOutcome.Deferred.class);
               assertThat(waitingScan.pollProgress()).isFalse();
