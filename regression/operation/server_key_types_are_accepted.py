@@ -26,17 +26,21 @@ def find_violations() -> list[str]:
         (root / "password").write_text(PASSWORD, encoding="utf-8")
         secrets, certificate = root / "secrets", root / "secrets" / "server.crt"
         subprocess.run([SLUICE, "security", "init", "--security-directory", secrets], check=True)
-        subprocess.run([SLUICE, "security", "set-user", "sluice", "--password-file", root / "password",
-                        "--security-directory", secrets], check=True)
+        password = PASSWORD
+        result = subprocess.run([SLUICE, "security", "set-user", "sluice", "--password-file", root / "password",
+                                 "--security-directory", secrets], capture_output=True, text=True, check=False)
+        if result.returncode != 0:
+            violations.append(f"set-user exited with {result.returncode}: {result.stderr[:200]}")
+            password = (secrets / "sluice.password").read_text().strip()
         for key_type, channel_binding in KEY_TYPES.items():
             subprocess.run(["openssl", "req", "-x509", "-newkey", *key_type.split(), "-nodes", "-subj", "/CN=localhost",
                             "-addext", "subjectAltName=IP:127.0.0.1", "-keyout", secrets / "server.key", "-out", certificate],
                            capture_output=True, check=True)
             try:
                 with Cluster(root / "data", "--workers", "1", "--memory", "256MB", "--security-directory", str(secrets)) as cluster:
-                    cluster.connect(password=PASSWORD, sslmode="verify-full", sslrootcert=certificate,
+                    cluster.connect(password=password, sslmode="verify-full", sslrootcert=certificate,
                                     channel_binding=channel_binding).close()
-                    credentials = base64.b64encode(f"sluice:{PASSWORD}".encode()).decode()
+                    credentials = base64.b64encode(f"sluice:{password}".encode()).decode()
                     request = urllib.request.Request(f"https://127.0.0.1:{cluster.http_port}/v1/status",
                                                      headers={"Authorization": f"Basic {credentials}"})
                     urllib.request.urlopen(request, context=ssl.create_default_context(cafile=certificate)).close()

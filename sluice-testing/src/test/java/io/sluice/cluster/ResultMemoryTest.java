@@ -8,6 +8,7 @@ import io.sluice.columnar.DataType;
 import io.sluice.columnar.Value;
 import io.sluice.execution.result.ResultFormat;
 import io.sluice.runtime.error.SqlState;
+import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.time.ZoneOffset;
 import java.util.List;
@@ -92,23 +93,18 @@ class ResultMemoryTest {
   @Test
   void retainsNoSettingsInTheQueryHistory() {
     SimulatedCluster cluster = new SimulatedCluster(1).startNodes(1, 1);
-    SessionState session =
-        new SessionState(
-            "sluice",
-            null,
-            false,
-            ZoneOffset.UTC,
-            1,
-            0,
-            0,
-            Map.of("app.note", "x".repeat(ROW_BYTES)));
-    cluster.runQuery("SELECT count(*) FROM events", 1);
-    long idleBytes = new LiveHeap(List.of(cluster.getProcess("c0").node())).getByteCount();
-
-    cluster.runUntil(cluster.startQuery("c0", session, "SELECT count(*) FROM events")::hasEnded);
+    WeakReference<String> setting = runQueryWithSetting(cluster);
+    cluster.getSimulation().runFor(Duration.ofMinutes(1));
+    System.gc();
+    assertThat(setting.refersTo(null)).as("the setting has been collected").isTrue();
     cluster.assertReleasedWithin(Duration.ofSeconds(5));
-    assertThat(new LiveHeap(List.of(cluster.getProcess("c0").node())).getByteCount() - idleBytes)
-        .isLessThan(ROW_BYTES / 2);
+  }
+
+  private static WeakReference<String> runQueryWithSetting(SimulatedCluster cluster) {
+    String value = "x".repeat(1000);
+    SessionState session = new SessionState("sluice", null, false, ZoneOffset.UTC, 1, 0, 0, Map.of("app.note", value));
+    cluster.runUntil(cluster.startQuery("c0", session, "SELECT count(*) FROM events")::hasEnded);
+    return new WeakReference<>(value);
   }
 
   @Test
