@@ -111,6 +111,8 @@ record SessionCommands(Session session) {
       }
       session.objects.closeAll();
       resetSetting(null);
+      // As in PostgreSQL, a later error must not restore the settings of a pool's previous user.
+      session.endTransaction(true);
     }
     return "DISCARD " + target;
   }

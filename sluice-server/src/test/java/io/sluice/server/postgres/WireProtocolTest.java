@@ -327,6 +327,21 @@ class WireProtocolTest {
   }
 
   @Test
+  void keepsDiscardAllDespiteLaterErrorInItsPipeline() throws IOException {
+    client.runQuery("SET sluice.tenant = 1");
+    client.sendMessage('P', "", "DISCARD ALL", NONE);
+    client.sendMessage('B', "", "", NONE, NONE, NONE);
+    client.sendMessage('E', "", 0);
+    client.sendMessage('P', "", "SELCT 1", NONE);
+    assertThat(client.synchronize()).endsWith("C DISCARD ALL", "E 42601 1", "Z I");
+    assertThat(client.runQuery("SHOW sluice.tenant")).contains("D ");
+
+    client.runQuery("SET sluice.tenant = 1");
+    assertThat(client.runQuery("DISCARD ALL; SELECT corrupt")).contains("C DISCARD ALL", "E XX001");
+    assertThat(client.runQuery("SHOW sluice.tenant")).contains("D ");
+  }
+
+  @Test
   void namesUnsupportedSessionStatements() throws IOException {
     for (String sql :
         List.of(
