@@ -102,7 +102,8 @@ class ResultMemoryTest {
 
   private static WeakReference<String> runQueryWithSetting(SimulatedCluster cluster) {
     String value = "x".repeat(1000);
-    SessionState session = new SessionState("sluice", null, false, ZoneOffset.UTC, 1, 0, 0, Map.of("app.note", value));
+    SessionState session =
+        new SessionState("sluice", null, false, ZoneOffset.UTC, 1, 0, 0, Map.of("app.note", value));
     cluster.runUntil(cluster.startQuery("c0", session, "SELECT count(*) FROM events")::hasEnded);
     return new WeakReference<>(value);
   }

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
+import java.util.UUID;
 import java.util.function.Predicate;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -72,9 +73,12 @@ public final class LocalCluster {
     Files.createDirectories(stateDirectory);
     try (var _ = CommandLock.lockCluster(stateDirectory)) {
       checkNotRunning();
+      UUID clusterId = UUID.randomUUID();
       DurableFiles.writeFile(
           getDefinitionFile(),
-          JSON.writerWithDefaultPrettyPrinter().writeValueAsString(definitions),
+          JSON.writerWithDefaultPrettyPrinter()
+              .writeValueAsString(
+                  definitions.stream().map(node -> node.withClusterId(clusterId)).toList()),
           DurableFiles.PUBLIC_PERMISSIONS);
       try {
         startNodes(listNodes());

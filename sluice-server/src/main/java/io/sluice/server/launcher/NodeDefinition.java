@@ -5,6 +5,8 @@ import io.sluice.server.config.CommonOptions;
 import io.sluice.server.config.Durations;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
+import java.util.stream.Stream;
 
 /**
  * Everything needed to start one node process again, as saved in the state directory.
@@ -27,6 +29,29 @@ public record NodeDefinition(
     List<String> jvmOptions,
     List<String> arguments) {
   private static final String DRAIN_TIMEOUT_FLAG = "--drain-timeout=";
+  private static final String CLUSTER_ID_PREFIX = "-Dsluice.cluster.id=";
+
+  /** Returns this definition with an option that all processes of one cluster have. */
+  NodeDefinition withClusterId(UUID clusterId) {
+    List<String> options =
+        Stream.concat(jvmOptions.stream(), Stream.of(CLUSTER_ID_PREFIX + clusterId)).toList();
+    return new NodeDefinition(
+        nodeId,
+        role,
+        host,
+        pgPort,
+        httpPort,
+        internalPort,
+        workingDirectory,
+        commandPrefix,
+        options,
+        arguments);
+  }
+
+  /** Returns whether a process's {@code argument} is the id of this node's cluster. */
+  boolean isClusterId(String argument) {
+    return argument.startsWith(CLUSTER_ID_PREFIX) && jvmOptions.contains(argument);
+  }
 
   /** Returns the node's {@code --drain-timeout}. The last flag counts. */
   Duration findDrainTimeout() {

@@ -68,28 +68,24 @@ public final class NodeProcess {
       unrecordedPid = 0;
       return ProcessHandle.of(pid);
     }
-    // The directory may have been renamed, or its pid file restored from a backup.
+    // The directory may have been renamed, or its files restored from a backup.
     Optional<ProcessHandle> process =
-        ProcessHandle.allProcesses().filter(this::isNodeWithThisLog).findAny();
+        ProcessHandle.allProcesses()
+            .filter(each -> isNodeWithThisLog(each) || isNodeWithThisPath(each))
+            .findAny();
     process.ifPresent(handle -> unrecordedPid = handle.pid());
     return process;
   }
 
   private boolean isNodeWithThisLog(ProcessHandle process) {
-    Path output = Path.of("/proc/" + process.pid() + "/fd/1");
-    if (isSameFile(output, getLogFile())) {
-      return readArguments(process.pid()).anyMatch(argument -> argument.startsWith(MARKER_PREFIX));
-    }
-    // A restore may have replaced the log. A node whose log exists elsewhere has moved with it.
-    return isUnlinked(output) && readArguments(process.pid()).anyMatch(this::isMarker);
+    return isSameFile(Path.of("/proc/" + process.pid() + "/fd/1"), getLogFile())
+        && readArguments(process.pid()).anyMatch(argument -> argument.startsWith(MARKER_PREFIX));
   }
 
-  private static boolean isUnlinked(Path file) {
-    try {
-      return (int) Files.getAttribute(file, "unix:nlink") == 0;
-    } catch (IOException _) {
-      return false;
-    }
+  /** The path alone does not suffice: another cluster may have been started at the same one. */
+  private boolean isNodeWithThisPath(ProcessHandle process) {
+    return readArguments(process.pid()).anyMatch(definition::isClusterId)
+        && readArguments(process.pid()).anyMatch(this::isMarker);
   }
 
   /** Compares files and not their paths, because a symbolic link gives a directory several. */
