@@ -1,5 +1,6 @@
 package io.sluice.cluster.coordinator;
 
+import java.lang.management.ManagementFactory;
 import io.sluice.cluster.api.AccessScope;
 import io.sluice.cluster.api.Backend;
 import io.sluice.cluster.api.ClusterReport;
@@ -94,6 +95,7 @@ public final class Coordinator implements QueryService {
                 runtime.planningExecutor(),
                 runtime.longPlanningExecutor(),
                 runtime.clock()::getNanos,
+                ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime,
                 runtime.pool()),
             new Membership(runtime, new MemberEvents()),
             new QueryPlacer(settings.rowsPerPartition(), attempts::size),

@@ -29,6 +29,8 @@ public final class PlanningScheduler {
   public static final int THREAD_COUNT = 4;
 
   static final Duration SHORT_TIME_LIMIT = Duration.ofMillis(50);
+
+  /** In CPU time, because a pause or a wait for a core does not make a statement too complex. */
   static final Duration TIME_LIMIT = Duration.ofSeconds(20);
 
   /** One statement may use one part in this many of the pool. */
@@ -54,14 +56,20 @@ public final class PlanningScheduler {
   private final PlanningQueue longTasks;
   private final PlanningQueue demotedTasks;
   private final LongSupplier nanoClock;
+  private final LongSupplier threadCpuClock;
   private final MemoryPool pool;
 
   PlanningScheduler(
-      Executor executor, Executor lowPriorityExecutor, LongSupplier nanoClock, MemoryPool pool) {
+      Executor executor,
+      Executor lowPriorityExecutor,
+      LongSupplier nanoClock,
+      LongSupplier threadCpuClock,
+      MemoryPool pool) {
     this.shortTasks = new PlanningQueue(executor, THREAD_COUNT);
     this.longTasks = new PlanningQueue(lowPriorityExecutor, THREAD_COUNT / 2);
     this.demotedTasks = new PlanningQueue(lowPriorityExecutor, THREAD_COUNT / 2);
     this.nanoClock = nanoClock;
+    this.threadCpuClock = threadCpuClock;
     this.slowTenants =
         Collections.newSetFromMap(
             Caffeine.newBuilder()
@@ -90,6 +98,7 @@ public final class PlanningScheduler {
     private final boolean isLong;
     private final PinnedMemory memory = new PinnedMemory(pool);
     private long deadlineNanos;
+    private long startCpuNanos;
     private boolean hasExpired;
     private long chargeCount;
     private long chargedBytes;
@@ -121,6 +130,7 @@ public final class PlanningScheduler {
     @Override
     public void run() {
       deadlineNanos = nanoClock.getAsLong() + (isLong ? TIME_LIMIT : SHORT_TIME_LIMIT).toNanos();
+      startCpuNanos = isLong ? threadCpuClock.getAsLong() : 0;
       try {
         result.complete(planWithinBudget());
       } catch (RuntimeException | Error failure) {
@@ -150,8 +160,7 @@ public final class PlanningScheduler {
       if (result.isCancelled()) {
         throw new QueryException(SqlState.QUERY_CANCELED, "planning was cancelled");
       }
-      hasExpired |=
-          chargeCount++ % CHARGES_PER_CLOCK_READ == 0 && nanoClock.getAsLong() - deadlineNanos > 0;
+      hasExpired |= chargeCount++ % CHARGES_PER_CLOCK_READ == 0 && exceedsTimeLimit();
       if (hasExpired) {
         throw new QueryException(
             SqlState.STATEMENT_TOO_COMPLEX,
@@ -161,6 +170,12 @@ public final class PlanningScheduler {
       if (chargedBytes > allowedBytes) {
         reserveMemory();
       }
+    }
+
+    /** The CPU clock costs a system call, so it is read only after the deadline. */
+    private boolean exceedsTimeLimit() {
+      return nanoClock.getAsLong() - deadlineNanos > 0
+          && (!isLong || threadCpuClock.getAsLong() - startCpuNanos > TIME_LIMIT.toNanos());
     }
 
     private void reserveMemory() {

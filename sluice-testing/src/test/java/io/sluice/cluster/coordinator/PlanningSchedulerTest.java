@@ -20,8 +20,9 @@ class PlanningSchedulerTest {
 
   private final MemoryPool pool = new MemoryPool(POOL_BYTES);
   private long nanos;
+  private long pausedNanos;
   private final PlanningScheduler scheduler =
-      new PlanningScheduler(startedTasks::add, startedTasks::add, () -> nanos, pool);
+      new PlanningScheduler(startedTasks::add, startedTasks::add, () -> nanos + pausedNanos, () -> nanos, pool);
 
   @Test
   void startsAnotherTenantBesideABacklog() {
@@ -58,6 +59,20 @@ class PlanningSchedulerTest {
     assertThat(result.exceptionNow()).hasMessageContaining("longer than the limit");
     assertThat(Duration.ofNanos(nanos))
         .isBetween(PlanningScheduler.TIME_LIMIT, PlanningScheduler.TIME_LIMIT.plusSeconds(1));
+  }
+
+  @Test
+  void countsNoPauseTowardTheTimeLimit() {
+    CompletableFuture<Integer> result =
+        scheduler.submitTask(
+            "a",
+            () -> {
+              pausedNanos += 2 * PlanningScheduler.TIME_LIMIT.toNanos();
+              PlanningBudget.chargeMemory(1);
+              return 1;
+            });
+    runAllTasks();
+    assertThat(result).isCompletedWithValue(1);
   }
 
   @Test
