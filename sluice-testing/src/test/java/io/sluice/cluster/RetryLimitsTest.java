@@ -20,6 +20,13 @@ class RetryLimitsTest {
   private static final String ENDLESS_SQL =
       "SELECT count(*) FROM events, generate_series(1, 100000000) n WHERE amount + n > 0";
 
+  private static final String SPILLING_SQL =
+      """
+      SELECT count(n) FROM (
+        SELECT lag(event_id) OVER (PARTITION BY event_id % 8 ORDER BY repeat(label, 80)) AS n
+        FROM events) AS t\
+      """;
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5})
   void endsWithinThirtySecondsIfAllWorkersAreCutFromEachOther(int seed) {
@@ -76,13 +83,7 @@ class RetryLimitsTest {
         new SimulatedCluster(1).setResources(16 << 20, 1, 64 << 10).startNodes(1, workerCount);
     cluster.getProcess("w0").host().setIoDelay(Duration.ofMinutes(1));
     RecordedQuery query =
-        cluster.startQuery(
-            """
-            SELECT count(n) FROM (
-              SELECT lag(event_id) OVER (PARTITION BY event_id % 8 ORDER BY repeat(label, 80)) AS n
-              FROM events) AS t\
-            """,
-            workerCount);
+cluster.startQuery(SPILLING_SQL, workerCount);
 
     assertThat(cluster.getSimulation().runUntil(query::hasEnded, Duration.ofSeconds(30))).isTrue();
 
@@ -95,6 +96,20 @@ class RetryLimitsTest {
     assertThat(worker.getHealth().isReady()).isFalse();
     cluster.getProcess("w0").host().setIoDelay(Duration.ZERO);
     cluster.runUntil(() -> worker.getHealth().isReady());
+  }
+
+  @Test
+  void retriesWithoutTheWorkerWhoseDiskHasFailed() {
+    SimulatedCluster cluster =
+        new SimulatedCluster(1).setResources(16 << 20, 1, 64 << 10).startNodes(1, 2);
+    cluster.getProcess("w0").host().getDisk().setCorrupting(true);
+    RecordedQuery query = cluster.startQuery(SPILLING_SQL, 2);
+
+    cluster.runUntil(query::hasEnded);
+
+    assertThat(query.getError()).isNull();
+    assertThat(query.getRows()).containsExactly("19992");
+    assertThat(query.getHandle().takeSnapshot().attemptCount()).isEqualTo(2);
   }
 
   @Test

@@ -227,7 +227,7 @@ final class Attempt {
       supervisor.checkLimits(scannedRowCount, cpuNanos);
     }
     if (state == State.RUNNING) {
-      handleOutcome(message.outcome());
+      handleOutcome(getWorker(message.usage().workerIndex()), message.outcome());
     }
     settleIfEnded();
   }
@@ -301,8 +301,7 @@ final class Attempt {
     return state != State.STOPPING && state != State.ENDED;
   }
 
-  private void handleOutcome(EndMessage.Outcome outcome) {
-
+  private void handleOutcome(Member worker, EndMessage.Outcome outcome) {
     switch (outcome) {
       case EndMessage.Stopped _ -> {}
       case EndMessage.Refused _ -> supervisor.handleRefusal(this);
@@ -310,6 +309,7 @@ final class Attempt {
         if (error.getSqlState() == SqlState.CONNECTION_FAILURE) {
           supervisor.recordLinkFailure(this);
         }
+        supervisor.recordWorkerError(worker, error);
         supervisor.handleFailure(this, error, hasDrainingWorker());
       }
       case EndMessage.Completed completion -> {

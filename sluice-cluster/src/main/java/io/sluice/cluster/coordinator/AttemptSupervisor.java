@@ -220,7 +220,7 @@ final class AttemptSupervisor {
         placement.maxReaderCount(),
         placement.scans(),
         costModel.computeInitialCpuNanos(placement),
-        costModel.predictsLightAttempt(placement),
+        query.pruned().tenant() != null && costModel.predictsLightAttempt(placement),
         query.isAnalyzed() || !placement.isInteractive(),
         query.request().session().reusesPartialResults());
   }
@@ -334,6 +334,10 @@ final class AttemptSupervisor {
     } else {
       handleFailure(attempt, error, false);
     }
+  }
+
+  void recordWorkerError(Member worker, QueryException error) {
+    retryPolicy.recordWorkerError(worker, error);
   }
 
   /** Records that a link between the workers of {@code attempt} has failed. */

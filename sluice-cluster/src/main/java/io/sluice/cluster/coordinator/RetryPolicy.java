@@ -104,6 +104,14 @@ final class RetryPolicy {
     }
   }
 
+  /** Moves further attempts away from {@code worker} if {@code error} may be that of its disk. */
+  void recordWorkerError(Member worker, QueryException error) {
+    if (error.getSqlState() == SqlState.IO_ERROR
+        || error.getSqlState() == SqlState.DATA_CORRUPTED) {
+      avoidedWorkers = Set.of(worker);
+    }
+  }
+
   /**
    * Records a wait for a link that has failed, and gives up on links if another such wait would
    * take too long. An attempt that {@code hasProgressed} begins a new series of waits.

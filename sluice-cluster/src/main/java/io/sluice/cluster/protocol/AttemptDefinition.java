@@ -15,7 +15,7 @@ import java.util.List;
  * @param partitionCount the partitions of each parallel stage
  * @param scans by scan id; empty for a single instance
  * @param initialCpuNanos the CPU time that sets the priority at which the attempt starts
- * @param isLight whether the attempt is interactive, and predicted to take under a core-second
+ * @param isLight whether the attempt reads one tenant, and is predicted to take under a core-second
  */
 public record AttemptDefinition(
     long attemptId,
