@@ -82,8 +82,7 @@ class RetryLimitsTest {
     SimulatedCluster cluster =
         new SimulatedCluster(1).setResources(16 << 20, 1, 64 << 10).startNodes(1, workerCount);
     cluster.getProcess("w0").host().setIoDelay(Duration.ofMinutes(1));
-    RecordedQuery query =
-cluster.startQuery(SPILLING_SQL, workerCount);
+    RecordedQuery query = cluster.startQuery(SPILLING_SQL, workerCount);
 
     assertThat(cluster.getSimulation().runUntil(query::hasEnded, Duration.ofSeconds(30))).isTrue();
 

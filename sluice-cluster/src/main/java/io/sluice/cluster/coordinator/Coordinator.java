@@ -1,6 +1,5 @@
 package io.sluice.cluster.coordinator;
 
-import java.lang.management.ManagementFactory;
 import io.sluice.cluster.api.AccessScope;
 import io.sluice.cluster.api.Backend;
 import io.sluice.cluster.api.ClusterReport;
@@ -44,6 +43,7 @@ import io.sluice.sql.StatementPlanner;
 import io.sluice.sql.StatementTypes;
 import io.sluice.storage.catalog.Catalog;
 import io.sluice.storage.catalog.CatalogSnapshot;
+import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;

@@ -22,7 +22,8 @@ class PlanningSchedulerTest {
   private long nanos;
   private long pausedNanos;
   private final PlanningScheduler scheduler =
-      new PlanningScheduler(startedTasks::add, startedTasks::add, () -> nanos + pausedNanos, () -> nanos, pool);
+      new PlanningScheduler(
+          startedTasks::add, startedTasks::add, () -> nanos + pausedNanos, () -> nanos, pool);
 
   @Test
   void startsAnotherTenantBesideABacklog() {
