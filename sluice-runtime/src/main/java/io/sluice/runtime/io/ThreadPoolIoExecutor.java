@@ -9,6 +9,8 @@ import java.lang.management.ThreadMXBean;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -20,13 +22,21 @@ import org.slf4j.LoggerFactory;
  * <p>Operations start in order of their query's priority level, and in order of arrival within a
  * level. Every eighth start takes the oldest operation of any level, so none starves. An operation
  * cannot be preempted, so those of long queries never occupy the last quarter of the threads.
+ *
+ * <p>These threads give way to all others, so on busy cores they get little CPU time. As many
+ * foreground threads run the operations of light queries once one of those has waited too long.
  */
 public final class ThreadPoolIoExecutor implements IoExecutor, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ThreadPoolIoExecutor.class);
   private static final int AGING_INTERVAL = 8;
   private static final int LONG_QUERY_LEVEL = PriorityLevels.LOWEST - 1;
 
-  private record Request(@Nullable TaskGroup group, Runnable operation, int level, long sequence) {}
+  private static final int LAST_LIGHT_LEVEL = PriorityLevels.FIRST_BACKGROUND - 1;
+
+  /** After this wait, the foreground threads take the operations of light queries. */
+  private static final long MAX_LIGHT_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private record Request(@Nullable TaskGroup group, Runnable operation, int level, long sequence, long arrivalNanos) {}
 
   /** The operation that a thread of any pool is running. */
   private static final ScopedValue<Request> CURRENT_REQUEST = ScopedValue.newInstance();
@@ -34,6 +44,9 @@ public final class ThreadPoolIoExecutor implements IoExecutor, AutoCloseable {
   private final ThreadMXBean threadClocks = ManagementFactory.getThreadMXBean();
   private final int threadCount;
   private final int maxLongCount;
+
+  /** Wakes one foreground thread, which then waits for the oldest light request to be overdue. */
+  private final Semaphore foregroundSignal = new Semaphore(0);
 
   @GuardedBy("this")
   private final List<ArrayDeque<Request>> levels = new ArrayList<>();
@@ -50,6 +63,14 @@ public final class ThreadPoolIoExecutor implements IoExecutor, AutoCloseable {
   @GuardedBy("this")
   private long startCount;
 
+  /** The foreground threads that wait for {@code foregroundSignal} and have not been given it. */
+  @GuardedBy("this")
+  private int parkedForegroundCount;
+
+  /** Whether a foreground thread is about to check the age of the light requests. */
+  @GuardedBy("this")
+  private boolean isCheckPending;
+
   @GuardedBy("this")
   private boolean closed;
 
@@ -62,14 +83,21 @@ public final class ThreadPoolIoExecutor implements IoExecutor, AutoCloseable {
     }
     for (int index = 0; index < threadCount; index++) {
       Thread.ofPlatform().name("sluice-io-" + index).daemon().start(this::runOperations);
+      Thread.ofPlatform().name("sluice-light-io-" + index).daemon().start(this::runOverdueOperations);
     }
   }
 
   @Override
   public synchronized void execute(@Nullable TaskGroup group, Runnable operation) {
     int level = group == null ? PriorityLevels.LOWEST : group.getPriority();
-    levels.get(level).add(new Request(group, operation, level, sequence++));
+    if (group != null && group.isLight()) {
+      level = Math.min(level, LAST_LIGHT_LEVEL);
+    }
+    levels.get(level).add(new Request(group, operation, level, sequence++, System.nanoTime()));
     notify();
+    if (level <= LAST_LIGHT_LEVEL && idleCount < levels.stream().mapToInt(ArrayDeque::size).sum()) {
+      scheduleCheck();
+    }
   }
 
   @Override
@@ -100,6 +128,7 @@ public final class ThreadPoolIoExecutor implements IoExecutor, AutoCloseable {
   public synchronized void close() {
     closed = true;
     notifyAll();
+    foregroundSignal.release(threadCount);
   }
 
   private void runOperations() {
@@ -107,15 +136,26 @@ public final class ThreadPoolIoExecutor implements IoExecutor, AutoCloseable {
     try {
       boolean open = true;
       while (open) {
-        open = runNextOperation();
+        open = runOperation(takeRequest());
       }
     } catch (InterruptedException exception) {
       Thread.currentThread().interrupt();
     }
   }
 
-  private boolean runNextOperation() throws InterruptedException {
-    Request request = takeRequest();
+  private void runOverdueOperations() {
+    try {
+      boolean open = true;
+      while (open) {
+        open = runOperation(takeOverdueRequest());
+      }
+    } catch (InterruptedException exception) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** Returns false if {@code request} is null, which means that the executor is closed. */
+  private boolean runOperation(@Nullable Request request) {
     if (request == null) {
       return false;
     }
@@ -152,6 +192,54 @@ public final class ThreadPoolIoExecutor implements IoExecutor, AutoCloseable {
       idleCount--;
     }
     return null;
+  }
+
+  /** Waits until a light request is overdue, and takes the one of the highest priority. */
+  private @Nullable Request takeOverdueRequest() throws InterruptedException {
+    boolean isChecking = false;
+    while (true) {
+      long delayNanos;
+      synchronized (this) {
+        isCheckPending &= !isChecking;
+        if (closed) {
+          return null;
+        }
+        List<Request> heads = listFirstLightRequests();
+        long nowNanos = System.nanoTime();
+        long waitNanos = heads.stream().mapToLong(head -> nowNanos - head.arrivalNanos()).max().orElse(0);
+        if (waitNanos >= MAX_LIGHT_WAIT_NANOS) {
+          scheduleCheck();
+          return levels.get(heads.getFirst().level()).remove();
+        }
+        if (heads.isEmpty() || isCheckPending) {
+          parkedForegroundCount++;
+          delayNanos = 0;
+        } else {
+          isCheckPending = true;
+          delayNanos = MAX_LIGHT_WAIT_NANOS - waitNanos;
+        }
+      }
+      if (delayNanos == 0) {
+        foregroundSignal.acquire();
+      } else {
+        TimeUnit.NANOSECONDS.sleep(delayNanos);
+      }
+      isChecking = true;
+    }
+  }
+
+  @GuardedBy("this")
+  private List<Request> listFirstLightRequests() {
+    return levels.subList(0, LAST_LIGHT_LEVEL + 1).stream().filter(requests -> !requests.isEmpty()).map(ArrayDeque::getFirst).toList();
+  }
+
+  @GuardedBy("this")
+  private void scheduleCheck() {
+    if (!isCheckPending && parkedForegroundCount > 0) {
+      isCheckPending = true;
+      parkedForegroundCount--;
+      foregroundSignal.release();
+    }
   }
 
   @GuardedBy("this")

@@ -109,7 +109,8 @@ final class ScheduledGroup implements TaskGroup {
     markedLight = true;
   }
 
-  boolean isLight() {
+  @Override
+  public boolean isLight() {
     return markedLight && getTotalCpuNanos() < PriorityLevels.MAX_LIGHT_CPU_NANOS;
   }
 

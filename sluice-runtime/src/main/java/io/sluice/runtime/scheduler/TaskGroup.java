@@ -27,6 +27,9 @@ public interface TaskGroup {
    */
   void markLight();
 
+  /** Returns whether the query is marked as light, and its CPU time has not disproved that. */
+  boolean isLight();
+
   /** Returns whether a task waits for a thread. */
   boolean hasQueuedTasks();
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
+import io.sluice.runtime.scheduler.PriorityLevels;
 import io.sluice.runtime.scheduler.SteppedScheduler;
 import io.sluice.runtime.scheduler.TaskGroup;
 import java.io.IOException;
@@ -29,6 +30,34 @@ class ThreadPoolIoExecutorTest {
       assertThat(lightFinished.await(2, TimeUnit.MINUTES)).isTrue();
       assertThat(future.getResult()).isEqualTo("done");
       backgroundGate.release(4);
+    }
+  }
+
+  @Test
+  void runsOperationsOfLightQueriesWhileTheOrdinaryThreadsMakeNoProgress() throws InterruptedException {
+    Semaphore gate = new Semaphore(0);
+    CountDownLatch started = new CountDownLatch(2);
+    CountDownLatch finished = new CountDownLatch(20);
+    TaskGroup coldGroup = new SteppedScheduler(1, Runnable::run).createGroup("cold");
+    coldGroup.markLight();
+    coldGroup.addCpuNanos(PriorityLevels.BACKGROUND_CPU_NANOS);
+    try (ThreadPoolIoExecutor executor = new ThreadPoolIoExecutor(2)) {
+      for (int index = 0; index < 2; index++) {
+        executor.execute(
+            lightGroup,
+            () -> {
+              started.countDown();
+              gate.acquireUninterruptibly();
+            });
+      }
+      started.await();
+      for (int index = 0; index < 20; index++) {
+        executor.execute(index % 2 == 0 ? lightGroup : coldGroup, finished::countDown);
+      }
+
+      assertThat(finished.await(1, TimeUnit.MINUTES)).isTrue();
+    } finally {
+      gate.release(2);
     }
   }
 
