@@ -8,7 +8,11 @@ import java.util.concurrent.TimeUnit;
 
 /** Runs submitted and scheduled non-blocking actions one at a time, submitted ones in order. */
 public interface EventLoop extends Executor, Timer {
-  /** Returns an event loop that runs on {@code executor}, which must have a single thread. Once that has shut down, it drops further actions, as it does those that were scheduled: operations on other threads may outlast it. */
+  /**
+   * Returns an event loop that runs on {@code executor}, which must have a single thread. Once that
+   * has shut down, it drops further actions, as it does those that were scheduled: operations on
+   * other threads may outlast it.
+   */
   static EventLoop wrapExecutor(ScheduledExecutorService executor) {
     return new EventLoop() {
       @Override

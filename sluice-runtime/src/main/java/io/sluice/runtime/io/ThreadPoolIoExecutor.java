@@ -36,7 +36,8 @@ public final class ThreadPoolIoExecutor implements IoExecutor, AutoCloseable {
   /** After this wait, the foreground threads take the operations of light queries. */
   private static final long MAX_LIGHT_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  private record Request(@Nullable TaskGroup group, Runnable operation, int level, long sequence, long arrivalNanos) {}
+  private record Request(
+      @Nullable TaskGroup group, Runnable operation, int level, long sequence, long arrivalNanos) {}
 
   /** The operation that a thread of any pool is running. */
   private static final ScopedValue<Request> CURRENT_REQUEST = ScopedValue.newInstance();
@@ -83,7 +84,10 @@ public final class ThreadPoolIoExecutor implements IoExecutor, AutoCloseable {
     }
     for (int index = 0; index < threadCount; index++) {
       Thread.ofPlatform().name("sluice-io-" + index).daemon().start(this::runOperations);
-      Thread.ofPlatform().name("sluice-light-io-" + index).daemon().start(this::runOverdueOperations);
+      Thread.ofPlatform()
+          .name("sluice-light-io-" + index)
+          .daemon()
+          .start(this::runOverdueOperations);
     }
   }
 
@@ -206,7 +210,8 @@ public final class ThreadPoolIoExecutor implements IoExecutor, AutoCloseable {
         }
         List<Request> heads = listFirstLightRequests();
         long nowNanos = System.nanoTime();
-        long waitNanos = heads.stream().mapToLong(head -> nowNanos - head.arrivalNanos()).max().orElse(0);
+        long waitNanos =
+            heads.stream().mapToLong(head -> nowNanos - head.arrivalNanos()).max().orElse(0);
         if (waitNanos >= MAX_LIGHT_WAIT_NANOS) {
           scheduleCheck();
           return levels.get(heads.getFirst().level()).remove();
@@ -230,7 +235,10 @@ public final class ThreadPoolIoExecutor implements IoExecutor, AutoCloseable {
 
   @GuardedBy("this")
   private List<Request> listFirstLightRequests() {
-    return levels.subList(0, LAST_LIGHT_LEVEL + 1).stream().filter(requests -> !requests.isEmpty()).map(ArrayDeque::getFirst).toList();
+    return levels.subList(0, LAST_LIGHT_LEVEL + 1).stream()
+        .filter(requests -> !requests.isEmpty())
+        .map(ArrayDeque::getFirst)
+        .toList();
   }
 
   @GuardedBy("this")

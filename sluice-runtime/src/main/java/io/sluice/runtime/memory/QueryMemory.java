@@ -25,6 +25,11 @@ public final class QueryMemory {
   /** The least amount that a query takes from the pool or returns to it at a time. */
   private static final long GRANULE_BYTES = 64 << 10;
 
+  /**
+   * Reservations that can wait leave this fraction of the query's limit to the buffers of a spill.
+   */
+  private static final int SPILL_MARGIN_DIVISOR = 8;
+
   private static final Comparator<MemoryAccount> SPILL_ORDER =
       Comparator.comparing(MemoryAccount::isLastResort)
           .thenComparingLong(account -> -account.getGrantedBytes());
@@ -130,6 +135,25 @@ public final class QueryMemory {
 
   private synchronized List<Runnable> listIdleListeners() {
     return idleListeners == null ? List.of() : List.copyOf(idleListeners);
+  }
+
+  /**
+   * Returns the error for a reservation of {@code bytes} that can wait, if it would leave too
+   * little of the query's limit for a spill that frees more. That spill is then requested.
+   */
+  public @Nullable QueryException checkSpillMargin(long bytes) {
+    long marginBytes = limitBytes / SPILL_MARGIN_DIVISOR;
+    if (getReservedBytes() + bytes <= limitBytes - marginBytes
+        || sumSpillableBytes() < marginBytes) {
+      return null;
+    }
+    requestSpill(Math.min(bytes, marginBytes));
+    return createOutOfMemoryError(Limit.QUERY, bytes);
+  }
+
+  /** Returns whether a spill can free memory, other than as a last resort. */
+  public boolean hasSpillableState() {
+    return sumSpillableBytes() >= GRANULE_BYTES;
   }
 
   /** Leaves out the accounts that spill only as a last resort. */

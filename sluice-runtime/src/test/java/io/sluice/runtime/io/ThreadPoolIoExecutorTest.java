@@ -34,7 +34,8 @@ class ThreadPoolIoExecutorTest {
   }
 
   @Test
-  void runsOperationsOfLightQueriesWhileTheOrdinaryThreadsMakeNoProgress() throws InterruptedException {
+  void runsOperationsOfLightQueriesWhileTheOrdinaryThreadsMakeNoProgress()
+      throws InterruptedException {
     Semaphore gate = new Semaphore(0);
     CountDownLatch started = new CountDownLatch(2);
     CountDownLatch finished = new CountDownLatch(20);

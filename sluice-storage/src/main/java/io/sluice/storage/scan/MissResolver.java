@@ -19,7 +19,6 @@ import io.sluice.storage.segment.RowGroupStream;
 import io.sluice.storage.segment.SegmentKey;
 import io.sluice.storage.source.RowGroupIndex;
 import io.sluice.storage.source.Shard;
-import io.sluice.storage.store.MemoryBudget;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -85,7 +84,7 @@ final class MissResolver {
       SegmentCache cache,
       ScanConditions conditions,
       RunPinner pinner,
-      MemoryBudget streamBudget,
+      SharedBudget streamBudget,
       StreamGate streamGate,
       long maxQueryBytes,
       long estimatedRowCount,

@@ -10,7 +10,13 @@ import org.jspecify.annotations.Nullable;
 
 /** A query's memory for streamed data, which I/O threads reserve and compute threads release. */
 final class SharedBudget implements MemoryBudget {
+  /** A spill may wait for the query's consumer, so after this many refusals the margin is used. */
+  private static final int MAX_MARGIN_REFUSAL_COUNT = 100;
+
   private final QueryMemory memory;
+
+  @GuardedBy("this")
+  private int marginRefusalCount;
 
   @GuardedBy("this")
   private @Nullable MemoryAccount account;
@@ -31,6 +37,16 @@ final class SharedBudget implements MemoryBudget {
       account = memory.createAccount();
     }
     account.reserve(bytes);
+  }
+
+  /** Reserves {@code bytes} for a caller that retries, and leaves room for the query's spill. */
+  synchronized void reserveOutsideSpillMargin(long bytes) {
+    QueryException refusal = memory.checkSpillMargin(bytes);
+    marginRefusalCount = refusal == null ? 0 : marginRefusalCount + 1;
+    if (refusal != null && marginRefusalCount <= MAX_MARGIN_REFUSAL_COUNT) {
+      throw refusal;
+    }
+    reserve(bytes);
   }
 
   @Override

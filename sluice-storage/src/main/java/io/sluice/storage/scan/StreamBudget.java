@@ -9,7 +9,7 @@ import io.sluice.storage.store.MemoryBudget;
  * freed its buffers can reserve all of them before it continues. Used by one thread at a time.
  */
 final class StreamBudget implements MemoryBudget {
-  private final MemoryBudget parent;
+  private final SharedBudget parent;
   private long usedBytes;
 
   /** Reserved in {@link #parent} and not used. Zero after {@link #releaseSpareBytes}. */
@@ -21,15 +21,20 @@ final class StreamBudget implements MemoryBudget {
   private boolean hasStarted;
   private boolean isRefused;
 
-  StreamBudget(MemoryBudget parent) {
+  StreamBudget(SharedBudget parent) {
     this.parent = parent;
   }
 
   @Override
   public void reserve(long bytes) {
     peakBytes = Math.max(peakBytes, usedBytes + bytes);
-    reserveSpareBytes(bytes);
-    spareBytes -= bytes;
+    if (hasStarted) {
+      reserveSpareBytes(bytes);
+      spareBytes -= bytes;
+    } else {
+      // Only a chunk is repeated after a refusal.
+      parent.reserve(bytes);
+    }
     usedBytes += bytes;
   }
 
@@ -43,7 +48,7 @@ final class StreamBudget implements MemoryBudget {
   void reserveSpareBytes(long bytes) {
     if (bytes > spareBytes) {
       try {
-        parent.reserve(bytes - spareBytes);
+        parent.reserveOutsideSpillMargin(bytes - spareBytes);
       } catch (QueryException failure) {
         isRefused = failure.getSqlState() == SqlState.OUT_OF_MEMORY;
         throw failure;

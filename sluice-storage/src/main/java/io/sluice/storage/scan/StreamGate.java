@@ -34,7 +34,7 @@ final class StreamGate implements StreamQueue.Member {
   /** The only stream may be refused this often at its turn, while the spills that it causes run. */
   private static final int MAX_REFUSAL_COUNT = 20;
 
-  /** The same for a scan that gave its buffers away, and whose rows may have left. */
+  /** The same for a scan that gave its buffers away, or whose own query has yet to spill. */
   private static final int MAX_RESUMED_REFUSAL_COUNT = 200;
 
   /** A stream that needs this share of the most that its query may have fails without a wait. */
@@ -254,7 +254,8 @@ final class StreamGate implements StreamQueue.Member {
     } catch (QueryException refusal) {
       queue.removeMember(this);
       refusalNanos = clock.getNanos();
-      if (++refusalCount > (hasYielded ? MAX_RESUMED_REFUSAL_COUNT : MAX_REFUSAL_COUNT)) {
+      boolean waitsLonger = hasYielded || memory.hasSpillableState();
+      if (++refusalCount > (waitsLonger ? MAX_RESUMED_REFUSAL_COUNT : MAX_REFUSAL_COUNT)) {
         failure = refusal;
       }
       return false;

@@ -113,6 +113,42 @@ class StreamGateTest {
   }
 
   @Test
+  void leavesRoomForASlowSpillOfItsQuery() {
+    long limitBytes = 8 << 20;
+    for (long stateBytes = 2 << 20; stateBytes < 6 << 20; stateBytes += 512 << 10) {
+      QueryMemory memory = worker.getPool().tryAdmitQuery(1, limitBytes);
+      MemoryAccount state = memory.createAccount();
+      state.reserve(stateBytes);
+      state.markSpillable(() -> {});
+      Reader reader = new Reader(false, memory);
+      long spillEndNanos = worker.getNanos() + Duration.ofSeconds(5).toNanos();
+      runUntil(() -> reader.isFinished || worker.getNanos() > spillEndNanos, List.of(reader));
+
+      assertThat(memory.getPeakBytes()).isLessThan(limitBytes - (512 << 10));
+      state.releaseAll();
+      runUntil(() -> reader.isFinished, List.of(reader));
+      reader.checkRows();
+      memory.close();
+    }
+    checkReleased();
+  }
+
+  @Test
+  void usesTheRoomOfASpillThatDoesNotRun() {
+    QueryMemory memory = worker.getPool().tryAdmitQuery(1, 8 << 20);
+    Reader firstReader = new Reader(false, memory);
+    runUntil(() -> firstReader.isFinished, List.of(firstReader));
+    MemoryAccount state = memory.createAccount();
+    state.reserve((8 << 20) - memory.getPeakBytes() - (256 << 10));
+    state.markSpillable(() -> {});
+
+    Reader reader = new Reader(false, memory);
+    runUntil(() -> reader.isFinished, List.of(reader));
+
+    reader.checkRows();
+  }
+
+  @Test
   void failsIfMemoryIsNotReleased() {
     MemoryAccount other = worker.getPool().createQueryMemory().createAccount();
     other.reserve(POOL_BYTES - (1 << 20));
@@ -151,7 +187,7 @@ class StreamGateTest {
 
   /** A scan with one cursor, which advances after blocking only if it was woken. */
   private final class Reader {
-    private final QueryMemory memory = worker.getPool().createQueryMemory();
+    private final QueryMemory memory;
     private final boolean selectsTenant;
     private final TableScan scan;
     private final MorselCursor cursor;
@@ -160,6 +196,11 @@ class StreamGateTest {
     private boolean isFinished;
 
     Reader(boolean selectsTenant) {
+      this(selectsTenant, worker.getPool().createQueryMemory());
+    }
+
+    Reader(boolean selectsTenant, QueryMemory memory) {
+      this.memory = memory;
       this.selectsTenant = selectsTenant;
       List<ColumnConstraint> constraints =
           selectsTenant
