@@ -39,6 +39,7 @@ final class FooterParser {
     }
     ParquetField.Struct schema = SchemaParser.parseSchema(metadata);
     List<ParquetField.Primitive> leaves = schema.listLeaves();
+    WriterConventions conventions = new WriterConventions(metadata);
     List<RowGroup> rowGroups = new ArrayList<>();
     for (var rowGroup : metadata.getRow_groups()) {
       if (rowGroup.getNum_rows() < 0 || rowGroup.getColumnsSize() != leaves.size()) {
@@ -55,9 +56,7 @@ final class FooterParser {
             metadata.isSetColumn_orders()
                 && metadata.getColumn_orders().get(index).isSetTYPE_ORDER();
         ColumnMetaData column = rowGroup.getColumns().get(index).getMeta_data();
-        boolean hasValidBounds = !WriterConventions.hasCategoryBounds(metadata, column);
-        chunks[index] =
-            parseChunk(column, leaves.get(index), hasValidBounds, hasTypeOrder, dataEnd);
+        chunks[index] = parseChunk(column, leaves.get(index), conventions, hasTypeOrder, dataEnd);
       }
       rowGroups.add(new RowGroup(Math.toIntExact(rowGroup.getNum_rows()), chunks));
     }
@@ -71,7 +70,7 @@ final class FooterParser {
   private static ColumnChunk parseChunk(
       ColumnMetaData column,
       ParquetField.Primitive leaf,
-      boolean hasValidBounds,
+      WriterConventions conventions,
       boolean hasTypeOrder,
       long dataEnd) {
     PrimitiveType type = leaf.type();
@@ -92,7 +91,7 @@ final class FooterParser {
             : new Statistics();
     Value min = Values.NULL;
     Value max = Values.NULL;
-    if (hasValidBounds && hasOrderedBounds(type)) {
+    if (hasOrderedBounds(type) && !conventions.hasCategoryBounds(column)) {
       if (statistics.isSetMin_value() && (hasTypeOrder || hasSignedOrder(type))) {
         min = parseBound(statistics.getMin_value(), type, false);
         max = parseBound(statistics.getMax_value(), type, true);
@@ -105,6 +104,9 @@ final class FooterParser {
     if (!min.isNull() && ValueOrder.compareValues(type.dataType(), min, max) > 0) {
       min = Values.NULL;
       max = Values.NULL;
+    }
+    if (conventions.mayStoreNotATime(leaf)) {
+      min = Values.NULL;
     }
     long nullCount = statistics.isSetNull_count() ? statistics.getNull_count() : -1;
     if (nullCount < 0 || nullCount > column.getNum_values() - (min.isNull() ? 0 : 1)) {

@@ -28,8 +28,11 @@ final class WriterConventions {
   private static final Pattern BEFORE_SPARK_3_1 = Pattern.compile("([0-2]|3\\.0)\\..*");
 
   private final Map<String, String> entries = new HashMap<>();
+  private final boolean isFastparquet;
 
   WriterConventions(FileMetaData metadata) {
+    isFastparquet =
+        metadata.isSetCreated_by() && metadata.getCreated_by().startsWith("fastparquet");
     for (KeyValue entry :
         Objects.requireNonNullElse(metadata.getKey_value_metadata(), List.<KeyValue>of())) {
       entries.put(entry.getKey(), Objects.requireNonNullElse(entry.getValue(), ""));
@@ -65,11 +68,18 @@ final class WriterConventions {
    * fastparquet writes a dictionary only for a categorical column, and computes its bounds in the
    * order of the categories instead of that of the values.
    */
-  static boolean hasCategoryBounds(FileMetaData metadata, ColumnMetaData column) {
-    return metadata.isSetCreated_by()
-        && metadata.getCreated_by().startsWith("fastparquet")
+  boolean hasCategoryBounds(ColumnMetaData column) {
+    return isFastparquet
         && (column.getEncodings().contains(Encoding.PLAIN_DICTIONARY)
             || column.getEncodings().contains(Encoding.RLE_DICTIONARY));
+  }
+
+  /** In a required column, fastparquet stores NaT as the least int64, below its lower bound. */
+  boolean mayStoreNotATime(ParquetField.Primitive leaf) {
+    return isFastparquet
+        && leaf.definitionLevel() == 0
+        && leaf.type().physicalType() == Type.INT64
+        && !leaf.getDataType().isNumeric();
   }
 
   private boolean hasLegacyCalendar(boolean isInt96) {
