@@ -44,7 +44,9 @@ record FieldProjector(BitSet nullLeaves, Predicate<ParquetField> hasOnlyNulls) {
   private @Nullable FieldProjection projectMember(
       ParquetField field, NestedType target, @Nullable FieldIdentity identity) {
     FieldProjection projection = projectField(field, target, identity);
-    if (projection == null && target.type().equals(DataType.TEXT)) {
+    // Only a table format declares binary values as text. Among files, that type means a conflict.
+    boolean isBinary = identity == null && field.getDataType().equals(DataType.BYTEA);
+    if ((projection == null || isBinary) && target.type().equals(DataType.TEXT)) {
       return projectField(field, field.buildNestedType(), null);
     }
     return projection == null && identity == null && !field.listLeaves().isEmpty()

@@ -159,6 +159,14 @@ class SchemaMergerTest extends CatalogFixture {
   }
 
   @Test
+  void keepsHexadecimalFormOfBinaryMemberWhoseTypesConflict() throws Exception {
+    files.writeFile("t/a.parquet", "SELECT {'x': 1} AS point");
+    files.writeFile("t/b.parquet", "SELECT {'x': unhex('ff00')} AS point");
+    assertThat(refreshAndScan(openCatalog(), "point"))
+        .containsExactly("{\"x\":\"\\\\xff00\"}", "{\"x\":1}");
+  }
+
+  @Test
   void readsMapWithNestedKeysAsListOfEntries() throws Exception {
     files.writeFile("t/a.parquet", "SELECT {'counts': MAP {{'a': 1}: 2}} AS point");
     assertThat(refreshAndScan(openCatalog(), "point"))
