@@ -3,6 +3,6 @@
 - **Found by.** A model that reviewed the storage fixes independently.
 - **Symptom.** After a table's link was switched quickly between two versions, queries kept failing with 58P01 for an unchanged file.
 - **Cause.** A file was opened, and then the status of its path was read, which by then led to the other version.
-- **Fix.** Links are resolved once, and the status is [that of the descriptor](bug-exchanged-directories-mix-versions.md).
-- **Cost.** A `realpath` and a status read for each opened file. Not timed.
+- **Fix.** The status is [that of the descriptor](bug-exchanged-directories-mix-versions.md).
+- **Cost.** One more `open` for each opened file. Not timed.
 - **Test.** `regression/errors/switched_link_misidentifies_file.py`.

@@ -103,28 +103,19 @@ final class LocalObject implements ReadableObject {
     }
   }
 
-  /** Returns the path as it is if it cannot be resolved, so that opening it reports the cause. */
-  private static Path resolveLinks(StoredObject object) {
-    Path path = LocalObjectStore.toPath(object.location());
-    try {
-      return path.toRealPath();
-    } catch (IOException _) {
-      return path;
-    }
-  }
-
   /** The channel and the status are those of one file, whatever is renamed meanwhile. */
   private static OpenFile openFile(StoredObject object) {
-    Path path = resolveLinks(object);
+    Path path = LocalObjectStore.toPath(object.location());
     try (PathDescriptor descriptor = new PathDescriptor(path)) {
       FileChannel channel = FileChannel.open(descriptor.getStablePath());
       try {
-        FileStatus status = FileStatus.readStatus(path, descriptor);
+        FileStatus status =
+            FileStatus.readStatus(Files.readSymbolicLink(descriptor.getStablePath()), descriptor);
         if (status == null || status.size() != object.size()) {
           throw ObjectStore.createVanishedError(object.location());
         }
         return new OpenFile(channel, status);
-      } catch (QueryException failure) {
+      } catch (QueryException | IOException failure) {
         channel.close();
         throw failure;
       }
