@@ -2,6 +2,9 @@ package io.sluice.storage.iceberg;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.function.Supplier;
+import java.util.stream.StreamSupport;
+import org.apache.iceberg.io.InputFile;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.storage.source.FileOverlay;
 import io.sluice.storage.source.TableLayout;
@@ -45,6 +48,11 @@ public final class IcebergFileLister {
   /** A manifest is read whole, and the schema of a delete manifest is searched in a copy. */
   private static final int MANIFEST_COPY_COUNT = 2;
 
+  /** A shorter manifest list is read once, with memory for many times its compressed size. */
+  private static final int MAX_UNCOUNTED_LIST_BYTES = 64 * 1024;
+
+  private static final int LIST_BYTES_PER_BYTE = 16;
+
   private static final Schema SNAPSHOT_ID_SCHEMA =
       new Schema(Types.NestedField.optional(1, "snapshot_id", Types.LongType.get()));
 
@@ -62,6 +70,7 @@ public final class IcebergFileLister {
   private Set<ManifestKey> indexedManifests = Set.of();
   private DeleteIndex deleteIndex = new DeleteIndex(List.of());
   private int deleteIndexNumber;
+  private long reservedFileCount;
 
   private record ManifestKey(@Nullable String tableUuid, String location) {}
 
@@ -108,18 +117,15 @@ public final class IcebergFileLister {
     }
 
     List<ManifestFile> manifests =
-        snapshot == null
-            ? List.of()
-            : StoreFileIo.readMetadata(
-                    String.valueOf(snapshot.manifestListLocation()),
-                    () -> snapshot.allManifests(io))
-                .reversed();
-    fileCountListener.accept(
+        snapshot == null ? List.of() : readManifestList(snapshot, fileCountListener).reversed();
+    long fileCount =
         manifests.stream()
             .mapToLong(manifest ->
                 (long) Objects.requireNonNullElse(manifest.addedFilesCount(), 0)
                     + Objects.requireNonNullElse(manifest.existingFilesCount(), 0))
-            .sum());
+            .sum();
+    fileCountListener.accept(fileCount);
+    reservedFileCount = fileCount;
     updateDeleteIndex(
         collectEntries(
             metadata,
@@ -148,6 +154,36 @@ public final class IcebergFileLister {
             manifest -> readDataManifest(manifest, metadata, schema)),
         schema,
         deleteCountListener);
+  }
+
+  /** A manifest has at least one file, and takes less, so a long list first reserves that many. */
+  private List<ManifestFile> readManifestList(Snapshot snapshot, LongConsumer fileCountListener) {
+    String location = snapshot.manifestListLocation();
+    Supplier<List<ManifestFile>> reader =
+        () -> StoreFileIo.readMetadata(String.valueOf(location), () -> snapshot.allManifests(io));
+    if (location == null) {
+      return reader.get();
+    }
+    InputFile list = io.newInputFile(location);
+    return readMemory.runStep(
+        list.getLength() * (list.getLength() > MAX_UNCOUNTED_LIST_BYTES ? 1 : LIST_BYTES_PER_BYTE),
+        location,
+        () -> {
+          if (list.getLength() > MAX_UNCOUNTED_LIST_BYTES) {
+            long manifestCount = StoreFileIo.readMetadata(location, () -> countManifests(list));
+            fileCountListener.accept(Math.max(manifestCount, reservedFileCount));
+          }
+          return reader.get();
+        });
+  }
+
+  private static long countManifests(InputFile list) {
+    try (CloseableIterable<StructLike> entries =
+        InternalData.read(FileFormat.AVRO, list).project(new Schema(ManifestFile.LENGTH)).build()) {
+      return StreamSupport.stream(entries.spliterator(), false).count();
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
   }
 
   private void updateDeleteIndex(List<DeleteIndex.Delete> deletes) {
