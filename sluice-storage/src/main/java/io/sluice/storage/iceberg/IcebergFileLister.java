@@ -2,9 +2,6 @@ package io.sluice.storage.iceberg;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.function.Supplier;
-import java.util.stream.StreamSupport;
-import org.apache.iceberg.io.InputFile;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.storage.source.FileOverlay;
 import io.sluice.storage.source.TableLayout;
@@ -22,7 +19,9 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import java.util.stream.Gatherers;
+import java.util.stream.StreamSupport;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.InternalData;
 import org.apache.iceberg.ManifestContent;
@@ -34,6 +33,7 @@ import org.apache.iceberg.StructLike;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.io.InputFile;
 import org.apache.iceberg.types.Types;
 import org.jspecify.annotations.Nullable;
 

@@ -54,9 +54,13 @@ final class MetadataReader {
       this.earlierIds = earlierIds;
     }
 
-    /** Runs {@code step} with memory for {@link #parseMetadata} and for {@code bufferBytes}. */
-    <T> T runReserved(long bufferBytes, Supplier<T> step) {
-      return memory.runStep(bufferBytes + PARSED_BYTES_PER_BYTE * limitBytes, location, step);
+    /** Runs {@code step}, which reads a reply, with memory for {@link #parseMetadata}. */
+    <T> T runRemoteStep(Supplier<T> step) {
+      return memory.runRemoteStep(getParseBytes(), location, step);
+    }
+
+    private long getParseBytes() {
+      return PARSED_BYTES_PER_BYTE * limitBytes;
     }
 
     /** Parses the object at the current token of {@code parser}. */
@@ -87,7 +91,10 @@ final class MetadataReader {
             runAttempts(
                 object.location(),
                 attempt ->
-                    attempt.runReserved(getWindowBytes(object), () -> parseFile(object, attempt))));
+                    memory.runStep(
+                        getWindowBytes(object) + attempt.getParseBytes(),
+                        object.location(),
+                        () -> parseFile(object, attempt))));
   }
 
   /** Calls {@code reader}, which reads its document from the start, until an attempt suffices. */

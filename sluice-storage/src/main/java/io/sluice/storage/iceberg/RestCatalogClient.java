@@ -126,13 +126,11 @@ public final class RestCatalogClient implements AutoCloseable {
     Table table =
         TableReplyDeserializer.runRequest(
             parser ->
-                attempt.runReserved(
-                    0,
-                    () -> {
-                      MetadataReader.ParsedMetadata parsed = attempt.parseMetadata(parser);
-                      retainedBytesListener.accept(parsed.retainedBytes());
-                      return parsed.metadata();
-                    }),
+                attempt.runRemoteStep(() -> {
+                  MetadataReader.ParsedMetadata parsed = attempt.parseMetadata(parser);
+                  retainedBytesListener.accept(parsed.retainedBytes());
+                  return parsed.metadata();
+                }),
             () -> callCatalog(current -> current.loadTable(session, identifier)));
     return ((HasTableOperations) table).operations().current();
   }

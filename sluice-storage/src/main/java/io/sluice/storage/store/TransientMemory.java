@@ -1,10 +1,13 @@
 package io.sluice.storage.store;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.runtime.memory.MemoryPool;
 import io.sluice.runtime.memory.PinnedMemory;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 public final class TransientMemory {
   private static final int POOL_DIVISOR = 32;
   private static final int MIN_ALLOWANCE_BYTES = 2 << 20;
+  private static final long SLOW_STEP_MILLIS = 200;
 
   private final MemoryPool pool;
   private final @Nullable StallMonitor stalls;
@@ -36,6 +40,59 @@ public final class TransientMemory {
    * file at {@code location}. Blocks for its turn, and fails with 53200 if the pool has no room.
    */
   public <T> T runStep(long byteCount, String location, Supplier<T> step) {
+    return StallMonitor.runHolder(
+        stalls, acquirePermits(byteCount, location), () -> runPermitted(byteCount, location, step));
+  }
+
+  /**
+   * The same for a step that reads from a socket, at the pace of its peer. If it is slow, it trades
+   * its share of the allowance for a reservation in the pool, so that other steps need not wait.
+   */
+  public <T> T runRemoteStep(long byteCount, String location, Supplier<T> step) {
+    RemoteStep remote = new RemoteStep(acquirePermits(byteCount, location));
+    CompletableFuture.delayedExecutor(SLOW_STEP_MILLIS, TimeUnit.MILLISECONDS)
+        .execute(() -> remote.tryMoveToPool(Math.min(byteCount, allowanceBytes)));
+    try {
+      return runPermitted(byteCount, location, step);
+    } finally {
+      remote.releaseMemory();
+    }
+  }
+
+  private final class RemoteStep {
+    @GuardedBy("this")
+    private final PinnedMemory memory = new PinnedMemory(pool);
+
+    @GuardedBy("this")
+    private @Nullable Runnable permitRelease;
+
+    RemoteStep(Runnable permitRelease) {
+      this.permitRelease = permitRelease;
+    }
+
+    /** Slow steps leave a quarter of the pinned memory to the catalog. */
+    synchronized void tryMoveToPool(long byteCount) {
+      if (permitRelease != null && memory.tryResize(byteCount, memory.getLimitBytes() / 4)) {
+        releasePermits();
+      }
+    }
+
+    synchronized void releaseMemory() {
+      releasePermits();
+      memory.tryResize(0);
+    }
+
+    @GuardedBy("this")
+    private void releasePermits() {
+      if (permitRelease != null) {
+        permitRelease.run();
+        permitRelease = null;
+      }
+    }
+  }
+
+  /** Returns the action that releases them. */
+  private Runnable acquirePermits(long byteCount, String location) {
     boolean isLarge = byteCount > allowanceBytes / 2;
     Semaphore semaphore = isLarge ? largeStep : sharedBytes;
     int permitCount = isLarge ? 1 : (int) byteCount;
@@ -45,10 +102,11 @@ public final class TransientMemory {
       Thread.currentThread().interrupt();
       throw ObjectStore.createIoError(location, failure);
     }
-    return StallMonitor.runHolder(
-        stalls,
-        () -> semaphore.release(permitCount),
-        () -> byteCount <= allowanceBytes ? step.get() : runPinned(byteCount, location, step));
+    return () -> semaphore.release(permitCount);
+  }
+
+  private <T> T runPermitted(long byteCount, String location, Supplier<T> step) {
+    return byteCount <= allowanceBytes ? step.get() : runPinned(byteCount, location, step);
   }
 
   private <T> T runPinned(long byteCount, String location, Supplier<T> step) {
