@@ -244,12 +244,23 @@ final class Decorrelator {
 
   /**
    * Computes a ratio of aggregates above the join, so that it cannot fail if {@code left} has no
-   * rows. Below a condition it stays in {@code right}, where it may become a key or a bound.
+   * rows. Below a condition other than HAVING it stays in {@code right}, where it may become a key
+   * or a bound for a table.
    */
   private LogicalPlan joinSingleRow(LogicalPlan left, LogicalPlan right) {
-    return conditionDepth == 0 && endsWithPartialArithmetic(right)
+    return (conditionDepth == 0 || returnsGroups(left)) && endsWithPartialArithmetic(right)
         ? Plans.replaceInput((Project) right, joinSingleRow(left, right.getInputs().getFirst()))
         : joinLateral(left, right);
+  }
+
+  /** Returns whether {@code plan} only filters groups, or adds columns to them. */
+  private static boolean returnsGroups(LogicalPlan plan) {
+    return switch (plan) {
+      case Aggregate _ -> true;
+      case Project _, Filter _ -> returnsGroups(plan.getInputs().getFirst());
+      case Join join -> Plans.hasExactlyOneRow(join.right()) && returnsGroups(join.left());
+      default -> false;
+    };
   }
 
   /** Returns whether the top projections of {@code plan} read only numbers, and can fail. */
