@@ -121,6 +121,10 @@ final class AttemptSupervisor {
     return costModel;
   }
 
+  String getTenant() {
+    return query.tenant();
+  }
+
   PrunedQuery getPrunedQuery() {
     return query.pruned();
   }
@@ -220,7 +224,7 @@ final class AttemptSupervisor {
         placement.maxReaderCount(),
         placement.scans(),
         costModel.computeInitialCpuNanos(placement),
-        query.pruned().tenant() != null && costModel.predictsLightAttempt(placement),
+        query.pruned().tenant() != null && costModel.predictsLightAttempt(query.tenant(), placement),
         query.isAnalyzed() || !placement.isInteractive(),
         query.request().session().reusesPartialResults());
   }
@@ -276,7 +280,7 @@ final class AttemptSupervisor {
     if (committedAttempt == null
         && CostClass.MEDIUM.raiseToCover(attempt.getCpuNanos()) != CostClass.MEDIUM) {
       measuredCpuNanos = attempt.getCpuNanos();
-      costModel.recordHeavyAttempt(attempt.getPlacement());
+      costModel.recordHeavyAttempt(query.tenant(), attempt.getPlacement());
       handleRefusal(attempt);
     }
   }
@@ -527,7 +531,7 @@ final class AttemptSupervisor {
   }
 
   private CostClass predictCpuClass(Placement placement) {
-    return costModel.predictCostClass(placement).raiseToCover(measuredCpuNanos);
+    return costModel.predictCostClass(query.tenant(), placement).raiseToCover(measuredCpuNanos);
   }
 
   private void removeAttempt(Attempt attempt) {

@@ -1,5 +1,7 @@
 package io.sluice.cluster.placement;
 
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import io.sluice.cluster.balance.TenantTraffic;
 import io.sluice.cluster.protocol.CostClass;
 import io.sluice.runtime.scheduler.PriorityLevels;
@@ -28,6 +30,8 @@ public final class CostModel {
    */
   private static final double FULL_SAMPLE_ROW_COUNT = 10_000_000;
 
+  private static final int MAX_HEAVY_TENANT_COUNT = 64;
+
   private static final double UNKNOWN = Double.POSITIVE_INFINITY;
 
   /** Of the attempts that were not interactive. */
@@ -35,12 +39,18 @@ public final class CostModel {
 
   private volatile double workPerRow = 1;
 
-  /** Attempts of this many rows are not short, since a running one of twice as many is heavy. */
-  private volatile long heavyRowCount = Long.MAX_VALUE;
+  /**
+   * A tenant's attempts of this many rows are not short, since a running one of twice as many is
+   * heavy. That may be due to its parameters, so it says nothing about other tenants.
+   */
+  private final Map<String, Long> heavyRowCounts = new ConcurrentHashMap<>();
 
   /** Records that an attempt has turned out to be heavy, long before it completes. */
-  public void recordHeavyAttempt(Placement placement) {
-    heavyRowCount = Math.min(heavyRowCount, countRows(placement) / 2);
+  public void recordHeavyAttempt(String tenant, Placement placement) {
+    if (heavyRowCounts.size() >= MAX_HEAVY_TENANT_COUNT) {
+      heavyRowCounts.clear();
+    }
+    heavyRowCounts.merge(tenant, countRows(placement) / 2, Math::min);
   }
 
   /**
@@ -50,10 +60,10 @@ public final class CostModel {
    *     usage
    * @param cpuNanos reported by all workers so far
    */
-  public void recordCompletion(Placement placement, long firstWorkerCpuNanos, long cpuNanos) {
-    if (countRows(placement) >= heavyRowCount
+  public void recordCompletion(String tenant, Placement placement, long firstWorkerCpuNanos, long cpuNanos) {
+    if (isKnownAsHeavy(tenant, placement)
         && CostClass.SHORT.raiseToCover(cpuNanos) == CostClass.SHORT) {
-      heavyRowCount = Long.MAX_VALUE;
+      heavyRowCounts.remove(tenant);
     }
     double firstRowCount = countSharedRows(placement, 0);
     double work =
@@ -88,8 +98,8 @@ public final class CostModel {
     return PriorityLevels.computeLevel(predictInteractiveCpuNanos(rowCount));
   }
 
-  public CostClass predictCostClass(Placement placement) {
-    boolean isShort = startsInForeground(placement) && countRows(placement) < heavyRowCount;
+  public CostClass predictCostClass(String tenant, Placement placement) {
+    boolean isShort = startsInForeground(placement) && !isKnownAsHeavy(tenant, placement);
     return (isShort ? CostClass.SHORT : CostClass.MEDIUM).raiseToCover(predictCpuNanos(placement));
   }
 
@@ -112,11 +122,15 @@ public final class CostModel {
   }
 
   /** Returns whether an attempt is interactive, and predicted to take under a core-second. */
-  public boolean predictsLightAttempt(Placement placement) {
+  public boolean predictsLightAttempt(String tenant, Placement placement) {
     long rowCount = countRows(placement);
     return placement.isInteractive()
-        && rowCount < heavyRowCount
+        && !isKnownAsHeavy(tenant, placement)
         && predictInteractiveCpuNanos(rowCount) < PriorityLevels.MAX_LIGHT_CPU_NANOS;
+  }
+
+  private boolean isKnownAsHeavy(String tenant, Placement placement) {
+    return countRows(placement) >= heavyRowCounts.getOrDefault(tenant, Long.MAX_VALUE);
   }
 
   private boolean startsInForeground(Placement placement) {

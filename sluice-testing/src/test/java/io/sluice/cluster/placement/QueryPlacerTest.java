@@ -38,6 +38,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class QueryPlacerTest {
+  private static final String TENANT = "1";
   private static final long ROWS_PER_PARTITION = 1_000_000;
   private final CachedQuery statement = planStatement();
   private static final List<Manifest> MANIFESTS =
@@ -53,15 +54,15 @@ class QueryPlacerTest {
     Placement heavy = placeQuery(createTenantQuery(1, 1_000_000_000), 0, view);
     Placement light = placeQuery(createTenantQuery(2, 1_000), 0, view);
     CostModel model = new CostModel();
-    assertThat(model.predictCostClass(heavy)).isEqualTo(CostClass.MEDIUM);
+    assertThat(model.predictCostClass(TENANT, heavy)).isEqualTo(CostClass.MEDIUM);
 
-    model.recordCompletion(heavy, 0, 10_000_000_000L);
-    assertThat(model.predictCostClass(heavy)).isEqualTo(CostClass.LONG);
+    model.recordCompletion(TENANT, heavy, 0, 10_000_000_000L);
+    assertThat(model.predictCostClass(TENANT, heavy)).isEqualTo(CostClass.LONG);
     assertThat(model.computeInitialCpuNanos(heavy)).isEqualTo(5_000_000_000L);
-    assertThat(model.predictCostClass(light)).isEqualTo(CostClass.SHORT);
+    assertThat(model.predictCostClass(TENANT, light)).isEqualTo(CostClass.SHORT);
 
-    model.recordCompletion(heavy, 0, 100_000_000);
-    assertThat(model.predictCostClass(heavy)).isEqualTo(CostClass.MEDIUM);
+    model.recordCompletion(TENANT, heavy, 0, 100_000_000);
+    assertThat(model.predictCostClass(TENANT, heavy)).isEqualTo(CostClass.MEDIUM);
   }
 
   @Test
@@ -72,8 +73,26 @@ class QueryPlacerTest {
     assertThat(PriorityLevels.computeLevel(model.computeInitialCpuNanos(placement)))
         .isEqualTo(PriorityLevels.FIRST_BACKGROUND);
 
-    model.recordCompletion(placement, 0, 20_000_000);
+    model.recordCompletion(TENANT, placement, 0, 20_000_000);
     assertThat(model.computeInitialCpuNanos(placement)).isBetween(9_000_000L, 11_000_000L);
+  }
+
+  @Test
+  void heavyAttemptRaisesOnlyItsOwnTenantsClass() {
+    ClusterView view = TestMembers.createView(TestMembers.createWorkers(1, 8));
+    Placement heavy = placeQuery(createTenantQuery(1, 1_000), 0, view);
+    Placement light = placeQuery(createTenantQuery(2, 1_000), 0, view);
+    CostModel model = new CostModel();
+
+    model.recordHeavyAttempt(TENANT, heavy);
+    assertThat(model.predictCostClass("2", light)).isEqualTo(CostClass.SHORT);
+    assertThat(model.predictsLightAttempt("2", light)).isTrue();
+
+    model.recordCompletion("2", light, 1_000, 1_000);
+    assertThat(model.predictCostClass(TENANT, heavy)).isEqualTo(CostClass.MEDIUM);
+
+    model.recordCompletion(TENANT, heavy, 1_000, 1_000);
+    assertThat(model.predictCostClass(TENANT, heavy)).isEqualTo(CostClass.SHORT);
   }
 
   @Test
@@ -116,15 +135,15 @@ class QueryPlacerTest {
     Placement small = placeQuery(createTenantQuery(2, 1_000), 0, view);
     CostModel model = new CostModel();
 
-    model.recordCompletion(large, 400_000_000, 400_000_000);
+    model.recordCompletion(TENANT, large, 400_000_000, 400_000_000);
     assertThat(model.computeInitialCpuNanos(large)).as("after one costly attempt").isZero();
 
-    IntStream.range(0, 12).forEach(_ -> model.recordCompletion(large, 400_000_000, 400_000_000));
+    IntStream.range(0, 12).forEach(_ -> model.recordCompletion(TENANT, large, 400_000_000, 400_000_000));
     assertThat(model.computeInitialCpuNanos(large)).isEqualTo(PriorityLevels.BACKGROUND_CPU_NANOS);
-    assertThat(model.predictCostClass(large)).isEqualTo(CostClass.MEDIUM);
+    assertThat(model.predictCostClass(TENANT, large)).isEqualTo(CostClass.MEDIUM);
     assertThat(model.computeInitialCpuNanos(small)).isZero();
 
-    IntStream.range(0, 2).forEach(_ -> model.recordCompletion(large, 1_000_000, 1_000_000));
+    IntStream.range(0, 2).forEach(_ -> model.recordCompletion(TENANT, large, 1_000_000, 1_000_000));
     assertThat(model.computeInitialCpuNanos(large)).isZero();
   }
 
@@ -134,7 +153,7 @@ class QueryPlacerTest {
     Placement wide = placeQuery(createTenantQuery(1, 2_000_000), 64, view);
     CostModel model = new CostModel();
 
-    IntStream.range(0, 20).forEach(_ -> model.recordCompletion(wide, 400_000_000, 400_000_000));
+    IntStream.range(0, 20).forEach(_ -> model.recordCompletion(TENANT, wide, 400_000_000, 400_000_000));
 
     assertThat(model.predictLevel(2_000_000))
         .isGreaterThanOrEqualTo(PriorityLevels.FIRST_BACKGROUND);
@@ -326,13 +345,13 @@ class QueryPlacerTest {
             0,
             TestMembers.createView(TestMembers.createWorkers(4, 8)));
     CostModel model = new CostModel();
-    assertThat(model.predictsLightAttempt(interactive)).isTrue();
-    assertThat(model.predictsLightAttempt(crossTenant)).isFalse();
+    assertThat(model.predictsLightAttempt(TENANT, interactive)).isTrue();
+    assertThat(model.predictsLightAttempt(TENANT, crossTenant)).isFalse();
 
     for (int index = 0; index < 10; index++) {
-      model.recordCompletion(interactive, 3_000_000_000L, 3_000_000_000L);
+      model.recordCompletion(TENANT, interactive, 3_000_000_000L, 3_000_000_000L);
     }
-    assertThat(model.predictsLightAttempt(interactive)).isFalse();
+    assertThat(model.predictsLightAttempt(TENANT, interactive)).isFalse();
   }
 
   @Test
