@@ -81,7 +81,12 @@ final class ColumnResolver {
    */
   Expression resolveCountArgument(ExpressionNode node) {
     WholeRow row = findWholeRow(node);
-    return row == null ? binder.bindExpression(node) : restrictToRow(row, Expressions.TRUE);
+    if (row == null) {
+      return binder.bindExpression(node);
+    }
+    // Capturing a column assigns the aggregate to the outer query, if the row belongs to that.
+    row.fields().stream().limit(1).forEach(field -> resolveColumn(field, row.position()));
+    return restrictToRow(row, Expressions.TRUE);
   }
 
   /**
