@@ -21,6 +21,8 @@ STATEMENTS = {
     "join_key": GUARDED_SQL.format("SELECT count(*) FROM items a JOIN items b ON 2 / a.divisor = b.id"),
     "removed_outer_row": """SELECT * FROM (SELECT max((SELECT count(*) FROM items c WHERE c.id < 2 / a.divisor)) AS n
         FROM items a JOIN items b ON a.id + 1 = b.id) t WHERE n >= 0""",
+    "lateral_select_list": """SELECT count(q) FROM items a
+        LEFT JOIN LATERAL (SELECT 2 / divisor AS q FROM items b WHERE b.id < a.id) l ON q >= a.id""",
     "recursive_with": GUARDED_SQL.format("""WITH RECURSIVE r (n) AS
         (SELECT 2 / divisor FROM items UNION ALL SELECT n + 1 FROM r WHERE n < 3) SELECT max(n) FROM r"""),
     "nondeterministic_with": "WITH w AS (SELECT 2 / divisor + random() AS n FROM items) "

@@ -232,6 +232,15 @@ class OptimizerRewriteTest {
         .matches(join -> join.keys().size() == 2);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"power(max(k), 1.0 / count(*))", "sum(k) / count(*)"})
+  void computesCostlyArithmeticOfAScalarSubqueryBelowTheJoin(String value) {
+    String sql = "SELECT sum(v - (SELECT %s FROM dims)) FROM facts".formatted(value);
+    assertThat(planQuery(sql).getFinalStage().listNodes(PlanNode.Join.class))
+        .singleElement()
+        .matches(join -> join.right() instanceof PlanNode.Project);
+  }
+
   private static QueryPlan planQuery(String sql) {
     PlanRequest<?> request =
         new PlanRequest<>(

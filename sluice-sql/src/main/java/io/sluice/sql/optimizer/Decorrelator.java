@@ -7,6 +7,7 @@ import static io.sluice.plan.Expressions.createPredicate;
 import static io.sluice.plan.Expressions.splitConjuncts;
 import static io.sluice.sql.optimizer.OuterValues.getOuterColumns;
 
+import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Value;
 import io.sluice.plan.AggregateCall;
@@ -51,6 +52,9 @@ final class Decorrelator {
    * read no enclosing query, and can be spooled.
    */
   private static final int MAX_INNER_FIRST_SUBQUERY_COUNT = 2;
+
+  private static final Set<String> CHEAP_FUNCTIONS =
+      Set.of("+", "-", "*", "/", "%", "round", FunctionNames.CAST, FunctionNames.COALESCE);
 
   private final ColumnAllocator allocator;
   private final Reevaluation reevaluation;
@@ -248,7 +252,8 @@ final class Decorrelator {
    * or a bound for a table.
    */
   private LogicalPlan joinSingleRow(LogicalPlan left, LogicalPlan right) {
-    return (conditionDepth == 0 || returnsGroups(left)) && endsWithPartialArithmetic(right)
+    boolean hasGroups = returnsGroups(left);
+    return (conditionDepth == 0 || hasGroups) && endsWithPartialArithmetic(right, hasGroups)
         ? Plans.replaceInput((Project) right, joinSingleRow(left, right.getInputs().getFirst()))
         : joinLateral(left, right);
   }
@@ -263,16 +268,23 @@ final class Decorrelator {
     };
   }
 
-  /** Returns whether the top projections of {@code plan} read only numbers, and can fail. */
-  private static boolean endsWithPartialArithmetic(LogicalPlan plan) {
+  /** Returns whether the top projections of {@code plan} are cheap arithmetic, and can fail. */
+  private static boolean endsWithPartialArithmetic(LogicalPlan plan, boolean allowsNumeric) {
     return plan instanceof Project project
         && project.assignments().stream()
-            .map(Assignment::value)
-            .allMatch(value ->
-                !Expressions.isVolatile(value)
-                    && Expressions.collectColumns(value).stream()
-                        .allMatch(column -> column.type().isNumeric()))
-        && (PartialCalls.hasPartialCall(project) || endsWithPartialArithmetic(project.input()));
+            .allMatch(assignment -> isCheapArithmetic(assignment.value(), allowsNumeric))
+        && (PartialCalls.hasPartialCall(project)
+            || endsWithPartialArithmetic(project.input(), allowsNumeric));
+  }
+
+  /** A value of plain {@code numeric} is cheap enough for each group, but not for each row. */
+  private static boolean isCheapArithmetic(Expression value, boolean allowsNumeric) {
+    return value.type().isNumeric()
+        && (allowsNumeric || value.type().kind() != TypeKind.NUMERIC)
+        && (!(value instanceof Expression.Call call)
+            || (CHEAP_FUNCTIONS.contains(call.name())
+                && call.arguments().stream()
+                    .allMatch(argument -> isCheapArithmetic(argument, allowsNumeric))));
   }
 
   /** Joins each row of {@code left} with the rows of {@code right}, lifting operators above. */
@@ -303,8 +315,9 @@ final class Decorrelator {
     // PostgreSQL also computes such a key for all rows. A domain would build all pairs before it.
     boolean hasKeyInSelectList =
         !condition.equals(Expressions.TRUE)
-            && (type == JoinType.LEFT || (mark != null && testedForTrue.contains(mark)))
-            && (hasJoinKey(left, right, condition) || !isCorrelatedOnlyByKeys(left, right));
+            && (type == JoinType.LEFT
+                ? hasJoinKey(left, right, condition) || !hasSmallDomainJoin(left, right)
+                : mark != null && testedForTrue.contains(mark));
     return joinInputs(type, separateInputs(left, right, hasKeyInSelectList), condition, mark);
   }
 
@@ -312,8 +325,17 @@ final class Decorrelator {
     return !Equality.listEqualities(new Join(JoinType.INNER, left, right, condition)).isEmpty();
   }
 
-  /** Returns whether each row of {@code right} belongs to at most one set of outer values. */
-  private static boolean isCorrelatedOnlyByKeys(LogicalPlan left, LogicalPlan right) {
+  /**
+   * Returns whether the outer values come from one table, and each row of {@code right} belongs to
+   * at most one of them.
+   */
+  private static boolean hasSmallDomainJoin(LogicalPlan left, LogicalPlan right) {
+    List<ColumnReference> readColumns = getOuterColumns(left, right);
+    if (!Plans.isFilteredScan(
+        Plans.findSource(
+            left, readColumns, node -> node instanceof Filter || node instanceof Limit))) {
+      return false;
+    }
     Set<ColumnReference> outerColumns = Plans.getOutputSet(left);
     Set<ColumnReference> innerColumns = Plans.collectDefinedColumns(right);
     List<Expression> conjuncts = new ArrayList<>();
@@ -324,7 +346,7 @@ final class Decorrelator {
         keys.add(equality.left());
       }
     }
-    return keys.containsAll(getOuterColumns(left, right));
+    return keys.containsAll(readColumns);
   }
 
   /** The inputs of a join without correlation, and the conjuncts that replace it. */
@@ -432,8 +454,7 @@ final class Decorrelator {
         && PartialCalls.hasPartialCall(project)
         && !Plans.isVolatile(project)
         && !getOuterColumns(left, project.input()).isEmpty()
-        && !hasJoinKey(left, right, condition)
-        && !isCorrelatedOnlyByKeys(left, right)) {
+        && !hasJoinKey(left, right, condition)) {
       Expression comparison = Plans.substituteColumns(condition, Plans.getDefinitions(project));
       return joinSubquery(JoinType.MARK, left, project.input(), comparison, mark);
     }
