@@ -220,7 +220,10 @@ final class Attempt {
               placement.shares().getFirst().estimatedRowCount(),
               message.usage().scannedRowCount(),
               message.usage().cpuNanos());
-      supervisor.getCostModel().recordCompletion(supervisor.getTenant(), placement, message.usage().cpuNanos(), cpuNanos);
+      supervisor
+          .getCostModel()
+          .recordCompletion(
+              supervisor.getTenant(), placement, message.usage().cpuNanos(), cpuNanos);
     }
     removeWorker(message.usage().workerIndex());
     if (isLive()) {

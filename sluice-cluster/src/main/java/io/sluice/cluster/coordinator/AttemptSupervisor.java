@@ -224,7 +224,8 @@ final class AttemptSupervisor {
         placement.maxReaderCount(),
         placement.scans(),
         costModel.computeInitialCpuNanos(placement),
-        query.pruned().tenant() != null && costModel.predictsLightAttempt(query.tenant(), placement),
+        query.pruned().tenant() != null
+            && costModel.predictsLightAttempt(query.tenant(), placement),
         query.isAnalyzed() || !placement.isInteractive(),
         query.request().session().reusesPartialResults());
   }

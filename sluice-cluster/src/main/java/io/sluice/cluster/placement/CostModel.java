@@ -1,11 +1,11 @@
 package io.sluice.cluster.placement;
 
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import io.sluice.cluster.balance.TenantTraffic;
 import io.sluice.cluster.protocol.CostClass;
 import io.sluice.runtime.scheduler.PriorityLevels;
 import java.util.Arrays;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Predicts the CPU time of one statement shape from its earlier executions. Thread-safe; of two
@@ -60,7 +60,8 @@ public final class CostModel {
    *     usage
    * @param cpuNanos reported by all workers so far
    */
-  public void recordCompletion(String tenant, Placement placement, long firstWorkerCpuNanos, long cpuNanos) {
+  public void recordCompletion(
+      String tenant, Placement placement, long firstWorkerCpuNanos, long cpuNanos) {
     if (isKnownAsHeavy(tenant, placement)
         && CostClass.SHORT.raiseToCover(cpuNanos) == CostClass.SHORT) {
       heavyRowCounts.remove(tenant);

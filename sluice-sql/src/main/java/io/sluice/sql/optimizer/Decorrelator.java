@@ -7,8 +7,8 @@ import static io.sluice.plan.Expressions.createPredicate;
 import static io.sluice.plan.Expressions.splitConjuncts;
 import static io.sluice.sql.optimizer.OuterValues.getOuterColumns;
 
-import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.DataType;
+import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.Value;
 import io.sluice.plan.AggregateCall;
 import io.sluice.plan.Expression;

@@ -138,7 +138,8 @@ class QueryPlacerTest {
     model.recordCompletion(TENANT, large, 400_000_000, 400_000_000);
     assertThat(model.computeInitialCpuNanos(large)).as("after one costly attempt").isZero();
 
-    IntStream.range(0, 12).forEach(_ -> model.recordCompletion(TENANT, large, 400_000_000, 400_000_000));
+    IntStream.range(0, 12)
+        .forEach(_ -> model.recordCompletion(TENANT, large, 400_000_000, 400_000_000));
     assertThat(model.computeInitialCpuNanos(large)).isEqualTo(PriorityLevels.BACKGROUND_CPU_NANOS);
     assertThat(model.predictCostClass(TENANT, large)).isEqualTo(CostClass.MEDIUM);
     assertThat(model.computeInitialCpuNanos(small)).isZero();
@@ -153,7 +154,8 @@ class QueryPlacerTest {
     Placement wide = placeQuery(createTenantQuery(1, 2_000_000), 64, view);
     CostModel model = new CostModel();
 
-    IntStream.range(0, 20).forEach(_ -> model.recordCompletion(TENANT, wide, 400_000_000, 400_000_000));
+    IntStream.range(0, 20)
+        .forEach(_ -> model.recordCompletion(TENANT, wide, 400_000_000, 400_000_000));
 
     assertThat(model.predictLevel(2_000_000))
         .isGreaterThanOrEqualTo(PriorityLevels.FIRST_BACKGROUND);
