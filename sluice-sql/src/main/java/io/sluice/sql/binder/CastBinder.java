@@ -125,6 +125,10 @@ final class CastBinder {
     Expression result = convertScalar(operand, type, name, baseType);
     // A column may have other uses. SelectList gives an item that only casts one a new column.
     if (!name.modifiers().isEmpty() && !(result instanceof Expression.ColumnReference)) {
+      if (type.isDecimal() && result.equals(operand) && Expressions.isRowIndependent(result)) {
+        // The identity call distinguishes the result from an equal literal.
+        result = Expressions.createCall(FunctionNames.CAST, type, result);
+      }
       types.getPrecisions().declarePrecision(result);
     }
     return result;

@@ -134,8 +134,11 @@ final class SubqueryBinder {
     columns.retainAll(plan.getOutputs());
     columns.add(hasRow);
     deferScalar(subquery.buildPlan(), columns);
-    return Expressions.createCall(
-        FunctionNames.CASE, value.type(), hasRow, value, Expressions.createNull(value.type()));
+    Expression result =
+        Expressions.createCall(
+            FunctionNames.CASE, value.type(), hasRow, value, Expressions.createNull(value.type()));
+    context.getTypes().getPrecisions().combinePrecisions(relation.columns(), result);
+    return result;
   }
 
   private Expression collectArray(Relation relation) {
