@@ -23,6 +23,7 @@ STATEMENTS = {
         FROM items a JOIN items b ON a.id + 1 = b.id) t WHERE n >= 0""",
     "lateral_select_list": """SELECT count(q) FROM items a
         LEFT JOIN LATERAL (SELECT 2 / divisor AS q FROM items b WHERE b.id < a.id) l ON q >= a.id""",
+    "unread_column": f"SELECT max(id) FROM (SELECT id, {QUOTIENT_SQL} FROM items ORDER BY id LIMIT 2) t",
     "recursive_with": GUARDED_SQL.format("""WITH RECURSIVE r (n) AS
         (SELECT 2 / divisor FROM items UNION ALL SELECT n + 1 FROM r WHERE n < 3) SELECT max(n) FROM r"""),
     "nondeterministic_with": "WITH w AS (SELECT 2 / divisor + random() AS n FROM items) "
