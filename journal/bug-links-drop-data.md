@@ -4,5 +4,5 @@
 - **Symptom.** When a firewall dropped the packets above 80 bytes between five workers, a query of 0.2 s took 30 to 44 s and up to six attempts.
 - **Cause.** The bound on the waits for links was checked only between attempts, and assumed 8 s for the next, while a handshake may take 20 s. Also, any CPU time after a wait, such as that of handling the failure, made the wait count as work. Both are from reading the code.
 - **Fix.** `StallTracker` adds up an attempt's waits until it has worked for 5 s without one. After a failed link, a timer ends an attempt whose waits exceed the rest of the bound. The query then took 15 to 27 s.
-- **Cost.** After a failed link, an attempt that uses no CPU time for another reason, for 12 to 17 s, also moves to one worker or fails with 08006.
+- **Cost.** After a failed link, an attempt that waits for another node for another reason, for 12 to 17 s, also moves to one worker or fails with 08006.
 - **Test.** `regression/hangs/links_drop_data.py`, which took 30 and 32 s without the fix.

@@ -51,6 +51,21 @@ A second run of 205 faults had the fixes of scans, up to 301 MB of spill files, 
 **It failed too**, with no wrong result or leak: 553 requests without progress for 30 to 45 s, 3 light queries with 58P01, 2 exports with 53200 under the limit of 24 MB, one cancellation of 4.9 s,
 and one logged error, of a background step that set a timer after its node's event loop had stopped. Neither run was repeated on idle cores.
 
+Short runs of the same workload and seed had five cores to themselves, on a machine whose other cores were busy. Each ran once.
+
+| Build | Faults | Light p50 | Light p99 | Violations |
+|---|---|---|---|---|
+| 34f5ee5e | 40 | 0.54 s | 31 s | 52 hangs, one 58P01, one 53200 |
+| With the fixes of admission | 20 | 0.57 s | 13 s | None |
+| Also with [foreground I/O](bug-light-io-starves-on-busy-cores.md) and changes of the scheduler | 20 | 0.29 s | 7.0 s | None |
+| Also with [room for spills](bug-stream-takes-memory-of-spill.md) | 40 | 11 s | 43 s | 1,785 hangs, five 58P01 |
+
+In the second run the cores were 76 to 100% busy. While workers restarted, a worker's compute thread had 5 to 30% of a core; compilers, the collector and loads of replaced files took most of the rest.
+A request's time includes its wait for one of the 16 clients, so a few slow queries make many late.
+
+**The last run is the worst, and its cause is open.** Light queries were charged 29 ms of CPU time on average, against 17 and 19 ms in the two before, and the machine's load average was about 55. That suggests slower cores,
+but the run was not repeated, so a regression from those changes is not excluded. The 53200 and the [logged error](bug-timer-fails-at-shutdown.md) are fixed. The late cancellation did not recur: the longest took 0.24 s.
+
 ## Leads
 
 | Lead | Result |

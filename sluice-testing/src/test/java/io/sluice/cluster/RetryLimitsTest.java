@@ -46,6 +46,39 @@ class RetryLimitsTest {
   }
 
   @Test
+  void countsNoWaitForSlowDisksAsAWaitForLinks() {
+    int workerCount = 10;
+    long noLimit = QueryLimits.NO_LIMIT;
+    SimulatedCluster cluster =
+        new SimulatedCluster(1)
+            .setLimits(new QueryLimits(Duration.ofMinutes(1), noLimit, noLimit, 12 << 20, noLimit))
+            .startNodes(1, workerCount);
+    cluster.listProcesses().forEach(process -> process.host().setIoDelay(Duration.ofSeconds(3)));
+    RecordedQuery query =
+        cluster.startQuery(
+            """
+            SELECT count(n) FROM (
+              SELECT lag(event_id) OVER (PARTITION BY event_id % 8 ORDER BY repeat(label, 240)) AS n
+              FROM events) AS t\
+            """,
+            workerCount);
+    cluster.getSimulation().runFor(Duration.ofSeconds(22));
+    assertThat(query.hasEnded()).isFalse();
+
+    for (int index = 1; index < workerCount; index++) {
+      cluster
+          .getSimulation()
+          .getNetwork()
+          .resetConnection(getAddress("w0"), getAddress("w" + index));
+    }
+    cluster.listProcesses().forEach(process -> process.host().setIoDelay(Duration.ZERO));
+    cluster.runUntil(query::hasEnded);
+
+    assertThat(query.getRows()).containsExactly("19992");
+    assertThat(query.getHandle().takeSnapshot().attemptCount()).isGreaterThan(1);
+  }
+
+  @Test
   void holdsBackAFewLargeRowsUntilTheResultIsComplete() {
     SimulatedCluster cluster = new SimulatedCluster(1).startNodes(1, 2);
     RecordedQuery query =

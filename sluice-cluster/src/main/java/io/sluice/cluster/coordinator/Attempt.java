@@ -188,12 +188,9 @@ final class Attempt {
   }
 
   void handleProgress(AttemptUsage usage) {
-    long previousCpuNanos = cpuNanos;
     if (recordUsage(usage) && state == State.RUNNING) {
       lastProgressNanos = context.runtime().clock().getNanos();
-      if (cpuNanos > previousCpuNanos) {
-        stalls.recordWork(lastProgressNanos);
-      }
+      stalls.recordWork(lastProgressNanos);
       updateLoadLevel();
       if (usages.length > 1 && !placement.usesLocalPriority(cpuNanos)) {
         getWorker(usage.workerIndex()).reportRemoteCpu(attemptId, cpuNanos - usage.cpuNanos());

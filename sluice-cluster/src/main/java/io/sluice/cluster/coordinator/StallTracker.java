@@ -3,8 +3,10 @@ package io.sluice.cluster.coordinator;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Measures for how long a running attempt has waited, from its reports of new CPU time. A brief run
- * does not end a wait: the failure of a link itself takes CPU time. Confined to its mailbox.
+ * Measures for how long a running attempt has waited for other nodes. A worker reports the attempt
+ * while it computes or waits for a thread or for its own I/O, so such a wait is a gap in the
+ * reports. A brief run does not end a wait: the failure of a link itself takes CPU time. Confined
+ * to its mailbox.
  */
 final class StallTracker {
   /** A longer interval between two reports is a wait. */

@@ -188,11 +188,12 @@ final class WorkerAttempt implements InstanceListener {
   }
 
   /**
-   * Adds the attempt's usage to {@code progress} unless it has been parked since the last report.
+   * Adds the attempt's usage to {@code progress} unless it has only waited for its client or for
+   * other nodes since the last report.
    */
   void reportProgress(List<AttemptUsage> progress) {
     long cpuNanos = taskGroup.getCpuNanos();
-    if (cpuNanos != reportedCpuNanos || !stallDetector.isStalled()) {
+    if (cpuNanos != reportedCpuNanos || !(stallDetector.isStalled() || mayWaitForExtracts())) {
       if (reportedCpuNanos < PROFILING_THRESHOLD_NANOS && cpuNanos >= PROFILING_THRESHOLD_NANOS) {
         startProfiles();
       }
@@ -266,6 +267,11 @@ final class WorkerAttempt implements InstanceListener {
       stopInstances(new EndMessage.Refused());
       throw new QueryException(SqlState.QUERY_CANCELED, "the attempt is queued again");
     }
+  }
+
+  private boolean mayWaitForExtracts() {
+    return worker.getServices().segmentCache().getLoader().waitsForPeers()
+        && hasWaitReason(WaitReason.STORAGE_READ);
   }
 
   private synchronized boolean waitsOnlyForOtherNodes() {

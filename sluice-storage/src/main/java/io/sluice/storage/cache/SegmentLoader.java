@@ -16,6 +16,9 @@ import io.sluice.storage.store.StallMonitor;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -36,6 +39,7 @@ public final class SegmentLoader {
   private final long maxScratchBytes;
   private final LoadClaims claims;
   private final SegmentWriter segmentWriter;
+  private final AtomicInteger peerRequestCount = new AtomicInteger();
   private volatile ExtractSource peers = ExtractSource.NONE;
   private volatile int peerCount;
   private volatile boolean arePeersReliable = true;
@@ -58,8 +62,18 @@ public final class SegmentLoader {
 
   /** Sets the {@code peerCount} workers, this one included, that decode chunks for each other. */
   public void setPeers(ExtractSource peers, int peerCount) {
-    this.peers = peers;
+    this.peers =
+        (request, timeout) -> {
+          CompletableFuture<Optional<byte[]>> reply = peers.sendRequest(request, timeout);
+          peerRequestCount.incrementAndGet();
+          return reply.whenComplete((_, _) -> peerRequestCount.decrementAndGet());
+        };
     this.peerCount = peerCount;
+  }
+
+  /** Returns whether any load waits for the reply of another worker. */
+  public boolean waitsForPeers() {
+    return peerRequestCount.get() > 0;
   }
 
   /** Sets whether no worker has recently failed to answer a request, or has left. */

@@ -57,7 +57,8 @@ final class PageDecompressor {
         && (codec == CompressionCodec.GZIP
             || (codec == CompressionCodec.ZSTD && hasZstdChecksum(source)))) {
       try (InputStream stream = openStream(codec, rereader.get(), compressedBytes)) {
-        // Gzip computes its checksum from this buffer, and the default one is shared by all threads.
+        // Gzip computes its checksum from this buffer, and the default one is shared by all
+        // threads.
         byte[] buffer = new byte[IOUtils.DEFAULT_BUFFER_SIZE];
         if (IOUtils.skip(stream, pageBytes + 1L, () -> buffer) != pageBytes) {
           throw new MalformedParquetException("page does not have byte_count=" + pageBytes);

@@ -1,0 +1,62 @@
+"""After 150 cursors have opened at once and become idle, a light query over uncached columns gets its scan buffers.
+
+CONTROL=1 opens 10 cursors.
+"""
+
+import contextlib
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import duckdb
+import psycopg
+from harness import IS_CONTROL, Cluster, create_temp_directory, run_check
+
+TENANT_COUNT = 30
+CURSOR_COUNT = 10 if IS_CONTROL else 150
+TENANT_ROW_COUNT = 40_000
+LIGHT_QUERIES = ["SELECT 1", "SELECT * FROM events ORDER BY c5 LIMIT 5", "SELECT c0, c1 FROM events LIMIT 10000"]
+POOL_SQL = "SELECT node_id, query_memory_bytes * 100 / memory_limit_bytes FROM system.nodes ORDER BY 1"
+
+
+def open_cursor(connection: psycopg.Connection) -> None:
+    with contextlib.suppress(psycopg.errors.QueryCanceled):
+        connection.execute("BEGIN; DECLARE c CURSOR FOR SELECT * FROM events; FETCH 10 FROM c")
+
+
+def run_light_queries(cluster: Cluster) -> list[str]:
+    violations = []
+    # Two workers own these tenants.
+    for tenant in range(TENANT_COUNT, TENANT_COUNT + 4):
+        with cluster.connect(options=f"-c sluice.tenant={tenant} -c statement_timeout=10s") as connection:
+            for sql in LIGHT_QUERIES:
+                start_time = time.monotonic()
+                try:
+                    connection.execute(sql)
+                except psycopg.Error as error:
+                    violations.append(f"tenant={tenant}: {sql}: {error.sqlstate} {error}")
+                print(f"tenant={tenant}: {sql}: elapsed_seconds={time.monotonic() - start_time:.2f}")
+        if violations:
+            break
+    return violations
+
+
+def find_violations() -> list[str]:
+    with create_temp_directory() as data:
+        (data / "events").mkdir()
+        columns = ", ".join(f"md5((i * {index + 1})::text) AS c{index}" for index in range(8))
+        duckdb.execute(f"""SET enable_progress_bar = false; COPY (SELECT i // {TENANT_ROW_COUNT} AS tenant_id, {columns}
+            FROM range({TENANT_ROW_COUNT * (TENANT_COUNT + 4)}) r(i)) TO '{data}/events/a.parquet'""")
+        with Cluster(data, "--workers", "2", "--memory", "256MB") as cluster, ThreadPoolExecutor(CURSOR_COUNT) as executor:
+            connections = [cluster.connect(options=f"-c sluice.tenant={index % TENANT_COUNT}") for index in range(CURSOR_COUNT)]
+            try:
+                for connection in connections:
+                    executor.submit(open_cursor, connection)
+                time.sleep(20)
+                print(f"pool_percent={cluster.run_query(POOL_SQL)}")
+                return run_light_queries(cluster)
+            finally:
+                for connection in connections:
+                    connection.cancel()
+
+
+run_check(find_violations)
