@@ -94,13 +94,14 @@ class S3Handler(BaseHTTPRequestHandler):
         return f"<ListBucketResult>{header}{''.join(entries)}{trailer}</ListBucketResult>".encode()
 
 
-def find_gaps(server: S3Server, writer: Callable[[str], None], last_number: int) -> list[str]:
+def find_gaps(server: S3Server, writer: Callable[[str], None], last_number: int,
+              refresh_interval: str = "2s", timeout_seconds: int = 60) -> list[str]:
     """Runs `writer` before each page, until the table has `last_number`. Each answer must have a prefix of the numbers."""
     query = "SELECT count(DISTINCT number), max(number) FROM events"
-    with server.create_cluster("--refresh-interval", "2s") as cluster, cluster.connect() as connection:
+    with server.create_cluster("--refresh-interval", refresh_interval) as cluster, cluster.connect() as connection:
         connection.execute(query)
         server.before_page = writer
-        deadline = time.monotonic() + 60
+        deadline = time.monotonic() + timeout_seconds
         while time.monotonic() < deadline:
             try:
                 count, last = connection.execute(query).fetchall()[0]

@@ -12,7 +12,7 @@ import pyarrow.parquet as pq
 from harness import IS_CONTROL, SLUICE, Cluster, create_temp_directory, run_check
 
 USER_COUNT = 4
-ROUND_COUNT = 2
+ROUND_COUNT = 3
 
 
 def find_violations() -> list[str]:

@@ -53,7 +53,8 @@ def check_history(writer: Callable[[S3Server], Iterator[None]]) -> list[str]:
                 server.before_page = lambda _: next(steps, None)
                 next(steps)
 
-        return [f"{writer.__name__}: {gap}" for gap in find_gaps(server, start_writer, YOUNG_NUMBER + 1)]
+        gaps = find_gaps(server, start_writer, YOUNG_NUMBER + 1, refresh_interval="3s", timeout_seconds=30)
+        return [f"{writer.__name__}: {gap}" for gap in gaps]
 
 
 run_check(lambda: check_history(compact_in_first_listing) + check_history(compact_in_second_listing))
