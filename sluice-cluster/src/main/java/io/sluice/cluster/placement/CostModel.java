@@ -40,6 +40,12 @@ public final class CostModel {
   private volatile double workPerRow = 1;
 
   /**
+   * Only attempts of fewer rows can be light. It is 0 until one has completed, because row counts
+   * do not bound the work of a join, and finite while the last completed one was not light.
+   */
+  private volatile long lightRowCountLimit;
+
+  /**
    * A tenant's attempts of this many rows are not short, since a running one of twice as many is
    * heavy. That may be due to its parameters, so it says nothing about other tenants.
    */
@@ -66,6 +72,9 @@ public final class CostModel {
         && CostClass.SHORT.raiseToCover(cpuNanos) == CostClass.SHORT) {
       heavyRowCounts.remove(tenant);
     }
+    double lightShare = (double) PriorityLevels.MAX_LIGHT_CPU_NANOS / (double) cpuNanos;
+    lightRowCountLimit =
+        lightShare > 1 ? Long.MAX_VALUE : (long) (lightShare * (double) countRows(placement));
     double firstRowCount = countSharedRows(placement, 0);
     double work =
         Math.min(
@@ -126,6 +135,7 @@ public final class CostModel {
   public boolean predictsLightAttempt(String tenant, Placement placement) {
     long rowCount = countRows(placement);
     return placement.isInteractive()
+        && rowCount < lightRowCountLimit
         && !isKnownAsHeavy(tenant, placement)
         && predictInteractiveCpuNanos(rowCount) < PriorityLevels.MAX_LIGHT_CPU_NANOS;
   }

@@ -84,6 +84,7 @@ class QueryPlacerTest {
     Placement light = placeQuery(createTenantQuery(2, 1_000), 0, view);
     CostModel model = new CostModel();
 
+    model.recordCompletion("2", light, 1_000, 1_000);
     model.recordHeavyAttempt(TENANT, heavy);
     assertThat(model.predictCostClass("2", light)).isEqualTo(CostClass.SHORT);
     assertThat(model.predictsLightAttempt("2", light)).isTrue();
@@ -347,6 +348,7 @@ class QueryPlacerTest {
             0,
             TestMembers.createView(TestMembers.createWorkers(4, 8)));
     CostModel model = new CostModel();
+    model.recordCompletion(TENANT, interactive, 250_000_000, 250_000_000);
     assertThat(model.predictsLightAttempt(TENANT, interactive)).isTrue();
     assertThat(model.predictsLightAttempt(TENANT, crossTenant)).isFalse();
 
@@ -354,6 +356,22 @@ class QueryPlacerTest {
       model.recordCompletion(TENANT, interactive, 3_000_000_000L, 3_000_000_000L);
     }
     assertThat(model.predictsLightAttempt(TENANT, interactive)).isFalse();
+  }
+
+  @Test
+  void predictsLightAttemptsOnlyFromCompletedOnes() {
+    ClusterView view = TestMembers.createView(TestMembers.createWorkers(1, 1));
+    Placement large = placeQuery(createTenantQuery(1, 100_000), 0, view);
+    Placement small = placeQuery(createTenantQuery(1, 10_000), 0, view);
+    CostModel model = new CostModel();
+    assertThat(model.predictsLightAttempt(TENANT, small)).isFalse();
+
+    model.recordCompletion(TENANT, large, 3_000_000_000L, 3_000_000_000L);
+    assertThat(model.predictsLightAttempt(TENANT, large)).isFalse();
+    assertThat(model.predictsLightAttempt(TENANT, small)).isTrue();
+
+    model.recordCompletion(TENANT, large, 300_000_000, 300_000_000);
+    assertThat(model.predictsLightAttempt(TENANT, large)).isTrue();
   }
 
   @Test
