@@ -29,6 +29,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.function.BiFunction;
 
@@ -52,10 +53,14 @@ public final class SimulatedStage {
   private QueryException failure;
 
   public SimulatedStage(long seed, long memoryBytes) {
+    this(seed, memoryBytes, Long.MAX_VALUE);
+  }
+
+  public SimulatedStage(long seed, long memoryBytes, long queryLimitBytes) {
     simulation = new Simulation(seed);
     node = simulation.startNode(new NodeAddress("worker", 0), 3);
     pool = new MemoryPool(memoryBytes);
-    QueryMemory memory = pool.createQueryMemory();
+    QueryMemory memory = Objects.requireNonNull(pool.tryAdmitQuery(0, queryLimitBytes));
     TaskGroup group = node.getScheduler().createGroup("tenant");
     spillSpace = new SpillSpace(node.getDisk(), node.getIoExecutor(), Long.MAX_VALUE);
     spillContext = spillSpace.createContext(memory, group, Long.MAX_VALUE);

@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Rows collect in a buffer, which is drained in sorted order in three cases: into a new buffer
  * when it has far more rows than the limit, into a run on disk when memory is short, and to the
- * output at the end of an input that was never spilled. If memory becomes short during that output,
- * even with a blocked consumer, the remaining rows go to disk.
+ * output at the end of an input that was never spilled. If memory becomes short during a compaction
+ * or that output, even with a blocked consumer, the remaining rows go to disk.
  */
 final class SortOperator implements Operator {
   /** The least number of rows beyond the limit for which a compaction is worth its fixed cost. */
@@ -150,7 +150,7 @@ final class SortOperator implements Operator {
     } else if (filter != null
         && buffer.getRowCount() - limit >= Math.max(limit, MIN_SURPLUS_ROW_COUNT)) {
       state = State.COMPACTING;
-    } else if (buffer.mustSpill() && buffer.getMemory().getReservedBytes() >= MIN_RUN_BYTES) {
+    } else if (mustSpillBuffer()) {
       state = State.SPILLING;
     } else {
       return continueReading();
@@ -163,6 +163,12 @@ final class SortOperator implements Operator {
     drainedBuffer = buffer;
     buffer = null;
     return OperatorStatus.IN_PROGRESS;
+  }
+
+  private boolean mustSpillBuffer() {
+    return buffer != null
+        && buffer.mustSpill()
+        && buffer.getMemory().getReservedBytes() >= MIN_RUN_BYTES;
   }
 
   private OperatorStatus continueReading() {
@@ -180,13 +186,20 @@ final class SortOperator implements Operator {
     runs.startRun();
   }
 
-  /** Makes the rows that have not been emitted the only run of a merge. */
+  /** Makes the rows that have not been emitted, or copied by a compaction, a run. */
   private void spillRemainingRowsIfRequested() {
     if (state == State.EMITTING
         && Objects.requireNonNull(drainedBuffer).getMemory().isSpillRequested()) {
       drainedBuffer.detachOutput();
       startRun();
       state = State.SPILLING;
+    } else if (state == State.COMPACTING && mustSpillBuffer()) {
+      SortBuffer source = Objects.requireNonNull(drainedBuffer);
+      if (!source.isDrained()) {
+        source.getMemory().markSpillable(context.getWaker());
+        startRun();
+        state = State.SPILLING;
+      }
     }
   }
 

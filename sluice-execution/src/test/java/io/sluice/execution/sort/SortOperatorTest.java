@@ -69,6 +69,29 @@ final class SortOperatorTest {
   }
 
   @Test
+  void spillsTopRowsWhoseCompactionDoesNotFit() {
+    SplittableRandom random = new SplittableRandom(1);
+    List<DataType> types = List.of(DataType.TEXT);
+    List<SortKey> keys = List.of(SortKey.createAscending(new ColumnReference(0, DataType.TEXT)));
+    // The rows descend, so that the filter drops none.
+    List<List<Value>> rows =
+        IntStream.range(0, 100_000)
+            .mapToObj(index -> List.of(Value.fromText((999_999 - index) + "x".repeat(200))))
+            .toList();
+    List<List<Value>> sortedRows = rows.stream().sorted(createComparator(keys)).toList();
+    for (int limit = 25_000; limit <= 45_000; limit += 2500) {
+      PlanNode plan =
+          new PlanNode.Sort(
+              new PlanNode.ExchangeSource(0, types), keys, null, Expressions.createBigint(limit));
+      List<List<Value>> actual =
+          new SimulatedStage(limit, AMPLE_MEMORY_BYTES, 24 << 20)
+              .setInput(0, RandomRows.createBatches(types, rows, random))
+              .runPlan(plan, 1);
+      assertThat(actual.equals(sortedRows.subList(0, limit))).as("limit=%d", limit).isTrue();
+    }
+  }
+
+  @Test
   void mergesManyRunsOfLongStringsInSeveralPasses() {
     SplittableRandom random = new SplittableRandom(1);
     List<List<Value>> rows =
