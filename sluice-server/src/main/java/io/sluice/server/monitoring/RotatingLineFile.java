@@ -21,6 +21,7 @@ final class RotatingLineFile {
   private final int archiveCount;
   private @Nullable RandomAccessFile file;
   private boolean endsInsideLine;
+  private boolean hasRotationFailed;
   private long droppedLineCount;
 
   RotatingLineFile(Path path, long maxFileBytes, int archiveCount) throws IOException {
@@ -34,7 +35,7 @@ final class RotatingLineFile {
     try {
       if (openFile().length() >= maxFileBytes) {
         closeFile();
-        rotateFiles();
+        rotateOrKeepFile();
       }
       appendLine(openFile(), line);
     } catch (IOException e) {
@@ -78,6 +79,26 @@ final class RotatingLineFile {
       endsInsideLine = lastByte >= 0 && lastByte != '\n';
     }
     return file;
+  }
+
+  /** A file that cannot be renamed may grow to the size that is allowed for all files. */
+  private void rotateOrKeepFile() throws IOException {
+    try {
+      rotateFiles();
+      hasRotationFailed = false;
+    } catch (IOException e) {
+      if (!hasRotationFailed) {
+        hasRotationFailed = true;
+        LOGGER
+            .atError()
+            .addKeyValue("file", path)
+            .addKeyValue("reason", e.getMessage())
+            .log("cannot rotate the query log");
+      }
+      if (Files.size(path) >= (archiveCount + 1) * maxFileBytes) {
+        throw e;
+      }
+    }
   }
 
   /** Renames only the files before the first absent one, so that a repetition deletes no more. */

@@ -108,6 +108,21 @@ class QueryLogTest {
   }
 
   @Test
+  void appendsUpToTheSizeOfAllFilesWhileRotationFails() throws IOException {
+    Path file = Files.writeString(directory.resolve("queries.jsonl"), "full\n");
+    // No file can be renamed over a directory.
+    Path archive = Files.createDirectory(directory.resolve("queries.jsonl.1"));
+    RotatingLineFile lines = new RotatingLineFile(file, 5, 1);
+    lines.writeLine("kept\n".getBytes(StandardCharsets.UTF_8));
+    lines.writeLine("lost\n".getBytes(StandardCharsets.UTF_8));
+    Files.delete(archive);
+    lines.writeLine("next\n".getBytes(StandardCharsets.UTF_8));
+    lines.closeFile();
+    assertThat(archive).hasContent("full\nkept");
+    assertThat(file).hasContent("next");
+  }
+
+  @Test
   void boundsQueuedLinesByTheirBytes() {
     CompletableFuture<Void> diskRecovery = new CompletableFuture<>();
     AtomicLong writtenBytes = new AtomicLong();
