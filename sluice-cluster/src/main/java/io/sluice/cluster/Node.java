@@ -129,7 +129,14 @@ public final class Node implements NodeMonitor {
 
   @Override
   public Health getHealth() {
-    return coordinator != null ? coordinator.getHealth() : new Health(sessions.isReady(), false, 0);
+    if (coordinator == null) {
+      return new Health(sessions.isReady(), false, 0);
+    }
+    Health health = coordinator.getHealth();
+    return new Health(
+        sessions.hasWarmedUp() && health.isReady(),
+        health.isCatalogLoaded(),
+        health.activeWorkerCount());
   }
 
   @Override

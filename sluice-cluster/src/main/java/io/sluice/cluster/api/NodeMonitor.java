@@ -7,7 +7,8 @@ import java.util.Map;
 public interface NodeMonitor {
   /**
    * @param isReady on a coordinator, whether it has a catalog and a worker; on a worker, whether a
-   *     coordinator acknowledges its heartbeats and it has warmed up
+   *     coordinator acknowledges its heartbeats and it has warmed up. A node with both roles is
+   *     ready as a coordinator once its worker has warmed up.
    * @param isCatalogLoaded whether this coordinator has listed the tables at least once
    * @param activeWorkerCount the workers to which this coordinator sends queries
    */

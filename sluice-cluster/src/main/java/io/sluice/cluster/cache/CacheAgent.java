@@ -11,6 +11,7 @@ import io.sluice.runtime.transport.NodeAddress;
 import io.sluice.runtime.transport.Transport;
 import io.sluice.storage.cache.Preloader;
 import io.sluice.storage.cache.SegmentCache;
+import io.sluice.storage.cache.WarmUp;
 import io.sluice.storage.source.ManifestCodec;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -27,6 +28,9 @@ public final class CacheAgent {
   /** The time in which all coordinators send their file parts to a worker that has joined them. */
   private static final Duration SWEEP_DELAY = Duration.ofSeconds(30);
 
+  /** The time in which a node with both roles gets the advice of the other coordinators. */
+  private static final Duration REMOTE_ADVICE_TIMEOUT = Duration.ofSeconds(3);
+
   /** The advice of one coordinator, whose messages are handled one at a time. */
   private static final class AdviceStream {
     final ManifestCodec codec = new ManifestCodec();
@@ -42,6 +46,7 @@ public final class CacheAgent {
 
   private final Transport transport;
   private final Timer timer;
+  private final NodeRuntime runtime;
   private final SegmentCache cache;
   private final ExtractService extracts;
   private final Map<NodeAddress, AdviceStream> streams = new ConcurrentHashMap<>();
@@ -51,6 +56,7 @@ public final class CacheAgent {
   private Map<NodeAddress, long[]> livePartLists = new HashMap<>();
 
   public CacheAgent(NodeRuntime runtime, SegmentCache cache, ExtractService extracts) {
+    this.runtime = runtime;
     this.timer = runtime.eventLoop();
     this.transport = runtime.transport();
     this.cache = cache;
@@ -79,7 +85,7 @@ public final class CacheAgent {
     CacheAdvice advice = CacheAdvice.decode(message.content(), stream.codec);
     stream.arrivals = CompletableFuture.allOf(stream.arrivals, applyAdvice(advice));
     if (message.isComplete()) {
-      cache.getWarmUp().recordAdvice(!advice.targets().isEmpty());
+      reportAdviceToWarmUp(coordinator, advice);
       scheduleSweep(coordinator, advice.partIds());
     } else if (advice.partIds().length > 0) {
       cache.deleteParts(partId -> containsId(advice.partIds(), partId));
@@ -88,6 +94,18 @@ public final class CacheAgent {
       var _ =
           stream.arrivals.thenRun(
               () -> transport.send(coordinator, new AdviceLoadedMessage(message.sequence())));
+    }
+  }
+
+  /** The node's own coordinator is as new as the worker, so only others know the hot columns. */
+  private void reportAdviceToWarmUp(NodeAddress coordinator, CacheAdvice advice) {
+    WarmUp warmUp = cache.getWarmUp();
+    if (!coordinator.equals(transport.getLocalAddress())) {
+      warmUp.recordAdvice(!advice.targets().isEmpty());
+    } else if (runtime.coordinatorAddresses().get().stream().allMatch(coordinator::equals)) {
+      warmUp.recordAdvice(false);
+    } else {
+      timer.scheduleAction(REMOTE_ADVICE_TIMEOUT.toNanos(), () -> warmUp.recordAdvice(false));
     }
   }
 

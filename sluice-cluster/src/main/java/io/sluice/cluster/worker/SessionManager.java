@@ -93,10 +93,12 @@ public final class SessionManager {
    * has warmed up and its disk answers.
    */
   public boolean isReady() {
-    return !isDraining
-        && !sessions.isEmpty()
-        && !hasStalledDisk()
-        && (segmentCache == null || segmentCache.getWarmUp().isReady());
+    return !isDraining && !sessions.isEmpty() && !hasStalledDisk() && hasWarmedUp();
+  }
+
+  /** Returns whether the node has no worker, or one whose warm-up has ended. */
+  public boolean hasWarmedUp() {
+    return segmentCache == null || segmentCache.getWarmUp().isReady();
   }
 
   /** Returns whether the node holds no attempt and no reservation. */

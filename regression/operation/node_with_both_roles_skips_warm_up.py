@@ -1,0 +1,56 @@
+"""A restarted node with both roles is not ready during its worker's warm-up, which takes at least 10 s.
+
+CONTROL=1 restarts it as a worker.
+"""
+
+import contextlib
+import subprocess
+import time
+import urllib.request
+from pathlib import Path
+
+import duckdb
+import psycopg
+from harness import BASE_PORT, IS_CONTROL, SLUICE, create_temp_directory, run_check, wait_until
+
+MIN_WARM_UP_SECONDS = 10
+
+
+def start_node(stack: contextlib.ExitStack, data: Path, index: int, role: str = "both") -> subprocess.Popen:
+    node = subprocess.Popen([SLUICE, "node", f"--role={role}", f"--data={data}", f"--state-directory={data}/.state-{index}", "--threads=1",
+                             "--memory=256MB", f"--pg-port={BASE_PORT + index}", f"--http-port={BASE_PORT + 5 + index}",
+                             f"--internal-port={BASE_PORT + 10 + index}", f"--join=127.0.0.1:{BASE_PORT + 10},127.0.0.1:{BASE_PORT + 11}"],
+                            stderr=subprocess.DEVNULL)
+    stack.callback(node.wait)
+    stack.callback(node.kill)
+    return node
+
+
+def is_answered(index: int, path: str) -> bool:
+    try:
+        with urllib.request.urlopen(f"http://127.0.0.1:{BASE_PORT + 5 + index}/{path}", timeout=5):
+            return True
+    except OSError:
+        return False
+
+
+def find_violations() -> list[str]:
+    with create_temp_directory() as data, contextlib.ExitStack() as stack:
+        (data / "events").mkdir()
+        duckdb.execute(f"COPY (SELECT i // 10000 AS tenant_id, i AS id FROM range(200000) r(i)) TO '{data}/events/a.parquet'")
+        nodes = [start_node(stack, data, index) for index in range(2)]
+        assert wait_until(lambda: is_answered(0, "ready") and is_answered(1, "ready"), 60), "the nodes did not become ready"
+        with psycopg.connect(host="127.0.0.1", port=BASE_PORT, user="sluice", autocommit=True) as connection:
+            for index in range(200):
+                connection.execute(f"SELECT sum(id) FROM events WHERE tenant_id = {index % 20} AND id % 1000 <> {index}")
+        nodes[1].terminate()
+        nodes[1].wait()
+        start_time = time.monotonic()
+        start_node(stack, data, 1, "worker" if IS_CONTROL else "both")
+        assert wait_until(lambda: is_answered(1, "ready"), 240), "the restarted node did not become ready"
+        elapsed_seconds = time.monotonic() - start_time
+        print(f"{elapsed_seconds=:.1f}")
+        return [] if elapsed_seconds >= MIN_WARM_UP_SECONDS else [f"ready after {elapsed_seconds=:.1f}"]
+
+
+run_check(find_violations)
