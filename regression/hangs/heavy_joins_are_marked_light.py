@@ -1,7 +1,8 @@
 """Heavy joins of small inputs leave the foreground levels after 134 ms of CPU time, although their row counts are small.
 
-One join runs long before a burst of others. Once most of those have used 200 ms, a light query runs beside them.
-The check compares CPU times, so it does not depend on the machine's other load. CONTROL=1 omits the first join.
+A small tenant completes the join, and one join runs long, before a burst of others. Once most of those have used
+200 ms, a light query runs beside them.
+The check compares CPU times, so it does not depend on the machine's other load. CONTROL=1 omits the first two joins.
 """
 
 import contextlib
@@ -14,6 +15,7 @@ from harness import IS_CONTROL, Cluster, create_temp_directory, run_check, wait_
 
 JOIN_COUNT = 24
 TENANT_ROW_COUNT = 40_000
+SMALL_TENANT_ROW_COUNT = 10
 MAX_CPU_RATIO = 2
 HEAVY_SQL = "SELECT count(*) FROM events a JOIN events b ON a.c0 <> b.c1 AND a.c0 || b.c1 LIKE '%abcde%'"
 LIGHT_SQL = "SELECT max(md5(c0 || n)) FROM events, generate_series(1, 4) s(n)"
@@ -37,11 +39,14 @@ def time_light_queries(connection: psycopg.Connection, query_count: int) -> floa
     return (time.monotonic() - start_time) / query_count
 
 
-def find_violations() -> list[str]:
+def find_violations(*, shares_row_group: bool = False) -> list[str]:
     with create_temp_directory() as data:
         (data / "events").mkdir()
-        duckdb.execute(f"""COPY (SELECT i // {TENANT_ROW_COUNT} AS tenant_id, md5(i::text) AS c0, md5((-i)::text) AS c1
-            FROM range({TENANT_ROW_COUNT * (JOIN_COUNT + 2)}) r(i)) TO '{data}/events/a.parquet'""")
+        small_start = TENANT_ROW_COUNT * (JOIN_COUNT + 2)
+        row_count = small_start + SMALL_TENANT_ROW_COUNT
+        for start, end in [(0, row_count)] if shares_row_group else [(0, small_start), (small_start, row_count)]:
+            duckdb.execute(f"""COPY (SELECT i // {TENANT_ROW_COUNT} AS tenant_id, md5(i::text) AS c0, md5((-i)::text) AS c1
+                FROM range({start}, {end}) r(i)) TO '{data}/events/{start}.parquet'""")
         with ThreadPoolExecutor(JOIN_COUNT + 1) as executor, Cluster(data, "--workers", "1", "--threads", "1") as cluster:
             light, first, *others = [cluster.connect(options=f"-c sluice.tenant={tenant} -c sluice.reuse_partial_results=off")
                                      for tenant in range(JOIN_COUNT + 2)]
@@ -50,6 +55,8 @@ def find_violations() -> list[str]:
             time_light_queries(light, 20)
             idle_seconds = time_light_queries(light, 5)
             if not IS_CONTROL:
+                with cluster.connect(options=f"-c sluice.tenant={JOIN_COUNT + 2} -c sluice.reuse_partial_results=off") as small:
+                    small.execute(HEAVY_SQL)
                 executor.submit(run_heavy_query, first)
                 assert wait_until(lambda: sum(list_cpu_millis(cluster, HEAVY_SQL)) > 1200, 60), "the first join did not run"
             for connection in others:
@@ -66,4 +73,5 @@ def find_violations() -> list[str]:
             return [] if heavy_millis < MAX_CPU_RATIO * light_millis else [f"the joins ran ahead of the light queries: {summary}"]
 
 
-run_check(find_violations)
+if __name__ == "__main__":
+    run_check(find_violations)

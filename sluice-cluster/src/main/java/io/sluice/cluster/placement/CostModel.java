@@ -40,8 +40,9 @@ public final class CostModel {
   private volatile double workPerRow = 1;
 
   /**
-   * Only attempts of fewer rows can be light. It is 0 until one has completed, because row counts
-   * do not bound the work of a join, and finite while the last completed one was not light.
+   * Only attempts of fewer rows can be light. Row counts do not bound the work of a join, so a
+   * light completion raises it only to twice its own rows. Any other completion sets it below its
+   * rows.
    */
   private volatile long lightRowCountLimit;
 
@@ -74,7 +75,9 @@ public final class CostModel {
     }
     double lightShare = (double) PriorityLevels.MAX_LIGHT_CPU_NANOS / (double) cpuNanos;
     lightRowCountLimit =
-        lightShare > 1 ? Long.MAX_VALUE : (long) (lightShare * (double) countRows(placement));
+        lightShare > 1
+            ? Math.max(lightRowCountLimit, 2 * countRows(placement) + 1)
+            : (long) (lightShare * (double) countRows(placement));
     double firstRowCount = countSharedRows(placement, 0);
     double work =
         Math.min(

@@ -375,6 +375,22 @@ class QueryPlacerTest {
   }
 
   @Test
+  void predictsNoLightAttemptFromMuchSmallerOne() {
+    ClusterView view = TestMembers.createView(TestMembers.createWorkers(1, 1));
+    Placement large = placeQuery(createTenantQuery(1, 100_000), 0, view);
+    Placement small = placeQuery(createTenantQuery(2, 10), 0, view);
+    CostModel model = new CostModel();
+
+    model.recordCompletion("2", small, 1_000, 1_000);
+    assertThat(model.predictsLightAttempt("2", small)).isTrue();
+    assertThat(model.predictsLightAttempt(TENANT, large)).isFalse();
+
+    model.recordCompletion(TENANT, large, 300_000_000, 300_000_000);
+    model.recordCompletion("2", small, 1_000, 1_000);
+    assertThat(model.predictsLightAttempt(TENANT, large)).isTrue();
+  }
+
+  @Test
   void givesForcedPartitionsOnlyTheReadersOfFreeThreads() {
     List<Member> workers = TestMembers.createWorkers(4, 8);
     ClusterView view = TestMembers.createView(workers);
