@@ -41,8 +41,8 @@ public final class CostModel {
 
   /**
    * Only attempts of fewer rows can be light. Row counts do not bound the work of a join, so a
-   * light completion raises it only to twice its own rows. Any other completion sets it below its
-   * rows.
+   * completion raises it to at most twice its own rows. It never falls, because one tenant's
+   * parameters say nothing about others.
    */
   private volatile long lightRowCountLimit;
 
@@ -74,10 +74,8 @@ public final class CostModel {
       heavyRowCounts.remove(tenant);
     }
     double lightShare = (double) PriorityLevels.MAX_LIGHT_CPU_NANOS / (double) cpuNanos;
-    lightRowCountLimit =
-        lightShare > 1
-            ? Math.max(lightRowCountLimit, 2 * countRows(placement) + 1)
-            : (long) (lightShare * (double) countRows(placement));
+    long lightRowCount = (long) (Math.min(2, lightShare) * (double) countRows(placement));
+    lightRowCountLimit = Math.max(lightRowCountLimit, lightRowCount + 1);
     double firstRowCount = countSharedRows(placement, 0);
     double work =
         Math.min(

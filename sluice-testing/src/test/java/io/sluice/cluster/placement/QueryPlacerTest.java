@@ -391,6 +391,18 @@ class QueryPlacerTest {
   }
 
   @Test
+  void keepsLightPredictionAfterLongExecutionOfOtherTenant() {
+    ClusterView view = TestMembers.createView(TestMembers.createWorkers(1, 1));
+    Placement light = placeQuery(createTenantQuery(1, 100_000), 0, view);
+    Placement heavy = placeQuery(createTenantQuery(2, 100_000), 0, view);
+    CostModel model = new CostModel();
+
+    model.recordCompletion(TENANT, light, 300_000_000, 300_000_000);
+    model.recordCompletion("2", heavy, 1_400_000_000, 1_400_000_000);
+    assertThat(model.predictsLightAttempt(TENANT, light)).isTrue();
+  }
+
+  @Test
   void givesForcedPartitionsOnlyTheReadersOfFreeThreads() {
     List<Member> workers = TestMembers.createWorkers(4, 8);
     ClusterView view = TestMembers.createView(workers);
