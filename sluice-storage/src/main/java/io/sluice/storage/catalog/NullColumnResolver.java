@@ -7,6 +7,7 @@ import io.sluice.storage.parquet.ParquetField;
 import io.sluice.storage.source.FileSchema;
 import io.sluice.storage.source.NullColumnProbe;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -18,14 +19,18 @@ import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
 /**
- * Finds the files that have only NULLs in a column whose types conflict, and so fit any type. A
- * table without such a conflict pays nothing. Not thread-safe.
+ * Reads the columns whose types differ between files, to find the files that have only NULLs, and
+ * so fit any type, or numbers that do not fit a double. A table without such a difference pays
+ * nothing. Not thread-safe.
  */
 final class NullColumnResolver {
   private static final int CONCURRENT_PROBES = 16;
 
   private final TableContext context;
   private final Set<String> foldedNames = new HashSet<>();
+
+  /** Those of {@link #foldedNames} that the statistics alone would widen to floating point. */
+  private final Set<String> floatingPointNames = new HashSet<>();
 
   /** The result for each probed file. */
   private IdentityHashMap<TableFile, TableFile> resolvedFiles = new IdentityHashMap<>();
@@ -37,22 +42,26 @@ final class NullColumnResolver {
   /** Adds the columns of {@code state} that have a conflict, and returns whether any is new. */
   boolean addConflicts(TableState state, Stream<TableFile> files) {
     List<String> names = new ArrayList<>(state.defects().listColumnNames());
+    Set<FileSchema> schemas = Collections.newSetFromMap(new IdentityHashMap<>());
+    files.forEach(file -> {
+      if (file instanceof TableFile.Parsed parsed) {
+        schemas.add(parsed.schema());
+      }
+    });
+    Set<String> uncertainNames = findUncertainNames(schemas);
+    names.addAll(uncertainNames);
+    boolean hasNewName = false;
     Map<String, NestedType> nestedTypesByName = new HashMap<>();
     for (Column column :
         state.snapshot() == null ? List.<Column>of() : state.snapshot().getColumns()) {
+      String name = FileSchema.foldName(column.name());
       if (column.nestedType() instanceof NestedType type && type.containsObjects()) {
-        nestedTypesByName.put(FileSchema.foldName(column.name()), type);
+        nestedTypesByName.put(name, type);
+      } else if (column.type().isFloatingPoint() && uncertainNames.contains(name)) {
+        hasNewName |= floatingPointNames.add(name);
       }
     }
-    Set<FileSchema> schemas = Collections.newSetFromMap(new IdentityHashMap<>());
-    if (!nestedTypesByName.isEmpty()) {
-      files.forEach(file -> {
-        if (file instanceof TableFile.Parsed parsed) {
-          schemas.add(parsed.schema());
-        }
-      });
-    }
-    for (FileSchema schema : schemas) {
+    for (FileSchema schema : nestedTypesByName.isEmpty() ? Set.<FileSchema>of() : schemas) {
       for (ParquetField.Member member : schema.root().members()) {
         if (nestedTypesByName.get(FileSchema.foldName(member.name())) instanceof NestedType merged
             && NestedTypeMerger.hasMemberConflict(schema.buildValueType(member.field()), merged)) {
@@ -60,11 +69,42 @@ final class NullColumnResolver {
         }
       }
     }
-    boolean hasNewName = foldedNames.addAll(names.stream().map(FileSchema::foldName).toList());
+    hasNewName |= foldedNames.addAll(names.stream().map(FileSchema::foldName).toList());
     if (hasNewName) {
       resolvedFiles.clear();
     }
     return hasNewName;
+  }
+
+  /**
+   * Returns the folded names of the columns that have several types and are uncertain in a file.
+   */
+  private static Set<String> findUncertainNames(Set<FileSchema> schemas) {
+    Set<ParquetField.Member> members = Collections.newSetFromMap(new IdentityHashMap<>());
+    Set<ParquetField.Struct> roots = Collections.newSetFromMap(new IdentityHashMap<>());
+    for (FileSchema schema : schemas) {
+      roots.add(schema.root());
+      schema.uncertainMembers().stream()
+          .mapToObj(schema.root().members()::get)
+          .forEach(members::add);
+    }
+    if (members.isEmpty()) {
+      return Set.of();
+    }
+    Map<String, NestedType> typesByName = new HashMap<>();
+    members.forEach(member ->
+        typesByName.put(FileSchema.foldName(member.name()), member.field().buildNestedType()));
+    members.clear();
+    roots.forEach(root -> members.addAll(root.members()));
+    Set<String> names = new HashSet<>();
+    for (ParquetField.Member member : members) {
+      String name = FileSchema.foldName(member.name());
+      if (typesByName.get(name) instanceof NestedType type
+          && !type.equals(member.field().buildNestedType())) {
+        names.add(name);
+      }
+    }
+    return names;
   }
 
   /** Returns {@code files} with schemas that list all their columns of NULLs. Blocks. */
@@ -89,9 +129,15 @@ final class NullColumnResolver {
     try {
       Set<ParquetField> nullFields =
           NullColumnProbe.findNullFields(file.object(), foldedNames, context.footers());
-      return nullFields.isEmpty()
+      BitSet exactMembers =
+          floatingPointNames.isEmpty() || schema.uncertainMembers().isEmpty()
+              ? new BitSet()
+              : NullColumnProbe.findExactMembers(
+                  file.object(), floatingPointNames, context.footers());
+      return nullFields.isEmpty() && exactMembers.isEmpty()
           ? file
-          : new TableFile.Parsed(summary, schema.withNullFields(nullFields));
+          : new TableFile.Parsed(
+              summary, schema.withNullFields(nullFields).withExactMembers(exactMembers));
     } catch (QueryException failure) {
       TableFile.rethrowRefusal(failure);
       if (TableFile.isTransient(failure)) {

@@ -40,6 +40,7 @@ final class FooterParser {
     ParquetField.Struct schema = SchemaParser.parseSchema(metadata);
     List<ParquetField.Primitive> leaves = schema.listLeaves();
     WriterConventions conventions = new WriterConventions(metadata);
+    StatisticsPolicy policy = StatisticsPolicy.selectPolicy(metadata.getCreated_by());
     List<RowGroup> rowGroups = new ArrayList<>();
     for (var rowGroup : metadata.getRow_groups()) {
       if (rowGroup.getNum_rows() < 0 || rowGroup.getColumnsSize() != leaves.size()) {
@@ -56,7 +57,8 @@ final class FooterParser {
             metadata.isSetColumn_orders()
                 && metadata.getColumn_orders().get(index).isSetTYPE_ORDER();
         ColumnMetaData column = rowGroup.getColumns().get(index).getMeta_data();
-        chunks[index] = parseChunk(column, leaves.get(index), conventions, hasTypeOrder, dataEnd);
+        chunks[index] =
+            parseChunk(column, leaves.get(index), conventions, policy, hasTypeOrder, dataEnd);
       }
       rowGroups.add(new RowGroup(Math.toIntExact(rowGroup.getNum_rows()), chunks));
     }
@@ -71,6 +73,7 @@ final class FooterParser {
       ColumnMetaData column,
       ParquetField.Primitive leaf,
       WriterConventions conventions,
+      StatisticsPolicy policy,
       boolean hasTypeOrder,
       long dataEnd) {
     PrimitiveType type = leaf.type();
@@ -91,11 +94,11 @@ final class FooterParser {
             : new Statistics();
     Value min = Values.NULL;
     Value max = Values.NULL;
-    if (hasOrderedBounds(type) && !conventions.hasCategoryBounds(column)) {
-      if (statistics.isSetMin_value() && (hasTypeOrder || hasSignedOrder(type))) {
+    if (hasOrderedBounds(type) && policy.acceptsBounds(type, column)) {
+      if (statistics.isSetMin_value() && (hasTypeOrder || type.hasSignedOrder())) {
         min = parseBound(statistics.getMin_value(), type, false);
         max = parseBound(statistics.getMax_value(), type, true);
-      } else if (hasSignedOrder(type)) {
+      } else if (type.hasSignedOrder()) {
         min = parseBound(statistics.getMin(), type, false);
         max = parseBound(statistics.getMax(), type, true);
       }
@@ -108,8 +111,13 @@ final class FooterParser {
     if (conventions.mayStoreNotATime(leaf)) {
       min = Values.NULL;
     }
-    long nullCount = statistics.isSetNull_count() ? statistics.getNull_count() : -1;
-    if (nullCount < 0 || nullCount > column.getNum_values() - (min.isNull() ? 0 : 1)) {
+    long nullCount =
+        statistics.isSetNull_count() && policy.acceptsNullCounts()
+            ? statistics.getNull_count()
+            : -1;
+    // Even a bound that is not used shows that the chunk has a value.
+    boolean hasValue = statistics.isSetMin_value() || statistics.isSetMin();
+    if (nullCount < 0 || nullCount > column.getNum_values() - (hasValue ? 1 : 0)) {
       nullCount = -1;
     }
     return new ColumnChunk(
@@ -138,13 +146,6 @@ final class FooterParser {
   /** Floating-point bounds omit NaN, which SQL orders above every number, so they are not used. */
   private static boolean hasOrderedBounds(PrimitiveType type) {
     return type.dataType().hasBitwiseEquality() && type.physicalType() != Type.INT96;
-  }
-
-  /** Returns whether the deprecated statistics, which use signed comparison, are valid. */
-  private static boolean hasSignedOrder(PrimitiveType type) {
-    return (type.physicalType() == Type.INT32 || type.physicalType() == Type.INT64)
-        && type.conversion() != PrimitiveType.Conversion.UNSIGNED_INT32
-        && type.conversion() != PrimitiveType.Conversion.UNSIGNED_INT64;
   }
 
   private static Value parseBound(byte @Nullable [] bytes, PrimitiveType type, boolean isMax) {

@@ -60,6 +60,13 @@ public record PrimitiveType(
     return new PrimitiveType(physicalType, byteLength, dataType, conversion, value);
   }
 
+  /** Returns whether the values are ordered like their physical values as signed integers. */
+  boolean hasSignedOrder() {
+    return (physicalType == Type.INT32 || physicalType == Type.INT64)
+        && conversion != Conversion.UNSIGNED_INT32
+        && conversion != Conversion.UNSIGNED_INT64;
+  }
+
   FlatVector createPhysicalVector() {
     return switch (physicalType) {
       case BOOLEAN, INT32, INT64, FLOAT, DOUBLE -> new Int64Vector();
@@ -70,6 +77,9 @@ public record PrimitiveType(
   /** Converts non-NULL physical values, in place if the layout stays the same. */
   FlatVector convertValues(FlatVector physical) {
     FlatVector converted = applyConversion(physical);
+    if (dataType.kind() == TypeKind.DATE || isTimestamp()) {
+      clampToInfinity((Int64Vector) converted);
+    }
     if (minGregorianValue != Long.MIN_VALUE) {
       for (int row = 0; row < converted.getRowCount(); row++) {
         if (((Int64Vector) converted).getLong(row) < minGregorianValue) {
@@ -79,6 +89,19 @@ public record PrimitiveType(
       }
     }
     return converted;
+  }
+
+  private boolean isTimestamp() {
+    return dataType.kind() == TypeKind.TIMESTAMP || dataType.kind() == TypeKind.TIMESTAMPTZ;
+  }
+
+  /** The least physical integer, such as NumPy's NaT, is one below the encoding of -infinity. */
+  private void clampToInfinity(Int64Vector times) {
+    long negativeInfinity = Dates.createInfinity(dataType.kind(), -1);
+    long[] values = times.getValues();
+    for (int row = 0; row < times.getRowCount(); row++) {
+      values[row] = Math.max(values[row], negativeInfinity);
+    }
   }
 
   private FlatVector applyConversion(FlatVector physical) {
@@ -122,8 +145,9 @@ public record PrimitiveType(
   private long scaleToMicros(long value, long microsPerUnit) {
     if (Math.multiplyHigh(value, microsPerUnit) == (value * microsPerUnit) >> (Long.SIZE - 1)) {
       return value * microsPerUnit;
-    } else if ((dataType.kind() == TypeKind.TIMESTAMP || dataType.kind() == TypeKind.TIMESTAMPTZ)
-        && value == Dates.createInfinity(dataType.kind(), Long.signum(value))) {
+    } else if (isTimestamp()
+        && Math.max(value, -Long.MAX_VALUE)
+            == Dates.createInfinity(dataType.kind(), Long.signum(value))) {
       return value;
     }
     throw new QueryException(

@@ -9,8 +9,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
-import org.apache.parquet.format.ColumnMetaData;
-import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.KeyValue;
 import org.apache.parquet.format.Type;
@@ -62,16 +60,6 @@ final class WriterConventions {
   boolean isUnannotatedVariant(List<String> fieldNames) {
     return fieldNames.equals(List.of("value", "metadata"))
         && getEntry("org.apache.spark.sql.parquet.row.metadata").contains(":\"variant\"");
-  }
-
-  /**
-   * fastparquet writes a dictionary only for a categorical column, and computes its bounds in the
-   * order of the categories instead of that of the values.
-   */
-  boolean hasCategoryBounds(ColumnMetaData column) {
-    return isFastparquet
-        && (column.getEncodings().contains(Encoding.PLAIN_DICTIONARY)
-            || column.getEncodings().contains(Encoding.RLE_DICTIONARY));
   }
 
   /** In a required column, fastparquet stores NaT as the least int64, below its lower bound. */

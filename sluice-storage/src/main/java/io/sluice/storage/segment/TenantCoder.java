@@ -7,7 +7,6 @@ import io.sluice.columnar.FlatVector;
 import io.sluice.storage.parquet.ColumnCursor;
 import io.sluice.storage.source.TableLayout;
 import io.sluice.storage.store.MemoryBudget;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Gives each distinct tenant that it sees the next of a series of consecutive codes. */
@@ -42,12 +41,6 @@ final class TenantCoder {
       RowPlacement.fillAscending(codes, 0, 0, tenants.getRowCount());
       interner.internRows((FlatVector) tenants, codes, 0, tenants.getRowCount(), codes);
     }
-  }
-
-  /** Encodes {@code count} rows that all have the tenant in {@code row} of {@code tenants}. */
-  void encodeConstant(FlatVector tenants, int row, int count) {
-    ensureCapacity(count);
-    Arrays.fill(codes, 0, count, interner.internRow(tenants, row));
   }
 
   private void ensureCapacity(int count) {

@@ -2,7 +2,6 @@ package io.sluice.storage.segment;
 
 import io.sluice.columnar.ColumnVector;
 import io.sluice.storage.parquet.ColumnCursor;
-import io.sluice.storage.source.ColumnBounds;
 import io.sluice.storage.source.RowGroupIndex;
 import io.sluice.storage.source.ShardFilter;
 import io.sluice.storage.source.SourceReader;
@@ -10,8 +9,9 @@ import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the tenant column of a file group, except where statistics determine it. In a shard, it
- * omits all other rows.
+ * Reads the tenant column of a file group. In a shard, it omits all other rows.
+ *
+ * <p>A row's tenant never comes from statistics: a wrong footer would give it to another tenant.
  */
 final class TenantCursor {
   private final SourceReader reader;
@@ -32,9 +32,7 @@ final class TenantCursor {
     for (int rowGroup : rowGroups.stream().filter(this::mayHaveRows).toArray()) {
       BitSet next = new BitSet();
       next.set(rowGroup);
-      if (!isDetermined(rowGroup)) {
-        reader.announceReads(next, index.getLayout().tenantColumnIndex());
-      }
+      reader.announceReads(next, index.getLayout().tenantColumnIndex());
       if (shard != null) {
         shard.announceRowGroups(next);
       }
@@ -52,16 +50,11 @@ final class TenantCursor {
   /** Passes rows {@code [firstRow, endRow)}, which lie in one row group, to {@code consumer}. */
   void readRows(int firstRow, int endRow, TenantConsumer consumer) {
     int rowGroup = index.findRowGroup(firstRow);
-    boolean isDetermined = isDetermined(rowGroup);
     for (int row = firstRow; row < endRow && mayHaveRows(rowGroup); ) {
-      int count = Math.min(endRow - row, ColumnCursor.MAX_ROW_COUNT);
-      if (isDetermined) {
-        consumer.getCoder().encodeConstant(index.getTenantBounds().getMins(), rowGroup, count);
-      } else {
-        ColumnVector tenants = cursor.readRows(row, count);
-        consumer.getCoder().encodeTenants(tenants);
-        count = tenants.getRowCount();
-      }
+      ColumnVector tenants =
+          cursor.readRows(row, Math.min(endRow - row, ColumnCursor.MAX_ROW_COUNT));
+      consumer.getCoder().encodeTenants(tenants);
+      int count = tenants.getRowCount();
       if (shard == null) {
         consumer.addCodes(row, count);
       } else {
@@ -69,12 +62,6 @@ final class TenantCursor {
       }
       row += count;
     }
-  }
-
-  /** Returns whether statistics give the tenant of every row of {@code rowGroup}. */
-  private boolean isDetermined(int rowGroup) {
-    ColumnBounds bounds = index.getTenantBounds();
-    return bounds.isConstant(rowGroup) && !bounds.mayHaveNulls(rowGroup);
   }
 
   private boolean mayHaveRows(int rowGroup) {

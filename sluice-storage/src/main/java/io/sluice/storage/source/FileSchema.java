@@ -18,7 +18,9 @@ import java.util.stream.Collectors;
  * What a table's schema depends on in one file. Files share equal instances, and equal columns.
  *
  * @param nullMembers the indexes of the columns that hold only NULLs, and so fit any type
- * @param exactMembers the indexes of the columns with a bound that a double cannot hold
+ * @param exactMembers the indexes of the columns with a value that a double cannot hold
+ * @param uncertainMembers the indexes of the columns whose statistics do not show whether they, or
+ *     their leaves, belong to the other sets
  * @param nullLeaves the indexes of the leaves of nested columns that hold only NULLs
  * @param nullFields further columns and parts of them in which a read has found only NULLs
  */
@@ -26,6 +28,7 @@ public record FileSchema(
     ParquetField.Struct root,
     BitSet nullMembers,
     BitSet exactMembers,
+    BitSet uncertainMembers,
     BitSet nullLeaves,
     Set<ParquetField> nullFields) {
   private static final Interner<ParquetField.Struct> ROOTS = Interner.newWeakInterner();
@@ -35,6 +38,7 @@ public record FileSchema(
   public static FileSchema summarizeFooter(ParquetFooter footer) {
     BitSet nullMembers = new BitSet();
     BitSet exactMembers = new BitSet();
+    BitSet uncertainMembers = new BitSet();
     BitSet nullLeaves = new BitSet();
     List<ParquetField.Member> members = footer.schema().members();
     for (int index = 0; index < members.size(); index++) {
@@ -61,12 +65,15 @@ public record FileSchema(
         markEmptyMaps(members.get(index).field(), nullLeaves);
       }
       nullMembers.set(index, hasOnlyNulls);
+      uncertainMembers.set(
+          index, !hasOnlyNulls && NullColumnProbe.isUncertain(members.get(index).field(), footer));
     }
     ParquetField.Struct root =
         new ParquetField.Struct(
             footer.schema().definitionLevel(), members.stream().map(MEMBERS::intern).toList());
     return SCHEMAS.intern(
-        new FileSchema(ROOTS.intern(root), nullMembers, exactMembers, nullLeaves, Set.of()));
+        new FileSchema(
+            ROOTS.intern(root), nullMembers, exactMembers, uncertainMembers, nullLeaves, Set.of()));
   }
 
   /** pyarrow counts an empty map among the NULLs of its keys, but not of all its value leaves. */
@@ -106,7 +113,16 @@ public record FileSchema(
     }
     BitSet unitedLeaves = (BitSet) nullLeaves.clone();
     fields.forEach(field -> markLeaves(field, unitedLeaves));
-    return SCHEMAS.intern(new FileSchema(root, united, exactMembers, unitedLeaves, fields));
+    return SCHEMAS.intern(
+        new FileSchema(root, united, exactMembers, uncertainMembers, unitedLeaves, fields));
+  }
+
+  /** Returns this schema with further columns that have a value that a double cannot hold. */
+  public FileSchema withExactMembers(BitSet memberIndexes) {
+    BitSet united = (BitSet) exactMembers.clone();
+    united.or(memberIndexes);
+    return SCHEMAS.intern(
+        new FileSchema(root, nullMembers, united, uncertainMembers, nullLeaves, nullFields));
   }
 
   /** Returns the folded form of each name that occurs in several spellings among {@code names}. */

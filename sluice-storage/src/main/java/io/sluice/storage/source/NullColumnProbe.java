@@ -10,14 +10,16 @@ import io.sluice.storage.parquet.ParquetField;
 import io.sluice.storage.parquet.ParquetFooter;
 import io.sluice.storage.store.MemoryBudget;
 import io.sluice.storage.store.StoredObject;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Reads columns to find out whether they have only NULLs. A footer cannot tell that of a list, a
- * struct or a column without statistics.
+ * struct or a column without statistics. Nor can it tell whether a double holds the last one.
  */
 public final class NullColumnProbe implements MemoryBudget {
   /** A chunk of NULLs has page headers, and levels that take less than a byte each. */
@@ -46,6 +48,61 @@ public final class NullColumnProbe implements MemoryBudget {
   }
 
   /**
+   * Returns the indexes of the columns among {@code foldedNames} that lack bounds and have a value
+   * that a double cannot hold. Blocks.
+   */
+  public static BitSet findExactMembers(
+      StoredObject object, Set<String> foldedNames, FooterCache footers) {
+    ParquetFooter footer = footers.getFooter(object);
+    List<ParquetField.Member> members = footer.schema().members();
+    BitSet exactMembers = new BitSet();
+    for (int index = 0; index < members.size(); index++) {
+      if (foldedNames.contains(FileSchema.foldName(members.get(index).name()))
+          && members.get(index).field() instanceof ParquetField.Primitive leaf
+          && mayExceedDouble(leaf, footer)) {
+        int memberIndex = index;
+        DataType type = leaf.getDataType();
+        tryRead(
+            object,
+            footer,
+            new FieldProjection.Scalar(type, leaf, null),
+            footers,
+            (batch, _, _) -> {
+              for (int row = 0;
+                  row < batch.getRowCount() && !exactMembers.get(memberIndex);
+                  row++) {
+                exactMembers.set(
+                    memberIndex, !TypeWidening.fitsDouble(batch.getColumn(0).getValue(row), type));
+              }
+            });
+      }
+    }
+    return exactMembers;
+  }
+
+  /** Returns whether only a read can tell which other types the column {@code field} fits. */
+  static boolean isUncertain(ParquetField field, ParquetFooter footer) {
+    return (field instanceof ParquetField.Primitive scalar && mayExceedDouble(scalar, footer))
+        || field.listLeaves().stream()
+            .anyMatch(leaf ->
+                streamChunks(leaf, footer).anyMatch(chunk -> chunk.nullCount() < 0)
+                    && mayLackValues(leaf, footer));
+  }
+
+  private static boolean mayExceedDouble(ParquetField.Primitive leaf, ParquetFooter footer) {
+    return TypeWidening.mayExceedDouble(leaf.getDataType())
+        && streamChunks(leaf, footer)
+            .anyMatch(chunk ->
+                chunk.nullCount() != chunk.valueCount()
+                    && (chunk.min().isNull() || chunk.max().isNull()));
+  }
+
+  private static Stream<ColumnChunk> streamChunks(
+      ParquetField.Primitive leaf, ParquetFooter footer) {
+    return footer.rowGroups().stream().map(rowGroup -> rowGroup.chunks()[leaf.leafIndex()]);
+  }
+
+  /**
    * Returns whether {@code field} has only NULLs, as the elements of empty lists and maps have.
    * Returns false if it is unreadable. Blocks.
    */
@@ -53,7 +110,7 @@ public final class NullColumnProbe implements MemoryBudget {
       ParquetField field, StoredObject object, ParquetFooter footer, FooterCache footers) {
     return field.definitionLevel() > 0
         && mayLackValues(field, footer)
-        && tryRead(object, footer, projectPath(footer.schema(), field), footers);
+        && tryRead(object, footer, projectPath(footer.schema(), field), footers, (_, _, _) -> {});
   }
 
   private static void collectNullFields(
@@ -114,15 +171,16 @@ public final class NullColumnProbe implements MemoryBudget {
   }
 
   private static boolean tryRead(
-      StoredObject object, ParquetFooter footer, FieldProjection projection, FooterCache footers) {
+      StoredObject object,
+      ParquetFooter footer,
+      FieldProjection projection,
+      FooterCache footers,
+      BatchReader.BatchConsumer consumer) {
     NullColumnProbe budget = new NullColumnProbe(footers);
     try {
       new BatchReader(footers.getStore(), budget)
           .readBatches(
-              object,
-              footer.rowGroups(),
-              List.of(new ColumnBinding.Stored(projection)),
-              (_, _, _) -> {});
+              object, footer.rowGroups(), List.of(new ColumnBinding.Stored(projection)), consumer);
       return true;
     } catch (QueryException failure) {
       if (failure.getSqlState() != SqlState.DATATYPE_MISMATCH

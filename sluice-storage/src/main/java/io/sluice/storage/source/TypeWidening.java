@@ -63,6 +63,12 @@ public final class TypeWidening {
             && type.precision() > countIntegerDigits(DataType.BIGINT));
   }
 
+  /** Returns whether {@link #fitsDouble} is false for some value of {@code type}. */
+  static boolean mayExceedDouble(DataType type) {
+    return type.kind() == TypeKind.BIGINT
+        || (type.kind() == TypeKind.DECIMAL && type.precision() > EXACT_DOUBLE_DIGITS);
+  }
+
   /** Returns false for an integer or decimal that a double cannot tell from its neighbors. */
   static boolean fitsDouble(Value value, DataType type) {
     if (value.isNull()) {

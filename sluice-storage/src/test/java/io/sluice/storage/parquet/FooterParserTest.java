@@ -18,6 +18,7 @@ import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.Statistics;
 import org.apache.parquet.format.Util;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -41,6 +42,101 @@ class FooterParserTest extends CatalogFixture {
   void ignoresNullCountThatContradictsBounds() throws Exception {
     writeFile("FROM range(10) t(id)", footer -> getStatistics(footer).setNull_count(10));
     assertThat(refreshAndScan(openCatalog(), "id", "id=5")).containsExactly("5");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"'b'", "NULL"})
+  void readsTenantThatStatisticsDeclareConstant(String otherTenant) throws Exception {
+    writeFile(
+        "SELECT if(id = 1, 'a', %s) AS tenant_id, id FROM range(100000) t(id)"
+            .formatted(otherTenant),
+        footer -> getStatistics(footer).setMax_value(new byte[] {'a'}).setNull_count(0));
+    assertThat(refreshAndScan(openCatalog(), "id", "tenant_id=a")).hasSize(1).contains("1");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          parquet-cpp-arrow version 10.0.1       | TEXT           | false | false
+          parquet-cpp-arrow version 6.0.2        | TEXT           | false | false
+          parquet-cpp-arrow version 10.0.1       | BIGINT         | true  | false
+          parquet-cpp-arrow version 11.0.0       | TEXT           | true  | true
+          parquet-cpp-arrow version 25.0.0       | DECIMAL(30, 0) | true  | true
+          parquet-cpp version 1.5.1-SNAPSHOT     | DECIMAL(30, 0) | false | false
+          parquet-mr version 1.8.2 (build 1)     | UBIGINT        | false | false
+          parquet-mr version 1.13.1 (build 1)    | UBIGINT        | true  | true
+          Polars                                 | DECIMAL(30, 0) | false | false
+          Polars                                 | UINTEGER       | false | false
+          Polars                                 | BLOB           | false | false
+          Polars                                 | TEXT           | true  | false
+          DuckDB                                 | BIGINT         | true  | false
+          DuckDB version v1.5.1 (build 1)        | TEXT           | true  | true
+          fastparquet-python version 2025.12.0   | BIGINT         | true  | true
+                                                 | DECIMAL(30, 0) | false | false
+          """)
+  void usesOnlyReliableStatisticsOfWriter(
+      @Nullable String createdBy, String type, boolean hasBounds, boolean hasNullCount)
+      throws Exception {
+    ColumnChunk chunk =
+        parseFirstChunk(
+            writeFile(
+                "SELECT unnest(['1', '2', NULL])::%s AS item".formatted(type),
+                footer -> footer.setCreated_by(createdBy)));
+    assertThat(List.of(chunk.min().isNull(), chunk.max().isNull())).containsOnly(!hasBounds);
+    assertThat(chunk.nullCount()).isEqualTo(hasNullCount ? 1 : -1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Polars", "DuckDB"})
+  void ignoresUnreliableNullCountWithoutBounds(String createdBy) throws Exception {
+    writeFile(
+        "SELECT unnest(['a', NULL]) AS item",
+        footer -> {
+          getStatistics(footer.setCreated_by(createdBy)).clear();
+          getStatistics(footer).setNull_count(2);
+        });
+    assertThat(refreshAndScan(openCatalog(), "item", "item=a")).containsExactly("a");
+  }
+
+  @Test
+  void ignoresNullCountThatContradictsUnusedBounds() throws Exception {
+    writeFile("SELECT 1.5::DOUBLE AS item", footer -> getStatistics(footer).setNull_count(1));
+    assertThat(refreshAndScan(openCatalog(), "item", "item=1.5")).containsExactly("1.5");
+  }
+
+  @Test
+  void keepsTypeBesideNullsWithUnreliableCount() throws Exception {
+    writeFile("SELECT NULL::TIMESTAMP AS item", footer -> footer.setCreated_by("Polars"));
+    files.writeFile("t/b.parquet", "SELECT DATE '2024-03-01' AS item");
+    assertThat(refreshAndScan(openCatalog(), "item")).containsExactly("", "2024-03-01");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"BIGINT", "DECIMAL(30, 0)"})
+  void keepsExactTypeWithoutBoundsBesideDoubles(String type) throws Exception {
+    writeFile(
+        "SELECT unnest([2, 9007199254740993])::%s AS item".formatted(type),
+        footer -> getStatistics(footer).clear());
+    files.writeFile("t/b.parquet", "SELECT 1::DOUBLE AS item");
+    assertThat(refreshAndScan(openCatalog(), "item")).containsExactly("1", "2", "9007199254740993");
+  }
+
+  @Test
+  void readsLeastIntegerAsNegativeInfinity() throws Exception {
+    writeFile(
+        "SELECT (%d)::BIGINT AS time, (%d)::INTEGER AS day, time AS millis"
+            .formatted(Long.MIN_VALUE, Integer.MIN_VALUE),
+        footer -> {
+          footer.getSchema().get(1).setConverted_type(ConvertedType.TIMESTAMP_MICROS);
+          footer.getSchema().get(2).setConverted_type(ConvertedType.DATE);
+          footer.getSchema().get(3).setConverted_type(ConvertedType.TIMESTAMP_MILLIS);
+        });
+    for (String name : List.of("time", "day", "millis")) {
+      assertThat(refreshAndScan(openCatalog(), name, name + "=-infinity"))
+          .containsExactly("-infinity");
+    }
   }
 
   @Test
@@ -175,7 +271,16 @@ class FooterParserTest extends CatalogFixture {
     return footer.getRow_groups().getFirst().getColumns().getFirst().getMeta_data().getStatistics();
   }
 
-  private void writeFile(String query, Consumer<FileMetaData> editor) throws Exception {
+  private static ColumnChunk parseFirstChunk(FileMetaData footer) throws Exception {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    Util.writeFileMetaData(footer, output);
+    return FooterParser.parseFooter(output.toByteArray(), Long.MAX_VALUE)
+        .rowGroups()
+        .getFirst()
+        .chunks()[0];
+  }
+
+  private FileMetaData writeFile(String query, Consumer<FileMetaData> editor) throws Exception {
     Path path = files.writeFile("t/a.parquet", query);
     byte[] content = Files.readAllBytes(path);
     int trailerStart = content.length - 2 * Integer.BYTES;
@@ -191,5 +296,6 @@ class FooterParserTest extends CatalogFixture {
         .putInt(trailerStart, output.size() - footerStart);
     output.write(content, trailerStart, content.length - trailerStart);
     Files.write(path, output.toByteArray());
+    return footer;
   }
 }
