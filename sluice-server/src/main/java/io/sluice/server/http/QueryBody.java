@@ -37,6 +37,7 @@ record QueryBody(String sql, List<JsonNode> parameters, Map<String, String> sett
     if (root == null || !root.path("sql").isString()) {
       throw createBadRequest("request body must be an object whose \"sql\" is a string");
     }
+    checkSurrogates(root);
     List<JsonNode> parameters = new ArrayList<>();
     Map<String, String> settings = new HashMap<>();
     for (Map.Entry<String, JsonNode> field : root.properties()) {
@@ -58,6 +59,16 @@ record QueryBody(String sql, List<JsonNode> parameters, Map<String, String> sett
       throw createBadRequest("\"sql\" contains the character U+0000");
     }
     return new QueryBody(sql, parameters, settings);
+  }
+
+  /** The conversion to UTF-8 would replace an unpaired surrogate with a question mark. */
+  private static void checkSurrogates(JsonNode node) {
+    for (String text : node.isString() ? List.of(node.asString()) : node.propertyNames()) {
+      if (text.codePoints().anyMatch(value -> Character.getType(value) == Character.SURROGATE)) {
+        throw createBadRequest("request body has a Unicode surrogate that is not part of a pair");
+      }
+    }
+    node.forEach(QueryBody::checkSurrogates);
   }
 
   /** Returns the parameters' types as if they were literals: only numbers and booleans have one. */
@@ -97,8 +108,15 @@ record QueryBody(String sql, List<JsonNode> parameters, Map<String, String> sett
       return value.isString() ? value.asString() : value.toString();
     }
     StringJoiner array = new StringJoiner(",", "{", "}");
+    DataType elementType = type.getElementType();
+    boolean hasJsonElements =
+        elementType.equals(DataType.JSON) || elementType.equals(DataType.JSONB);
     for (JsonNode element : value) {
-      String text = formatParameter(element, type.getElementType());
+      if (element.isArray() && !hasJsonElements) {
+        array.add(formatParameter(element, elementType.element() == null ? type : elementType));
+        continue;
+      }
+      String text = formatParameter(element, elementType);
       array.add(
           text == null ? "NULL" : '"' + text.replace("\\", "\\\\").replace("\"", "\\\"") + '"');
     }
