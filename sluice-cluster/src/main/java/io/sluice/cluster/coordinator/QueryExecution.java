@@ -234,7 +234,7 @@ final class QueryExecution implements QueryHandle {
    * file. No row may have been delivered. The query keeps its tenant's slot.
    */
   void retryOnNewSnapshot(CachedQuery plan, QueryException error) {
-    if (!retryPolicy.tryChargeRefresh(context.runtime().clock().getNanos())) {
+    if (!retryPolicy.tryChargeRefresh()) {
       failQuery(error);
       return;
     }

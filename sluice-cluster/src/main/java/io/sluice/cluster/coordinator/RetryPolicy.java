@@ -40,12 +40,6 @@ final class RetryPolicy {
   /** After shorter waits, the timeout of a link's handshake bounds their sum well enough. */
   private static final long MIN_LINK_WAIT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-  /** Changed files cause retries for this long after the first one. */
-  private static final long MAX_REFRESH_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(30);
-
-  /** A query gets this many of those retries however long its attempts take. */
-  private static final int MIN_REFRESH_COUNT = 2;
-
   /** Each takes up to 5 s, and a query of a whole table may never get a snapshot. */
   private static final int MAX_UNCERTAIN_REFRESH_COUNT = 4;
 
@@ -61,7 +55,6 @@ final class RetryPolicy {
   private boolean hasRetriedDamage;
   private int memoryFailureCount;
   private int refreshCount;
-  private long firstRefreshNanos;
   private int attemptCount = 1;
 
   RetryPolicy(RetryBudget budget, long maxMemoryBytes) {
@@ -144,13 +137,9 @@ final class RetryPolicy {
   }
 
   /** Records that a file has changed, and returns whether to retry on a new snapshot. */
-  boolean tryChargeRefresh(long nowNanos) {
-    if (++refreshCount == 1) {
-      firstRefreshNanos = nowNanos;
-    }
-    return (refreshCount <= MIN_REFRESH_COUNT
-            || nowNanos - firstRefreshNanos < MAX_REFRESH_PERIOD_NANOS)
-        && tryChargeAttempt();
+  boolean tryChargeRefresh() {
+    refreshCount++;
+    return tryChargeAttempt();
   }
 
   /**

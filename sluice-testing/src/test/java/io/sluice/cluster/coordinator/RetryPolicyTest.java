@@ -3,19 +3,15 @@ package io.sluice.cluster.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.cluster.config.QueryLimits;
-import java.util.concurrent.TimeUnit;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.api.Test;
 
 class RetryPolicyTest {
-  @ParameterizedTest
-  @CsvSource({"0, 13", "2, 13", "7, 6", "27, 3", "3600, 3"})
-  void boundsTheTimeOfRetriesAfterChangedFiles(long attemptSeconds, int expectedAttemptCount) {
+  @Test
+  void allowsTwelveRetriesAfterChangedFiles() {
     RetryPolicy policy = new RetryPolicy(new RetryBudget(), QueryLimits.NO_LIMIT);
-    int attemptCount = 1;
-    while (policy.tryChargeRefresh(TimeUnit.SECONDS.toNanos(attemptCount * attemptSeconds))) {
-      attemptCount++;
+    for (int retryCount = 0; retryCount < 12; retryCount++) {
+      assertThat(policy.tryChargeRefresh()).isTrue();
     }
-    assertThat(attemptCount).isEqualTo(expectedAttemptCount);
+    assertThat(policy.tryChargeRefresh()).isFalse();
   }
 }
