@@ -4,6 +4,7 @@ CONTROL=1 deletes both files.
 """
 
 import contextlib
+import time
 from pathlib import Path
 
 import pyarrow as pa
@@ -39,6 +40,11 @@ def find_violations() -> list[str]:
                 raise RuntimeError("the column was not written to the disk tier within 60 s")
             for name in ["deleted", "kept"] if IS_CONTROL else ["deleted"]:
                 (data / "events" / f"{name}.parquet").unlink()
+            # Queries keep the remaining rows, and so their dictionary, in use until the coordinator has released the file.
+            deadline = time.monotonic() + (0 if IS_CONTROL else 20)
+            while time.monotonic() < deadline:
+                is_stored()
+                time.sleep(0.1)
             if wait_until(lambda: count_stored_values(cluster.state_directory) == 0, DELETION_TIMEOUT_SECONDS):
                 return []
             return [f"deleted values on disk: expected=0 actual={count_stored_values(cluster.state_directory)}"]
