@@ -157,6 +157,7 @@ public final class ParquetFile implements AutoCloseable {
     if (failure instanceof QueryException exception) {
       return exception.getSqlState() == SqlState.FEATURE_NOT_SUPPORTED
               || exception.getSqlState() == SqlState.NUMERIC_VALUE_OUT_OF_RANGE
+              || exception.getSqlState() == SqlState.DATATYPE_MISMATCH
           ? new QueryException(
               exception.getSqlState(),
               "%s, in file \"%s\"".formatted(exception.getMessage(), object.location()))

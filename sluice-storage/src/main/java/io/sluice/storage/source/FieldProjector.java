@@ -129,9 +129,11 @@ record FieldProjector(BitSet nullLeaves, Predicate<ParquetField> hasOnlyNulls) {
         : null;
   }
 
+  /** Tests each leaf, because the catalog adds to {@code nullLeaves} those that it has read. */
   private boolean lacksValues(ParquetField field) {
     return field.listLeaves().stream()
-            .allMatch(leaf -> leaf.isNullType() || nullLeaves.get(leaf.leafIndex()))
+            .allMatch(leaf ->
+                leaf.isNullType() || nullLeaves.get(leaf.leafIndex()) || hasOnlyNulls.test(leaf))
         || hasOnlyNulls.test(field);
   }
 

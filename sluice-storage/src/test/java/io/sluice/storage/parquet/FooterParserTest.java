@@ -123,6 +123,15 @@ class FooterParserTest extends CatalogFixture {
     assertThat(refreshAndScan(openCatalog(), "item")).containsExactly("1", "2", "9007199254740993");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"[1]", "[[1]]", "MAP {'key': 1}"})
+  void refusesStructsOfNullsWithoutStatisticsAsOtherElements(String otherValue) throws Exception {
+    writeFile("SELECT [{'name': NULL::TEXT}] AS items", footer -> getStatistics(footer).clear());
+    files.writeFile("t/b.parquet", "SELECT %s AS items FROM range(2)".formatted(otherValue));
+    assertFailure(
+        () -> refreshAndScan(openCatalog(), "items"), SqlState.DATATYPE_MISMATCH, "a.parquet");
+  }
+
   @Test
   void readsLeastIntegerAsNegativeInfinity() throws Exception {
     writeFile(
