@@ -69,6 +69,16 @@ A request's time includes its wait for one of the 16 clients, so a few slow quer
 **The last run is the worst, and its cause is open.** Light queries were charged 29 ms of CPU time on average, against 17 and 19 ms in the two before, and the machine's load average was about 55. That suggests slower cores,
 but the run was not repeated, so a regression from those changes is not excluded. The 53200 and the [logged error](bug-timer-fails-at-shutdown.md) are fixed. The late cancellation did not recur: the longest took 0.24 s.
 
+Commit 1e7ba8de contains both changes. It ran the same workload and seed on cores that nothing else used, once each.
+
+| Cores | Faults | Light p50 | Light p99 | Longest time without progress | Violations |
+|---|---|---|---|---|---|
+| 8 | 205 | 5.6 ms | 1.5 s | 23.1 s | One [XX001](bug-second-damaged-spill-fails-query.md) |
+| 4 | 40 | 26 ms | 3.1 s | 13.5 s | None |
+
+Neither had a hang, a light query with 58P01, a wrong result or a leak. The first kept 4.6 cores busy on average, and its resources were flat.
+So the two changes do not cause hangs by themselves. Slower or shared cores remain the likely cause, but the failing run has no profile, and no test shows its hangs.
+
 ## Leads
 
 | Lead | Result |
