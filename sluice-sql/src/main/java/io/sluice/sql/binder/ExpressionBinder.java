@@ -112,6 +112,7 @@ final class ExpressionBinder {
     try {
       Expression expression = bindNode(node);
       block.grouping().getKeyMatcher().recordSyntax(node, expression);
+      types.getPrecisions().recordNode(node, expression);
       return expression;
     } catch (QueryException e) {
       throw e.withPosition(node.position());

@@ -81,8 +81,8 @@ final class SelectList {
     for (int index = 0; index < columns.size(); index++) {
       ColumnReference column = columns.get(index);
       if (column.type().isDecimal()
-          && nodes.get(index) instanceof ExpressionNode.Cast cast
-          && cast.type().modifiers().isEmpty() == precisions.hasPrecision(column)) {
+          && precisions.hasNodePrecision(nodes.get(index), column)
+              != precisions.hasPrecision(column)) {
         ColumnReference copy = context.allocateColumn(column.type());
         block.builder().assignColumn(copy, column);
         if (!precisions.hasPrecision(column)) {
