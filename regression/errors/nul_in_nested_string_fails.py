@@ -19,6 +19,9 @@ CASES = [
     ("2", "SELECT length((properties['x']).name) FROM events", 3),
     ("2", "SELECT length(labels[name]) FROM events", 3),
     ("2", "SELECT count(labels['a']) FROM events", 0),
+    ("2", "SELECT rank() OVER (ORDER BY properties['x'], items, labels) FROM events", 1),
+    ("2", """SELECT n FROM (SELECT 2 AS n, properties['x'] AS item FROM events
+        UNION ALL SELECT 1, '{"name": "a", "tags": ["a"]}'::json) t ORDER BY item DESC""", 2),
     ("1", "SELECT (properties['x']).name FROM events", "a"),
     ("1", "SELECT labels['a'] FROM events", "a"),
     ("1", """SELECT ('{"' || name || '": "\\u0000"}')::json ->> 'a' FROM events""", "22P05"),

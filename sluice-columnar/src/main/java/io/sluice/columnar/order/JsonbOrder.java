@@ -111,7 +111,7 @@ public final class JsonbOrder {
         return new Node(data, start + 1, end - 1);
       }
       byte[] bytes =
-          ((String) JsonTree.parseJson(data, start, end - start)).getBytes(StandardCharsets.UTF_8);
+          JsonTree.parseStoredString(data, start, end - start).getBytes(StandardCharsets.UTF_8);
       return new Node(bytes, 0, bytes.length);
     }
 

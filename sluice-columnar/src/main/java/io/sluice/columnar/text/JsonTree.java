@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -138,7 +139,13 @@ public final class JsonTree {
 
   /** Parses one JSON value, or throws 22P02. */
   public static Object parseJson(byte[] data, int offset, int length) {
-    return parseDocument(data, offset, length, JsonTree::readNode);
+    return parseDocument(data, offset, length, parser -> readNode(parser, JsonTree::checkString));
+  }
+
+  /** Parses one JSON value whose strings may contain U+0000, or throws 22P02. */
+  public static Object parseStoredJson(byte[] data, int offset, int length) {
+    return parseDocument(
+        data, offset, length, parser -> readNode(parser, JsonTree::checkSurrogates));
   }
 
   /** Decodes a JSON string that may contain U+0000, as the strings of a struct or a map may. */
@@ -163,24 +170,24 @@ public final class JsonTree {
     }
   }
 
-  private static Object readNode(JsonParser parser) {
+  private static Object readNode(JsonParser parser, UnaryOperator<String> validator) {
     return switch (parser.currentToken()) {
       case START_OBJECT -> {
         Map<String, Object> members = createObject();
         for (String key = parser.nextName(); key != null; key = parser.nextName()) {
           parser.nextToken();
-          members.put(checkString(key), readNode(parser));
+          members.put(validator.apply(key), readNode(parser, validator));
         }
         yield members;
       }
       case START_ARRAY -> {
         List<Object> elements = new ArrayList<>();
         while (parser.nextToken() != JsonToken.END_ARRAY) {
-          elements.add(readNode(parser));
+          elements.add(readNode(parser, validator));
         }
         yield elements;
       }
-      case VALUE_STRING -> checkString(parser.getString());
+      case VALUE_STRING -> validator.apply(parser.getString());
       case VALUE_TRUE, VALUE_FALSE -> parser.getBooleanValue();
       case VALUE_NULL -> NULL;
       default -> {

@@ -28,6 +28,9 @@ public final class JsonFunctions {
   /** The keys of an object, as an array. */
   public static final String KEY_ARRAY = "json.keys";
 
+  /** The cast of json or json[] to jsonb, which also accepts U+0000, as a struct may contain it. */
+  public static final String SORT_KEY = "json.sort_key";
+
   /** Scanning an object for each of more keys costs more than parsing it. */
   private static final int MAX_SCANNED_KEY_COUNT = 8;
 
@@ -62,6 +65,10 @@ public final class JsonFunctions {
         TEXT_PREFIX + "@>(text, jsonb) bool",
         row -> row.returnBoolean(JsonContainment.containsArgument(row, 0, 1)));
     registry.addRowFunction(KEY_ARRAY + "(json) text[]", JsonFunctions::collectKeys);
+    registry.addRowFunction(SORT_KEY + "(json) jsonb", JsonFunctions::computeSortKey);
+    registry.addRowFunction(
+        SORT_KEY + "(json[]) jsonb[]",
+        row -> row.returnElementResults(new RowKernel(JsonFunctions::computeSortKey)));
     registry.addRowFunction(TEXT_PREFIX + "?(text, text) bool", JsonFunctions::testKey);
     registry.addRowFunction(
         "?|; jsonb_exists_any(jsonb, text[]) bool", row -> testKeys(row, false));
@@ -104,6 +111,20 @@ public final class JsonFunctions {
     } else {
       row.returnArgument(0);
     }
+  }
+
+  private static void computeSortKey(Row row) {
+    byte[] data = row.getData(0);
+    int start = row.getStart(0);
+    int end = row.getEnd(0);
+    if (JsonbWriter.canWrite(data, start, end)) {
+      JsonbWriter.appendDocument(data, start, end, row.startBuffer());
+      row.returnBuffer();
+      return;
+    }
+    new JsonScanner().validateDocument(data, start, end);
+    row.chargeJsonParsing(data, start, end);
+    returnTree(row, JsonTree.parseStoredJson(data, start, end - start));
   }
 
   public static Object getTree(Row row, int index) {

@@ -212,13 +212,18 @@ public final class Row {
 
   /** Parses {@code data[start, end)} as {@link JsonTree#parseJson} does. */
   public Object parseJson(byte[] data, int start, int end) {
+    chargeJsonParsing(data, start, end);
+    return JsonTree.parseJson(data, start, end - start);
+  }
+
+  /** Charges the work and reserves the memory to parse {@code data[start, end)} into a tree. */
+  public void chargeJsonParsing(byte[] data, int start, int end) {
     if (end - start > LARGE_VALUE_BYTES) {
       long nodeCount = JsonTree.countNodes(data, start, end);
       call.chargeWork(STEPS_PER_JSON_NODE * nodeCount);
       reserveObjects(BYTES_PER_JSON_NODE * nodeCount + 6L * (end - start));
     }
     call.chargeWork((end - start) / 2);
-    return JsonTree.parseJson(data, start, end - start);
   }
 
   /** Reserves {@code byteCount} bytes for objects that the current row is about to allocate. */

@@ -2,6 +2,7 @@ package io.sluice.sql.optimizer;
 
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.TypeKind;
+import io.sluice.function.json.JsonFunctions;
 import io.sluice.plan.AggregateCall;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.ColumnReference;
@@ -69,8 +70,12 @@ final class JsonOrdering {
       return column;
     }
     ColumnReference key = allocator.allocateColumn(column.type().withScalarType(DataType.JSONB));
+    // A function signature cannot name an array of several dimensions.
+    boolean isMultidimensional =
+        column.type().element() instanceof DataType element && element.kind() == TypeKind.ARRAY;
+    String functionName = isMultidimensional ? FunctionNames.CAST : JsonFunctions.SORT_KEY;
     conversions.add(
-        new Assignment<>(key, Expressions.createCall(FunctionNames.CAST, key.type(), column)));
+        new Assignment<>(key, Expressions.createCall(functionName, key.type(), column)));
     return key;
   }
 }
