@@ -17,13 +17,28 @@ ROW_COUNT = 3_000_000
 SQL = "SELECT count(n) FROM (SELECT lag(id) OVER (PARTITION BY id % 64 ORDER BY md5(id::text)) AS n FROM events) t"
 
 
-def damage_spill_files(pid: int) -> None:
-    for descriptor in Path(f"/proc/{pid}/fd").iterdir():
-        with contextlib.suppress(OSError):
-            if "/spill/" in str(descriptor.readlink()) and (byte_count := descriptor.stat().st_size) > 100:
-                with descriptor.open("r+b") as file:
-                    file.seek(byte_count // 2)
-                    file.write(b"damage")
+def damage_spill_files(cluster: Cluster, pid: int, attempt_number: int) -> bool:
+    """Returns False, and damages nothing, once an attempt after `attempt_number` has started."""
+    with contextlib.ExitStack() as stack:
+        files = []
+        for descriptor in Path(f"/proc/{pid}/fd").iterdir():
+            with contextlib.suppress(OSError):
+                if is_spill_file(descriptor):
+                    files.append(stack.enter_context(descriptor.open("r+b", buffering=0)))
+        # The files are opened before this check, so none belongs to a later attempt.
+        if get_attempt_count(cluster) > attempt_number:
+            return False
+        for file in files:
+            # The worker may have reused its descriptor for another file.
+            descriptor = Path(f"/proc/self/fd/{file.fileno()}")
+            if is_spill_file(descriptor) and (byte_count := descriptor.stat().st_size) > 100:
+                file.seek(byte_count // 2)
+                file.write(b"damage")
+        return True
+
+
+def is_spill_file(descriptor: Path) -> bool:
+    return "/spill/" in str(descriptor.readlink())
 
 
 def get_attempt_count(cluster: Cluster) -> int:
@@ -39,8 +54,7 @@ def find_violations() -> list[str]:
             workers = cluster.list_nodes("worker")[:1 if IS_CONTROL else 2]
             query = executor.submit(cluster.run_query, SQL)
             for attempt_number, worker in enumerate(workers, 1):
-                while not query.done() and get_attempt_count(cluster) <= attempt_number:
-                    damage_spill_files(worker["pid"])
+                while not query.done() and damage_spill_files(cluster, worker["pid"], attempt_number):
                     time.sleep(0.02)
             try:
                 rows = query.result()

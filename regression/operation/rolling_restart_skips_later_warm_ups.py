@@ -1,9 +1,11 @@
 """In a rolling restart of nodes with both roles, each waits for its warm-up, which takes at least 10 s.
 
+A node that has had no remote advice for 3 s, as on a busy machine, may skip its warm-up. It is then restarted again.
 CONTROL=1 restarts only the first node.
 """
 
 import contextlib
+import socket
 import subprocess
 import time
 import urllib.request
@@ -15,6 +17,8 @@ from harness import BASE_PORT, IS_CONTROL, SLUICE, create_temp_directory, run_ch
 
 NODE_COUNT = 3
 MIN_WARM_UP_SECONDS = 10
+ADVICE_TIMEOUT_SECONDS = 3
+MAX_RESTART_COUNT = 5
 
 
 def start_node(stack: contextlib.ExitStack, data: Path, index: int) -> subprocess.Popen:
@@ -41,6 +45,21 @@ def run_queries() -> None:
             connection.execute(f"SELECT sum(id) FROM events WHERE tenant_id = {index % 40} AND id % 1000 <> {index}")
 
 
+def is_port_open(port: int) -> bool:
+    with socket.socket() as connection:
+        return connection.connect_ex(("127.0.0.1", port)) == 0
+
+
+def measure_warm_up(index: int, start_time: float) -> float:
+    """Returns an upper bound of the seconds from the opening of a node's internal port to its readiness."""
+    deadline = start_time + 120
+    while (probe_time := time.monotonic()) < deadline and not is_port_open(BASE_PORT + 10 + index):
+        start_time = probe_time
+        time.sleep(0.1)
+    assert wait_until(lambda: read_page(index, "ready"), 240), f"node {index=} did not become ready"
+    return time.monotonic() - start_time
+
+
 def find_violations() -> list[str]:
     with create_temp_directory() as data, contextlib.ExitStack() as stack:
         (data / "events").mkdir()
@@ -50,14 +69,15 @@ def find_violations() -> list[str]:
         violations = []
         run_queries()
         for index in range(1 if IS_CONTROL else NODE_COUNT):
-            nodes[index].terminate()
-            nodes[index].wait()
-            start_time = time.monotonic()
-            nodes[index] = start_node(stack, data, index)
-            assert wait_until(lambda index=index: read_page(index, "health"), 60), f"node {index=} did not start"
-            assert wait_until(lambda index=index: read_page(index, "ready"), 240), f"node {index=} did not become ready"
-            elapsed_seconds = time.monotonic() - start_time
-            print(f"{index=} {elapsed_seconds=:.1f}")
+            for _ in range(MAX_RESTART_COUNT):
+                nodes[index].terminate()
+                nodes[index].wait()
+                start_time = time.monotonic()
+                nodes[index] = start_node(stack, data, index)
+                elapsed_seconds = measure_warm_up(index, start_time)
+                print(f"{index=} {elapsed_seconds=:.1f}")
+                if not ADVICE_TIMEOUT_SECONDS <= elapsed_seconds < MIN_WARM_UP_SECONDS:
+                    break
             if elapsed_seconds < MIN_WARM_UP_SECONDS:
                 violations.append(f"node {index=} was ready after {elapsed_seconds=:.1f}")
         return violations

@@ -173,13 +173,16 @@ public final class ClusterNode implements AutoCloseable {
     return transport.getLocalAddress();
   }
 
-  /** Stops taking new work, and blocks until the node is idle or {@code timeout} has passed. */
-  public void drainNode(Duration timeout, BooleanSupplier areClientsIdle)
+  /**
+   * Stops taking new work, and blocks until the node is idle, {@code timeout} has passed or {@code
+   * isAborted} returns true.
+   */
+  public void drainNode(Duration timeout, BooleanSupplier areClientsIdle, BooleanSupplier isAborted)
       throws InterruptedException {
     node.startDraining();
     long startNanos = System.nanoTime();
     boolean wasIdle = false;
-    while (System.nanoTime() - startNanos < timeout.toNanos()) {
+    while (System.nanoTime() - startNanos < timeout.toNanos() && !isAborted.getAsBoolean()) {
       Thread.sleep(DRAIN_QUIET_PERIOD);
       boolean isIdle = node.isIdle() && areClientsIdle.getAsBoolean();
       if (isIdle && wasIdle) {

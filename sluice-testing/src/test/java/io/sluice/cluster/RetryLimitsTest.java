@@ -144,6 +144,26 @@ class RetryLimitsTest {
     assertThat(query.getHandle().takeSnapshot().attemptCount()).isEqualTo(2);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void retriesOnceForEachWorkerWithDamagedSpillFiles(int workerCount) {
+    SimulatedCluster cluster =
+        new SimulatedCluster(1).setResources(16 << 20, 1, 64 << 10).startNodes(1, workerCount);
+    cluster.getProcess("w0").host().getDisk().setCorrupting(true);
+    cluster.getProcess("w1").host().getDisk().setCorrupting(true);
+    RecordedQuery query = cluster.startQuery(SPILLING_SQL, workerCount);
+
+    cluster.runUntil(query::hasEnded);
+
+    assertThat(query.getHandle().takeSnapshot().attemptCount()).isEqualTo(3);
+    if (workerCount == 2) {
+      assertThat(query.getError()).hasMessageContaining("expected_checksum");
+    } else {
+      assertThat(query.getError()).isNull();
+      assertThat(query.getRows()).containsExactly("19992");
+    }
+  }
+
   @Test
   void startsNoQueuedAttemptOnAWorkerThatHasBegunToDrain() {
     SimulatedCluster cluster = new SimulatedCluster(1).startNodes(1, 2);

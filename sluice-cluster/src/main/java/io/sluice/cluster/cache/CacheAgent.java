@@ -12,13 +12,16 @@ import io.sluice.runtime.transport.Transport;
 import io.sluice.storage.cache.Preloader;
 import io.sluice.storage.cache.SegmentCache;
 import io.sluice.storage.cache.WarmUp;
+import io.sluice.storage.source.Manifest;
 import io.sluice.storage.source.ManifestCodec;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongPredicate;
@@ -28,7 +31,7 @@ public final class CacheAgent {
   /** The time in which all coordinators send their file parts to a worker that has joined them. */
   private static final Duration SWEEP_DELAY = Duration.ofSeconds(30);
 
-  /** The time in which a node with both roles gets the advice of the other coordinators. */
+  /** The time in which a starting worker gets the advice of all coordinators, after that of one. */
   private static final Duration REMOTE_ADVICE_TIMEOUT = Duration.ofSeconds(3);
 
   /** The advice of one coordinator, whose messages are handled one at a time. */
@@ -36,11 +39,24 @@ public final class CacheAgent {
     final ManifestCodec codec = new ManifestCodec();
     long nextSequence;
 
+    /** The hot columns of each advised manifest, by its key. Handlers of all streams read them. */
+    final Map<Long, HotColumnsMessage> hotColumns = new ConcurrentHashMap<>();
+
     /** Completes when the arrivals of all its advice so far are loaded. */
     CompletableFuture<Void> arrivals = CompletableFuture.allOf();
 
     AdviceStream(long nextSequence) {
       this.nextSequence = nextSequence;
+    }
+
+    void recordHotColumns(CacheAdvice advice) {
+      Arrays.stream(advice.removedKeys()).forEach(hotColumns::remove);
+      for (CacheAdvice.Target target : advice.targets()) {
+        for (Manifest manifest : target.manifests()) {
+          hotColumns.put(
+              manifest.key(), new HotColumnsMessage(manifest.table().getId(), target.columns()));
+        }
+      }
     }
   }
 
@@ -50,6 +66,9 @@ public final class CacheAgent {
   private final SegmentCache cache;
   private final ExtractService extracts;
   private final Map<NodeAddress, AdviceStream> streams = new ConcurrentHashMap<>();
+
+  /** The coordinators whose complete advice had no hot columns while this worker was loading. */
+  private final Set<NodeAddress> coordinatorsWithoutHotColumns = ConcurrentHashMap.newKeySet();
 
   /** By coordinator, the parts that the next sweep keeps. */
   @GuardedBy("this")
@@ -84,7 +103,9 @@ public final class CacheAgent {
     stream.nextSequence++;
     CacheAdvice advice = CacheAdvice.decode(message.content(), stream.codec);
     stream.arrivals = CompletableFuture.allOf(stream.arrivals, applyAdvice(advice));
+    stream.recordHotColumns(advice);
     if (message.isComplete()) {
+      forwardHotColumns();
       reportAdviceToWarmUp(coordinator, advice);
       scheduleSweep(coordinator, advice.partIds());
     } else if (advice.partIds().length > 0) {
@@ -97,16 +118,49 @@ public final class CacheAgent {
     }
   }
 
-  /** The node's own coordinator is as new as the worker, so only others know the hot columns. */
+  /**
+   * Reports to each coordinator the hot columns that only others have advised. A restarted
+   * coordinator would not learn them otherwise, because a warm cache has no misses.
+   */
+  private void forwardHotColumns() {
+    List<HotColumnsMessage> reports =
+        streams.values().stream()
+            .flatMap(stream -> stream.hotColumns.values().stream())
+            .distinct()
+            .toList();
+    streams.forEach((coordinator, stream) -> {
+      Set<HotColumnsMessage> advised = Set.copyOf(stream.hotColumns.values());
+      reports.stream()
+          .filter(report -> !advised.contains(report))
+          .forEach(report -> transport.send(coordinator, report));
+    });
+  }
+
+  /**
+   * A coordinator that has just started, such as the node's own, knows no hot columns. Advice
+   * without any therefore ends the warm-up only if all remote coordinators agree, or after a
+   * timeout.
+   */
   private void reportAdviceToWarmUp(NodeAddress coordinator, CacheAdvice advice) {
     WarmUp warmUp = cache.getWarmUp();
-    if (!coordinator.equals(transport.getLocalAddress())) {
-      warmUp.recordAdvice(!advice.targets().isEmpty());
-    } else if (runtime.coordinatorAddresses().get().stream().allMatch(coordinator::equals)) {
-      warmUp.recordAdvice(false);
-    } else {
-      timer.scheduleAction(REMOTE_ADVICE_TIMEOUT.toNanos(), () -> warmUp.recordAdvice(false));
+    if (!advice.targets().isEmpty()) {
+      warmUp.recordAdvice(true);
+    } else if (warmUp.isLoading()) {
+      coordinatorsWithoutHotColumns.add(coordinator);
+      // A coordinator's advertised address may differ from the configured one.
+      if (countRemoteAddresses(coordinatorsWithoutHotColumns)
+          >= countRemoteAddresses(runtime.coordinatorAddresses().get())) {
+        warmUp.recordAdvice(false);
+      } else {
+        timer.scheduleAction(REMOTE_ADVICE_TIMEOUT.toNanos(), () -> warmUp.recordAdvice(false));
+      }
     }
+  }
+
+  private long countRemoteAddresses(Collection<NodeAddress> addresses) {
+    return addresses.stream()
+        .filter(address -> !address.equals(transport.getLocalAddress()))
+        .count();
   }
 
   private synchronized void scheduleSweep(NodeAddress coordinator, long[] livePartIds) {

@@ -2,9 +2,11 @@ package io.sluice.cluster.coordinator;
 
 import io.sluice.cluster.membership.Member;
 import io.sluice.cluster.placement.Placement;
+import io.sluice.execution.spill.SpillFile;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.runtime.transport.TransportConfig;
+import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -46,6 +48,11 @@ final class RetryPolicy {
   private final RetryBudget budget;
   private final long maxMemoryBytes;
   private final WorkerLosses workerLosses = new WorkerLosses();
+
+  /** The workers that have reported an error of a spill file. Each permits one retry. */
+  private final Set<Member> spillErrorWorkers = new HashSet<>();
+
+  private int spillRetryCount;
   private Set<Member> avoidedWorkers = Set.of();
   private int failureCount;
   private long linkWaitNanos;
@@ -101,7 +108,11 @@ final class RetryPolicy {
   void recordWorkerError(Member worker, QueryException error) {
     if (error.getSqlState() == SqlState.IO_ERROR
         || error.getSqlState() == SqlState.DATA_CORRUPTED) {
-      avoidedWorkers = Set.of(worker);
+      if (SpillFile.isSpillError(error)) {
+        spillErrorWorkers.add(worker);
+      }
+      avoidedWorkers = new HashSet<>(spillErrorWorkers);
+      avoidedWorkers.add(worker);
     }
   }
 
@@ -176,6 +187,12 @@ final class RetryPolicy {
             : NO_RETRY;
       }
       case DATA_CORRUPTED, IO_ERROR -> {
+        if (SpillFile.isSpillError(error)) {
+          yield ++spillRetryCount <= spillErrorWorkers.size() && budget.tryTakeTokens(1)
+              ? 0
+              : NO_RETRY;
+        }
+        // A damaged file of a table fails on every worker.
         boolean isFirst = !hasRetriedDamage;
         hasRetriedDamage = true;
         yield isFirst && budget.tryTakeTokens(1) ? 0 : NO_RETRY;

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,6 +37,10 @@ public final class SpillFile implements AutoCloseable {
 
   /** A {@link SpillBlock} and its entry in the list of a run. */
   private static final int INDEX_BYTES_PER_BLOCK = 40;
+
+  private static final String CHECKSUM_ERROR_PREFIX = "spill block at position=";
+  private static final String READ_ERROR_PREFIX = "could not read a spill file: ";
+  private static final String WRITE_ERROR_PREFIX = "could not write to a spill file: ";
 
   private final SpillContext context;
   private final Waker writerWaker;
@@ -149,16 +154,30 @@ public final class SpillFile implements AutoCloseable {
     return writtenBytes >= position;
   }
 
+  /**
+   * Returns whether {@code error} is that of a spill file. Only the SQLSTATE and the message of an
+   * error reach other nodes, and errors of a table's files have the same SQLSTATEs.
+   */
+  public static boolean isSpillError(QueryException error) {
+    return Stream.of(CHECKSUM_ERROR_PREFIX, READ_ERROR_PREFIX, WRITE_ERROR_PREFIX)
+        .anyMatch(error.getMessage()::startsWith);
+  }
+
   /** Reads and verifies a written block. Blocks the thread. */
-  byte[] readBlock(SpillBlock block) throws IOException {
+  byte[] readBlock(SpillBlock block) {
     byte[] bytes = new byte[block.byteCount()];
-    Objects.requireNonNull(file).readBytes(block.position(), bytes);
+    try {
+      Objects.requireNonNull(file).readBytes(block.position(), bytes);
+    } catch (IOException exception) {
+      throw new QueryException(SqlState.IO_ERROR, READ_ERROR_PREFIX + exception, exception);
+    }
     int checksum = SpillBlock.computeChecksum(bytes);
     if (checksum != block.checksum()) {
       throw new QueryException(
           SqlState.DATA_CORRUPTED,
-          "spill block at position=%d has checksum=%08x, expected_checksum=%08x"
-              .formatted(block.position(), checksum, block.checksum()));
+          CHECKSUM_ERROR_PREFIX
+              + "%d has checksum=%08x, expected_checksum=%08x"
+                  .formatted(block.position(), checksum, block.checksum()));
     }
     return BlockCompressor.decompressBlock(bytes, block.encodedBytes());
   }
@@ -194,9 +213,7 @@ public final class SpillFile implements AutoCloseable {
     } catch (IOException exception) {
       writeFailure =
           new QueryException(
-              classifyWriteFailure(exception),
-              "could not write to a spill file: " + exception,
-              exception);
+              classifyWriteFailure(exception), WRITE_ERROR_PREFIX + exception, exception);
     } catch (Throwable exception) {
       writeFailure = QueryException.wrapFailure(exception);
     }

@@ -9,7 +9,6 @@ import io.sluice.runtime.memory.HeapRegions;
 import io.sluice.runtime.memory.MemoryAccount;
 import io.sluice.runtime.scheduler.WaitReason;
 import io.sluice.runtime.scheduler.Waker;
-import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -118,7 +117,7 @@ public final class SpillReader implements AutoCloseable {
     }
   }
 
-  private List<byte[]> readBlocks(List<SpillBlock> requestedBlocks) throws IOException {
+  private List<byte[]> readBlocks(List<SpillBlock> requestedBlocks) {
     List<byte[]> contents = new ArrayList<>(requestedBlocks.size());
     for (SpillBlock block : requestedBlocks) {
       contents.add(file.readBlock(block));

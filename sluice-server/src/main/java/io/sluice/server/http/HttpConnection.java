@@ -13,9 +13,9 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.Future;
-import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.server.net.ClientLimits;
+import io.sluice.server.net.CloseReasons;
 import io.sluice.server.net.ReservedBytes;
 import io.sluice.server.net.SocketWriter;
 import java.util.ArrayDeque;
@@ -101,9 +101,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     dropInput();
     requestMemory.releaseReservation();
     if (query != null) {
-      query.cancelQuery(
-          new QueryException(
-              SqlState.QUERY_CANCELED, "canceling statement because the client disconnected"));
+      query.cancelQuery(CloseReasons.getReason(channel));
     }
   }
 

@@ -27,8 +27,8 @@ public final class LocalCluster {
   private static final Duration START_TIMEOUT = Duration.ofMinutes(5);
   private static final Duration STOP_DRAIN_TIMEOUT = Duration.ofSeconds(5);
 
-  /** The time that a restarted node has to exit after its own drain timeout. */
-  private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(5);
+  /** The time that a node has to log its unfinished queries and exit after its drain. */
+  private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(10);
 
   private static final Duration KILL_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
@@ -96,7 +96,7 @@ public final class LocalCluster {
       // The cluster may have been stopped or started again while this command waited.
       NodeProcess node = findNode(nodeId);
       node.checkStartable();
-      stopNodes(List.of(node), node.getDefinition().findDrainTimeout().plus(EXIT_TIMEOUT));
+      stopNodes(List.of(node), node.getDefinition().findDrainTimeout());
       startNodes(List.of(node));
     }
   }
@@ -207,12 +207,22 @@ public final class LocalCluster {
       node.findProcess()
           .ifPresent(node.isPaused() ? ProcessHandle::destroyForcibly : ProcessHandle::destroy);
     }
-    if (!waitUntilExited(nodes, drainTimeout)) {
+    if (!waitUntilExited(nodes, drainTimeout) && !abortDrains(nodes)) {
       nodes.forEach(node -> node.findProcess().ifPresent(ProcessHandle::destroyForcibly));
       if (!waitUntilExited(nodes, KILL_TIMEOUT)) {
         throw new ConfigurationException(
             "a node still runs %d s after SIGKILL".formatted(KILL_TIMEOUT.toSeconds()));
       }
+    }
+  }
+
+  /** Makes the draining {@code nodes} close, and returns whether all have exited in time. */
+  private static boolean abortDrains(List<NodeProcess> nodes) throws InterruptedException {
+    nodes.forEach(node -> node.setDrainAborted(true));
+    try {
+      return waitUntilExited(nodes, EXIT_TIMEOUT);
+    } finally {
+      nodes.forEach(node -> node.setDrainAborted(false));
     }
   }
 

@@ -2,6 +2,7 @@ package io.sluice.server.launcher;
 
 import io.sluice.server.config.ConfigurationException;
 import io.sluice.server.config.OptionSources;
+import io.sluice.server.node.SluiceNode;
 import java.io.File;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -111,6 +112,20 @@ public final class NodeProcess {
     }
     Files.createDirectories(directory);
     writePid(readPid());
+  }
+
+  /** Creates or deletes the file that makes the node end its drain, if the directory permits it. */
+  void setDrainAborted(boolean isAborted) {
+    Path file = directory.resolve(SluiceNode.ABORT_DRAIN_FILE_NAME);
+    try {
+      if (isAborted) {
+        Files.createFile(file);
+      } else {
+        Files.deleteIfExists(file);
+      }
+    } catch (IOException _) {
+      // SIGKILL ends a node that keeps draining, and a starting node deletes the file.
+    }
   }
 
   /** Returns whether the process is stopped by a signal. */

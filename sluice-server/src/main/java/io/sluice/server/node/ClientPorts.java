@@ -16,6 +16,8 @@ import io.netty.handler.ssl.SslHandler;
 import io.sluice.cluster.api.NodeMonitor;
 import io.sluice.cluster.api.QueryService;
 import io.sluice.cluster.api.QueryStatistics;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
 import io.sluice.runtime.memory.MemoryPool;
 import io.sluice.runtime.transport.EventLoops;
 import io.sluice.server.config.ConfigurationException;
@@ -24,6 +26,7 @@ import io.sluice.server.http.HttpConnection;
 import io.sluice.server.http.HttpContext;
 import io.sluice.server.monitoring.QueryLog;
 import io.sluice.server.net.ClientLimits;
+import io.sluice.server.net.CloseReasons;
 import io.sluice.server.net.Deadlines;
 import io.sluice.server.postgres.PostgresConnection;
 import io.sluice.server.security.ClusterSecurity;
@@ -131,6 +134,10 @@ public final class ClientPorts implements AutoCloseable {
   /** Closes the ports and every client connection. */
   @Override
   public void close() {
+    QueryException reason =
+        new QueryException(
+            SqlState.ADMIN_SHUTDOWN, "canceling statement because the node is stopping");
+    channels.forEach(channel -> CloseReasons.setReason(channel, reason));
     channels.close().awaitUninterruptibly();
     metricsExecutor.shutdown();
     parsingExecutor.shutdown();

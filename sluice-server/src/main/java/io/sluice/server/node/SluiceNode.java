@@ -29,6 +29,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,6 +40,11 @@ public final class SluiceNode implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(SluiceNode.class);
 
   private static final String LOCK_FILE_NAME = "lock";
+
+  /** A file of this name in the state directory ends a drain before its timeout. */
+  public static final String ABORT_DRAIN_FILE_NAME = "abort-drain";
+
+  private static final int ABORT_POLL_INTERVAL_MILLIS = 100;
 
   private final NodeOptions options;
   private final ClusterNode cluster;
@@ -49,6 +57,7 @@ public final class SluiceNode implements AutoCloseable {
     this.options = options;
     this.resources = resources;
     resources.push(lockStateDirectory(options.stateDirectory));
+    Files.deleteIfExists(options.stateDirectory.resolve(ABORT_DRAIN_FILE_NAME));
     if (options.common.hasQueryLog && options.role.isCoordinator()) {
       LogConfigurator.openQueryLog(options.stateDirectory.resolve("queries.jsonl"));
       resources.push(LogConfigurator::closeQueryLog);
@@ -104,7 +113,7 @@ public final class SluiceNode implements AutoCloseable {
   public void drainAndClose() {
     LOGGER.info("node draining");
     try {
-      cluster.drainNode(options.common.drainTimeout, ports::isIdle);
+      cluster.drainNode(options.common.drainTimeout, ports::isIdle, watchAbortFile());
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     }
@@ -117,15 +126,33 @@ public final class SluiceNode implements AutoCloseable {
     closeResources(resources);
   }
 
+  /** Polls on another thread, so that a stalled disk cannot prolong the drain. */
+  private BooleanSupplier watchAbortFile() {
+    Path file = options.stateDirectory.resolve(ABORT_DRAIN_FILE_NAME);
+    AtomicBoolean fileExists = new AtomicBoolean();
+    var _ =
+        startScheduler("sluice-drain")
+            .scheduleWithFixedDelay(
+                () -> fileExists.set(Files.exists(file)),
+                0,
+                ABORT_POLL_INTERVAL_MILLIS,
+                TimeUnit.MILLISECONDS);
+    return fileExists::get;
+  }
+
+  private ScheduledExecutorService startScheduler(String threadName) {
+    ScheduledExecutorService scheduler =
+        Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name(threadName).daemon().factory());
+    resources.push(scheduler::shutdownNow);
+    return scheduler;
+  }
+
   private void watchTenantLimits(LimitOptions limits) {
     if (limits.tenantLimitsFile != null) {
-      ScheduledExecutorService executor =
-          Executors.newSingleThreadScheduledExecutor(
-              Thread.ofPlatform().name("sluice-limits").daemon().factory());
-      resources.push(executor::shutdownNow);
       FileReloader.loadAndWatch(
           limits.tenantLimitsFile,
-          executor,
+          startScheduler("sluice-limits"),
           () -> cluster.setTenantPolicy(limits.createTenantPolicy()));
     }
   }

@@ -157,6 +157,14 @@ final class NamedObjects {
     }
   }
 
+  /** Stops the unfinished queries of all portals. */
+  void cancelQueries(QueryException reason) {
+    if (unnamedPortal != null) {
+      unnamedPortal.cancelQuery(reason);
+    }
+    portals.values().forEach(entry -> entry.object().cancelQuery(reason));
+  }
+
   void closeAll() {
     closePortal("");
     closeNamedPortals();

@@ -6,6 +6,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
+import io.sluice.server.net.CloseReasons;
 import io.sluice.server.net.SocketWriter;
 import io.sluice.server.session.ServerContext;
 import java.util.concurrent.CompletableFuture;
@@ -136,6 +137,7 @@ public final class PostgresConnection extends ChannelInboundHandlerAdapter {
   /** Reports {@code error} as fatal and closes the connection. */
   void failConnection(QueryException error) {
     if (!socket.isClosing()) {
+      CloseReasons.setReason(channel, error);
       writer.writeError("FATAL", error);
       closeConnection();
     }

@@ -9,6 +9,7 @@ import io.sluice.cluster.api.StatementDescription;
 import io.sluice.columnar.DataType;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
+import io.sluice.server.net.CloseReasons;
 import io.sluice.server.net.ReservedBytes;
 import io.sluice.server.security.UserFile.Account;
 import io.sluice.server.session.ServerContext;
@@ -79,9 +80,11 @@ final class Session implements Backend {
   }
 
   void closeSession() {
+    QueryException reason = CloseReasons.getReason(connection.getChannel());
     if (runningPortal != null || pendingStep != null) {
-      cancelRunningWork("canceling statement because the client disconnected");
+      cancelRunningWork(reason);
     }
+    objects.cancelQueries(reason);
     objects.closeAll();
     objects.closeStatement("");
     transaction.closeTransaction();
@@ -240,18 +243,19 @@ final class Session implements Backend {
         .eventLoop()
         .execute(() -> {
           if (activityId == connection.getActivityId()) {
-            cancelRunningWork("canceling statement due to user request");
+            cancelRunningWork(
+                new QueryException(
+                    SqlState.QUERY_CANCELED, "canceling statement due to user request"));
           }
         });
   }
 
-  private void cancelRunningWork(String message) {
+  private void cancelRunningWork(QueryException reason) {
     Portal portal = runningPortal;
     if (portal != null) {
-      portal.cancelQuery(new QueryException(SqlState.QUERY_CANCELED, message));
+      portal.cancelQuery(reason);
       return;
     }
-    QueryException reason = new QueryException(SqlState.QUERY_CANCELED, message);
     if (pendingStep != null) {
       pendingStep.completeExceptionally(reason);
     }

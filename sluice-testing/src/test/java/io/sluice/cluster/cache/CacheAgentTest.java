@@ -6,6 +6,7 @@ import io.sluice.cluster.config.NodeRuntime;
 import io.sluice.cluster.config.ProcessUsage;
 import io.sluice.cluster.protocol.CacheAdvice;
 import io.sluice.cluster.protocol.CacheAdviceMessage;
+import io.sluice.cluster.protocol.HotColumnsMessage;
 import io.sluice.columnar.Column;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Value;
@@ -23,23 +24,34 @@ import io.sluice.storage.source.Manifest;
 import io.sluice.storage.source.ManifestCodec;
 import io.sluice.storage.source.TableDefinition;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CacheAgentTest {
   private static final NodeAddress WORKER = new NodeAddress("worker", 1);
   private static final Duration SWEEP_TIMEOUT = Duration.ofSeconds(40);
   private static final TableDefinition TABLE =
       new MemoryCatalog("tenant_id").defineTable(List.of(new Column("tenant_id", DataType.BIGINT)));
+  private static final BitSet HOT_COLUMNS = BitSet.valueOf(new long[] {1});
 
   private final Simulation simulation = new Simulation(1);
   private final Transport firstCoordinator =
       simulation.startNode(new NodeAddress("first", 1), 1).getTransport();
   private final Transport secondCoordinator =
       simulation.startNode(new NodeAddress("second", 1), 1).getTransport();
+  private final List<HotColumnsMessage> firstReports = new ArrayList<>();
+  private final List<HotColumnsMessage> secondReports = new ArrayList<>();
   private final SegmentCache cache;
 
   CacheAgentTest() {
+    firstCoordinator.registerHandler(
+        HotColumnsMessage.TYPE, (_, report) -> firstReports.add(report));
+    secondCoordinator.registerHandler(
+        HotColumnsMessage.TYPE, (_, report) -> secondReports.add(report));
     SimulatedNode host = simulation.startNode(WORKER, 1);
     MemoryPool pool = new MemoryPool(64 << 20);
     NodeRuntime runtime =
@@ -51,7 +63,7 @@ class CacheAgentTest {
             host,
             host,
             host,
-            List::of,
+            () -> List.of(firstCoordinator.getLocalAddress(), secondCoordinator.getLocalAddress()),
             () -> ProcessUsage.NONE,
             1);
     cache =
@@ -90,6 +102,51 @@ class CacheAgentTest {
     assertThat(cache.listPartIds()).containsExactlyInAnyOrder(liveId, laterId);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void forwardsHotColumnsToTheCoordinatorThatLacksThem(boolean firstHasHotColumns) {
+    sendTargets(firstCoordinator, firstHasHotColumns);
+    sendTargets(secondCoordinator, !firstHasHotColumns);
+
+    assertThat(firstHasHotColumns ? firstReports : secondReports).isEmpty();
+    assertThat(firstHasHotColumns ? secondReports : firstReports)
+        .containsExactly(new HotColumnsMessage(TABLE.getId(), HOT_COLUMNS));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void skipsTheWarmUpOnlyIfNoCoordinatorHasHotColumns(boolean secondHasHotColumns) {
+    cache.startWarmUp(() -> 0);
+    sendTargets(firstCoordinator, false);
+    assertThat(cache.getWarmUp().isReady()).isFalse();
+
+    sendTargets(secondCoordinator, secondHasHotColumns);
+
+    assertThat(cache.getWarmUp().isReady()).isEqualTo(!secondHasHotColumns);
+    simulation.runFor(Duration.ofSeconds(5));
+    assertThat(cache.getWarmUp().isReady()).isEqualTo(!secondHasHotColumns);
+  }
+
+  @Test
+  void waitsThreeSecondsForTheAdviceOfAnAbsentCoordinator() {
+    cache.startWarmUp(() -> 0);
+    sendTargets(firstCoordinator, false);
+
+    simulation.runFor(Duration.ofMillis(2500));
+
+    assertThat(cache.getWarmUp().isReady()).isTrue();
+  }
+
+  private void sendTargets(Transport coordinator, boolean hasHotColumns) {
+    FilePart part = MemoryCatalog.describeRows(TABLE, List.of(List.of(Value.fromLong(1))), 1);
+    Manifest manifest = Manifest.createManifest(1, TABLE, List.of(part), true);
+    List<CacheAdvice.Target> targets =
+        hasHotColumns
+            ? List.of(new CacheAdvice.Target(List.of(manifest), HOT_COLUMNS, false))
+            : List.of();
+    sendCompleteAdvice(coordinator, new CacheAdvice(null, new long[0], new long[0], targets));
+  }
+
   /** Gives a new part a file group, and returns its id. */
   private long addPart(int ordinal) {
     FilePart part = MemoryCatalog.describeRows(TABLE, List.of(List.of(Value.fromLong(1))), ordinal);
@@ -101,7 +158,11 @@ class CacheAgentTest {
   }
 
   private void sendLivePart(Transport coordinator, long partId) {
-    CacheAdvice advice = new CacheAdvice(null, new long[] {partId}, new long[0], List.of());
+    sendCompleteAdvice(
+        coordinator, new CacheAdvice(null, new long[] {partId}, new long[0], List.of()));
+  }
+
+  private void sendCompleteAdvice(Transport coordinator, CacheAdvice advice) {
     coordinator.send(WORKER, new CacheAdviceMessage(0, true, advice.encode(new ManifestCodec())));
     simulation.runFor(Duration.ofSeconds(1));
   }
