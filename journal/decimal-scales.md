@@ -38,9 +38,10 @@ expansion could not see. They now share the input's.
 
 The same result-only kinds give `regclass`, `regtype`, `regnamespace` and `current_time` their type OIDs and binary forms.
 
-## What remains
+## What was fixed later
 
-A cast of text or a double to `numeric` rounds to 16 fractional digits, so `'0.30000000000000004'::text::numeric > 0.3` is false. An error would fail every
-sum over JSON that a browser wrote. With 18 digits, a product of two such values above 170 would leave 128-bit arithmetic.
+This design rounded a cast of text or a double to `numeric` to 16 fractional digits, so `'0.30000000000000004'::text::numeric > 0.3` was false. An error would have failed every
+sum over JSON that a browser wrote. With 18 digits, a product of two such values above 170 would have left 128-bit arithmetic.
+The elements of an array parameter all printed the largest scale among them, and `extract` of a field that is not a literal printed no trailing zeros.
 
-The elements of an array parameter all print the largest scale among them, and `extract` of a field that is not a literal prints no trailing zeros.
+These results now have [a scale in each value](bug-quotient-loses-cents.md), and [PostgreSQL's digits](bug-numeric-results-differ.md).

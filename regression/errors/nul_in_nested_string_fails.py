@@ -22,6 +22,13 @@ CASES = [
     ("2", "SELECT rank() OVER (ORDER BY properties['x'], items, labels) FROM events", 1),
     ("2", """SELECT n FROM (SELECT 2 AS n, properties['x'] AS item FROM events
         UNION ALL SELECT 1, '{"name": "a", "tags": ["a"]}'::json) t ORDER BY item DESC""", 2),
+    ("2", """SELECT properties['x'] > '{"name": "a", "tags": ["a"]}' FROM events""", True),
+    ("2", """SELECT properties['x'] < '{"name": "a!", "tags": ["a"]}'::jsonb FROM events""", True),
+    ("2", "SELECT items < items || items FROM events", True),
+    ("2", "SELECT properties['x'] <= ALL (items) FROM events", True),
+    ("2", "SELECT labels >= ANY (SELECT labels FROM events) FROM events", True),
+    ("2", """SELECT n FROM (SELECT 2 AS n, ARRAY[items] AS lists FROM events
+        UNION ALL SELECT 1, ARRAY[ARRAY['{"name": "a", "tags": ["a"]}'::json]]) t ORDER BY lists DESC""", 2),
     ("1", "SELECT (properties['x']).name FROM events", "a"),
     ("1", "SELECT labels['a'] FROM events", "a"),
     ("1", """SELECT ('{"' || name || '": "\\u0000"}')::json ->> 'a' FROM events""", "22P05"),

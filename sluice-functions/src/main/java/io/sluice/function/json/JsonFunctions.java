@@ -65,10 +65,10 @@ public final class JsonFunctions {
         TEXT_PREFIX + "@>(text, jsonb) bool",
         row -> row.returnBoolean(JsonContainment.containsArgument(row, 0, 1)));
     registry.addRowFunction(KEY_ARRAY + "(json) text[]", JsonFunctions::collectKeys);
-    registry.addRowFunction(SORT_KEY + "(json) jsonb", JsonFunctions::computeSortKey);
     registry.addRowFunction(
-        SORT_KEY + "(json[]) jsonb[]",
-        row -> row.returnElementResults(new RowKernel(JsonFunctions::computeSortKey)));
+        SORT_KEY + "(any) jsonb",
+        (types, _) -> getSortKeyType(types.getFirst()),
+        JsonFunctions::computeSortKey);
     registry.addRowFunction(TEXT_PREFIX + "?(text, text) bool", JsonFunctions::testKey);
     registry.addRowFunction(
         "?|; jsonb_exists_any(jsonb, text[]) bool", row -> testKeys(row, false));
@@ -113,7 +113,21 @@ public final class JsonFunctions {
     }
   }
 
+  /** Checks {@code argumentType}, because a signature cannot name arrays of any dimension count. */
+  private static DataType getSortKeyType(DataType argumentType) {
+    if (!argumentType.getScalarType().equals(DataType.JSON)) {
+      throw new QueryException(
+          SqlState.UNDEFINED_FUNCTION,
+          "function %s(%s) does not exist".formatted(SORT_KEY, argumentType));
+    }
+    return argumentType.withScalarType(DataType.JSONB);
+  }
+
   private static void computeSortKey(Row row) {
+    if (row.getType(0).element() != null) {
+      row.returnElementResults(new RowKernel(JsonFunctions::computeSortKey));
+      return;
+    }
     byte[] data = row.getData(0);
     int start = row.getStart(0);
     int end = row.getEnd(0);

@@ -45,7 +45,9 @@ final class ExtendedProtocol {
     List<DataType> declaredTypes = new ArrayList<>(declaredOids.length);
     for (int index = 0; index < declaredOids.length; index++) {
       declaredOids[index] = body.readInt();
-      declaredTypes.add(findParameterType(declaredOids[index], index));
+      declaredTypes.add(
+          StringParameters.restoreDeclaredType(
+              findParameterType(declaredOids[index], index), declaredOids[index]));
     }
     body.expectEnd();
     if (name.isEmpty()) {
@@ -191,15 +193,18 @@ final class ExtendedProtocol {
     List<ParameterValue> parameters = new ArrayList<>(types.size());
     for (int index = 0; index < types.size(); index++) {
       MessageBody value = values.get(index);
-      parameters.add(
+      int oid = prepared.parameterOids()[index];
+      ParameterValue parameter =
           value != null && binaryParameters.get(index)
-              ? BinaryParameters.decodeParameter(
-                  types.get(index), prepared.parameterOids()[index], value, index)
+              ? BinaryParameters.decodeParameter(types.get(index), oid, value, index)
               : ParameterValue.parseText(
                   types.get(index),
                   value == null ? null : value.readRemainingText(),
-                  state.timeZone()));
-      StringParameters.checkParameter(parameters.getLast(), prepared.parameterOids()[index], index);
+                  state.timeZone());
+      StringParameters.checkParameter(parameter, oid, index);
+      parameters.add(
+          new ParameterValue(
+              StringParameters.restoreDeclaredType(parameter.type(), oid), parameter.value()));
     }
     return parameters;
   }

@@ -43,6 +43,18 @@ final class StringParameters {
     }
   }
 
+  /**
+   * Returns the type for the binder of a parameter of type {@code oid} that is read as {@code
+   * type}.
+   */
+  static DataType restoreDeclaredType(DataType type, int oid) {
+    boolean isBpchar =
+        oid == PostgresType.BPCHAR.getOid() || oid == PostgresType.BPCHAR.getArrayOid();
+    return isBpchar && type.getScalarType().equals(DataType.TEXT)
+        ? type.withScalarType(DataType.TEXT.withPadding(-1))
+        : type;
+  }
+
   private static boolean hasViolation(Restriction restriction, DataType type, Value value) {
     if (value.isNull()) {
       return false;

@@ -2,6 +2,7 @@ package io.sluice.sql.binder;
 
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.TypeKind;
+import io.sluice.function.json.JsonFunctions;
 import io.sluice.function.kernel.TypeModifiers;
 import io.sluice.function.string.QuotingFunctions;
 import io.sluice.plan.Expression;
@@ -125,7 +126,12 @@ final class ArgumentAdapter {
     boolean isJsonbOperator =
         JSONB_OPERATORS.contains(name)
             && arguments.stream().anyMatch(value -> value.type().kind() == TypeKind.JSON);
-    if (INEQUALITIES.contains(operator) || isJsonbOperator || meetsJsonb) {
+    if (INEQUALITIES.contains(operator)) {
+      adapted.replaceAll(value ->
+          ObjectTypes.containsJson(value)
+              ? types.resolveCall(JsonFunctions.SORT_KEY, value)
+              : value);
+    } else if (isJsonbOperator || meetsJsonb) {
       adapted.replaceAll(value ->
           ObjectTypes.containsJson(value)
               ? types.convertType(value, value.type().withScalarType(DataType.JSONB))

@@ -39,8 +39,8 @@ public record BoundStatement(
       VisibleCatalog catalog) {
     ParameterTable parameters = new ParameterTable(literals, declaredTypes);
     BindContext context = new BindContext(catalog, parameters);
-    if (declaredTypes.contains(DataType.TEXT)) {
-      context.getTypes().getPaddedText().declareVarchar();
+    if (declaredTypes.stream().anyMatch(type -> type.getScalarType().equals(DataType.TEXT))) {
+      context.getTypes().getPaddedText().declareStringParameter();
     }
     Environment environment = new Environment(context, null, null);
     SignalStatement signal = SignalStatement.bindSignal(query, environment);

@@ -119,6 +119,11 @@ final class CastBinder {
       throw new QueryException(
           SqlState.CANNOT_COERCE, "cannot cast type %s to %s".formatted(source, type));
     }
+    if (name.array() && name.name().equals("bpchar") && name.modifiers().isEmpty()) {
+      return source.element() != null && source.getScalarType().isBlankPadded()
+          ? operand
+          : types.getPaddedText().convertElements(types.convertType(operand, type));
+    }
     if (name.array()) {
       return applyArrayModifier(types.convertType(operand, type), name, baseType);
     }

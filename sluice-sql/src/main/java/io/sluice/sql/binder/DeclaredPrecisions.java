@@ -68,7 +68,21 @@ final class DeclaredPrecisions {
 
   /** Notes that {@code column} has the values of all {@code sources}, which have its data type. */
   void combinePrecisions(List<? extends Expression> sources, Expression column) {
-    if (sources.stream().allMatch(this::hasPrecision)) {
+    setPrecision(column, sources.stream().allMatch(this::hasPrecision));
+  }
+
+  /** Notes that {@code columns} have the values of all {@code rows}, which are already recorded. */
+  void combineNodeRows(List<List<ExpressionNode>> rows, List<? extends Expression> columns) {
+    for (int index = 0; index < columns.size(); index++) {
+      int columnIndex = index;
+      Expression column = columns.get(index);
+      setPrecision(
+          column, rows.stream().allMatch(row -> hasSamePrecision(row.get(columnIndex), column)));
+    }
+  }
+
+  void setPrecision(Expression column, boolean isDeclared) {
+    if (isDeclared) {
       values.add(column);
     } else {
       values.remove(column);

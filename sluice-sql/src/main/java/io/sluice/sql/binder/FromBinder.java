@@ -123,6 +123,7 @@ final class FromBinder {
           .getNestedValues()
           .declareTableColumn(columns.get(index), table.columns().get(index).nestedType());
       context.getTypes().getPrecisions().declarePrecision(columns.get(index));
+      context.getTypes().getPaddedText().declareTableColumn(columns.get(index));
     }
     LogicalPlan plan =
         table.isVirtual()

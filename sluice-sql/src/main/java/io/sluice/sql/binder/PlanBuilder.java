@@ -5,6 +5,7 @@ import io.sluice.plan.Expression.ColumnReference;
 import io.sluice.plan.Expressions;
 import io.sluice.plan.FunctionNames;
 import io.sluice.plan.SortKey;
+import io.sluice.sql.ast.ExpressionNode;
 import io.sluice.sql.logical.Assignment;
 import io.sluice.sql.logical.LogicalPlan;
 import io.sluice.sql.optimizer.Predicates;
@@ -140,6 +141,25 @@ final class PlanBuilder {
     List<ColumnReference> columns = new ArrayList<>();
     expressions.forEach(expression -> columns.add(projectExpression(expression)));
     return columns;
+  }
+
+  /** Returns the {@code columns} of {@code nodes}, with the precisions that their casts declare. */
+  List<ColumnReference> applyCastPrecisions(
+      List<ExpressionNode> nodes, List<ColumnReference> columns) {
+    DeclaredPrecisions precisions = context.getTypes().getPrecisions();
+    List<ColumnReference> results = new ArrayList<>(columns);
+    for (int index = 0; index < columns.size(); index++) {
+      ColumnReference column = columns.get(index);
+      if (column.type().getScalarType().isDecimal()
+          && precisions.hasNodePrecision(nodes.get(index), column)
+              != precisions.hasPrecision(column)) {
+        ColumnReference copy = context.allocateColumn(column);
+        assignColumn(copy, column);
+        precisions.setPrecision(copy, !precisions.hasPrecision(column));
+        results.set(index, copy);
+      }
+    }
+    return results;
   }
 
   /** Returns a column for an argument of an aggregate or window call, unless it is constant. */

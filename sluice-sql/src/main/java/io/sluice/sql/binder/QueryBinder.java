@@ -116,7 +116,7 @@ final class QueryBinder {
     for (int index = 0; index < columnCount; index++) {
       context.getTypes().copyDeclaredType(rows.getFirst().get(index), columns.get(index));
     }
-    context.getTypes().getPrecisions().combineRows(rows, columns);
+    context.getTypes().getPrecisions().combineNodeRows(values.rows(), columns);
     context.getNestedValues().copyRowOrigins(rows, columns);
     List<String> names =
         IntStream.rangeClosed(1, columnCount)
@@ -133,7 +133,9 @@ final class QueryBinder {
     for (List<Expression> row : rows) {
       context.countRelation();
       PlanBuilder builder = block.builder().createSibling(PlanBuilder.SINGLE_ROW);
-      inputColumns.add(builder.projectExpressions(row));
+      inputColumns.add(
+          builder.applyCastPrecisions(
+              values.rows().get(inputs.size()), builder.projectExpressions(row)));
       inputs.add(builder.buildPlan());
     }
     return inputs.size() == 1

@@ -75,23 +75,7 @@ final class SelectList {
 
   /** Returns the {@code columns} of all items, with the precisions that their casts declare. */
   List<ColumnReference> applyCastPrecisions(List<ColumnReference> columns) {
-    BindContext context = block.environment().context();
-    DeclaredPrecisions precisions = context.getTypes().getPrecisions();
-    List<ColumnReference> results = new ArrayList<>(columns);
-    for (int index = 0; index < columns.size(); index++) {
-      ColumnReference column = columns.get(index);
-      if (column.type().isDecimal()
-          && precisions.hasNodePrecision(nodes.get(index), column)
-              != precisions.hasPrecision(column)) {
-        ColumnReference copy = context.allocateColumn(column.type());
-        block.builder().assignColumn(copy, column);
-        if (!precisions.hasPrecision(column)) {
-          precisions.declarePrecision(copy);
-        }
-        results.set(index, copy);
-      }
-    }
-    return results;
+    return block.builder().applyCastPrecisions(nodes, columns);
   }
 
   /** Binds a GROUP BY key, in which a name prefers an input column to an item. */

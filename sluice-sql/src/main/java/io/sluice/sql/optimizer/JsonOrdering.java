@@ -7,7 +7,6 @@ import io.sluice.plan.AggregateCall;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.ColumnReference;
 import io.sluice.plan.Expressions;
-import io.sluice.plan.FunctionNames;
 import io.sluice.plan.SortKey;
 import io.sluice.sql.logical.Assignment;
 import io.sluice.sql.logical.ColumnAllocator;
@@ -70,12 +69,8 @@ final class JsonOrdering {
       return column;
     }
     ColumnReference key = allocator.allocateColumn(column.type().withScalarType(DataType.JSONB));
-    // A function signature cannot name an array of several dimensions.
-    boolean isMultidimensional =
-        column.type().element() instanceof DataType element && element.kind() == TypeKind.ARRAY;
-    String functionName = isMultidimensional ? FunctionNames.CAST : JsonFunctions.SORT_KEY;
     conversions.add(
-        new Assignment<>(key, Expressions.createCall(functionName, key.type(), column)));
+        new Assignment<>(key, Expressions.createCall(JsonFunctions.SORT_KEY, key.type(), column)));
     return key;
   }
 }
