@@ -110,6 +110,7 @@ final class WorkerAttempt implements InstanceListener {
     this.planMemory = memory.createAccount();
     this.taskGroup = worker.getServices().scheduler().createGroup(attempt.tenant());
     taskGroup.setInitialCpuNanos(attempt.initialCpuNanos());
+    memory.setLeavesLightShare(!attempt.isLight());
     if (attempt.isLight()) {
       taskGroup.markLight();
     }
@@ -226,9 +227,12 @@ final class WorkerAttempt implements InstanceListener {
     // An attempt that waits only for a stage on another worker may belong to a running query.
     reservation.setIdle(isStalled && hasWaitReason(WaitReason.RESULT_CREDIT));
     if (isStalled
-        && (hasWaitReason(WaitReason.RESULT_CREDIT) || hasWaitReason(WaitReason.EXCHANGE_CREDIT))
-        && memory.getReservedBytes() >= MIN_IDLE_SPILL_BYTES) {
-      memory.requestIdleSpill();
+        && (hasWaitReason(WaitReason.RESULT_CREDIT) || hasWaitReason(WaitReason.EXCHANGE_CREDIT))) {
+      // It may belong to a cursor, which cannot be retried.
+      memory.setLeavesLightShare(false);
+      if (memory.getReservedBytes() >= MIN_IDLE_SPILL_BYTES) {
+        memory.requestIdleSpill();
+      }
     }
   }
 
@@ -267,6 +271,8 @@ final class WorkerAttempt implements InstanceListener {
       stopInstances(new EndMessage.Refused());
       throw new QueryException(SqlState.QUERY_CANCELED, "the attempt is queued again");
     }
+    // After its first chunk, the attempt may not be retried.
+    memory.setLeavesLightShare(false);
   }
 
   private boolean mayWaitForExtracts() {

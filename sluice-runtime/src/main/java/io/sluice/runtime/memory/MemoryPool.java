@@ -55,6 +55,14 @@ public final class MemoryPool {
 
   private static final long MAX_SPILL_HEADROOM_BYTES = 64 << 20;
 
+  /**
+   * This share, up to {@link #MAX_LIGHT_SHARE_BYTES}, remains for the scans of light queries when
+   * many others grow together.
+   */
+  private static final double LIGHT_SHARE = 1.0 / 16;
+
+  private static final long MAX_LIGHT_SHARE_BYTES = 64 << 20;
+
   /** The most that {@link PinnedMemory} may hold. */
   private static final double PINNED_LIMIT = 0.5;
 
@@ -178,8 +186,8 @@ public final class MemoryPool {
         mayEvictProtected =
             !isLargeState || targetBytes <= computeQueryShare(GUARANTEED_QUERY_SHARE);
         if (withinLimit) {
-          missingBytes =
-              targetBytes + cacheBytes - capacityBytes + (isLargeState ? spillHeadroomBytes : 0);
+          long freeBytes = isLargeState ? spillHeadroomBytes : computeLightShare(query, bytes);
+          missingBytes = targetBytes + cacheBytes - capacityBytes + freeBytes;
           if (missingBytes <= 0) {
             recordReservation(query, bytes);
           }
@@ -279,6 +287,20 @@ public final class MemoryPool {
         yield computeQueryShare(targetBytes <= fairBytes ? SPILLABLE_LIMIT : SPILL_THRESHOLD);
       }
     };
+  }
+
+  /**
+   * Returns the bytes that a reservation must leave free. Queries that start together are all
+   * admitted before any has grown, so they and the cache entries that they use can fill the pool.
+   */
+  @GuardedBy("this")
+  private long computeLightShare(QueryMemory query, long bytes) {
+    long grantedBytes = query.getGrantedBytes();
+    return query.leavesLightShare()
+            && grantedBytes + bytes >= largeQueryBytes
+            && queryBytes + cacheBytes - grantedBytes > computeShare(DEFERRABLE_LIMIT)
+        ? Math.min(computeShare(LIGHT_SHARE), MAX_LIGHT_SHARE_BYTES)
+        : 0;
   }
 
   /**

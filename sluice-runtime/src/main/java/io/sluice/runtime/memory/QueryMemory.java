@@ -55,6 +55,7 @@ public final class QueryMemory {
   private @Nullable Set<Runnable> idleListeners;
 
   private volatile long grantedBytes;
+  private volatile boolean leavesLightShare;
 
   QueryMemory(MemoryPool pool, long minimumBytes, long limitBytes, @Nullable MemoryQuota quota) {
     this.quota = quota;
@@ -164,6 +165,15 @@ public final class QueryMemory {
             .filter(account -> !account.isLastResort())
             .mapToLong(MemoryAccount::getGrantedBytes)
             .sum();
+  }
+
+  /** Sets whether the query must leave the last share of a crowded pool to light queries. */
+  public void setLeavesLightShare(boolean leavesLightShare) {
+    this.leavesLightShare = leavesLightShare;
+  }
+
+  boolean leavesLightShare() {
+    return leavesLightShare;
   }
 
   /** Returns false for a node's services, which are not admitted. */

@@ -29,6 +29,30 @@ class MemoryPoolTest {
   }
 
   @Test
+  void leavesTheLightShareBesideOtherQueriesAndCacheEntriesInUse() {
+    assertThat(pool.registerCache((_, _) -> 0).tryReserve(20 * MEBIBYTE)).isTrue();
+    QueryMemory heavy = pool.tryAdmitQuery(MEBIBYTE, Long.MAX_VALUE);
+    heavy.setLeavesLightShare(true);
+    pool.createQueryMemory().createAccount().reserve(70 * MEBIBYTE);
+    MemoryAccount buffers = heavy.createAccount();
+    buffers.reserve(3 * MEBIBYTE);
+
+    assertThatThrownBy(() -> buffers.reserve(MEBIBYTE)).isInstanceOf(QueryException.class);
+    pool.createQueryMemory().createAccount().reserve(6 * MEBIBYTE);
+  }
+
+  @Test
+  void grantsTheLightShareToAQueryThatHoldsMuchOfThePool() {
+    QueryMemory heavy = pool.tryAdmitQuery(MEBIBYTE, Long.MAX_VALUE);
+    heavy.setLeavesLightShare(true);
+    pool.createQueryMemory().createAccount().reserve(70 * MEBIBYTE);
+    MemoryAccount buffers = heavy.createAccount();
+    IntStream.range(0, 28).forEach(_ -> buffers.reserve(MEBIBYTE));
+
+    assertThat(pool.getQueryBytes()).isGreaterThanOrEqualTo(98 * MEBIBYTE);
+  }
+
+  @Test
   void largeValuesLeaveRoomToAdmitSmallQueries() {
     MemoryAccount values = pool.tryAdmitQuery(MEBIBYTE, Long.MAX_VALUE).createAccount();
     values.reserve(93 * MEBIBYTE);
