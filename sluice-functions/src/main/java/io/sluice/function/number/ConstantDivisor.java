@@ -69,7 +69,8 @@ public final class ConstantDivisor {
         Arrays.fill(target, 0, count, first);
         return;
       }
-      if ((shifted.upper() - base) >>> evenBitCount < 1L << NARROW_BITS) {
+      // With a divisor near 2^63, the distance from base fits only in an unsigned long.
+      if (Long.compareUnsigned((shifted.upper() - base) >>> evenBitCount, 1L << NARROW_BITS) < 0) {
         divideNarrowRows(dividends.getValues(), base + origin, factor, first, target, count);
         return;
       }

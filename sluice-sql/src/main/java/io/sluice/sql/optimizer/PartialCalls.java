@@ -111,6 +111,8 @@ public final class PartialCalls {
       default ->
           PARTIAL_FUNCTIONS.contains(name)
               || ((PATTERN_FUNCTIONS.contains(name) || name.startsWith("regexp_"))
+                  // With one argument, "~" is the bitwise complement.
+                  && call.arguments().size() > 1
                   && !Expressions.isRowIndependent(call.getArgument(1)))
               || (name.startsWith("json") && CONTAINER_FUNCTIONS.stream().anyMatch(name::contains))
               || ((EXTRACTION_OPERATORS.contains(name) || name.startsWith("json_extract_path"))

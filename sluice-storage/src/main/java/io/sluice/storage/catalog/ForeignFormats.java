@@ -21,12 +21,18 @@ final class ForeignFormats {
           "_spark_metadata",
           "Spark Structured Streaming");
 
+  /** Impala pads no write id, so only its file name tells base_2024/ from a plain directory. */
+  private static final String IMPALA_ACID_FILE =
+      "/(base|delta_[0-9]+)_[0-9]+/[0-9a-f]+-[0-9a-f]+_[0-9]+_data\\.[^/]*$";
+
   /** Each pattern matches from the end of the format's own directory. */
   private static final Map<String, Pattern> PATTERNS_BY_FORMAT =
       Map.of(
           "Iceberg", Pattern.compile("/metadata/[^/]*\\.metadata\\.json(\\.gz)?$"),
           "Paimon", Pattern.compile("/snapshot/snapshot-[0-9]+$"),
-          "Hive ACID", Pattern.compile("/(base|(delete_)?delta_[0-9]{7,})_[0-9]{7}(_v?[0-9]+)*/"),
+          "Hive ACID",
+              Pattern.compile(
+                  "/(base|(delete_)?delta_[0-9]{7,})_[0-9]{7}(_v?[0-9]+)*/|" + IMPALA_ACID_FILE),
           "DuckLake", Pattern.compile("/ducklake-[0-9a-f-]{36}(-delete)?\\.parquet$"));
 
   private ForeignFormats() {}

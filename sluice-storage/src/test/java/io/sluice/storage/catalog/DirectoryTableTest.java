@@ -82,13 +82,22 @@ class DirectoryTableTest extends CatalogFixture {
     "_spark_metadata/0,Spark",
     "events/metadata/v1.metadata.json,Iceberg",
     "snapshot/snapshot-1,Paimon",
-    "delta_0000002_0000002_0000/000000_0,Hive ACID"
+    "delta_0000002_0000002_0000/000000_0,Hive ACID",
+    "delta_1_1/5d4b2c1a9e8f7a6b-3c2d1e0f00000000_1234567_data.0.parq,Hive ACID",
+    "day=1/base_12/5d4b2c1a9e8f7a6b-3c2d1e0f00000000_1234567_data.0.parq,Hive ACID"
   })
   void refusesTableFormatByName(String marker, String format) throws Exception {
     files.writeFile("t/a.parquet", "SELECT 1 AS id");
     RefreshingCatalog catalog = openCatalog();
     writeText("t/" + marker, "{}");
     assertFailure(() -> refreshAndScan(catalog, "id"), SqlState.FEATURE_NOT_SUPPORTED, format);
+  }
+
+  @Test
+  void readsPlainDirectoriesNamedLikeWriteIds() throws Exception {
+    files.writeFile("t/base_2024/a.parquet", "SELECT 1 AS id");
+    files.writeFile("t/delta_2025_1/a.parquet", "SELECT 2 AS id");
+    assertThat(refreshAndScan(openCatalog(), "id")).containsExactly("1", "2");
   }
 
   @ParameterizedTest
