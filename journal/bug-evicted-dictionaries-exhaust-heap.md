@@ -5,5 +5,5 @@
 - **Cause.** `DictionaryVersions` kept up to 64 shared dictionaries for each attempt. The cache released their reservations when it evicted them, but they stayed on the heap.
 - **Fix.** The map has domain ids as keys and weak references as values. A version that an operator still references remains the query's version.
 - **Cost.** One weak reference for each version that an attempt reads. Not measured.
-- **Other holders.** `BatchLog` reserves its dictionaries. Operators that keep one for each column do not: see the [open bug](bug-sorted-cursors-retain-dictionaries.md).
+- **Other holders.** `BatchLog` reserves its dictionaries. Operators that keep one for each column did not: see [that bug](bug-sorted-cursors-retain-dictionaries.md).
 - **Test.** `DictionaryVersionsTest` and `regression/crashes/evicted_dictionaries_exhaust_heap.py`.

@@ -1,59 +1,53 @@
-"""Idle cursors over sorted text of 60 tenants do not end the node (B10, B11, F12).
+"""Idle cursors over sorted or grouped text of 60 tenants do not end the node, and return their rows later (B10, B11, F12).
 
-CodedColumn keeps the dictionary of its codes without a reservation, also after the cache has evicted it.
-CONTROL=1 sorts the bigint column, which has no dictionary.
+Operators keep the dictionaries of their codes after the cache has evicted them, so those need a reservation.
+CONTROL=1 uses the bigint column, which has no dictionary.
 """
 
 import contextlib
-import os
-import subprocess
+import hashlib
 
-import duckdb
 import psycopg
-from harness import BASE_PORT, IS_CONTROL, SLUICE, create_temp_directory, run_check, wait_until
+from harness import IS_CONTROL, run_check
+from tenant_dictionaries import ROWS_PER_TENANT, TENANT_COUNT, open_cursor, start_node
 
-MEMORY = os.environ.get("MEMORY", "128MB")
-ROWS_PER_TENANT = int(os.environ.get("ROWS_PER_TENANT", "50000"))
-SMALL_FILE_COUNT = int(os.environ.get("SMALL_FILE_COUNT", "3000"))
-TENANT_COUNT = 60
+COLUMN = "id" if IS_CONTROL else "note"
+# Each query reads the ids that are multiples of its step.
+ID_STEPS_BY_QUERY = {
+    f"SELECT {COLUMN} FROM events WHERE {{}} ORDER BY id DESC": 2,
+    f"SELECT {COLUMN}, count(*), repeat('x', 100) FROM events WHERE {{}} GROUP BY 1": 8,
+    f"SELECT {COLUMN}, lag({COLUMN}) OVER (ORDER BY id) FROM events WHERE {{}}": 4,
+}
 
 
-def run_query(sql: str) -> object:
-    try:
-        with psycopg.connect(host="127.0.0.1", port=BASE_PORT, user="sluice", autocommit=True) as connection:
-            return connection.execute(sql).fetchone()[0]
-    except psycopg.Error as error:
-        return error.sqlstate
+def check_cursors(template: str, id_step: int) -> list[str]:
+    with contextlib.ExitStack() as stack:
+        cursors = []
+        # A full pool may refuse or delay a further cursor.
+        with contextlib.suppress(psycopg.errors.OutOfMemory, psycopg.errors.InsufficientResources, psycopg.errors.QueryCanceled):
+            for tenant in range(TENANT_COUNT):
+                cursors.append(open_cursor(template.format(f"tenant_id = {tenant} AND id % {id_step} = 0"), stack))
+        print(f"cursor_count={len(cursors)}: {template}", flush=True)
+        violations = [] if cursors else [f"no cursor was opened: {template}"]
+        for tenant, (connection, first_row) in enumerate(cursors):
+            rows = [first_row, *connection.execute("FETCH ALL FROM c")]
+            ids = [row_id for row_id in range(tenant * ROWS_PER_TENANT, (tenant + 1) * ROWS_PER_TENANT) if row_id % id_step == 0]
+            expected = ids if IS_CONTROL else sorted(hashlib.md5(b"%d" % row_id).hexdigest() for row_id in ids)
+            if sorted(row[0] for row in rows) != expected:
+                violations.append(f"wrong rows for {tenant=}: {template}")
+        return violations
 
 
 def find_violations() -> list[str]:
-    with create_temp_directory() as data, contextlib.ExitStack() as stack:
-        for name, row_count in (("events", TENANT_COUNT * ROWS_PER_TENANT), ("many", 100)):
-            (data / name).mkdir()
-            duckdb.execute(f"COPY (SELECT i // {ROWS_PER_TENANT} AS tenant_id, i AS id, md5(i::text) AS note FROM range({row_count}) r(i)) TO '{data}/{name}/a.parquet'")
-        for index in range(SMALL_FILE_COUNT):
-            (data / f"many/{index}.parquet").write_bytes((data / "many/a.parquet").read_bytes())
-        node = subprocess.Popen([SLUICE, "node", f"--data={data}", f"--state-directory={data}/.state", "--threads=2", f"--memory={MEMORY}",
-                                 f"--pg-port={BASE_PORT}", f"--http-port={BASE_PORT + 5}", f"--internal-port={BASE_PORT + 10}"], stderr=subprocess.DEVNULL)
-        stack.callback(node.wait)
-        stack.callback(node.kill)
-        assert wait_until(lambda: run_query("SELECT 1") == 1, 60), "the node did not start"
-        assert run_query("SELECT count(*), sum(id), max(note) FROM many")
-        # The tenants' own queries fill the disk tier.
-        tenant_conditions = [f"tenant_id = {tenant}" for tenant in range(TENANT_COUNT)]
-        for index, condition in enumerate(tenant_conditions * 2):
-            assert run_query(f"SELECT max(note || id) FROM events WHERE {condition} AND id % 999 <> {index}")
-        column = "id" if IS_CONTROL else "note"
-        for cursor_count, condition in enumerate(tenant_conditions):
+    with contextlib.ExitStack() as stack:
+        node = start_node(stack)
+        violations = []
+        for template, id_step in ID_STEPS_BY_QUERY.items():
             try:
-                connection = psycopg.connect(host="127.0.0.1", port=BASE_PORT, user="sluice")
-                stack.callback(connection.close)
-                connection.execute(f"DECLARE c CURSOR FOR SELECT {column} FROM events WHERE {condition} AND id % 2 = 0 ORDER BY id DESC")
-                connection.execute("FETCH 1 FROM c")
+                violations += check_cursors(template, id_step)
             except psycopg.Error as error:
-                if error.sqlstate is None:
-                    return [f"the node exited with status={node.wait(60)} at {cursor_count=}"]
-        return []
+                return [f"{error.sqlstate} {error}" if error.sqlstate else f"the node exited with status={node.wait(60)}: {template}"]
+        return violations
 
 
 run_check(find_violations)

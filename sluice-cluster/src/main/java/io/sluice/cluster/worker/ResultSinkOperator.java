@@ -51,6 +51,11 @@ final class ResultSinkOperator implements Operator {
   }
 
   @Override
+  public boolean retainsDictionaries() {
+    return false;
+  }
+
+  @Override
   public void addInput(Batch batch) {
     input = batch;
     nextRow = 0;

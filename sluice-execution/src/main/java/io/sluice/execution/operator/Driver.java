@@ -44,6 +44,9 @@ public final class Driver implements Task, OperatorContext {
   /** Null until an operator receives large strings. */
   private @Nullable WideInputReservations wideInputs;
 
+  /** By the position of their producer. Null until an operator may retain a dictionary. */
+  private @Nullable InputDictionaries @Nullable [] inputDictionaries;
+
   private boolean opened;
   private int remainingLongRunCount;
   private long outputRowCount;
@@ -287,9 +290,26 @@ public final class Driver implements Task, OperatorContext {
     if (profile != null) {
       profile.recordOutput(position, batch.getRowCount());
     }
-    reserveWideInput(parent, batch);
-    getOperator(parent).addInput(batch);
+    Operator consumer = getOperator(parent);
+    Batch input =
+        batch.hasCodes() && consumer.retainsDictionaries()
+            ? getInputDictionaries(position).reserveOrDecodeColumns(batch)
+            : batch;
+    reserveWideInput(parent, input);
+    consumer.addInput(input);
     return parent;
+  }
+
+  private InputDictionaries getInputDictionaries(int position) {
+    if (inputDictionaries == null) {
+      inputDictionaries = new InputDictionaries[operators.length];
+    }
+    InputDictionaries dictionaries = inputDictionaries[position];
+    if (dictionaries == null) {
+      dictionaries = new InputDictionaries(query.getMemory());
+      inputDictionaries[position] = dictionaries;
+    }
+    return dictionaries;
   }
 
   private void reserveWideInput(int position, Batch batch) {
@@ -320,6 +340,10 @@ public final class Driver implements Task, OperatorContext {
       operators[position] = null;
       if (wideInputs != null) {
         wideInputs.releaseBytes(position);
+      }
+      if (inputDictionaries != null
+          && inputDictionaries[position] instanceof InputDictionaries dictionaries) {
+        dictionaries.releaseDecodedColumns();
       }
       try {
         if (operator != null) {

@@ -28,6 +28,14 @@ public interface Operator {
     throw new IllegalStateException(getClass().getSimpleName() + " has no input");
   }
 
+  /**
+   * Returns false if the operator references the dictionaries of its input only while their
+   * producer does, so that it needs no {@link InputDictionaries}.
+   */
+  default boolean retainsDictionaries() {
+    return true;
+  }
+
   /** After NEEDS_INPUT, reports that the requested input has ended. */
   default void finishInput() {
     throw new IllegalStateException(getClass().getSimpleName() + " has no input");

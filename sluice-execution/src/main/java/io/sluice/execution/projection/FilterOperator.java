@@ -50,6 +50,11 @@ final class FilterOperator implements Operator {
   }
 
   @Override
+  public boolean retainsDictionaries() {
+    return false;
+  }
+
+  @Override
   public void addInput(Batch input) {
     slicer.startBatch(input);
   }

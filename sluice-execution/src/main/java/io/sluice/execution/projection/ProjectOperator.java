@@ -77,6 +77,11 @@ final class ProjectOperator implements Operator {
   }
 
   @Override
+  public boolean retainsDictionaries() {
+    return false;
+  }
+
+  @Override
   public void addInput(Batch input) {
     this.input = input;
     nextIndex = 0;

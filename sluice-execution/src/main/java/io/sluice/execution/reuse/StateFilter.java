@@ -2,7 +2,6 @@ package io.sluice.execution.reuse;
 
 import static java.util.Objects.requireNonNull;
 
-import io.sluice.execution.aggregate.MergingAggregation;
 import io.sluice.execution.aggregate.StateBatch;
 import io.sluice.execution.operator.Operator;
 import io.sluice.execution.operator.OperatorContext;
@@ -11,6 +10,7 @@ import io.sluice.execution.projection.ExpressionOperators;
 import io.sluice.expression.CompiledExpression;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the predicate of a {@link GroupFilter} to batches of states. */
@@ -40,12 +40,12 @@ final class StateFilter {
     filter.addInput(state.rows());
   }
 
-  /** Does a bounded step on the input, and passes at most one batch to {@code aggregation}. */
-  void passRows(MergingAggregation aggregation) {
+  /** Does a bounded step on the input, and passes at most one batch to {@code consumer}. */
+  void passRows(Consumer<StateBatch> consumer) {
     Operator current = requireNonNull(filter);
     OperatorStatus status = current.advance();
     if (status == OperatorStatus.HAS_OUTPUT) {
-      aggregation.addState(new StateBatch(distinctIndex, current.getOutput()));
+      consumer.accept(new StateBatch(distinctIndex, current.getOutput()));
     } else if (status == OperatorStatus.NEEDS_INPUT) {
       filter = null;
     }

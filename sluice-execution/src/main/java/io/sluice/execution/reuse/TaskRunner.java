@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.sluice.execution.aggregate.MergingAggregation;
 import io.sluice.execution.aggregate.StateBatch;
 import io.sluice.execution.operator.BatchListSource;
+import io.sluice.execution.operator.InputDictionaries;
 import io.sluice.execution.operator.Operator;
 import io.sluice.execution.operator.OperatorContext;
 import io.sluice.execution.operator.OperatorStatus;
@@ -21,7 +22,9 @@ import io.sluice.storage.scan.MorselCursor;
 import io.sluice.storage.scan.TableScan;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +41,11 @@ final class TaskRunner {
   private final OperatorContext context;
   private final QueryContext query;
   private final MergingAggregation aggregation;
+  private final InputDictionaries rowDictionaries;
+
+  /** By {@link StateBatch#distinctIndex}, which determines the columns of a state. */
+  private final Map<Integer, InputDictionaries> stateDictionaries = new HashMap<>();
+
   private final ScanInputs inputs;
   private final TableScan scan;
   private final TaskQueue queue;
@@ -72,6 +80,7 @@ final class TaskRunner {
     this.cache = cache;
     this.context = context;
     this.query = context.getQuery();
+    this.rowDictionaries = new InputDictionaries(query.getMemory());
     this.inputs = query.getService(ScanInputs.class);
     this.scan = fragment.getFactScan(query);
     this.queue = query.getSharedState(fragment, TaskQueue.class, TaskQueue::new);
@@ -96,12 +105,12 @@ final class TaskRunner {
     if (stateJoin != null) {
       return passJoinedStates(stateJoin);
     } else if (filter != null && filter.hasInput()) {
-      filter.passRows(aggregation);
+      filter.passRows(this::passState);
     } else if (stateFragment == fragment && reader.readBatch() instanceof StateBatch state) {
       if (filter != null) {
         filter.addInput(state);
       } else {
-        aggregation.addState(state);
+        passState(state);
       }
     } else if (running != null) {
       return advanceTask(running);
@@ -135,6 +144,8 @@ final class TaskRunner {
       filter.close();
     }
     closeStateJoin();
+    rowDictionaries.releaseDecodedColumns();
+    stateDictionaries.values().forEach(InputDictionaries::releaseDecodedColumns);
     scan.closeCursor(cursor);
   }
 
@@ -228,7 +239,7 @@ final class TaskRunner {
   private OperatorStatus passRows(Operator source) {
     OperatorStatus status = source.advance();
     if (status == OperatorStatus.HAS_OUTPUT) {
-      aggregation.addInput(source.getOutput());
+      aggregation.addInput(rowDictionaries.reserveOrDecodeColumns(source.getOutput()));
     } else if (status == OperatorStatus.FINISHED) {
       rowSource = null;
       source.close();
@@ -236,10 +247,18 @@ final class TaskRunner {
     return status == OperatorStatus.BLOCKED ? status : OperatorStatus.IN_PROGRESS;
   }
 
+  private void passState(StateBatch state) {
+    InputDictionaries dictionaries =
+        stateDictionaries.computeIfAbsent(
+            state.distinctIndex(), _ -> new InputDictionaries(query.getMemory()));
+    aggregation.addState(
+        new StateBatch(state.distinctIndex(), dictionaries.reserveOrDecodeColumns(state.rows())));
+  }
+
   private OperatorStatus passJoinedStates(Operator join) {
     OperatorStatus status = join.advance();
     if (status == OperatorStatus.HAS_OUTPUT) {
-      aggregation.addState(new StateBatch(StateBatch.CALL_STATES, join.getOutput()));
+      passState(new StateBatch(StateBatch.CALL_STATES, join.getOutput()));
       return OperatorStatus.IN_PROGRESS;
     }
     if (status == OperatorStatus.FINISHED) {

@@ -39,6 +39,11 @@ public final class LimitOperator extends StreamingOperator {
   }
 
   @Override
+  public boolean retainsDictionaries() {
+    return false;
+  }
+
+  @Override
   protected @Nullable Batch transformBatch(Batch input) {
     int startRow = (int) Math.min(rowsToSkip, input.getRowCount());
     int rowCount = (int) Math.min(rowsToReturn, input.getRowCount() - startRow);

@@ -66,6 +66,9 @@ public final class MemoryPool {
   /** The most that {@link PinnedMemory} may hold. */
   private static final double PINNED_LIMIT = 0.5;
 
+  /** The most that {@link SharedReservations} may hold. It is less than the headroom. */
+  private static final double SHARED_LIMIT = 1.0 / 16;
+
   /** A query that holds at least this share counts when the fair share is computed. */
   private static final double LARGE_QUERY_SHARE = 1.0 / 128;
 
@@ -74,6 +77,7 @@ public final class MemoryPool {
   private final long spillHeadroomBytes;
   private final List<EvictableCache> caches = new CopyOnWriteArrayList<>();
   private final PagePool pagePool;
+  private final SharedReservations sharedReservations;
 
   @GuardedBy("this")
   private final Set<QueryMemory> largeQueries = new LinkedHashSet<>();
@@ -100,6 +104,8 @@ public final class MemoryPool {
     this.spillHeadroomBytes =
         Math.min(computeShare(SPILL_HEADROOM_SHARE), MAX_SPILL_HEADROOM_BYTES);
     this.pagePool = new PagePool(new CacheMemory(this), capacityBytes / 8);
+    this.sharedReservations =
+        new SharedReservations(new CacheMemory(this), computeShare(SHARED_LIMIT));
     caches.add(pagePool::evictPages);
   }
 
@@ -165,6 +171,10 @@ public final class MemoryPool {
 
   public synchronized long getPeakBytes() {
     return peakBytes;
+  }
+
+  SharedReservations getSharedReservations() {
+    return sharedReservations;
   }
 
   synchronized boolean isAboveIdleSpillThreshold() {

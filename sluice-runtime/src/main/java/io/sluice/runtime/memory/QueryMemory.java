@@ -54,6 +54,10 @@ public final class QueryMemory {
   @GuardedBy("this")
   private @Nullable Set<Runnable> idleListeners;
 
+  /** One element for each reference to a shared reservation. */
+  @GuardedBy("this")
+  private final List<Object> sharedKeys = new ArrayList<>();
+
   private volatile long grantedBytes;
   private volatile boolean leavesLightShare;
 
@@ -90,10 +94,42 @@ public final class QueryMemory {
   }
 
   /**
-   * Returns the admission minimum to the pool. Bytes that accounts still hold, such as the buffer
-   * of a read in progress, return when those accounts release them. Idempotent.
+   * Reserves the {@code bytes} of an immutable object until {@link #releaseShared} or {@link
+   * #close}, or returns false. Equal keys of all queries count once in the pool, and toward no
+   * query's limit.
+   */
+  public boolean tryReserveShared(Object key, long bytes) {
+    if (!pool.getSharedReservations().tryAddReference(key, bytes)) {
+      return false;
+    }
+    synchronized (this) {
+      sharedKeys.add(key);
+    }
+    return true;
+  }
+
+  /** Reverts one successful {@link #tryReserveShared} of {@code key}. */
+  public void releaseShared(Object key) {
+    synchronized (this) {
+      if (!sharedKeys.remove(key)) {
+        return;
+      }
+    }
+    pool.getSharedReservations().removeReference(key);
+  }
+
+  /**
+   * Returns the admission minimum and the shared reservations to the pool. Bytes that accounts
+   * still hold, such as the buffer of a read in progress, return when those accounts release them.
+   * Idempotent.
    */
   public void close() {
+    List<Object> keys;
+    synchronized (this) {
+      keys = List.copyOf(sharedKeys);
+      sharedKeys.clear();
+    }
+    keys.forEach(pool.getSharedReservations()::removeReference);
     reduceMinimum(0);
   }
 
