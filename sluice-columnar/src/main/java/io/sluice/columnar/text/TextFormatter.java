@@ -11,6 +11,7 @@ import io.sluice.columnar.decimal.Numerics;
 import io.sluice.columnar.time.Dates;
 import io.sluice.columnar.time.ZoneConverter;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,25 @@ public final class TextFormatter {
   /** Formats one non-NULL value with the default settings in {@code zone}. */
   public static String formatValue(DataType type, Value value, ZoneId zone) {
     return create(type, FormatSettings.DEFAULT.withTimeZone(zone)).formatValue(value);
+  }
+
+  /**
+   * Returns the text of {@code value} within a struct or a map, which no session setting affects.
+   */
+  public static String formatStoredValue(DataType type, Value value) {
+    return convertToJsonForm(type, formatValue(type, value, ZoneOffset.UTC));
+  }
+
+  /**
+   * Converts the {@code text} of a value of {@code type} to JSON's form: ISO 8601 for a timestamp.
+   */
+  public static String convertToJsonForm(DataType type, String text) {
+    if (type.kind() != TypeKind.TIMESTAMP && type.kind() != TypeKind.TIMESTAMPTZ) {
+      return text;
+    }
+    int end = text.length() - (text.endsWith(" BC") ? " BC".length() : 0);
+    String minutes = "+-".indexOf(text.charAt(end - 3)) >= 0 ? ":00" : "";
+    return text.substring(0, end).replace(' ', 'T') + minutes + text.substring(end);
   }
 
   /** Formats one non-NULL value. This allocates, so it is not for loops over rows. */

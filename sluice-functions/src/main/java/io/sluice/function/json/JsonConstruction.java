@@ -136,13 +136,8 @@ public final class JsonConstruction {
     String text = TextFormatter.create(type, settings).formatValue(value);
     if (type.isFloatingPoint() && Double.isFinite(value.toDouble())) {
       target.appendText(text);
-    } else if (type.kind() == TypeKind.TIMESTAMP || type.kind() == TypeKind.TIMESTAMPTZ) {
-      int end = text.length() - (text.endsWith(" BC") ? " BC".length() : 0);
-      String minutes = "+-".indexOf(text.charAt(end - 3)) >= 0 ? ":00" : "";
-      JsonTree.appendJsonb(
-          text.substring(0, end).replace(' ', 'T') + minutes + text.substring(end), target);
     } else {
-      JsonTree.appendJsonb(text, target);
+      JsonTree.appendJsonb(TextFormatter.convertToJsonForm(type, text), target);
     }
   }
 }

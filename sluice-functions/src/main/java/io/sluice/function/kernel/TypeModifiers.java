@@ -8,7 +8,6 @@ import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
-import java.time.ZoneOffset;
 import java.util.List;
 
 /** The functions with which the binder applies what a {@link DataType} does not represent. */
@@ -52,9 +51,7 @@ public final class TypeModifiers {
                 row.getHighWord(0), Dates.roundMicros(row.getLowWord(0), row.getInt(1))));
     registry.addRowFunction(
         FORMAT_STORED + "(any) text",
-        row ->
-            row.returnText(
-                TextFormatter.formatValue(row.getType(0), row.getValue(0), ZoneOffset.UTC)));
+        row -> row.returnText(TextFormatter.formatStoredValue(row.getType(0), row.getValue(0))));
     for (String signature :
         List.of(
             "regclass(int8) int8",

@@ -11,7 +11,6 @@ import io.sluice.runtime.error.QueryException;
 import io.sluice.storage.store.MemoryBudget;
 import io.sluice.storage.store.ScopedBudget;
 import java.io.OutputStream;
-import java.time.ZoneOffset;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.ObjectWriteContext;
 import tools.jackson.core.json.JsonFactory;
@@ -73,7 +72,7 @@ final class JsonValueWriter {
   }
 
   void writeKey(DataType type, Value key) {
-    writeName(key.isNull() ? "null" : formatValue(type, key));
+    writeName(key.isNull() ? "null" : TextFormatter.formatStoredValue(type, key));
   }
 
   void writeNull() {
@@ -90,9 +89,9 @@ final class JsonValueWriter {
       checkJson(value.toBytes());
       generator.writeRawValue(value.toText());
     } else if (type.isNumeric() && (!type.isFloatingPoint() || Double.isFinite(value.toDouble()))) {
-      generator.writeNumber(formatValue(type, value));
+      generator.writeNumber(TextFormatter.formatStoredValue(type, value));
     } else {
-      generator.writeString(formatValue(type, value));
+      generator.writeString(TextFormatter.formatStoredValue(type, value));
     }
   }
 
@@ -110,9 +109,5 @@ final class JsonValueWriter {
     } catch (QueryException _) {
       throw new MalformedParquetException("a member of type JSON has a value that is not JSON");
     }
-  }
-
-  private static String formatValue(DataType type, Value value) {
-    return TextFormatter.formatValue(type, value, ZoneOffset.UTC);
   }
 }

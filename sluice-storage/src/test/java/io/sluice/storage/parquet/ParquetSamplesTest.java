@@ -41,8 +41,8 @@ class ParquetSamplesTest {
           """,
           "nested_structs.rust.ul_observation_date",
 """
-(SELECT {'min': '52951-07-27 10:00:00+00', 'max': '52951-07-27 10:00:00+00', 'mean': epoch, 'count': 495,
-         'sum': epoch, 'variance': epoch} AS ul_observation_date FROM (VALUES ('1970-01-01 00:00:00+00')) t(epoch))\
+(SELECT {'min': '52951-07-27T10:00:00+00:00', 'max': '52951-07-27T10:00:00+00:00', 'mean': epoch, 'count': 495,
+         'sum': epoch, 'variance': epoch} AS ul_observation_date FROM (VALUES ('1970-01-01T00:00:00+00:00')) t(epoch))\
 """,
           "map_no_value",
           "(SELECT range(i, i + 3) AS my_map_no_v, my_map_no_v AS my_list, map(my_list, [NULL, NULL, NULL]) AS my_map FROM range(1, 9, 3) t(i))");

@@ -26,6 +26,6 @@ class SegmentCodecTest {
     }
 
     assertThat(List.of(SegmentCodec.FORMAT_VERSION, output.flip().hashCode()))
-        .containsExactly(9, -801067611);
+        .containsExactly(10, -801067611);
   }
 }
