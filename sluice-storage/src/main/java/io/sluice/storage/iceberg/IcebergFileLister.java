@@ -56,8 +56,8 @@ public final class IcebergFileLister {
   private static final Schema SNAPSHOT_ID_SCHEMA =
       new Schema(Types.NestedField.optional(1, "snapshot_id", Types.LongType.get()));
 
-  private final FileIO io;
-  private final FileIO deleteManifestIo;
+  private final StoreFileIo io;
+  private final StoreFileIo deleteManifestIo;
   private final TransientMemory readMemory;
   private final String tenantColumn;
   private final Map<ManifestKey, List<DataEntry>> dataManifests = new HashMap<>();
@@ -135,7 +135,10 @@ public final class IcebergFileLister {
             manifest ->
                 readEntries(
                     ManifestFiles.readDeleteManifest(
-                        manifest, deleteManifestIo, metadata.specsById()),
+                        manifest,
+                        deleteManifestIo.withPartitionSpec(
+                            metadata.spec(manifest.partitionSpecId())),
+                        metadata.specsById()),
                     file -> DeleteIndex.describeDelete(file, metadata, schema))));
     int tenantIndex = TableLayout.findTenantColumn(schema.columns(), tenantColumn);
     if (tenantIndex >= 0) {
@@ -222,9 +225,11 @@ public final class IcebergFileLister {
   private List<DataEntry> readDataManifest(
       ManifestFile manifest, TableMetadata metadata, IcebergSchema schema) {
     Map<PartitionTuple, Map.Entry<PartitionTuple, FileOverlay>> partitions = new HashMap<>();
-    List<Long> snapshotIds = manifest.minSequenceNumber() == 0 ? readSnapshotIds(manifest) : null;
+    FileIO manifestIo = io.withPartitionSpec(metadata.spec(manifest.partitionSpecId()));
+    List<Long> snapshotIds =
+        manifest.minSequenceNumber() == 0 ? readSnapshotIds(manifest, manifestIo) : null;
     return readEntries(
-        ManifestFiles.read(manifest, io, metadata.specsById()),
+        ManifestFiles.read(manifest, manifestIo, metadata.specsById()),
         file -> {
           Map.Entry<PartitionTuple, FileOverlay> shared =
               partitions.computeIfAbsent(
@@ -250,7 +255,7 @@ public final class IcebergFileLister {
   }
 
   /** Returns the snapshot that added each entry, which iceberg-core's files do not expose. */
-  private List<Long> readSnapshotIds(ManifestFile manifest) {
+  private static List<Long> readSnapshotIds(ManifestFile manifest, FileIO io) {
     return readEntries(
         InternalData.read(FileFormat.AVRO, io.newInputFile(manifest))
             .project(SNAPSHOT_ID_SCHEMA)

@@ -10,6 +10,9 @@ import java.util.Map;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.inmemory.InMemoryInputFile;
 import org.apache.iceberg.io.ByteBufferInputStream;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.InputFile;
@@ -26,6 +29,7 @@ final class StoreFileIo implements FileIO {
 
   private final transient ObjectStore store;
   private final boolean readsDeleteManifests;
+  private final boolean readsFixedPartitions;
 
   static {
     AvroCodecs.registerCodecs();
@@ -36,8 +40,30 @@ final class StoreFileIo implements FileIO {
   }
 
   StoreFileIo(ObjectStore store, boolean readsDeleteManifests) {
+    this(store, readsDeleteManifests, false);
+  }
+
+  private StoreFileIo(
+      ObjectStore store, boolean readsDeleteManifests, boolean readsFixedPartitions) {
     this.store = store;
     this.readsDeleteManifests = readsDeleteManifests;
+    this.readsFixedPartitions = readsFixedPartitions;
+  }
+
+  /** Returns an instance for the manifests of {@code spec}. */
+  StoreFileIo withPartitionSpec(PartitionSpec spec) {
+    return new StoreFileIo(store, readsDeleteManifests, FixedPartitions.mayHaveFixedField(spec));
+  }
+
+  @Override
+  public InputFile newInputFile(ManifestFile manifest) {
+    InputFile file = FileIO.super.newInputFile(manifest);
+    if (!readsFixedPartitions) {
+      return file;
+    }
+    byte[] content = readAvroFile(StoredObject.createImmutable(file.location(), file.getLength()));
+    return new InMemoryInputFile(
+        file.location(), FixedPartitions.convertManifest(manifest, content));
   }
 
   @Override
@@ -59,9 +85,7 @@ final class StoreFileIo implements FileIO {
 
       @Override
       public SeekableInputStream newStream() {
-        byte[] content = readContent(object);
-        return ByteBufferInputStream.wrap(
-            ByteBuffer.wrap(readsDeleteManifests ? narrowEqualityIds(content) : content));
+        return ByteBufferInputStream.wrap(ByteBuffer.wrap(readAvroFile(object)));
       }
 
       @Override
@@ -98,6 +122,11 @@ final class StoreFileIo implements FileIO {
       input.readFully(0, content, 0, content.length);
     }
     return content;
+  }
+
+  private byte[] readAvroFile(StoredObject object) {
+    byte[] content = readContent(object);
+    return readsDeleteManifests ? narrowEqualityIds(content) : content;
   }
 
   /**

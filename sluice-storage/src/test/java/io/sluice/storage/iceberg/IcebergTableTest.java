@@ -16,6 +16,7 @@ import io.sluice.storage.catalog.TableSnapshot;
 import io.sluice.storage.store.RoutingObjectStore;
 import io.sluice.storage.store.StoredObject;
 import io.sluice.storage.store.TransientMemory;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -32,11 +33,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.ConcurrentHashMap;
+import org.apache.avro.file.DataFileStream;
+import org.apache.avro.file.DataFileWriter;
+import org.apache.avro.generic.GenericData;
+import org.apache.avro.generic.GenericDatumReader;
+import org.apache.avro.generic.GenericDatumWriter;
+import org.apache.avro.generic.GenericRecord;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.FileMetadata;
+import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.Metrics;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
@@ -51,8 +59,10 @@ import org.apache.iceberg.mapping.NameMappingParser;
 import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.types.Types.NestedField;
+import org.apache.iceberg.util.ByteBuffers;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class IcebergTableTest extends CatalogFixture {
@@ -719,6 +729,52 @@ class IcebergTableTest extends CatalogFixture {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"1,true", "1,false", "2,true", "2,false", "3,true", "3,false"})
+  void readsFixedPartitionValues(int formatVersion, boolean hasLengthPrefixes) throws Exception {
+    createTable(formatVersion, PartitionSpec.unpartitioned());
+    table.updateSchema().addColumn("code", Types.FixedType.ofLength(2)).commit();
+    table.updateSpec().addField("code").commit();
+    // As Avro length prefixes, the first bytes 2 and 4 mean one and two bytes.
+    List<String> codes = List.of("at", "\2\7", "__HIVE_DEFAULT_PARTITION__", "\4\7");
+    for (int id = 0; id < codes.size(); id++) {
+      Path path =
+          files.writeFile(
+              "t/data/" + id + ".parquet", "SELECT " + id + " AS id", "FIELD_IDS {id: 1}");
+      DataFile file =
+          DataFiles.builder(table.spec())
+              .withPath(path.toString())
+              .withPartitionPath("code=" + codes.get(id))
+              .withFileSizeInBytes(Files.size(path))
+              .withRecordCount(12000)
+              .build();
+      table.newFastAppend().appendFile(file).commit();
+      if (!hasLengthPrefixes) {
+        removeLengthPrefixes(table.currentSnapshot().dataManifests(table.io()).getFirst());
+      }
+    }
+    RefreshingCatalog catalog = openCatalog();
+    assertThat(refreshAndScan(catalog, "id", "code"))
+        .containsExactly("0|\\x6174", "1|\\x0207", "2|", "3|\\x0407");
+    if (formatVersion > 1) {
+      Path keys =
+          files.writeFile(
+              "t/data/keys.parquet", "SELECT unnest([0, 1]) AS id", "FIELD_IDS {id: 1}");
+      table
+          .newRowDelta()
+          .addDeletes(
+              describeDeletes(keys).ofEqualityDeletes(1).withPartitionPath("code=at").build())
+          .commit();
+      if (!hasLengthPrefixes) {
+        removeLengthPrefixes(table.currentSnapshot().deleteManifests(table.io()).getFirst());
+      }
+      assertThat(refreshAndScan(catalog, "id")).containsExactly("1", "2", "3");
+      table.updateSpec().removeField("code").commit();
+      table.updateSchema().deleteColumn("code").commit();
+      assertThat(refreshAndScan(catalog, "id")).containsExactly("1", "2", "3");
+    }
+  }
+
   @Test
   void refusesManifestThatDoesNotFitInMemory() throws Exception {
     createTable(2, PartitionSpec.unpartitioned());
@@ -836,6 +892,39 @@ class IcebergTableTest extends CatalogFixture {
         .withFileSizeInBytes(Files.size(path))
         .withRecordCount(rowCount)
         .build();
+  }
+
+  /** Encodes the partition value as Avro specifies, and pads {@code manifest} to its length. */
+  private static void removeLengthPrefixes(ManifestFile manifest) throws IOException {
+    Path path = Path.of(manifest.path());
+    GenericDatumReader<GenericRecord> reader =
+        new GenericDatumReader<>() {
+          @Override
+          public void setSchema(org.apache.avro.Schema declared) {
+            super.setSchema(FixedPartitions.replaceFixedTypes(declared));
+          }
+        };
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    try (DataFileStream<GenericRecord> entries =
+        new DataFileStream<>(Files.newInputStream(path), reader)) {
+      GenericRecord entry = entries.next();
+      GenericRecord partition = FixedPartitions.getPartition(entry);
+      if (partition.get(0) instanceof ByteBuffer value) {
+        org.apache.avro.Schema type = org.apache.avro.Schema.createFixed("fixed_2", null, null, 2);
+        partition.put(0, new GenericData.Fixed(type, ByteBuffers.toByteArray(value)));
+      }
+      int paddingBytes = 100;
+      for (int pass = 0; pass < 2; pass++) {
+        output.reset();
+        try (DataFileWriter<GenericRecord> writer =
+            new DataFileWriter<>(new GenericDatumWriter<>())) {
+          writer.setMeta("padding", new byte[paddingBytes]);
+          writer.create(entries.getSchema(), output).append(entry);
+        }
+        paddingBytes += Math.toIntExact(manifest.length()) - output.size();
+      }
+    }
+    assertThat(Files.write(path, output.toByteArray())).hasSize(manifest.length());
   }
 
   private void deleteTenant(int tenant) throws Exception {
