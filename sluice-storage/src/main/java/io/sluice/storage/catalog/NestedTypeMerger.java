@@ -73,6 +73,37 @@ final class NestedTypeMerger {
                 && hasMemberConflict(member.getValue(), type));
   }
 
+  /**
+   * Treats each floating-point part of {@code merged} as a conflict if a double may not hold that
+   * part of {@code exact}. Returns null unless all such parts lie in members, which become text.
+   */
+  static @Nullable NestedType excludeRounding(NestedType merged, NestedType exact) {
+    if (merged.element() != null && exact.element() != null) {
+      NestedType element = excludeRounding(merged.element(), exact.element());
+      if (merged.keyType() == null) {
+        return element == null ? null : NestedType.createList(element);
+      }
+      return exact.keyType() != null && mayRound(merged.keyType(), exact.keyType())
+          ? null
+          : NestedType.createMap(merged.keyType(), Objects.requireNonNullElse(element, TEXT));
+    } else if (merged.fields().isEmpty()) {
+      return mayRound(merged.type(), exact.type()) ? null : merged;
+    }
+    Set<String> ambiguousNames = FileSchema.findAmbiguousNames(merged.fields().keySet());
+    Map<String, NestedType> exactTypesByKey = new HashMap<>();
+    exact.fields().forEach((name, type) -> exactTypesByKey.put(getKey(name, ambiguousNames), type));
+    Map<String, NestedType> fields = new LinkedHashMap<>(merged.fields());
+    fields.replaceAll((name, type) ->
+        exactTypesByKey.get(getKey(name, ambiguousNames)) instanceof NestedType exactType
+            ? Objects.requireNonNullElse(excludeRounding(type, exactType), TEXT)
+            : type);
+    return NestedType.createStruct(fields);
+  }
+
+  private static boolean mayRound(DataType merged, DataType exact) {
+    return merged.isFloatingPoint() && TypeWidening.mayExceedDouble(exact);
+  }
+
   /** Gives each part of {@code type} that has no values its type in {@code declared}. */
   static NestedType fillNullTypes(NestedType type, NestedType declared) {
     if (type.element() != null && declared.element() != null) {

@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -57,7 +58,8 @@ final class NullColumnResolver {
       String name = FileSchema.foldName(column.name());
       if (column.nestedType() instanceof NestedType type && type.containsObjects()) {
         nestedTypesByName.put(name, type);
-      } else if (column.type().isFloatingPoint() && uncertainNames.contains(name)) {
+      }
+      if (uncertainNames.contains(name) && mayRoundValues(column, schemas)) {
         hasNewName |= floatingPointNames.add(name);
       }
     }
@@ -74,6 +76,20 @@ final class NullColumnResolver {
       resolvedFiles.clear();
     }
     return hasNewName;
+  }
+
+  /** Returns whether a floating-point part of {@code column} is exact in an uncertain file. */
+  private static boolean mayRoundValues(Column column, Set<FileSchema> schemas) {
+    NestedType merged =
+        Objects.requireNonNullElse(column.nestedType(), NestedType.createPlain(column.type()));
+    return schemas.stream()
+        .flatMap(
+            schema -> schema.uncertainMembers().stream().mapToObj(schema.root().members()::get))
+        .filter(member -> member.name().equalsIgnoreCase(column.name()))
+        .distinct()
+        .anyMatch(member ->
+            !merged.equals(
+                NestedTypeMerger.excludeRounding(merged, member.field().buildNestedType())));
   }
 
   /**
@@ -129,15 +145,15 @@ final class NullColumnResolver {
     try {
       Set<ParquetField> nullFields =
           NullColumnProbe.findNullFields(file.object(), foldedNames, context.footers());
-      BitSet exactMembers =
+      BitSet exactLeaves =
           floatingPointNames.isEmpty() || schema.uncertainMembers().isEmpty()
               ? new BitSet()
-              : NullColumnProbe.findExactMembers(
+              : NullColumnProbe.findExactLeaves(
                   file.object(), floatingPointNames, context.footers());
-      return nullFields.isEmpty() && exactMembers.isEmpty()
+      return nullFields.isEmpty() && exactLeaves.isEmpty()
           ? file
           : new TableFile.Parsed(
-              summary, schema.withNullFields(nullFields).withExactMembers(exactMembers));
+              summary, schema.withNullFields(nullFields).withExactLeaves(exactLeaves));
     } catch (QueryException failure) {
       TableFile.rethrowRefusal(failure);
       if (TableFile.isTransient(failure)) {

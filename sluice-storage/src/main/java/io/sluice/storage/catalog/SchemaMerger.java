@@ -35,9 +35,12 @@ final class SchemaMerger {
 
   private record Partition(String name, Set<String> values) {}
 
-  private record TypeUsage(long rowCount, boolean needsExactType) {
+  /** The {@code exactTypes} are those of {@link FileSchema#buildExactType}. */
+  private record TypeUsage(long rowCount, Set<NestedType> exactTypes) {
     TypeUsage addUsage(TypeUsage other) {
-      return new TypeUsage(rowCount + other.rowCount, needsExactType || other.needsExactType);
+      Set<NestedType> united = new HashSet<>(exactTypes);
+      united.addAll(other.exactTypes);
+      return new TypeUsage(rowCount + other.rowCount, united);
     }
   }
 
@@ -110,7 +113,11 @@ final class SchemaMerger {
             .usages()
             .merge(
                 type,
-                new TypeUsage(rowCount, schema.exactMembers().get(index)),
+                new TypeUsage(
+                    rowCount,
+                    schema.exactLeaves().isEmpty()
+                        ? Set.of()
+                        : Set.of(schema.buildExactType(field))),
                 TypeUsage::addUsage);
       }
     }
@@ -137,7 +144,7 @@ final class SchemaMerger {
 
   private static NestedType chooseType(Map<StoredType, TypeUsage> usages) {
     NestedType chosen = NestedType.createScalar(DataType.UNKNOWN);
-    TypeUsage chosenUsage = new TypeUsage(0, false);
+    TypeUsage chosenUsage = new TypeUsage(0, Set.of());
     for (var entry :
         usages.entrySet().stream()
             .sorted(Comparator.comparingLong(each -> -each.getValue().rowCount()))
@@ -145,9 +152,10 @@ final class SchemaMerger {
       NestedType widened = NestedTypeMerger.mergeTypes(chosen, entry.getKey().ofValues());
       TypeUsage usage = chosenUsage.addUsage(entry.getValue());
       boolean isNeeded = entry.getValue().rowCount() > 0 || usage.rowCount() == 0;
-      if (isNeeded
-          && widened != null
-          && !(widened.type().isFloatingPoint() && usage.needsExactType())) {
+      for (NestedType exactType : usage.exactTypes()) {
+        widened = widened == null ? null : NestedTypeMerger.excludeRounding(widened, exactType);
+      }
+      if (isNeeded && widened != null) {
         chosen = widened;
         chosenUsage = usage;
       }

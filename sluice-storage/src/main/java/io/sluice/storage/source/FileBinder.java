@@ -169,7 +169,9 @@ public record FileBinder(TableLayout layout, String location, List<FieldIdentity
         Objects.requireNonNullElse(column.nestedType(), NestedType.createPlain(column.type()));
     FieldProjection projection = projector.projectField(field, target, identity);
     if (projection != null
-        && !(column.type().isFloatingPoint() && schema.exactMembers().get(memberIndex))) {
+        && !(column.type().isFloatingPoint()
+            && field instanceof ParquetField.Primitive leaf
+            && schema.exactLeaves().get(leaf.leafIndex()))) {
       return new ColumnBinding.Stored(projection);
     }
     return new ColumnBinding.Constant(

@@ -18,7 +18,7 @@ import java.util.stream.Collectors;
  * What a table's schema depends on in one file. Files share equal instances, and equal columns.
  *
  * @param nullMembers the indexes of the columns that hold only NULLs, and so fit any type
- * @param exactMembers the indexes of the columns with a value that a double cannot hold
+ * @param exactLeaves the indexes of the leaves with a value that a double cannot hold
  * @param uncertainMembers the indexes of the columns whose statistics do not show whether they, or
  *     their leaves, belong to the other sets
  * @param nullLeaves the indexes of the leaves of nested columns that hold only NULLs
@@ -27,7 +27,7 @@ import java.util.stream.Collectors;
 public record FileSchema(
     ParquetField.Struct root,
     BitSet nullMembers,
-    BitSet exactMembers,
+    BitSet exactLeaves,
     BitSet uncertainMembers,
     BitSet nullLeaves,
     Set<ParquetField> nullFields) {
@@ -37,7 +37,6 @@ public record FileSchema(
 
   public static FileSchema summarizeFooter(ParquetFooter footer) {
     BitSet nullMembers = new BitSet();
-    BitSet exactMembers = new BitSet();
     BitSet uncertainMembers = new BitSet();
     BitSet nullLeaves = new BitSet();
     List<ParquetField.Member> members = footer.schema().members();
@@ -48,10 +47,6 @@ public record FileSchema(
         for (RowGroup rowGroup : footer.rowGroups()) {
           ColumnChunk chunk = rowGroup.chunks()[leaf.leafIndex()];
           hasOnlyNulls &= leaf.isNullType() || chunk.nullCount() == rowGroup.rowCount();
-          if (!TypeWidening.fitsDouble(chunk.min(), leaf.getDataType())
-              || !TypeWidening.fitsDouble(chunk.max(), leaf.getDataType())) {
-            exactMembers.set(index);
-          }
         }
       } else {
         for (ParquetField.Primitive leaf : members.get(index).field().listLeaves()) {
@@ -73,7 +68,26 @@ public record FileSchema(
             footer.schema().definitionLevel(), members.stream().map(MEMBERS::intern).toList());
     return SCHEMAS.intern(
         new FileSchema(
-            ROOTS.intern(root), nullMembers, exactMembers, uncertainMembers, nullLeaves, Set.of()));
+            ROOTS.intern(root),
+            nullMembers,
+            findExactLeaves(footer),
+            uncertainMembers,
+            nullLeaves,
+            Set.of()));
+  }
+
+  private static BitSet findExactLeaves(ParquetFooter footer) {
+    BitSet exactLeaves = new BitSet();
+    for (ParquetField.Primitive leaf : footer.schema().listLeaves()) {
+      for (RowGroup rowGroup : footer.rowGroups()) {
+        ColumnChunk chunk = rowGroup.chunks()[leaf.leafIndex()];
+        if (!TypeWidening.fitsDouble(chunk.min(), leaf.getDataType())
+            || !TypeWidening.fitsDouble(chunk.max(), leaf.getDataType())) {
+          exactLeaves.set(leaf.leafIndex());
+        }
+      }
+    }
+    return exactLeaves;
   }
 
   /** pyarrow counts an empty map among the NULLs of its keys, but not of all its value leaves. */
@@ -103,6 +117,12 @@ public record FileSchema(
             || (!nullFields.isEmpty() && nullFields.contains(part)));
   }
 
+  /** Returns the type of {@code field}, in which only the {@link #exactLeaves} have a type. */
+  public NestedType buildExactType(ParquetField field) {
+    return field.buildNestedType(
+        part -> part instanceof ParquetField.Primitive leaf && !exactLeaves.get(leaf.leafIndex()));
+  }
+
   /** Returns this schema with further columns and parts of them that hold only NULLs. */
   public FileSchema withNullFields(Set<ParquetField> fields) {
     BitSet united = (BitSet) nullMembers.clone();
@@ -114,13 +134,13 @@ public record FileSchema(
     BitSet unitedLeaves = (BitSet) nullLeaves.clone();
     fields.forEach(field -> markLeaves(field, unitedLeaves));
     return SCHEMAS.intern(
-        new FileSchema(root, united, exactMembers, uncertainMembers, unitedLeaves, fields));
+        new FileSchema(root, united, exactLeaves, uncertainMembers, unitedLeaves, fields));
   }
 
-  /** Returns this schema with further columns that have a value that a double cannot hold. */
-  public FileSchema withExactMembers(BitSet memberIndexes) {
-    BitSet united = (BitSet) exactMembers.clone();
-    united.or(memberIndexes);
+  /** Returns this schema with further leaves that have a value that a double cannot hold. */
+  public FileSchema withExactLeaves(BitSet leafIndexes) {
+    BitSet united = (BitSet) exactLeaves.clone();
+    united.or(leafIndexes);
     return SCHEMAS.intern(
         new FileSchema(root, nullMembers, united, uncertainMembers, nullLeaves, nullFields));
   }

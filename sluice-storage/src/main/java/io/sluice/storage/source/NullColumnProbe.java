@@ -19,7 +19,8 @@ import java.util.stream.Stream;
 
 /**
  * Reads columns to find out whether they have only NULLs. A footer cannot tell that of a list, a
- * struct or a column without statistics. Nor can it tell whether a double holds the last one.
+ * struct or a column without statistics. Nor can it tell whether a double holds the last one, or a
+ * long decimal.
  */
 public final class NullColumnProbe implements MemoryBudget {
   /** A chunk of NULLs has page headers, and levels that take less than a byte each. */
@@ -48,53 +49,54 @@ public final class NullColumnProbe implements MemoryBudget {
   }
 
   /**
-   * Returns the indexes of the columns among {@code foldedNames} that lack bounds and have a value
-   * that a double cannot hold. Blocks.
+   * Returns the indexes of the leaves of the columns among {@code foldedNames} that have a value
+   * that a double cannot hold, although their bounds do not show it. Blocks.
    */
-  public static BitSet findExactMembers(
+  public static BitSet findExactLeaves(
       StoredObject object, Set<String> foldedNames, FooterCache footers) {
     ParquetFooter footer = footers.getFooter(object);
-    List<ParquetField.Member> members = footer.schema().members();
-    BitSet exactMembers = new BitSet();
-    for (int index = 0; index < members.size(); index++) {
-      if (foldedNames.contains(FileSchema.foldName(members.get(index).name()))
-          && members.get(index).field() instanceof ParquetField.Primitive leaf
-          && mayExceedDouble(leaf, footer)) {
-        int memberIndex = index;
-        DataType type = leaf.getDataType();
-        tryRead(
-            object,
-            footer,
-            new FieldProjection.Scalar(type, leaf, null),
-            footers,
-            (batch, _, _) -> {
-              for (int row = 0;
-                  row < batch.getRowCount() && !exactMembers.get(memberIndex);
-                  row++) {
-                exactMembers.set(
-                    memberIndex, !TypeWidening.fitsDouble(batch.getColumn(0).getValue(row), type));
-              }
-            });
-      }
-    }
-    return exactMembers;
+    BitSet exactLeaves = new BitSet();
+    footer.schema().members().stream()
+        .filter(member -> foldedNames.contains(FileSchema.foldName(member.name())))
+        .flatMap(member -> member.field().listLeaves().stream())
+        .filter(leaf -> mayExceedDouble(leaf, footer))
+        .forEach(leaf -> {
+          FieldProjection values =
+              new FieldProjection.Scalar(
+                  leaf.getDataType(),
+                  leaf,
+                  value -> {
+                    if (!exactLeaves.get(leaf.leafIndex())
+                        && !TypeWidening.fitsDouble(value, leaf.getDataType())) {
+                      exactLeaves.set(leaf.leafIndex());
+                    }
+                    return value;
+                  });
+          tryRead(object, footer, projectPath(footer.schema(), leaf, values), footers);
+        });
+    return exactLeaves;
   }
 
   /** Returns whether only a read can tell which other types the column {@code field} fits. */
   static boolean isUncertain(ParquetField field, ParquetFooter footer) {
-    return (field instanceof ParquetField.Primitive scalar && mayExceedDouble(scalar, footer))
-        || field.listLeaves().stream()
-            .anyMatch(leaf ->
-                streamChunks(leaf, footer).anyMatch(chunk -> chunk.nullCount() < 0)
-                    && mayLackValues(leaf, footer));
+    return field.listLeaves().stream()
+        .anyMatch(leaf ->
+            mayExceedDouble(leaf, footer)
+                || (streamChunks(leaf, footer).anyMatch(chunk -> chunk.nullCount() < 0)
+                    && mayLackValues(leaf, footer)));
   }
 
+  /** Returns whether the bounds of a chunk leave open whether a double holds its values. */
   private static boolean mayExceedDouble(ParquetField.Primitive leaf, ParquetFooter footer) {
-    return TypeWidening.mayExceedDouble(leaf.getDataType())
+    DataType type = leaf.getDataType();
+    return TypeWidening.mayExceedDouble(type)
         && streamChunks(leaf, footer)
             .anyMatch(chunk ->
                 chunk.nullCount() != chunk.valueCount()
-                    && (chunk.min().isNull() || chunk.max().isNull()));
+                    && TypeWidening.fitsDouble(chunk.min(), type)
+                    && TypeWidening.fitsDouble(chunk.max(), type)
+                    && !(TypeWidening.fitsDoubleUpTo(chunk.min(), type)
+                        && TypeWidening.fitsDoubleUpTo(chunk.max(), type)));
   }
 
   private static Stream<ColumnChunk> streamChunks(
@@ -110,7 +112,11 @@ public final class NullColumnProbe implements MemoryBudget {
       ParquetField field, StoredObject object, ParquetFooter footer, FooterCache footers) {
     return field.definitionLevel() > 0
         && mayLackValues(field, footer)
-        && tryRead(object, footer, projectPath(footer.schema(), field), footers, (_, _, _) -> {});
+        && tryRead(
+            object,
+            footer,
+            projectPath(footer.schema(), field, new FieldProjection.OnlyNull(DataType.JSON, field)),
+            footers);
   }
 
   private static void collectNullFields(
@@ -127,11 +133,12 @@ public final class NullColumnProbe implements MemoryBudget {
   }
 
   /** Reads only {@code target} in {@code field}. Its leaves have the levels of all its structs. */
-  private static FieldProjection projectPath(ParquetField field, ParquetField target) {
+  private static FieldProjection projectPath(
+      ParquetField field, ParquetField target, FieldProjection targetProjection) {
     if (field.equals(target)) {
-      return new FieldProjection.OnlyNull(DataType.JSON, target);
+      return targetProjection;
     } else if (field instanceof ParquetField.Repeated repeated) {
-      FieldProjection element = projectPath(repeated.element(), target);
+      FieldProjection element = projectPath(repeated.element(), target, targetProjection);
       return new FieldProjection.Repeated(
           DataType.createArray(element.type()), repeated, null, element);
     }
@@ -143,7 +150,8 @@ public final class NullColumnProbe implements MemoryBudget {
                 .filter(member -> member.listLeaves().contains(leaf))
                 .findFirst()
                 .orElseThrow(),
-        target);
+        target,
+        targetProjection);
   }
 
   @Override
@@ -171,16 +179,15 @@ public final class NullColumnProbe implements MemoryBudget {
   }
 
   private static boolean tryRead(
-      StoredObject object,
-      ParquetFooter footer,
-      FieldProjection projection,
-      FooterCache footers,
-      BatchReader.BatchConsumer consumer) {
+      StoredObject object, ParquetFooter footer, FieldProjection projection, FooterCache footers) {
     NullColumnProbe budget = new NullColumnProbe(footers);
     try {
       new BatchReader(footers.getStore(), budget)
           .readBatches(
-              object, footer.rowGroups(), List.of(new ColumnBinding.Stored(projection)), consumer);
+              object,
+              footer.rowGroups(),
+              List.of(new ColumnBinding.Stored(projection)),
+              (_, _, _) -> {});
       return true;
     } catch (QueryException failure) {
       if (failure.getSqlState() != SqlState.DATATYPE_MISMATCH

@@ -64,7 +64,7 @@ public final class TypeWidening {
   }
 
   /** Returns whether {@link #fitsDouble} is false for some value of {@code type}. */
-  static boolean mayExceedDouble(DataType type) {
+  public static boolean mayExceedDouble(DataType type) {
     return type.kind() == TypeKind.BIGINT
         || (type.kind() == TypeKind.DECIMAL && type.precision() > EXACT_DOUBLE_DIGITS);
   }
@@ -79,6 +79,14 @@ public final class TypeWidening {
     return type.kind() != TypeKind.DECIMAL
         || new BigDecimal(value.toUnscaled()).stripTrailingZeros().precision()
             <= EXACT_DOUBLE_DIGITS;
+  }
+
+  /** Returns whether {@code bound} is not NULL, and each value from zero to it fits a double. */
+  static boolean fitsDoubleUpTo(Value bound, DataType type) {
+    return !bound.isNull()
+        && (type.kind() == TypeKind.DECIMAL
+            ? new BigDecimal(bound.toUnscaled()).precision() <= EXACT_DOUBLE_DIGITS
+            : fitsDouble(bound, type));
   }
 
   /** Returns whether values of {@code source} are values of {@code target} with the same bits. */

@@ -78,6 +78,43 @@ class SchemaMergerTest extends CatalogFixture {
         () -> scanTable(snapshot, "amount", "id=7"), SqlState.DATATYPE_MISMATCH, "b.parquet");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "%s",
+        "[%s]",
+        "[[%s]]",
+        "{'x': %s}",
+        "{'x': [%s]}",
+        "[{'x': 0.5::DOUBLE, 'y': {'z': %s}}]",
+        "MAP {'key': %s}",
+        "MAP {%s: 'value'}"
+      })
+  void keepsExactValuesReadableBesideOneDouble(String template) throws Exception {
+    // The bounds of the decimals fit a double, unlike the value between them.
+    for (String values :
+        List.of("[0, 1, 9007199254740993]", "[0, 0.123456789012345678, 1]::DECIMAL(38, 18)[]")) {
+      String query =
+          "SELECT %d AS id, " + template.formatted("n") + " AS item FROM unnest(%s) t(n)";
+      files.writeFile("t/a.parquet", query.formatted(1, values));
+      List<String> expected = refreshAndScan(openCatalog(), "item");
+      Path doubles = files.writeFile("t/b.parquet", query.formatted(2, "[1::DOUBLE]"));
+      assertThat(refreshAndScan(openCatalog(), "item", "id=1")).hasSize(3).isEqualTo(expected);
+      Files.delete(doubles);
+    }
+  }
+
+  @Test
+  void widensOnlyMembersWhoseValuesFitDouble() throws Exception {
+    files.writeFile(
+        "t/a.parquet", "SELECT {'ID': 9007199254740993, 'ratio': 0.25::DECIMAL(38, 18)} AS item");
+    files.writeFile(
+        "t/b.parquet", "SELECT {'id': 1.5::DOUBLE, 'ratio': 0.5::DOUBLE} AS item FROM range(2)");
+    assertThat(refreshAndScan(openCatalog(), "item"))
+        .containsOnly("{\"id\":1.5,\"ratio\":0.5}", "{\"id\":9007199254740993,\"ratio\":0.25}");
+  }
+
   @Test
   void readsFloatingPointTenantsOnlyIfTheyAreExactIntegers() throws Exception {
     files.writeFile("t/a.parquet", "SELECT 1200000000000000001 AS tenant_id, 'a' AS owner");

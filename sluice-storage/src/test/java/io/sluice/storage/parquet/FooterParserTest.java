@@ -123,6 +123,15 @@ class FooterParserTest extends CatalogFixture {
     assertThat(refreshAndScan(openCatalog(), "item")).containsExactly("1", "2", "9007199254740993");
   }
 
+  @Test
+  void keepsExactElementsWithoutBoundsBesideDoubles() throws Exception {
+    writeFile(
+        "SELECT [9007199254740993] AS items FROM range(2)",
+        footer -> getStatistics(footer).clear());
+    files.writeFile("t/b.parquet", "SELECT [1::DOUBLE] AS items");
+    assertThat(refreshAndScan(openCatalog(), "items")).containsOnly("{1}", "{9007199254740993}");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"[1]", "[[1]]", "MAP {'key': 1}"})
   void refusesStructsOfNullsWithoutStatisticsAsOtherElements(String otherValue) throws Exception {
