@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 /** {@code extract}, which returns a decimal, and {@code date_part}, which returns a double. */
 public final class TimeExtraction implements Kernel {
   private static final int MICROS_SCALE = 6;
+  private static final double SECONDS_PER_DAY = 86_400;
   private static final DataType EPOCH_TYPE =
       DataType.createDecimal(DataType.MAX_INT64_DECIMAL_PRECISION, MICROS_SCALE);
 
@@ -73,6 +74,16 @@ public final class TimeExtraction implements Kernel {
       return result;
     }
     if (call.getColumn(1) instanceof Int128Vector intervals) {
+      if (isDoubleIntervalEpoch(call, field)) {
+        long[] target = result.getValues();
+        long[] highWords = intervals.getHighWords();
+        long[] micros = intervals.getLowWords();
+        for (int row = 0; row < call.getRowCount(); row++) {
+          target[row] =
+              Double.doubleToRawLongBits(computeIntervalEpoch(highWords[row], micros[row]));
+        }
+        return result;
+      }
       extractIntervalRows(intervals, field, result);
     } else {
       extractRows(call, field, result);
@@ -83,7 +94,7 @@ public final class TimeExtraction implements Kernel {
     if (resultType.isFloatingPoint()) {
       double divisor = (double) Decimals.getPowerOfTen(scale);
       for (int row = 0; row < call.getRowCount(); row++) {
-        target[row] = Double.doubleToRawLongBits(target[row] / divisor);
+        target[row] = Double.doubleToRawLongBits(convertToDouble(field, target[row], divisor));
       }
     } else if (resultType.scale() > scale || field == TimeField.EPOCH) {
       rescaleRows(result, Decimals.getPowerOfTen(resultType.scale() - scale), resultType);
@@ -212,6 +223,9 @@ public final class TimeExtraction implements Kernel {
     if (field == TimeField.JULIAN) {
       extractJulianDate(row);
       return;
+    } else if (isDoubleIntervalEpoch(call, field)) {
+      row.returnDouble(computeIntervalEpoch(row.getHighWord(1), row.getLowWord(1)));
+      return;
     }
     long value =
         switch (type.kind()) {
@@ -226,7 +240,7 @@ public final class TimeExtraction implements Kernel {
         };
     int scale = getScale(field, type);
     if (call.getResultType().isFloatingPoint()) {
-      row.returnDouble((double) value / Decimals.getPowerOfTen(scale));
+      row.returnDouble(convertToDouble(field, value, (double) Decimals.getPowerOfTen(scale)));
     } else {
       row.returnDecimal(BigDecimal.valueOf(value, scale));
     }
@@ -234,7 +248,15 @@ public final class TimeExtraction implements Kernel {
 
   private static void extractJulianDate(Row row) {
     long local = TemporalCasts.getLocalTime(row, 1);
-    BigDecimal days = BigDecimal.valueOf(Dates.getEpochDay(local) + Dates.EPOCH_JULIAN_DAY);
+    long julianDay = Dates.getEpochDay(local) + Dates.EPOCH_JULIAN_DAY;
+    if (row.getCall().getResultType().isFloatingPoint()) {
+      double seconds =
+          convertToDouble(
+              TimeField.SECOND, Dates.getTimeOfDay(local), (double) Dates.MICROS_PER_SECOND);
+      row.returnDouble(julianDay + seconds / SECONDS_PER_DAY);
+      return;
+    }
+    BigDecimal days = BigDecimal.valueOf(julianDay);
     if (row.getType(1).kind() != TypeKind.DATE) {
       days =
           days.add(
@@ -242,11 +264,32 @@ public final class TimeExtraction implements Kernel {
                   BigDecimal.valueOf(Dates.getTimeOfDay(local)),
                   BigDecimal.valueOf(Dates.MICROS_PER_DAY)));
     }
-    if (row.getCall().getResultType().isFloatingPoint()) {
-      row.returnDouble(days.doubleValue());
-    } else {
-      row.returnDecimal(days);
+    row.returnDecimal(days);
+  }
+
+  /** Except for an epoch, PostgreSQL rounds the fraction of a second, and then its sum. */
+  private static double convertToDouble(TimeField field, long value, double divisor) {
+    if (field != TimeField.SECOND && field != TimeField.MILLISECOND) {
+      return value / divisor;
     }
+    long fraction = value % Dates.MICROS_PER_SECOND;
+    return (value - fraction) / divisor + fraction / divisor;
+  }
+
+  private static boolean isDoubleIntervalEpoch(Invocation call, TimeField field) {
+    return field == TimeField.EPOCH
+        && call.getType(1).kind() == TypeKind.INTERVAL
+        && call.getResultType().isFloatingPoint();
+  }
+
+  /** Adds the terms in PostgreSQL's order, which decides how the sum is rounded. */
+  private static double computeIntervalEpoch(long highWord, long micros) {
+    int years = Intervals.getMonths(highWord) / 12;
+    int months = Intervals.getMonths(highWord) % 12;
+    return (double) micros / Dates.MICROS_PER_SECOND
+        + 365.25 * SECONDS_PER_DAY * years
+        + Intervals.DAYS_PER_MONTH * SECONDS_PER_DAY * months
+        + SECONDS_PER_DAY * Intervals.getDays(highWord);
   }
 
   private static boolean isDateField(TimeField field) {
