@@ -29,12 +29,15 @@ import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.ManifestFiles;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotParser;
+import org.apache.iceberg.SnapshotSummary;
 import org.apache.iceberg.StructLike;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.InputFile;
 import org.apache.iceberg.types.Types;
+import org.apache.iceberg.util.PropertyUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -124,6 +127,9 @@ public final class IcebergFileLister {
                 (long) Objects.requireNonNullElse(manifest.addedFilesCount(), 0)
                     + Objects.requireNonNullElse(manifest.existingFilesCount(), 0))
             .sum();
+    if (snapshot != null) {
+      checkFileCount(snapshot, manifests, fileCount);
+    }
     fileCountListener.accept(fileCount);
     reservedFileCount = fileCount;
     updateDeleteIndex(
@@ -159,11 +165,41 @@ public final class IcebergFileLister {
         deleteCountListener);
   }
 
+  /** A manifest list that is truncated between two blocks is a valid Avro file. */
+  private static void checkFileCount(
+      Snapshot snapshot, List<ManifestFile> manifests, long fileCount) {
+    Map<String, String> summary = snapshot.summary();
+    if (summary == null
+        || manifests.stream()
+            .anyMatch(manifest ->
+                manifest.addedFilesCount() == null || manifest.existingFilesCount() == null)) {
+      return;
+    }
+    long expectedCount =
+        PropertyUtil.propertyAsLong(summary, SnapshotSummary.TOTAL_DATA_FILES_PROP, 0)
+            + PropertyUtil.propertyAsLong(summary, SnapshotSummary.TOTAL_DELETE_FILES_PROP, 0);
+    if (fileCount < expectedCount) {
+      throw ObjectStore.createIoError(
+          String.valueOf(snapshot.manifestListLocation()),
+          new IOException(
+              "the manifest list has file_count=%d, but the snapshot summary has file_count=%d"
+                  .formatted(fileCount, expectedCount)));
+    }
+  }
+
   /** A manifest has at least one file, and takes less, so a long list first reserves that many. */
   private List<ManifestFile> readManifestList(Snapshot snapshot, LongConsumer fileCountListener) {
     String location = snapshot.manifestListLocation();
+    // A snapshot retains the first list that it reads, even a truncated one, so a copy reads it.
     Supplier<List<ManifestFile>> reader =
-        () -> StoreFileIo.readMetadata(String.valueOf(location), () -> snapshot.allManifests(io));
+        () ->
+            StoreFileIo.readMetadata(
+                String.valueOf(location),
+                () ->
+                    (location == null
+                            ? snapshot
+                            : SnapshotParser.fromJson(SnapshotParser.toJson(snapshot)))
+                        .allManifests(io));
     if (location == null) {
       return reader.get();
     }

@@ -4,12 +4,17 @@ import io.sluice.runtime.error.QueryException;
 import io.sluice.storage.store.ObjectStore;
 import io.sluice.storage.store.ReadableObject;
 import io.sluice.storage.store.StoredObject;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.apache.avro.file.DataFileConstants;
+import org.apache.avro.io.Decoder;
+import org.apache.avro.io.DecoderFactory;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.inmemory.InMemoryInputFile;
@@ -126,7 +131,34 @@ final class StoreFileIo implements FileIO {
 
   private byte[] readAvroFile(StoredObject object) {
     byte[] content = readContent(object);
+    if (!endsWithSyncMarker(content)) {
+      throw ObjectStore.createIoError(
+          object.location(),
+          new IOException(
+              "the Avro file of size=%d does not end with its sync marker"
+                  .formatted(content.length)));
+    }
     return readsDeleteManifests ? narrowEqualityIds(content) : content;
+  }
+
+  /** Avro's reader takes an incomplete block for the end of the file. */
+  private static boolean endsWithSyncMarker(byte[] content) {
+    Decoder header = DecoderFactory.get().binaryDecoder(content, null);
+    byte[] marker = new byte[DataFileConstants.SYNC_SIZE];
+    try {
+      header.skipFixed(DataFileConstants.MAGIC.length);
+      for (long count = header.skipMap(); count > 0; count = header.skipMap()) {
+        for (long index = 0; index < count; index++) {
+          header.skipString();
+          header.skipBytes();
+        }
+      }
+      header.readFixed(marker);
+    } catch (IOException _) {
+      return false;
+    }
+    return Arrays.equals(
+        marker, 0, marker.length, content, content.length - marker.length, content.length);
   }
 
   /**

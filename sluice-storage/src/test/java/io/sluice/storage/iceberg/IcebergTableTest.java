@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.ConcurrentHashMap;
+import org.apache.avro.file.DataFileConstants;
 import org.apache.avro.file.DataFileStream;
 import org.apache.avro.file.DataFileWriter;
 import org.apache.avro.generic.GenericData;
@@ -773,6 +774,50 @@ class IcebergTableTest extends CatalogFixture {
       table.updateSchema().deleteColumn("code").commit();
       assertThat(refreshAndScan(catalog, "id")).containsExactly("1", "2", "3");
     }
+  }
+
+  @Test
+  void refusesTruncatedManifestListUntilItIsComplete() throws Exception {
+    createTable(2, PartitionSpec.unpartitioned());
+    appendFile("a", "SELECT 1 AS id", "", "FIELD_IDS {id: 1}");
+    RefreshingCatalog catalog = openCatalog();
+    appendFile("b", "SELECT 2 AS id", "", "FIELD_IDS {id: 1}");
+    Path list = Path.of(table.currentSnapshot().manifestListLocation());
+    byte[] content = Files.readAllBytes(list);
+    String text = new String(content, StandardCharsets.ISO_8859_1);
+    String syncMarker = text.substring(text.length() - DataFileConstants.SYNC_SIZE);
+    int headerBytes = text.indexOf(syncMarker) + syncMarker.length();
+    for (int length :
+        new int[] {content.length - 1, content.length - 40, headerBytes + 1, headerBytes, 40, 0}) {
+      Files.write(list, Arrays.copyOf(content, length));
+      assertFailure(() -> refreshAndScan(openCatalog(), "id"), SqlState.IO_ERROR, list.toString());
+      catalog.refreshSnapshot();
+    }
+    Files.write(list, content);
+    assertThat(refreshAndScan(catalog, "id")).containsExactly("1", "2");
+
+    // Without the optional totals, only the sync marker shows the truncation.
+    Path metadata = Path.of(table.operations().current().metadataFileLocation());
+    Files.writeString(metadata, Files.readString(metadata).replace("\"total-", "\"other-"));
+    Files.write(list, Arrays.copyOf(content, content.length - 40));
+    assertFailure(() -> refreshAndScan(openCatalog(), "id"), SqlState.IO_ERROR, "sync marker");
+  }
+
+  @Test
+  void followsNewManifestListOfSameSnapshot() throws Exception {
+    createTable(2, PartitionSpec.unpartitioned());
+    Path first = appendFile("a", "SELECT 1 AS id", "", "FIELD_IDS {id: 1}");
+    String firstList = table.currentSnapshot().manifestListLocation();
+    table.newDelete().deleteFile(first.toString()).commit();
+    appendFile("b", "SELECT 2 AS id", "", "FIELD_IDS {id: 1}");
+    RefreshingCatalog catalog = openCatalog();
+    assertThat(refreshAndScan(catalog, "id")).containsExactly("2");
+    TableMetadata current = table.operations().current();
+    String json =
+        TableMetadataParser.toJson(current)
+            .replace(current.currentSnapshot().manifestListLocation(), firstList);
+    table.operations().commit(current, TableMetadataParser.fromJson(json));
+    assertThat(refreshAndScan(catalog, "id")).containsExactly("1");
   }
 
   @Test
