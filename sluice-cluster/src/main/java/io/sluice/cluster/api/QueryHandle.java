@@ -1,6 +1,7 @@
 package io.sluice.cluster.api;
 
 import io.sluice.runtime.error.QueryException;
+import java.util.concurrent.CompletableFuture;
 
 /** Controls one started query. Every method may be called at any time, after its end too. */
 public interface QueryHandle {
@@ -18,4 +19,10 @@ public interface QueryHandle {
 
   /** Returns the query's current state and usage, without its stages. */
   QuerySnapshot takeSnapshot();
+
+  /**
+   * Returns a future that completes once the query has ended, and each worker of each attempt has
+   * reported its final usage or has left. Dependent actions must not block.
+   */
+  CompletableFuture<Void> awaitFinalUsage();
 }

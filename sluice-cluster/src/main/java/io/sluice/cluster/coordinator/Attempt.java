@@ -368,6 +368,7 @@ final class Attempt {
             supervisor.getResultMemory());
         usages[index] = AttemptUsage.createEmpty(attemptId, index);
         runningWorkerCount++;
+        record.addUsageSource();
         checkMember(worker);
       }
     } finally {
@@ -441,6 +442,7 @@ final class Attempt {
     record.recordWorkerEnd(attemptId, workerIndex);
     runningWorkerCount--;
     addLoad(workerIndex, -1);
+    record.removeUsageSource();
   }
 
   private void addLoad(int workerIndex, int sign) {

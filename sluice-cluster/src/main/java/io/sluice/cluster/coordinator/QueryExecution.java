@@ -150,6 +150,11 @@ final class QueryExecution implements QueryHandle {
     return record.takeSnapshot();
   }
 
+  @Override
+  public CompletableFuture<Void> awaitFinalUsage() {
+    return record.awaitFinalUsage();
+  }
+
   Mailbox getMailbox() {
     return mailbox;
   }
@@ -508,6 +513,7 @@ final class QueryExecution implements QueryHandle {
     }
     splits = List.of();
     context.queries().finishQuery(record, error);
+    record.removeUsageSource();
     return true;
   }
 

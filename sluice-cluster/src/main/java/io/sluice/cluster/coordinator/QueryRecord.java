@@ -18,7 +18,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +36,10 @@ final class QueryRecord {
   private final TenantRegistry tenants;
   private final long startEpochMicros;
   private final long startNanos;
+  private final CompletableFuture<Void> finalUsage = new CompletableFuture<>();
+
+  /** Counts the query until its end, and each worker of each attempt until its last report. */
+  private final AtomicInteger usageSourceCount = new AtomicInteger(1);
 
   private String sql;
   private String state = "queued";
@@ -160,6 +166,20 @@ final class QueryRecord {
   /** An attempt that was not admitted does not count. */
   synchronized void recordRefusal() {
     attemptCount--;
+  }
+
+  void addUsageSource() {
+    usageSourceCount.incrementAndGet();
+  }
+
+  void removeUsageSource() {
+    if (usageSourceCount.decrementAndGet() == 0) {
+      finalUsage.complete(null);
+    }
+  }
+
+  CompletableFuture<Void> awaitFinalUsage() {
+    return finalUsage;
   }
 
   synchronized void addUsage(AttemptUsage previous, AttemptUsage current) {

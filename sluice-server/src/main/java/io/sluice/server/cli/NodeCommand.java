@@ -31,6 +31,9 @@ final class NodeCommand implements Callable<Integer> {
   public Integer call() throws InterruptedException {
     options.validateOptions();
     if (isPrintingJvmOptions) {
+      if (Boolean.getBoolean(NodeOptions.CHECK_FILES_PROPERTY)) {
+        SluiceNode.checkConfigurationFiles(options);
+      }
       PrintWriter output = spec.commandLine().getOut();
       JvmOptions.createOptions(
               options.common.profile,

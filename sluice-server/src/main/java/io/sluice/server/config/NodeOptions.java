@@ -15,6 +15,15 @@ public final class NodeOptions {
   public static final int DEFAULT_PG_PORT = 5433;
   public static final int DEFAULT_HTTP_PORT = 8080;
 
+  /** The system property that holds the id of a node's local cluster. */
+  public static final String CLUSTER_ID_PROPERTY = "sluice.cluster.id";
+
+  /**
+   * The system property that makes {@code --print-jvm-options} also load the configuration files.
+   * It is not a flag, because a node of an earlier release would reject that.
+   */
+  public static final String CHECK_FILES_PROPERTY = "sluice.check.files";
+
   @Mixin public CommonOptions common = new CommonOptions();
 
   @Option(

@@ -2,6 +2,7 @@ package io.sluice.server.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -14,6 +15,7 @@ import io.sluice.cluster.api.QuerySnapshot;
 import io.sluice.cluster.api.SessionState;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
+import io.sluice.server.config.NodeOptions;
 import io.sluice.server.monitoring.PrometheusExporter;
 import io.sluice.server.security.User;
 import io.sluice.server.session.QueryGateway;
@@ -102,7 +104,12 @@ final class RequestRouter {
   }
 
   private record Health(
-      String nodeId, String role, boolean ready, boolean catalogLoaded, int activeWorkerCount) {}
+      String nodeId,
+      String role,
+      boolean ready,
+      boolean catalogLoaded,
+      int activeWorkerCount,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String clusterId) {}
 
   private void sendHealth(boolean requiresReadiness, Response response) {
     NodeMonitor.Health health = context.monitor().getHealth();
@@ -116,7 +123,8 @@ final class RequestRouter {
             context.role().toString(),
             health.isReady(),
             health.isCatalogLoaded(),
-            health.activeWorkerCount()));
+            health.activeWorkerCount(),
+            System.getProperty(NodeOptions.CLUSTER_ID_PROPERTY)));
   }
 
   private static void requireOperator(User user, String resourceName) {

@@ -15,6 +15,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.UUID;
 import java.util.function.Predicate;
@@ -78,7 +79,9 @@ public final class LocalCluster {
           getDefinitionFile(),
           JSON.writerWithDefaultPrettyPrinter()
               .writeValueAsString(
-                  definitions.stream().map(node -> node.withClusterId(clusterId)).toList()),
+                  definitions.stream()
+                      .map(node -> node.bindToCluster(clusterId, System.getenv()))
+                      .toList()),
           DurableFiles.PUBLIC_PERMISSIONS);
       try {
         startNodes(listNodes());
@@ -95,8 +98,9 @@ public final class LocalCluster {
     try (var _ = CommandLock.lockNode(stateDirectory, nodeId)) {
       // The cluster may have been stopped or started again while this command waited.
       NodeProcess node = findNode(nodeId);
-      node.checkStartable();
+      node.checkStartable(START_TIMEOUT);
       stopNodes(List.of(node), node.getDefinition().findDrainTimeout());
+      checkNoOtherNodeAnswers(node.getDefinition());
       startNodes(List.of(node));
     }
   }
@@ -185,18 +189,40 @@ public final class LocalCluster {
     }
   }
 
+  /** Throws if the HTTP port of the stopped {@code node} answers a health check. */
+  private static void checkNoOtherNodeAnswers(NodeDefinition node) {
+    if (fetchHealth(node).isPresent()) {
+      throw new ConfigurationException(
+          "cannot start node %s: port %d on %s is in use"
+              .formatted(node.nodeId(), node.httpPort(), node.host()));
+    }
+  }
+
   private static boolean testHealth(NodeDefinition node, Predicate<JsonNode> condition) {
+    return fetchHealth(node)
+        .filter(health -> isFromNode(health, node))
+        .filter(condition)
+        .isPresent();
+  }
+
+  /** All local clusters have the same node ids. An earlier release reports no cluster id. */
+  private static boolean isFromNode(JsonNode health, NodeDefinition node) {
+    String clusterId = health.path("cluster_id").asString("");
+    return health.path("node_id").asString("").equals(node.nodeId())
+        && (clusterId.isEmpty() || node.hasClusterId(clusterId));
+  }
+
+  private static Optional<JsonNode> fetchHealth(NodeDefinition node) {
     try {
       URI uri = new URI("http", null, node.host(), node.httpPort(), "/health", null, null);
       HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
       connection.setConnectTimeout(HEALTH_TIMEOUT_MILLIS);
       connection.setReadTimeout(HEALTH_TIMEOUT_MILLIS);
       try (InputStream body = connection.getInputStream()) {
-        JsonNode health = JSON.readTree(body);
-        return health.path("node_id").asString("").equals(node.nodeId()) && condition.test(health);
+        return Optional.of(JSON.readTree(body));
       }
     } catch (IOException | URISyntaxException | JacksonException _) {
-      return false;
+      return Optional.empty();
     }
   }
 

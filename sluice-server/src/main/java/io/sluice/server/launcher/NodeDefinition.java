@@ -3,10 +3,13 @@ package io.sluice.server.launcher;
 import io.sluice.cluster.config.NodeRole;
 import io.sluice.server.config.CommonOptions;
 import io.sluice.server.config.Durations;
+import io.sluice.server.config.NodeOptions;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Everything needed to start one node process again, as saved in the state directory.
@@ -16,6 +19,8 @@ import java.util.stream.Stream;
  * @param commandPrefix the command that runs {@code java}, such as {@code nsenter}; usually empty
  * @param jvmOptions the options between {@code java} and the main class
  * @param arguments the options of {@code sluice node}
+ * @param requiredVariableNames the names, never the values, of the environment variables that a
+ *     restart needs; null before the start, and in the file of an earlier release
  */
 public record NodeDefinition(
     String nodeId,
@@ -27,12 +32,40 @@ public record NodeDefinition(
     String workingDirectory,
     List<String> commandPrefix,
     List<String> jvmOptions,
-    List<String> arguments) {
+    List<String> arguments,
+    @Nullable List<String> requiredVariableNames) {
   private static final String DRAIN_TIMEOUT_FLAG = "--drain-timeout=";
-  private static final String CLUSTER_ID_PREFIX = "-Dsluice.cluster.id=";
+  private static final String CLUSTER_ID_PREFIX = "-D" + NodeOptions.CLUSTER_ID_PROPERTY + "=";
 
-  /** Returns this definition with an option that all processes of one cluster have. */
-  NodeDefinition withClusterId(UUID clusterId) {
+  /** Defines a node that has yet to start. */
+  public NodeDefinition(
+      String nodeId,
+      NodeRole role,
+      String host,
+      int pgPort,
+      int httpPort,
+      int internalPort,
+      String workingDirectory,
+      List<String> commandPrefix,
+      List<String> jvmOptions,
+      List<String> arguments) {
+    this(
+        nodeId,
+        role,
+        host,
+        pgPort,
+        httpPort,
+        internalPort,
+        workingDirectory,
+        commandPrefix,
+        jvmOptions,
+        arguments,
+        null);
+  }
+
+  /** Returns this definition with its cluster's id and its dependencies on {@code environment}. */
+  NodeDefinition bindToCluster(UUID clusterId, Map<String, String> environment) {
+    List<String> allArguments = StorageEnvironment.addRegionFlag(arguments, environment);
     List<String> options =
         Stream.concat(jvmOptions.stream(), Stream.of(CLUSTER_ID_PREFIX + clusterId)).toList();
     return new NodeDefinition(
@@ -45,7 +78,18 @@ public record NodeDefinition(
         workingDirectory,
         commandPrefix,
         options,
-        arguments);
+        allArguments,
+        StorageEnvironment.selectRequiredNames(
+            StorageEnvironment.listDefinedNames(environment), allArguments));
+  }
+
+  boolean hasClusterId(String clusterId) {
+    return isClusterId(CLUSTER_ID_PREFIX + clusterId);
+  }
+
+  /** Returns the class path of the release that started the cluster. */
+  String findClassPath() {
+    return jvmOptions.get(jvmOptions.lastIndexOf("-cp") + 1);
   }
 
   /** Returns whether a process's {@code argument} is the id of this node's cluster. */

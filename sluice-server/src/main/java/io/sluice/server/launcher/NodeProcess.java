@@ -1,6 +1,7 @@
 package io.sluice.server.launcher;
 
 import io.sluice.server.config.ConfigurationException;
+import io.sluice.server.config.NodeOptions;
 import io.sluice.server.config.OptionSources;
 import io.sluice.server.node.SluiceNode;
 import java.io.File;
@@ -12,9 +13,11 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -103,8 +106,11 @@ public final class NodeProcess {
     }
   }
 
-  /** Throws if {@link #startProcess} would fail for a lack of its working directory or of space. */
-  void checkStartable() throws IOException {
+  /**
+   * Throws if a new process would lack its working directory, space or an environment variable, or
+   * would reject the configuration of the running one.
+   */
+  void checkStartable(Duration timeout) throws IOException, InterruptedException {
     if (!Files.isDirectory(Path.of(definition.workingDirectory()))) {
       throw new ConfigurationException(
           "node %s needs working_directory=%s, in which the cluster was started; create it again"
@@ -112,6 +118,76 @@ public final class NodeProcess {
     }
     Files.createDirectories(directory);
     writePid(readPid());
+    Optional<ProcessHandle> process = findProcess();
+    checkEnvironment(process.map(NodeProcess::readVariableNames).orElse(List.of()));
+    if (process.isPresent()) {
+      checkConfiguration(timeout);
+    }
+  }
+
+  /** {@code runningNames} stands in for the names that an earlier release has not recorded. */
+  private void checkEnvironment(List<String> runningNames) {
+    List<String> missingNames =
+        new ArrayList<>(
+            Objects.requireNonNullElseGet(
+                definition.requiredVariableNames(),
+                () ->
+                    StorageEnvironment.selectRequiredNames(runningNames, definition.arguments())));
+    missingNames.removeAll(StorageEnvironment.listDefinedNames(System.getenv()));
+    if (!missingNames.isEmpty()) {
+      throw new ConfigurationException(
+          "node %s is not restarted: it was started with environment variables that are not set: %s"
+              .formatted(definition.nodeId(), String.join(", ", missingNames)));
+    }
+  }
+
+  /** Returns the names of the environment variables of {@code process} that are not empty. */
+  private static List<String> readVariableNames(ProcessHandle process) {
+    return Arrays.stream(readProcFile(process.pid(), "environ").split("\0"))
+        .map(variable -> variable.split("=", 2))
+        .filter(parts -> parts.length == 2 && !parts[1].isEmpty())
+        .map(parts -> parts[0])
+        .toList();
+  }
+
+  /**
+   * Has the node's own release validate its options and files. The node's JVM options are omitted,
+   * because they may name ports and files that the running process uses.
+   */
+  private void checkConfiguration(Duration timeout) throws IOException, InterruptedException {
+    ProcessBuilder builder =
+        createProcessBuilder(
+            List.of(
+                JvmOptions.getJavaExecutable(),
+                "-XX:+UseSerialGC",
+                "-XX:TieredStopAtLevel=1",
+                "-XX:-UsePerfData",
+                "-Xmx1g",
+                "--add-modules=jdk.incubator.vector",
+                "--enable-native-access=ALL-UNNAMED",
+                "--sun-misc-unsafe-memory-access=allow",
+                "-D" + NodeOptions.CHECK_FILES_PROPERTY + "=true",
+                "-cp",
+                definition.findClassPath()));
+    builder.command().add("--print-jvm-options");
+    Process process = builder.redirectOutput(ProcessBuilder.Redirect.DISCARD).start();
+    try {
+      if (!process.waitFor(timeout)) {
+        throw new ConfigurationException(
+            "node %s is not restarted: its configuration has not loaded after %d s"
+                .formatted(definition.nodeId(), timeout.toSeconds()));
+      }
+      if (process.exitValue() != 0) {
+        throw new ConfigurationException(
+            "node %s is not restarted: it would fail to start:%n%s"
+                .formatted(
+                    definition.nodeId(),
+                    new String(process.getErrorStream().readAllBytes(), StandardCharsets.UTF_8)
+                        .strip()));
+      }
+    } finally {
+      process.destroyForcibly();
+    }
   }
 
   /** Creates or deletes the file that makes the node end its drain, if the directory permits it. */
@@ -171,16 +247,10 @@ public final class NodeProcess {
     command.add(JvmOptions.getJavaExecutable());
     command.add(MARKER_PREFIX + getPidFile());
     command.addAll(definition.jvmOptions());
-    command.addAll(List.of("io.sluice.server.cli.SluiceMain", "node"));
-    command.addAll(definition.arguments());
-    command.add("--state-directory=" + directory);
     ProcessBuilder builder =
-        new ProcessBuilder(command)
-            .directory(new File(definition.workingDirectory()))
+        createProcessBuilder(command)
             .redirectErrorStream(true)
             .redirectOutput(ProcessBuilder.Redirect.appendTo(getLogFile().toFile()));
-    // The arguments hold every option, so that a restart does not depend on the environment.
-    builder.environment().keySet().removeIf(n -> n.startsWith(OptionSources.ENVIRONMENT_PREFIX));
     // glibc otherwise creates up to eight arenas per core, each of which keeps freed memory.
     builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "2");
     Process process = builder.start();
@@ -189,6 +259,19 @@ public final class NodeProcess {
       gate.write('\n');
     }
     return process;
+  }
+
+  /** Returns a builder of {@code sluice node}. {@code javaCommand} precedes the main class. */
+  private ProcessBuilder createProcessBuilder(List<String> javaCommand) {
+    List<String> command = new ArrayList<>(javaCommand);
+    command.addAll(List.of("io.sluice.server.cli.SluiceMain", "node"));
+    command.addAll(definition.arguments());
+    command.add("--state-directory=" + directory);
+    ProcessBuilder builder =
+        new ProcessBuilder(command).directory(new File(definition.workingDirectory()));
+    // The arguments hold every option, so that a restart does not depend on the environment.
+    builder.environment().keySet().removeIf(n -> n.startsWith(OptionSources.ENVIRONMENT_PREFIX));
+    return builder;
   }
 
   private void writePid(long pid) throws IOException {

@@ -4,6 +4,8 @@ import io.sluice.cluster.api.QueryHandle;
 import io.sluice.cluster.api.QuerySnapshot;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,10 +20,16 @@ public final class QueryLog {
 
   private final boolean isEnabled;
 
+  /** The actions that write the lines of ended queries whose usage is not final. */
+  private final Set<Runnable> pendingWrites = ConcurrentHashMap.newKeySet();
+
+  private volatile boolean defersWrites = true;
+
   public QueryLog(boolean isEnabled) {
     this.isEnabled = isEnabled;
   }
 
+  /** Writes the query's line once its usage is final, which may be after its result has left. */
   public void recordQuery(QueryHandle handle, long rowCount, @Nullable QueryException error) {
     if (error != null && error.getSqlState() == SqlState.INTERNAL_ERROR) {
       NODE_LOGGER
@@ -31,7 +39,25 @@ public final class QueryLog {
           .log("query failed");
     }
     if (isEnabled) {
-      writeLine(handle.takeSnapshot(), rowCount, error);
+      Runnable write = () -> writeLine(handle.takeSnapshot(), rowCount, error);
+      pendingWrites.add(write);
+      if (defersWrites) {
+        var _ = handle.awaitFinalUsage().thenRun(() -> runPendingWrite(write));
+      } else {
+        runPendingWrite(write);
+      }
+    }
+  }
+
+  /** Writes all pending and later lines at once, with the usage that has been reported so far. */
+  public void stopDeferringWrites() {
+    defersWrites = false;
+    pendingWrites.forEach(this::runPendingWrite);
+  }
+
+  private void runPendingWrite(Runnable write) {
+    if (pendingWrites.remove(write)) {
+      write.run();
     }
   }
 

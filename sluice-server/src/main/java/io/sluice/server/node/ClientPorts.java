@@ -61,6 +61,7 @@ public final class ClientPorts implements AutoCloseable {
   private final EventLoops eventLoops;
   private final InetAddress listenAddress;
   private final ClientLimits limits;
+  private final QueryLog queryLog;
   private final @Nullable ClusterSecurity security;
   private final ChannelGroup channels;
   private final List<Channel> listeners = new CopyOnWriteArrayList<>();
@@ -89,6 +90,7 @@ public final class ClientPorts implements AutoCloseable {
     this.eventLoops = eventLoops;
     this.listenAddress = options.common.listenAddress;
     this.limits = new ClientLimits(options, pool);
+    this.queryLog = new QueryLog(options.common.hasQueryLog);
     this.channels = new DefaultChannelGroup(eventLoops.getGroup().next(), true);
     this.security =
         securityDirectory == null
@@ -139,6 +141,7 @@ public final class ClientPorts implements AutoCloseable {
             SqlState.ADMIN_SHUTDOWN, "canceling statement because the node is stopping");
     channels.forEach(channel -> CloseReasons.setReason(channel, reason));
     channels.close().awaitUninterruptibly();
+    queryLog.stopDeferringWrites();
     metricsExecutor.shutdown();
     parsingExecutor.shutdown();
     if (security != null) {
@@ -162,7 +165,7 @@ public final class ClientPorts implements AutoCloseable {
               new QueryRateLimiter(options.common.maxQueryRate),
               options.common.clientReadTimeout,
               statistics,
-              new QueryLog(options.common.hasQueryLog));
+              queryLog);
       ServerContext server =
           new ServerContext(gateway, limits, new PinnedSnapshots(pool), security);
       pgPort =

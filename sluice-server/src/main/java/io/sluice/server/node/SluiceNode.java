@@ -14,8 +14,10 @@ import io.sluice.server.config.MemoryLayout;
 import io.sluice.server.config.NodeOptions;
 import io.sluice.server.config.ViewFiles;
 import io.sluice.server.monitoring.LogConfigurator;
+import io.sluice.server.security.ClusterSecurity;
 import io.sluice.server.security.SecurityDirectory;
 import io.sluice.sql.catalog.CatalogSettings;
+import io.sluice.sql.catalog.View;
 import io.sluice.storage.catalog.PhysicalDesign;
 import io.sluice.storage.catalog.RefreshSchedule;
 import java.io.IOException;
@@ -97,6 +99,17 @@ public final class SluiceNode implements AutoCloseable {
     } catch (RuntimeException e) {
       closeResources(resources);
       throw e;
+    }
+  }
+
+  /** Throws if {@link #startNode} would reject the views or security files. Opens no port. */
+  public static void checkConfigurationFiles(NodeOptions options) {
+    var _ = readViews(options);
+    if (options.common.securityDirectory != null) {
+      SecurityDirectory security = new SecurityDirectory(options.common.securityDirectory);
+      var _ = security.createInternalServerContext();
+      var _ = security.createInternalClientContext();
+      ClusterSecurity.loadSecurity(security, 1, 1).close();
     }
   }
 
@@ -183,6 +196,13 @@ public final class SluiceNode implements AutoCloseable {
     throw new ConfigurationException("another node uses --state-directory=" + directory);
   }
 
+  private static Map<String, View> readViews(NodeOptions options) {
+    Path directory = options.common.viewDirectory;
+    return directory != null && options.role.isCoordinator()
+        ? ViewFiles.readViews(directory)
+        : Map.of();
+  }
+
   private static ClusterNodeConfig createClusterConfig(NodeOptions options) throws IOException {
     CommonOptions common = options.common;
     SecurityDirectory security =
@@ -190,11 +210,7 @@ public final class SluiceNode implements AutoCloseable {
     return new ClusterNodeConfig(
         new NodeSettings(
             options.getNodeId(),
-            new CatalogSettings(
-                Set.copyOf(common.sharedTables),
-                common.viewDirectory != null && options.role.isCoordinator()
-                    ? ViewFiles.readViews(common.viewDirectory)
-                    : Map.of()),
+            new CatalogSettings(Set.copyOf(common.sharedTables), readViews(options)),
             common.limits.createQueryLimits(),
             common.limits.createTenantPolicy(),
             common.rowsPerPartition),

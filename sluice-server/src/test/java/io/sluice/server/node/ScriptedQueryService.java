@@ -201,6 +201,11 @@ public final class ScriptedQueryService implements QueryService, NodeMonitor {
     }
 
     @Override
+    public CompletableFuture<Void> awaitFinalUsage() {
+      return CompletableFuture.completedFuture(null);
+    }
+
+    @Override
     public QuerySnapshot takeSnapshot() {
       String user = request.session().user();
       return new QuerySnapshot(
