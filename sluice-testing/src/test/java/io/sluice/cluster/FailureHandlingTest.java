@@ -187,6 +187,40 @@ class FailureHandlingTest {
   }
 
   @Test
+  void drainsUntilCoordinatorHasReceivedResult() {
+    RecordedQuery query =
+        cluster.startQuery("SELECT count(amount) FROM events WHERE tenant_id = 1", 0);
+    List<SimulatedCluster.Incarnation> workers =
+        IntStream.range(0, 4).mapToObj(index -> cluster.getProcess("w" + index)).toList();
+    cluster.runUntil(() -> workers.stream().anyMatch(process -> !process.node().isIdle()));
+    SimulatedCluster.Incarnation worker =
+        workers.stream().filter(process -> !process.node().isIdle()).findFirst().orElseThrow();
+    cluster.getProcess("c0").host().pause();
+    worker.node().startDraining();
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(worker.node().measureUsage().liveInstanceCount()).isZero();
+    assertThat(worker.node().isIdle()).isFalse();
+
+    cluster.getProcess("c0").host().resume();
+    cluster.runUntil(worker.node()::isIdle);
+    worker.host().crash();
+    cluster.runUntil(query::hasEnded);
+    assertThat(query.getRows()).containsExactly("1000");
+    assertThat(query.getHandle().takeSnapshot().attemptCount()).isEqualTo(1);
+  }
+
+  @Test
+  void endsDrainIfCoordinatorNeverAcknowledges() {
+    cluster.runQuery(SHUFFLE_QUERY, 8);
+    cluster.assertReleasedWithin(Duration.ofSeconds(1));
+    Node worker = cluster.getProcess("w0").node();
+    cluster.getProcess("c0").host().pause();
+    worker.startDraining();
+    assertThat(worker.isIdle()).isFalse();
+    assertThat(simulation.runUntil(worker::isIdle, Duration.ofSeconds(11))).isTrue();
+  }
+
+  @Test
   void waitsForAWorkerAndFailsIfNoneJoins() {
     IntStream.range(0, 4).forEach(index -> cluster.getProcess("w" + index).host().crash());
     RecordedQuery failed = cluster.startQuery(SHUFFLE_QUERY, 0);

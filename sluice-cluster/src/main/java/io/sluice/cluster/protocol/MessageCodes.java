@@ -21,6 +21,7 @@ final class MessageCodes {
   static final int EXTRACT_REQUEST = 42;
   static final int EXTRACT_REPLY = 43;
   static final int ADVICE_LOADED = 44;
+  static final int DRAIN_BARRIER = 45;
 
   private MessageCodes() {}
 }

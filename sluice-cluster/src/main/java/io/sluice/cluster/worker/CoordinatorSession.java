@@ -1,6 +1,9 @@
 package io.sluice.cluster.worker;
 
+import io.sluice.cluster.protocol.DrainBarrierMessage;
+import io.sluice.cluster.protocol.EndMessage;
 import io.sluice.cluster.protocol.StartDecoder;
+import io.sluice.runtime.scheduler.PriorityLevels;
 import io.sluice.runtime.transport.Message;
 import io.sluice.runtime.transport.NodeAddress;
 import io.sluice.runtime.transport.Transport;
@@ -8,6 +11,7 @@ import java.util.Collection;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +29,9 @@ final class CoordinatorSession {
   private final Map<Long, WorkerAttempt> attempts = new ConcurrentHashMap<>();
   private final Map<Long, Reservation> reservations = new ConcurrentHashMap<>();
   private final AtomicInteger silentTickCount = new AtomicInteger();
+  private final AtomicLong removedAttemptCount = new AtomicLong();
+  private final AtomicLong queuedEndCount = new AtomicLong();
+  private final AtomicLong acknowledgedEndCount = new AtomicLong();
   private volatile boolean isClosed;
 
   CoordinatorSession(
@@ -71,8 +78,30 @@ final class CoordinatorSession {
     return attempts.values();
   }
 
-  void removeAttempt(long attemptId) {
-    attempts.remove(attemptId);
+  /** Removes the attempt that {@code message} ends, and sends the message. */
+  void endAttempt(int priority, EndMessage message) {
+    removedAttemptCount.incrementAndGet();
+    attempts.remove(message.usage().attemptId());
+    sendMessage(priority, message);
+    queuedEndCount.incrementAndGet();
+  }
+
+  /** Requests an acknowledgment of the queued end messages, unless all have one. */
+  void sendDrainBarrier() {
+    long endCount = queuedEndCount.get();
+    if (endCount > acknowledgedEndCount.get()) {
+      // With the lowest priority, the barrier overtakes no message.
+      sendMessage(PriorityLevels.LOWEST, new DrainBarrierMessage(sessionId, endCount, false));
+    }
+  }
+
+  void recordAcknowledgment(long endCount) {
+    acknowledgedEndCount.accumulateAndGet(endCount, Math::max);
+  }
+
+  /** Returns whether a removed attempt's result may still be in the link's queue or socket. */
+  boolean hasUnacknowledgedEnds() {
+    return acknowledgedEndCount.get() < removedAttemptCount.get();
   }
 
   /** Queues {@code reservation}, and holds it until it is taken or the session ends. */

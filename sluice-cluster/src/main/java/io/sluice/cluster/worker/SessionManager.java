@@ -3,6 +3,7 @@ package io.sluice.cluster.worker;
 import io.sluice.cluster.api.InstanceWait;
 import io.sluice.cluster.config.NodeRuntime;
 import io.sluice.cluster.protocol.AttemptUsage;
+import io.sluice.cluster.protocol.DrainBarrierMessage;
 import io.sluice.cluster.protocol.JoinMessage;
 import io.sluice.cluster.protocol.LinkFailureMessage;
 import io.sluice.cluster.protocol.NodeDescription;
@@ -72,6 +73,7 @@ public final class SessionManager {
   /** Registers the message handlers and starts to join. */
   public void startJoining() {
     runtime.transport().registerHandler(ProbeMessage.TYPE, this::handleProbe);
+    runtime.transport().registerHandler(DrainBarrierMessage.TYPE, this::handleDrainBarrier);
     runtime.transport().addLinkListener(this::handleLinkFailure);
     runtime.eventLoop().execute(this::handleTick);
   }
@@ -86,6 +88,7 @@ public final class SessionManager {
   public void startDraining() {
     isDraining = true;
     sessions.values().forEach(session -> sendStatus(session, Long.MAX_VALUE, List.of()));
+    sessions.values().forEach(CoordinatorSession::sendDrainBarrier);
   }
 
   /**
@@ -101,9 +104,13 @@ public final class SessionManager {
     return segmentCache == null || segmentCache.getWarmUp().isReady();
   }
 
-  /** Returns whether the node holds no attempt and no reservation. */
+  /**
+   * Returns whether the node holds no attempt and no reservation, and if it drains, whether the
+   * coordinators have received all of its results.
+   */
   public boolean isIdle() {
-    return sessions.values().stream().allMatch(CoordinatorSession::isIdle);
+    return sessions.values().stream()
+        .allMatch(session -> session.isIdle() && !(isDraining && session.hasUnacknowledgedEnds()));
   }
 
   public NodeUsage measureUsage() {
@@ -188,6 +195,17 @@ public final class SessionManager {
     session.getAttempts().forEach(WorkerAttempt::spillIfIdle);
   }
 
+  private void handleDrainBarrier(NodeAddress sender, DrainBarrierMessage barrier) {
+    if (!barrier.isAcknowledgment()) {
+      runtime
+          .transport()
+          .send(sender, new DrainBarrierMessage(barrier.sessionId(), barrier.endCount(), true));
+    } else if (sessions.get(sender) instanceof CoordinatorSession session
+        && session.getSessionId() == barrier.sessionId()) {
+      session.recordAcknowledgment(barrier.endCount());
+    }
+  }
+
   private void sendStatus(
       CoordinatorSession session, long coordinatorMapVersion, List<AttemptUsage> progress) {
     PlacementMap map = Objects.requireNonNull(placementMap.get());
@@ -228,6 +246,9 @@ public final class SessionManager {
         endSession(coordinator, session);
       }
     });
+    if (isDraining) {
+      sessions.values().forEach(CoordinatorSession::sendDrainBarrier);
+    }
     if (diskWatchdog instanceof DiskWatchdog watchdog) {
       watchdog.handleTick(sessions.values());
     }

@@ -422,13 +422,12 @@ final class WorkerAttempt implements InstanceListener {
     }
     planMemory.releaseAll();
     reservation.releaseResources();
-    session.removeAttempt(attempt.attemptId());
     // The end of a result must not overtake its chunks.
     int priority =
         finalOutcome instanceof EndMessage.Completed
             ? taskGroup.getPriority()
             : Transport.CONTROL_PRIORITY;
-    session.sendMessage(
+    session.endAttempt(
         priority,
         new EndMessage(
             measureUsage(0),
