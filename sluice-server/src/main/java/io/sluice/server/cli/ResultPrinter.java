@@ -3,9 +3,12 @@ package io.sluice.server.cli;
 import static java.util.stream.Collectors.joining;
 
 import io.sluice.server.cli.QueryClient.Cell;
+import io.sluice.server.config.ConfigurationException;
 import java.io.PrintWriter;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
@@ -38,6 +41,8 @@ public final class ResultPrinter {
     table = new TextTable(names);
     if (format == Format.CSV) {
       output.println(names.stream().map(ResultPrinter::quoteCsv).collect(joining(",")));
+    } else if (format == Format.JSON) {
+      checkUniqueNames(names);
     }
   }
 
@@ -66,6 +71,18 @@ public final class ResultPrinter {
           marker.rowCount(), marker.rowCount() == 1 ? "" : "s", marker.checksum());
     } else if (format == Format.JSON) {
       output.println(rowCount == 0 ? "[]" : "\n]");
+    }
+  }
+
+  /** JSON parsers keep only one value of a duplicate key. */
+  private static void checkUniqueNames(List<String> names) {
+    Set<String> uniqueNames = new HashSet<>();
+    for (String name : names) {
+      if (!uniqueNames.add(name)) {
+        throw new ConfigurationException(
+            "--format=json cannot print the duplicate column_name=\"%s\"; rename a column with AS"
+                .formatted(name));
+      }
     }
   }
 
