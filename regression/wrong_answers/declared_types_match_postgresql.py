@@ -10,9 +10,9 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 from harness import IS_CONTROL, Cluster, create_temp_directory, run_check, start_postgres
 
-# bpchar, bpchar[], varchar and varchar[].
-PARAMETER_OIDS = [25, 1009, 25, 1009] if IS_CONTROL else [1042, 1014, 1043, 1015]
-PARAMETER_VALUES = [b"a", b"{a,b}", b"a ", b'{"a "}']
+# bpchar, bpchar[], varchar, varchar[] and two unspecified types.
+PARAMETER_OIDS = [25, 1009, 25, 1009, 0, 0] if IS_CONTROL else [1042, 1014, 1043, 1015, 0, 0]
+PARAMETER_VALUES = [b"a", b"{a,b}", b"a ", b'{"a "}', b"a ", b'{"a "}']
 STRING_EXPRESSIONS = [
     "$1", "$2", "$1 = 'a '", "'a ' > $1", "$1 IN ('a ', 'b')", "'a ' IN ($1, 'b')", "$1 BETWEEN 'a ' AND 'b'",
     "$1 IS DISTINCT FROM 'a '", "nullif($1, 'a ')", "CASE $1 WHEN 'a ' THEN 1 END", "$1 = 'a '::text",
@@ -23,12 +23,20 @@ STRING_EXPRESSIONS = [
     "$1 LIKE 'a '", "'a' LIKE $1", "concat($1, $2)", "to_json($1)", "to_json($2)", "octet_length($1)", "$1::char(3)",
     "array_to_string($2, ' ')", "pg_typeof($1)", "pg_typeof($2)", "'a ' = ANY ($2::bpchar[])",
     "'a ' = ANY ('{a}'::bpchar[])", "(SELECT ARRAY['a'::char(3)])::bpchar[]",
+    "$1 = $5", "$2 = $6", "array_remove($2, $5)",
+    "array_append($2, 'c d')", "array_remove($2, 'a ')", "array_replace($2, 'a ', 'c')", "$2 || '{c, NULL}'",
+    "coalesce(ARRAY['a'::char(3)], '{}')", "'a'::char(2) = ANY ($4::text[])",
+    "(SELECT count(*) FROM names WHERE lower(name) = 'b'::char(2) OR name = ANY ($4::text[]))",
     *(f"(SELECT string_agg(name, ',' ORDER BY name) FROM names WHERE {condition})"
       for condition in ("name = $1", "name > $1", "name = ANY ($2)", "name IN ($1, 'b')", "name = $1 OR name = $3")),
 ]
 # These need a varchar type, or a bpchar that stores trailing spaces, so error 0A000 is also accepted.
 UNSUPPORTED_EXPRESSIONS = [
     "$1 = $3", "$1 = 'a '::varchar", "$1 = ANY ($4)", "$1 = ANY ($4::bpchar[])", "'a'::char(2) = ANY ($4)",
+    "array_append($2, $5)", "$2 || $6", "coalesce(NULL::bpchar[], $6)", "coalesce($5, $1)",
+    "array_append($2, 'c ')", "array_prepend('c ', $2)", "array_replace($2, 'a', 'c ')", """$2 || '{"c "}'""",
+    """coalesce(NULL::bpchar[], '{"c "}')""", """$2 WHERE false UNION ALL SELECT '{"c "}'""", "nullif('c ', $1)",
+    "array_position($2, 'a '::text)", "array_remove($2, 'a '::text)", "$3 = ANY ($2)", "ARRAY['a'::char(3)] || '{c}'",
 ]
 NUMERIC_RELATIONS = [
     "VALUES (amount)", "VALUES (amount::numeric)", "VALUES (amount), (amount)", "VALUES (amount), (amount::numeric)",

@@ -22,6 +22,10 @@ final class ArgumentAdapter {
   private static final Set<String> ELEMENT_FUNCTIONS =
       Set.of("unnest", "cardinality", "array_to_string", "@>", "<@", "&&");
 
+  /** PostgreSQL compares a text argument of these functions in the type of the elements. */
+  private static final Set<String> ELEMENT_SEARCH_FUNCTIONS =
+      Set.of("array_position", "array_positions", "array_remove", "array_replace");
+
   /** The functions that see the padding of a first argument of type {@code character(n)}. */
   private static final Set<String> PADDING_FUNCTIONS =
       Set.of(FunctionNames.LIKE, "ilike", "similar_to", "~", "~*", "!~", "!~*", "octet_length");
@@ -166,6 +170,16 @@ final class ArgumentAdapter {
         adapted.replaceAll(types.getPaddedText()::guardOperand);
       } else if (SELECTING_FUNCTIONS.contains(name)) {
         return types.unifyTypes(name.toUpperCase(Locale.ROOT), adapted);
+      }
+    }
+    if (arguments.stream().anyMatch(argument -> PaddedText.isPaddedArray(argument.type()))) {
+      if (quantified && COMPARISONS.contains(operator)) {
+        adapted.replaceAll(types.getPaddedText()::guardOperand);
+      } else if (ELEMENT_SEARCH_FUNCTIONS.contains(name)) {
+        adapted.replaceAll(value ->
+            value.type().equals(DataType.TEXT)
+                ? types.resolveCall(TypeModifiers.REQUIRE_UNPADDED, value)
+                : value);
       }
     }
     if (COMPARISONS.contains(name) && arguments.stream().anyMatch(types.getNameValues()::isName)) {

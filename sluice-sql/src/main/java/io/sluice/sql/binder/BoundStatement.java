@@ -39,7 +39,7 @@ public record BoundStatement(
       VisibleCatalog catalog) {
     ParameterTable parameters = new ParameterTable(literals, declaredTypes);
     BindContext context = new BindContext(catalog, parameters);
-    if (declaredTypes.stream().anyMatch(type -> type.getScalarType().equals(DataType.TEXT))) {
+    if (declaredTypes.contains(DataType.TEXT)) {
       context.getTypes().getPaddedText().declareStringParameter();
     }
     Environment environment = new Environment(context, null, null);

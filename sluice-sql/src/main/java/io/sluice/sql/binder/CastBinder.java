@@ -88,7 +88,13 @@ final class CastBinder {
         && new ColumnResolver(binder).resolveRowText(cast.operand()) instanceof Expression text) {
       return text;
     }
-    Expression operand = binder.bindExpression(cast.operand());
+    // Under a cast to text[], it does not matter whether the parameter is varchar[].
+    Expression operand =
+        baseType == PostgresType.TEXT
+                && name.array()
+                && cast.operand() instanceof ExpressionNode.Placeholder placeholder
+            ? binder.getContext().getParameters().bindPlaceholder(placeholder.number())
+            : binder.bindExpression(cast.operand());
     operand =
         baseType.getDataType().kind() == TypeKind.TEXT
             ? types.getDisplayForms().formatValue(operand)

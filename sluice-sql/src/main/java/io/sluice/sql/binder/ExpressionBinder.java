@@ -184,7 +184,14 @@ final class ExpressionBinder {
     return switch (node) {
       case ColumnName name -> new ColumnResolver(this).resolveName(name);
       case Literal literal -> context.getParameters().bindLiteral(literal);
-      case Placeholder placeholder -> context.getParameters().bindPlaceholder(placeholder.number());
+      case Placeholder placeholder -> {
+        Expression parameter = context.getParameters().bindPlaceholder(placeholder.number());
+        if (parameter.type().element() != null
+            && parameter.type().getScalarType().equals(DataType.TEXT)) {
+          context.getTypes().getPaddedText().declareStringParameter();
+        }
+        yield parameter;
+      }
       case BooleanLiteral literal -> literal.value() ? Expressions.TRUE : Expressions.FALSE;
       case NullLiteral _ -> Expressions.createNull(DataType.UNKNOWN);
       case Cast cast -> new CastBinder(this).bindCast(cast);

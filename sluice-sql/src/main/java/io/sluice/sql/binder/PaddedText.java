@@ -1,10 +1,18 @@
 package io.sluice.sql.binder;
 
+import io.sluice.columnar.ArrayCodec;
 import io.sluice.columnar.DataType;
+import io.sluice.columnar.Value;
+import io.sluice.columnar.text.TextParser;
+import io.sluice.function.ResolvedFunction;
 import io.sluice.function.kernel.TypeModifiers;
 import io.sluice.plan.Expression;
 import io.sluice.runtime.error.QueryException;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -14,6 +22,10 @@ import java.util.Set;
 final class PaddedText {
   /** The type of {@code character} values that have no common length. */
   static final DataType UNBOUNDED = DataType.TEXT.withPadding(-1);
+
+  /** The argument that each of these functions only compares, and never returns. */
+  private static final Map<String, Integer> COMPARED_INDEXES_BY_FUNCTION =
+      Map.of("nullif", 1, "array_remove", 1, "array_replace", 1);
 
   private final TypeResolver types;
   private final Set<Expression> tableColumns = new HashSet<>();
@@ -35,9 +47,7 @@ final class PaddedText {
   }
 
   void declareTableColumn(Expression column) {
-    if (hasStringParameter) {
-      tableColumns.add(column);
-    }
+    tableColumns.add(column);
   }
 
   /** Returns the string {@code value} as text, with its padding. */
@@ -62,6 +72,70 @@ final class PaddedText {
     }
     return types.convertType(
         types.resolveCall(TypeModifiers.REQUIRE_UNPADDED, array), DataType.createArray(UNBOUNDED));
+  }
+
+  /** Converts the untyped {@code arguments} of padded types, and guards those that are returned. */
+  List<Expression> convertUntypedArguments(ResolvedFunction function, List<Expression> arguments) {
+    boolean returnsPadded =
+        function.resultType().equals(UNBOUNDED) || isPaddedArray(function.resultType());
+    int comparedIndex = COMPARED_INDEXES_BY_FUNCTION.getOrDefault(function.name(), -1);
+    List<Expression> converted = new ArrayList<>(arguments);
+    for (int index = 0; index < arguments.size(); index++) {
+      Expression argument = arguments.get(index);
+      DataType type = function.argumentTypes().get(index);
+      if (TypeResolver.isUntyped(argument) && type.getScalarType().isBlankPadded()) {
+        if (returnsPadded && index != comparedIndex) {
+          checkLiteral(argument, type);
+          argument = guardPlaceholder(argument, type);
+        }
+        converted.set(index, types.convertType(argument, type));
+      }
+    }
+    return converted;
+  }
+
+  /** Reads an untyped placeholder as text, because a padded {@code type} would trim it. */
+  Expression guardPlaceholder(Expression value, DataType type) {
+    if (!type.getScalarType().isBlankPadded()
+        || !TypeResolver.isUntyped(value)
+        || !(value instanceof Expression.Parameter)
+        || types.readLiteral(value) != null) {
+      return value;
+    } else if (!type.getScalarType().equals(UNBOUNDED)) {
+      throw QueryException.createUnsupported("combining character(n) with an untyped parameter");
+    }
+    Expression text = types.convertType(value, type.withScalarType(DataType.TEXT));
+    return type.element() == null ? convertBranch(text) : convertElements(text);
+  }
+
+  /** Fails with 0A000 if {@code type} would change the trailing spaces of an untyped literal. */
+  void checkLiteral(Expression value, DataType type) {
+    if (type.getScalarType().isBlankPadded()
+        && TypeResolver.isUntyped(value)
+        && types.readLiteral(value) instanceof String text
+        && changesPadding(
+            TextParser.parseValue(type.withScalarType(DataType.TEXT), text, ZoneOffset.UTC),
+            type)) {
+      throw QueryException.createUnsupported(
+          "combining character(n) with a literal that has trailing spaces or another length");
+    }
+  }
+
+  static boolean isPaddedArray(DataType type) {
+    return type.element() != null && type.getScalarType().isBlankPadded();
+  }
+
+  private static boolean changesPadding(Value value, DataType type) {
+    if (value.isNull()) {
+      return false;
+    } else if (type.element() instanceof DataType elementType) {
+      return ArrayCodec.decodeArray(elementType, value).stream()
+          .anyMatch(element -> changesPadding(element, elementType));
+    }
+    String text = value.toText();
+    return type.equals(UNBOUNDED)
+        ? text.endsWith(" ")
+        : text.codePointCount(0, text.length()) != type.padding();
   }
 
   /**

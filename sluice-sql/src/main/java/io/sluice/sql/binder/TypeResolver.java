@@ -109,7 +109,8 @@ final class TypeResolver {
     return RoundingFunctions.narrowResultType(
         new Call(
             function.name(),
-            convertAll(arguments, function.argumentTypes()),
+            convertAll(
+                paddedText.convertUntypedArguments(function, arguments), function.argumentTypes()),
             function.resultType()));
   }
 
@@ -181,6 +182,7 @@ final class TypeResolver {
       }
       return mismatches.isEmpty() ? type : PaddedText.UNBOUNDED;
     }
+    branches.forEach(branch -> paddedText.checkLiteral(branch, type));
     // All string types convert to each other implicitly, so the first one decides.
     if (type.equals(DataType.TEXT)
         && branches.stream()
@@ -209,8 +211,8 @@ final class TypeResolver {
   List<Expression> convertAll(List<Expression> expressions, List<DataType> types) {
     List<Expression> converted = new ArrayList<>(expressions.size());
     for (int index = 0; index < expressions.size(); index++) {
-      Expression expression = expressions.get(index);
       DataType type = types.get(index);
+      Expression expression = paddedText.guardPlaceholder(expressions.get(index), type);
       boolean losesPadding =
           type.equals(PaddedText.UNBOUNDED)
               && expression.type().kind() == TypeKind.TEXT
