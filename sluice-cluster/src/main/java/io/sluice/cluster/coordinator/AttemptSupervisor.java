@@ -102,6 +102,7 @@ final class AttemptSupervisor {
     query.request().resultMemory().assignOwner(query.tenant());
     this.costModel = query.pruned().statement().getCostModel();
     this.retryPolicy = execution.getRetryPolicy();
+    retryPolicy.getMissingFiles().recordSnapshot(query.pruned().splits());
     this.hedgePolicy = execution.getHedgePolicy();
     this.admissionWait = execution.getAdmissionWait();
     this.workerTimer = execution.createTimer(() -> execution.failQuery(createNoWorkerError()));
@@ -343,6 +344,9 @@ final class AttemptSupervisor {
 
   void recordWorkerError(Member worker, QueryException error) {
     retryPolicy.recordWorkerError(worker, error);
+    if (error.getSqlState() == SqlState.UNDEFINED_FILE) {
+      retryPolicy.getMissingFiles().recordMissingFile(worker, query.pruned().splits());
+    }
   }
 
   /** Records that a link between the workers of {@code attempt} has failed. */
@@ -461,7 +465,10 @@ final class AttemptSupervisor {
   }
 
   private Placement placeAttempt(ClusterView fullView) {
-    ClusterView view = fullView.excludeWorkers(retryPolicy.getAvoidedWorkers());
+    ClusterView view =
+        fullView
+            .excludeWorkers(retryPolicy.getAvoidedWorkers())
+            .excludeWorkers(retryPolicy.getMissingFiles().getExcludedWorkers());
     long randomBits = VectorHasher.hashLong(record.getSequenceId() + hedgePolicy.getHedgeCount());
     // Only one instance repeats the order of an unsorted result.
     return deliveredForm == query.pruned().statement().getSingleStageForm()

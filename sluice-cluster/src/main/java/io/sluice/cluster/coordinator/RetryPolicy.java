@@ -48,6 +48,7 @@ final class RetryPolicy {
   private final RetryBudget budget;
   private final long maxMemoryBytes;
   private final WorkerLosses workerLosses = new WorkerLosses();
+  private final MissingFileTracker missingFiles = new MissingFileTracker();
 
   /** The workers that have reported an error of a spill file. Each permits one retry. */
   private final Set<Member> spillErrorWorkers = new HashSet<>();
@@ -79,6 +80,10 @@ final class RetryPolicy {
 
   WorkerLosses getWorkerLosses() {
     return workerLosses;
+  }
+
+  MissingFileTracker getMissingFiles() {
+    return missingFiles;
   }
 
   /**
