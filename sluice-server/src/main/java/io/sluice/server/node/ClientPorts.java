@@ -140,12 +140,22 @@ public final class ClientPorts implements AutoCloseable {
         new QueryException(
             SqlState.ADMIN_SHUTDOWN, "canceling statement because the node is stopping");
     channels.forEach(channel -> CloseReasons.setReason(channel, reason));
+    channels.forEach(ClientPorts::closeChannel);
     channels.close().awaitUninterruptibly();
     queryLog.stopDeferringWrites();
     metricsExecutor.shutdown();
     parsingExecutor.shutdown();
     if (security != null) {
       security.close();
+    }
+  }
+
+  /** Closes {@code channel} even if its TLS close_notify is queued behind unread rows. */
+  static void closeChannel(Channel channel) {
+    ChannelHandlerContext tlsContext = channel.pipeline().context(SslHandler.class);
+    channel.close();
+    if (tlsContext != null) {
+      tlsContext.close();
     }
   }
 
