@@ -74,30 +74,44 @@ final class NestedTypeMerger {
   }
 
   /**
-   * Treats each floating-point part of {@code merged} as a conflict if a double may not hold that
-   * part of {@code exact}. Returns null unless all such parts lie in members, which become text.
+   * Rejects each floating-point part of {@code merged} if a double may not hold that part of {@code
+   * exact}. A struct member or map value then has its type in {@code fallback}. Returns null if
+   * another part is rejected.
    */
-  static @Nullable NestedType excludeRounding(NestedType merged, NestedType exact) {
+  static @Nullable NestedType excludeRounding(
+      NestedType merged, NestedType exact, NestedType fallback) {
     if (merged.element() != null && exact.element() != null) {
-      NestedType element = excludeRounding(merged.element(), exact.element());
+      NestedType fallbackElement = Objects.requireNonNullElse(fallback.element(), merged.element());
+      NestedType element = excludeRounding(merged.element(), exact.element(), fallbackElement);
       if (merged.keyType() == null) {
         return element == null ? null : NestedType.createList(element);
       }
       return exact.keyType() != null && mayRound(merged.keyType(), exact.keyType())
           ? null
-          : NestedType.createMap(merged.keyType(), Objects.requireNonNullElse(element, TEXT));
+          : NestedType.createMap(
+              merged.keyType(), Objects.requireNonNullElse(element, fallbackElement));
     } else if (merged.fields().isEmpty()) {
       return mayRound(merged.type(), exact.type()) ? null : merged;
     }
     Set<String> ambiguousNames = FileSchema.findAmbiguousNames(merged.fields().keySet());
-    Map<String, NestedType> exactTypesByKey = new HashMap<>();
-    exact.fields().forEach((name, type) -> exactTypesByKey.put(getKey(name, ambiguousNames), type));
+    Map<String, NestedType> exactTypesByKey = indexFields(exact, ambiguousNames);
+    Map<String, NestedType> fallbackTypesByKey = indexFields(fallback, ambiguousNames);
     Map<String, NestedType> fields = new LinkedHashMap<>(merged.fields());
-    fields.replaceAll((name, type) ->
-        exactTypesByKey.get(getKey(name, ambiguousNames)) instanceof NestedType exactType
-            ? Objects.requireNonNullElse(excludeRounding(type, exactType), TEXT)
-            : type);
+    fields.replaceAll((name, type) -> {
+      String key = getKey(name, ambiguousNames);
+      NestedType fallbackType = fallbackTypesByKey.getOrDefault(key, type);
+      return exactTypesByKey.get(key) instanceof NestedType exactType
+          ? Objects.requireNonNullElse(excludeRounding(type, exactType, fallbackType), fallbackType)
+          : type;
+    });
     return NestedType.createStruct(fields);
+  }
+
+  private static Map<String, NestedType> indexFields(
+      NestedType struct, Set<String> ambiguousNames) {
+    Map<String, NestedType> typesByKey = new HashMap<>();
+    struct.fields().forEach((name, type) -> typesByKey.put(getKey(name, ambiguousNames), type));
+    return typesByKey;
   }
 
   private static boolean mayRound(DataType merged, DataType exact) {

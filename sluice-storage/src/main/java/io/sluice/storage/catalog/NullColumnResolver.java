@@ -87,9 +87,9 @@ final class NullColumnResolver {
             schema -> schema.uncertainMembers().stream().mapToObj(schema.root().members()::get))
         .filter(member -> member.name().equalsIgnoreCase(column.name()))
         .distinct()
-        .anyMatch(member ->
-            !merged.equals(
-                NestedTypeMerger.excludeRounding(merged, member.field().buildNestedType())));
+        .map(member -> member.field().buildNestedType())
+        .anyMatch(
+            stored -> !merged.equals(NestedTypeMerger.excludeRounding(merged, stored, stored)));
   }
 
   /**

@@ -153,7 +153,8 @@ final class SchemaMerger {
       TypeUsage usage = chosenUsage.addUsage(entry.getValue());
       boolean isNeeded = entry.getValue().rowCount() > 0 || usage.rowCount() == 0;
       for (NestedType exactType : usage.exactTypes()) {
-        widened = widened == null ? null : NestedTypeMerger.excludeRounding(widened, exactType);
+        widened =
+            widened == null ? null : NestedTypeMerger.excludeRounding(widened, exactType, chosen);
       }
       if (isNeeded && widened != null) {
         chosen = widened;

@@ -49,9 +49,15 @@ record FieldProjector(BitSet nullLeaves, Predicate<ParquetField> hasOnlyNulls) {
     if ((projection == null || isBinary) && target.type().equals(DataType.TEXT)) {
       return projectField(field, field.buildNestedType(), null);
     }
-    return projection == null && identity == null && !field.listLeaves().isEmpty()
-        ? new FieldProjection.OnlyNull(target.type(), field)
-        : projection;
+    if (projection != null || identity != null || field.listLeaves().isEmpty()) {
+      return projection;
+    }
+    // Doubles beside exact numbers make no member text, so this one may have values.
+    boolean hasDoubles =
+        field.listLeaves().stream().anyMatch(leaf -> leaf.getDataType().isFloatingPoint());
+    return hasDoubles && !lacksValues(field)
+        ? null
+        : new FieldProjection.OnlyNull(target.type(), field);
   }
 
   private @Nullable FieldProjection projectLeaf(ParquetField.Primitive leaf, NestedType target) {

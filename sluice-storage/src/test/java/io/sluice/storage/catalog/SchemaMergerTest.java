@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.columnar.Column;
 import io.sluice.columnar.DataType;
+import io.sluice.columnar.NestedType;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.storage.CatalogFixture;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -105,14 +107,39 @@ class SchemaMergerTest extends CatalogFixture {
     }
   }
 
-  @Test
-  void widensOnlyMembersWhoseValuesFitDouble() throws Exception {
+  @ParameterizedTest
+  @CsvSource({"1,false", "3,true"})
+  void widensOnlyMembersWhoseValuesFitDouble(int doubleRowCount, boolean isDouble)
+      throws Exception {
+    String query =
+        "SELECT {'%s': n, 'ids': [n], 'weights': MAP {'key': n}, %s} AS item FROM (SELECT %s AS n FROM range(%d))";
     files.writeFile(
-        "t/a.parquet", "SELECT {'ID': 9007199254740993, 'ratio': 0.25::DECIMAL(38, 18)} AS item");
+        "t/a.parquet",
+        query.formatted("id", "'ratio': 0.25::DECIMAL(38, 18)", "9007199254740993", 2));
     files.writeFile(
-        "t/b.parquet", "SELECT {'id': 1.5::DOUBLE, 'ratio': 0.5::DOUBLE} AS item FROM range(2)");
-    assertThat(refreshAndScan(openCatalog(), "item"))
-        .containsOnly("{\"id\":1.5,\"ratio\":0.5}", "{\"id\":9007199254740993,\"ratio\":0.25}");
+        "t/b.parquet",
+        query.formatted("ID", "'ratio': 0.5::DOUBLE, 'note': 'x'", "1::DOUBLE", doubleRowCount));
+    NestedType expected = NestedType.createScalar(isDouble ? DataType.DOUBLE : DataType.BIGINT);
+    assertThat(
+            openCatalog()
+                .getSnapshot()
+                .findTable("t")
+                .getColumns()
+                .getFirst()
+                .nestedType()
+                .fields())
+        .isEqualTo(
+            Map.of(
+                isDouble ? "ID" : "id",
+                expected,
+                "ids",
+                NestedType.createList(expected),
+                "weights",
+                NestedType.createMap(DataType.TEXT, expected),
+                "ratio",
+                NestedType.createScalar(DataType.DOUBLE),
+                "note",
+                NestedType.createScalar(DataType.TEXT)));
   }
 
   @Test
