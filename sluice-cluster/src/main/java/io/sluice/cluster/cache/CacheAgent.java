@@ -14,9 +14,11 @@ import io.sluice.storage.cache.SegmentCache;
 import io.sluice.storage.cache.WarmUp;
 import io.sluice.storage.source.Manifest;
 import io.sluice.storage.source.ManifestCodec;
+import io.sluice.storage.source.TableDefinition;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -40,7 +42,7 @@ public final class CacheAgent {
     long nextSequence;
 
     /** The hot columns of each advised manifest, by its key. Handlers of all streams read them. */
-    final Map<Long, HotColumnsMessage> hotColumns = new ConcurrentHashMap<>();
+    final Map<Long, List<HotColumnsMessage>> hotColumns = new ConcurrentHashMap<>();
 
     /** Completes when the arrivals of all its advice so far are loaded. */
     CompletableFuture<Void> arrivals = CompletableFuture.allOf();
@@ -52,11 +54,26 @@ public final class CacheAgent {
     void recordHotColumns(CacheAdvice advice) {
       Arrays.stream(advice.removedKeys()).forEach(hotColumns::remove);
       for (CacheAdvice.Target target : advice.targets()) {
+        Map<Long, List<HotColumnsMessage>> reportsByTableId = new HashMap<>();
         for (Manifest manifest : target.manifests()) {
           hotColumns.put(
-              manifest.key(), new HotColumnsMessage(manifest.table().getId(), target.columns()));
+              manifest.key(),
+              reportsByTableId.computeIfAbsent(
+                  manifest.table().getId(),
+                  _ -> createReports(manifest.table(), target.columns())));
         }
       }
+    }
+
+    /** A restarted coordinator has the default time column until it learns another. */
+    private static List<HotColumnsMessage> createReports(TableDefinition table, BitSet columns) {
+      return List.of(
+          new HotColumnsMessage(table.getId(), columns),
+          new HotColumnsMessage(table.computeDefaultId(), columns));
+    }
+
+    List<HotColumnsMessage> listReports() {
+      return hotColumns.values().stream().flatMap(List::stream).toList();
     }
   }
 
@@ -125,11 +142,11 @@ public final class CacheAgent {
   private void forwardHotColumns() {
     List<HotColumnsMessage> reports =
         streams.values().stream()
-            .flatMap(stream -> stream.hotColumns.values().stream())
+            .flatMap(stream -> stream.listReports().stream())
             .distinct()
             .toList();
     streams.forEach((coordinator, stream) -> {
-      Set<HotColumnsMessage> advised = Set.copyOf(stream.hotColumns.values());
+      Set<HotColumnsMessage> advised = Set.copyOf(stream.listReports());
       reports.stream()
           .filter(report -> !advised.contains(report))
           .forEach(report -> transport.send(coordinator, report));

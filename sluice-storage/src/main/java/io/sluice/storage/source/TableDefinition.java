@@ -87,6 +87,13 @@ public final class TableDefinition {
     return id;
   }
 
+  /** Returns the id that the whole table has with its default time column. */
+  public long computeDefaultId() {
+    TableLayout defaultLayout =
+        TableLayout.createLayout(layout.columns(), layout.tenantColumnIndex());
+    return replaceLayout(defaultLayout).id;
+  }
+
   /**
    * Returns a hash that is equal for definitions whose segments have the same rows in the same
    * order. Adding, dropping or changing a column preserves it, except the tenant and time columns.
@@ -124,13 +131,13 @@ public final class TableDefinition {
       variants.clear();
     }
     return variants.computeIfAbsent(
-        Optional.ofNullable(filter),
-        _ ->
-            binder == null
-                ? defineInlineTable(layout.withShardFilter(filter))
-                : defineFileTable(
-                    new FileBinder(
-                        layout.withShardFilter(filter), binder.location(), binder.identities())));
+        Optional.ofNullable(filter), _ -> replaceLayout(layout.withShardFilter(filter)));
+  }
+
+  private TableDefinition replaceLayout(TableLayout newLayout) {
+    return binder == null
+        ? defineInlineTable(newLayout)
+        : defineFileTable(new FileBinder(newLayout, binder.location(), binder.identities()));
   }
 
   /** Describes {@code range}, whose row groups store {@code rowCount} rows. */

@@ -23,6 +23,7 @@ import io.sluice.storage.source.FilePart;
 import io.sluice.storage.source.Manifest;
 import io.sluice.storage.source.ManifestCodec;
 import io.sluice.storage.source.TableDefinition;
+import io.sluice.storage.source.TableLayout;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -111,6 +112,30 @@ class CacheAgentTest {
     assertThat(firstHasHotColumns ? firstReports : secondReports).isEmpty();
     assertThat(firstHasHotColumns ? secondReports : firstReports)
         .containsExactly(new HotColumnsMessage(TABLE.getId(), HOT_COLUMNS));
+  }
+
+  @Test
+  void forwardsHotColumnsForTheDefaultTimeColumnToo() {
+    List<Column> columns =
+        List.of(
+            new Column("tenant_id", DataType.BIGINT),
+            new Column("arrival_date", DataType.DATE),
+            new Column("event_date", DataType.DATE));
+    TableDefinition defaultTable = new MemoryCatalog("tenant_id").defineTable(columns);
+    TableDefinition learnedTable =
+        TableDefinition.defineInlineTable(new TableLayout(columns, 0, 2));
+    Manifest manifest = Manifest.createManifest(1, learnedTable, List.of(), true);
+    CacheAdvice.Target target = new CacheAdvice.Target(List.of(manifest), HOT_COLUMNS, false);
+
+    sendCompleteAdvice(
+        firstCoordinator, new CacheAdvice(null, new long[0], new long[0], List.of(target)));
+    sendTargets(secondCoordinator, false);
+
+    assertThat(firstReports).isEmpty();
+    assertThat(secondReports)
+        .containsExactlyInAnyOrder(
+            new HotColumnsMessage(learnedTable.getId(), HOT_COLUMNS),
+            new HotColumnsMessage(defaultTable.getId(), HOT_COLUMNS));
   }
 
   @ParameterizedTest
