@@ -9,6 +9,7 @@ import io.sluice.storage.source.NullColumnProbe;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -27,6 +28,9 @@ import java.util.stream.Stream;
 final class NullColumnResolver {
   private static final int CONCURRENT_PROBES = 16;
 
+  /** Bounds the decimals that a refresh reads although they have statistics. */
+  private static final int SAMPLED_FILE_COUNT = 32;
+
   private final TableContext context;
   private final Set<String> foldedNames = new HashSet<>();
 
@@ -35,6 +39,8 @@ final class NullColumnResolver {
 
   /** The result for each probed file. */
   private IdentityHashMap<TableFile, TableFile> resolvedFiles = new IdentityHashMap<>();
+
+  private Set<TableFile> sampledFiles = Set.of();
 
   NullColumnResolver(TableContext context) {
     this.context = context;
@@ -128,6 +134,7 @@ final class NullColumnResolver {
     if (foldedNames.isEmpty()) {
       return files;
     }
+    updateSample(files);
     files.stream().filter(file -> !resolvedFiles.containsKey(file)).toList().stream()
         .gather(
             Gatherers.mapConcurrent(CONCURRENT_PROBES, file -> Map.entry(file, probeFile(file))))
@@ -138,6 +145,34 @@ final class NullColumnResolver {
     return files.stream().map(retained::get).toList();
   }
 
+  /**
+   * Selects the largest files that may have exact values. A file that enters or leaves the sample
+   * is probed again, so that all coordinators derive the same schema from the same {@code files}.
+   */
+  private void updateSample(List<TableFile> files) {
+    Set<TableFile> selected = Collections.newSetFromMap(new IdentityHashMap<>());
+    files.stream()
+        .filter(TableFile.Parsed.class::isInstance)
+        .map(TableFile.Parsed.class::cast)
+        .filter(file -> mayHaveExactValues(file.schema()))
+        .sorted(
+            Comparator.comparingLong((TableFile.Parsed file) -> -file.summary().rowCount())
+                .thenComparing(file -> file.object().location()))
+        .limit(SAMPLED_FILE_COUNT)
+        .forEach(selected::add);
+    Stream.concat(sampledFiles.stream(), selected.stream())
+        .filter(file -> sampledFiles.contains(file) != selected.contains(file))
+        .forEach(resolvedFiles::remove);
+    sampledFiles = selected;
+  }
+
+  private boolean mayHaveExactValues(FileSchema schema) {
+    return !floatingPointNames.isEmpty()
+        && schema.uncertainMembers().stream()
+            .mapToObj(schema.root().members()::get)
+            .anyMatch(member -> floatingPointNames.contains(FileSchema.foldName(member.name())));
+  }
+
   private TableFile probeFile(TableFile file) {
     if (!(file instanceof TableFile.Parsed(CatalogFile summary, FileSchema schema))) {
       return file;
@@ -146,10 +181,10 @@ final class NullColumnResolver {
       Set<ParquetField> nullFields =
           NullColumnProbe.findNullFields(file.object(), foldedNames, context.footers());
       BitSet exactLeaves =
-          floatingPointNames.isEmpty() || schema.uncertainMembers().isEmpty()
-              ? new BitSet()
-              : NullColumnProbe.findExactLeaves(
-                  file.object(), floatingPointNames, context.footers());
+          mayHaveExactValues(schema)
+              ? NullColumnProbe.findExactLeaves(
+                  file.object(), floatingPointNames, sampledFiles.contains(file), context.footers())
+              : new BitSet();
       return nullFields.isEmpty() && exactLeaves.isEmpty()
           ? file
           : new TableFile.Parsed(

@@ -25,6 +25,16 @@ record BatchReader(ObjectStore store, MemoryBudget budget) {
       List<RowGroup> rowGroups,
       List<ColumnBinding> bindings,
       BatchConsumer consumer) {
+    readBatches(object, rowGroups, bindings, Long.MAX_VALUE, consumer);
+  }
+
+  /** Stops after the batch that reaches {@code rowLimit}. */
+  void readBatches(
+      StoredObject object,
+      List<RowGroup> rowGroups,
+      List<ColumnBinding> bindings,
+      long rowLimit,
+      BatchConsumer consumer) {
     if (rowGroups.isEmpty()) {
       return;
     }
@@ -44,6 +54,7 @@ record BatchReader(ObjectStore store, MemoryBudget budget) {
               bindings.stream()
                   .map(binding -> readerBudget.createGrowingVector(binding.type().getLayout()))
                   .toArray(ColumnVector[]::new));
+      long remainingRowCount = rowLimit;
       for (int index = 0; index < rowGroups.size(); index++) {
         RowGroup rowGroup = rowGroups.get(index);
         readAhead.advanceTo(index);
@@ -51,6 +62,10 @@ record BatchReader(ObjectStore store, MemoryBudget budget) {
         for (int row = 0; row < rowGroup.rowCount(); row += batch.getRowCount()) {
           fillBatch(batch, readers, Math.min(rowGroup.rowCount() - row, Batch.MAX_ROW_COUNT));
           consumer.acceptBatch(batch, index, row);
+          remainingRowCount -= batch.getRowCount();
+          if (remainingRowCount <= 0) {
+            return;
+          }
         }
       }
     } finally {

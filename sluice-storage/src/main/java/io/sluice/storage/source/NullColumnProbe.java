@@ -26,6 +26,8 @@ public final class NullColumnProbe implements MemoryBudget {
   /** A chunk of NULLs has page headers, and levels that take less than a byte each. */
   private static final int MAX_HEADER_BYTES = 1024;
 
+  private static final int SAMPLED_ROW_COUNT = 65_536;
+
   private final MemoryAccount memory;
 
   private NullColumnProbe(FooterCache footers) {
@@ -51,15 +53,18 @@ public final class NullColumnProbe implements MemoryBudget {
   /**
    * Returns the indexes of the leaves of the columns among {@code foldedNames} that have a value
    * that a double cannot hold, although their bounds do not show it. Blocks.
+   *
+   * @param isSampled whether to read the first {@link #SAMPLED_ROW_COUNT} rows of decimals that
+   *     have bounds. Leaves that lack bounds are always read in full.
    */
   public static BitSet findExactLeaves(
-      StoredObject object, Set<String> foldedNames, FooterCache footers) {
+      StoredObject object, Set<String> foldedNames, boolean isSampled, FooterCache footers) {
     ParquetFooter footer = footers.getFooter(object);
     BitSet exactLeaves = new BitSet();
     footer.schema().members().stream()
         .filter(member -> foldedNames.contains(FileSchema.foldName(member.name())))
         .flatMap(member -> member.field().listLeaves().stream())
-        .filter(leaf -> mayExceedDouble(leaf, footer))
+        .filter(leaf -> mayExceedDouble(leaf, footer) && (isSampled || lacksBounds(leaf, footer)))
         .forEach(leaf -> {
           FieldProjection values =
               new FieldProjection.Scalar(
@@ -72,9 +77,26 @@ public final class NullColumnProbe implements MemoryBudget {
                     }
                     return value;
                   });
-          tryRead(object, footer, projectPath(footer.schema(), leaf, values), footers);
+          long rowLimit = lacksBounds(leaf, footer) ? Long.MAX_VALUE : SAMPLED_ROW_COUNT;
+          FieldProjection projection = projectPath(footer.schema(), leaf, values);
+          try {
+            tryRead(object, footer, projection, rowLimit, footers);
+          } catch (QueryException failure) {
+            // One list may never fit the pool. Scans still check each value that they convert.
+            if (failure.getSqlState() != SqlState.OUT_OF_MEMORY
+                || !(projection instanceof FieldProjection.Repeated)) {
+              throw failure;
+            }
+          }
         });
     return exactLeaves;
+  }
+
+  private static boolean lacksBounds(ParquetField.Primitive leaf, ParquetFooter footer) {
+    return streamChunks(leaf, footer)
+        .anyMatch(chunk ->
+            chunk.nullCount() != chunk.valueCount()
+                && (chunk.min().isNull() || chunk.max().isNull()));
   }
 
   /** Returns whether only a read can tell which other types the column {@code field} fits. */
@@ -116,6 +138,7 @@ public final class NullColumnProbe implements MemoryBudget {
             object,
             footer,
             projectPath(footer.schema(), field, new FieldProjection.OnlyNull(DataType.JSON, field)),
+            Long.MAX_VALUE,
             footers);
   }
 
@@ -179,7 +202,11 @@ public final class NullColumnProbe implements MemoryBudget {
   }
 
   private static boolean tryRead(
-      StoredObject object, ParquetFooter footer, FieldProjection projection, FooterCache footers) {
+      StoredObject object,
+      ParquetFooter footer,
+      FieldProjection projection,
+      long rowLimit,
+      FooterCache footers) {
     NullColumnProbe budget = new NullColumnProbe(footers);
     try {
       new BatchReader(footers.getStore(), budget)
@@ -187,6 +214,7 @@ public final class NullColumnProbe implements MemoryBudget {
               object,
               footer.rowGroups(),
               List.of(new ColumnBinding.Stored(projection)),
+              rowLimit,
               (_, _, _) -> {});
       return true;
     } catch (QueryException failure) {

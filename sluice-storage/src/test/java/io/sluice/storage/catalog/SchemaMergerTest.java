@@ -142,6 +142,42 @@ class SchemaMergerTest extends CatalogFixture {
                 NestedType.createScalar(DataType.TEXT)));
   }
 
+  /** A long decimal keeps the exact type only if the refresh reads it. */
+  @ParameterizedTest
+  @CsvSource({"65535, true", "65536, false"})
+  void limitsSampledRowsOfDecimalsWithBounds(int rowIndex, boolean isRead) throws Exception {
+    files.writeFile("t/a.parquet", buildDecimalQuery(70_000, rowIndex));
+    files.writeFile("t/b.parquet", "SELECT 1::DOUBLE AS item");
+    assertThat(hasExactType(openCatalog())).isEqualTo(isRead);
+  }
+
+  @Test
+  void samplesLargestFilesInAnyOrderOfArrival() throws Exception {
+    files.writeFile("t/a.parquet", buildDecimalQuery(3, 2));
+    files.writeFile("t/b.parquet", "SELECT 1::DOUBLE AS item FROM range(2)");
+    RefreshingCatalog catalog = openCatalog();
+    assertThat(hasExactType(catalog)).isTrue();
+
+    for (int index = 0; index < 32; index++) {
+      files.writeFile("t/large" + index + ".parquet", buildDecimalQuery(4, -1));
+    }
+    assertThat(hasExactType(catalog)).isFalse();
+    assertThat(hasExactType(openCatalog())).isFalse();
+
+    Files.delete(directory.resolve("t/large0.parquet"));
+    assertThat(hasExactType(catalog)).isTrue();
+  }
+
+  private static String buildDecimalQuery(int rowCount, int longValueIndex) {
+    return "SELECT if(i = %d, 0.123456789012345678, i %% 2)::DECIMAL(38, 18) AS item FROM range(%d) r(i)"
+        .formatted(longValueIndex, rowCount);
+  }
+
+  private static boolean hasExactType(RefreshingCatalog catalog) {
+    catalog.refreshSnapshot();
+    return !catalog.getSnapshot().findTable("t").getColumns().getFirst().type().isFloatingPoint();
+  }
+
   @Test
   void readsFloatingPointTenantsOnlyIfTheyAreExactIntegers() throws Exception {
     files.writeFile("t/a.parquet", "SELECT 1200000000000000001 AS tenant_id, 'a' AS owner");
