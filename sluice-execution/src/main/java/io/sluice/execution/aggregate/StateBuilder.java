@@ -138,6 +138,8 @@ public final class StateBuilder implements MergingAggregation {
       return OperatorStatus.HAS_OUTPUT;
     }
     if (keyValues != null && keyDictionary == null) {
+      // A cached state retains the dictionary, so its listener must not reference this builder.
+      keyValues.setGrowthListener((_, _) -> {});
       keyDictionary = new Dictionary(keyValues, true);
     }
     for (distinctIndex = Math.max(distinctIndex, 0);
