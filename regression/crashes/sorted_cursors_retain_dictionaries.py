@@ -12,6 +12,8 @@ from harness import IS_CONTROL, run_check
 from tenant_dictionaries import ROWS_PER_TENANT, TENANT_COUNT, open_cursor, start_node
 
 COLUMN = "id" if IS_CONTROL else "note"
+# The dictionaries of this many cursors exceed the heap.
+MIN_CURSOR_COUNT = 40
 # Each query reads the ids that are multiples of its step.
 ID_STEPS_BY_QUERY = {
     f"SELECT {COLUMN} FROM events WHERE {{}} ORDER BY id DESC": 2,
@@ -28,7 +30,7 @@ def check_cursors(template: str, id_step: int) -> list[str]:
             for tenant in range(TENANT_COUNT):
                 cursors.append(open_cursor(template.format(f"tenant_id = {tenant} AND id % {id_step} = 0"), stack))
         print(f"cursor_count={len(cursors)}: {template}", flush=True)
-        violations = [] if cursors else [f"no cursor was opened: {template}"]
+        violations = [] if len(cursors) >= MIN_CURSOR_COUNT else [f"only cursor_count={len(cursors)} opened: {template}"]
         for tenant, (connection, first_row) in enumerate(cursors):
             rows = [first_row, *connection.execute("FETCH ALL FROM c")]
             ids = [row_id for row_id in range(tenant * ROWS_PER_TENANT, (tenant + 1) * ROWS_PER_TENANT) if row_id % id_step == 0]
