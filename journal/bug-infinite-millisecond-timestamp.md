@@ -6,3 +6,4 @@
 - **Fix.** The infinities keep their number, and any other overflow is 22003. The largest value in nanoseconds stays 2262-04-11, which pandas writes as `Timestamp.max`.
 - **Cost.** None.
 - **Test.** `FooterParserTest.readsInfiniteTimestampsInMilliseconds`.
+- **Nanoseconds.** DuckDB's `'infinity'::TIMESTAMP_NS` is that same number. Parquet's specification says that "every possible `int64` number represents a valid timestamp", and PyArrow also reads 2262-04-11.

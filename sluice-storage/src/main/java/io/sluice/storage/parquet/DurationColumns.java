@@ -49,7 +49,9 @@ final class DurationColumns {
       try {
         if (entry.getKey().equals("ARROW:schema")) {
           conversionsByLeaf.putAll(parseArrowSchema(entry.getValue(), metadata.getSchema()));
-        } else if (entry.getKey().equals("pandas") && entry.getValue().contains("timedelta64")) {
+        } else if (entry.getKey().equals("pandas")
+            && (entry.getValue().contains("timedelta64")
+                || entry.getValue().contains("categorical"))) {
           parsePandasMetadata(entry.getValue());
         }
       } catch (RuntimeException _) {
@@ -106,8 +108,12 @@ final class DurationColumns {
   }
 
   private void parsePandasMetadata(String json) {
-    for (JsonNode column : JsonMapper.shared().readTree(json).path("columns")) {
-      if (column.path("numpy_type").asString("").startsWith("timedelta64")) {
+    JsonNode root = JsonMapper.shared().readTree(json);
+    boolean isFastparquet = root.path("creator").path("library").asString("").equals("fastparquet");
+    for (JsonNode column : root.path("columns")) {
+      // The metadata omits the type of categories, but fastparquet writes TIME only for durations.
+      if (column.path("numpy_type").asString("").startsWith("timedelta64")
+          || (isFastparquet && column.path("pandas_type").asString("").equals("categorical"))) {
         pandasNames.add(column.path("name").asString(""));
       }
     }
