@@ -127,12 +127,9 @@ public final class IcebergFileLister {
                 (long) Objects.requireNonNullElse(manifest.addedFilesCount(), 0)
                     + Objects.requireNonNullElse(manifest.existingFilesCount(), 0))
             .sum();
-    if (snapshot != null) {
-      checkFileCount(snapshot, manifests, fileCount);
-    }
     fileCountListener.accept(fileCount);
     reservedFileCount = fileCount;
-    updateDeleteIndex(
+    List<DeleteIndex.Delete> deletes =
         collectEntries(
             metadata,
             manifests,
@@ -145,7 +142,8 @@ public final class IcebergFileLister {
                         deleteManifestIo.withPartitionSpec(
                             metadata.spec(manifest.partitionSpecId())),
                         metadata.specsById()),
-                    file -> DeleteIndex.describeDelete(file, metadata, schema))));
+                    file -> DeleteIndex.describeDelete(file, metadata, schema)));
+    updateDeleteIndex(deletes);
     int tenantIndex = TableLayout.findTenantColumn(schema.columns(), tenantColumn);
     if (tenantIndex >= 0) {
       boundedColumns.add(tenantIndex);
@@ -154,15 +152,18 @@ public final class IcebergFileLister {
     if (boundedColumns.addAll(deleteIndex.getEqualityColumns()) || hasNewBounds) {
       dataManifests.clear();
     }
-    return applyDeletes(
+    List<DataEntry> entries =
         collectEntries(
             metadata,
             manifests,
             ManifestContent.DATA,
             dataManifests,
-            manifest -> readDataManifest(manifest, metadata, schema)),
-        schema,
-        deleteCountListener);
+            manifest -> readDataManifest(manifest, metadata, schema));
+    if (snapshot != null) {
+      // ClickHouse declares one file for a manifest of any size.
+      checkFileCount(snapshot, manifests, Math.max(fileCount, entries.size() + deletes.size()));
+    }
+    return applyDeletes(entries, schema, deleteCountListener);
   }
 
   /** A manifest list that is truncated between two blocks is a valid Avro file. */
