@@ -63,12 +63,6 @@ public final class MemoryPool {
 
   private static final long MAX_LIGHT_SHARE_BYTES = 64 << 20;
 
-  /**
-   * Queries leave the light share only if they together hold more than this share. Beside idle
-   * cursors alone, the first execution of a light statement needs it.
-   */
-  private static final double BURST_THRESHOLD = 0.4;
-
   /** The most that {@link PinnedMemory} may hold. */
   private static final double PINNED_LIMIT = 0.5;
 
@@ -312,17 +306,9 @@ public final class MemoryPool {
   @GuardedBy("this")
   private long computeLightShare(QueryMemory query, long bytes) {
     long grantedBytes = query.getGrantedBytes();
-    if (!query.leavesLightShare()
-        || grantedBytes + bytes < largeQueryBytes
-        || queryBytes + cacheBytes - grantedBytes <= computeShare(DEFERRABLE_LIMIT)) {
-      return 0;
-    }
-    long burstBytes =
-        largeQueries.stream()
-            .filter(QueryMemory::leavesLightShare)
-            .mapToLong(QueryMemory::getGrantedBytes)
-            .sum();
-    return burstBytes > computeQueryShare(BURST_THRESHOLD)
+    return query.leavesLightShare()
+            && grantedBytes + bytes >= largeQueryBytes
+            && queryBytes + cacheBytes - grantedBytes > computeShare(DEFERRABLE_LIMIT)
         ? Math.min(computeShare(LIGHT_SHARE), MAX_LIGHT_SHARE_BYTES)
         : 0;
   }

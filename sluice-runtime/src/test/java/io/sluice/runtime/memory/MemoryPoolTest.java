@@ -31,8 +31,10 @@ class MemoryPoolTest {
   @Test
   void leavesTheLightShareBesideOtherQueriesAndCacheEntriesInUse() {
     assertThat(pool.registerCache((_, _) -> 0).tryReserve(20 * MEBIBYTE)).isTrue();
-    MemoryAccount buffers = createHeavyAccount();
-    createHeavyAccount().reserve(70 * MEBIBYTE);
+    QueryMemory heavy = pool.tryAdmitQuery(MEBIBYTE, Long.MAX_VALUE);
+    heavy.setLeavesLightShare(true);
+    pool.createQueryMemory().createAccount().reserve(70 * MEBIBYTE);
+    MemoryAccount buffers = heavy.createAccount();
     buffers.reserve(3 * MEBIBYTE);
 
     assertThatThrownBy(() -> buffers.reserve(MEBIBYTE)).isInstanceOf(QueryException.class);
@@ -41,26 +43,13 @@ class MemoryPoolTest {
 
   @Test
   void grantsTheLightShareToAQueryThatHoldsMuchOfThePool() {
-    MemoryAccount buffers = createHeavyAccount();
-    createHeavyAccount().reserve(70 * MEBIBYTE);
+    QueryMemory heavy = pool.tryAdmitQuery(MEBIBYTE, Long.MAX_VALUE);
+    heavy.setLeavesLightShare(true);
+    pool.createQueryMemory().createAccount().reserve(70 * MEBIBYTE);
+    MemoryAccount buffers = heavy.createAccount();
     IntStream.range(0, 28).forEach(_ -> buffers.reserve(MEBIBYTE));
 
     assertThat(pool.getQueryBytes()).isGreaterThanOrEqualTo(98 * MEBIBYTE);
-  }
-
-  @Test
-  void grantsTheLightShareBesideCursorsAlone() {
-    MemoryAccount buffers = createHeavyAccount();
-    pool.createQueryMemory().createAccount().reserve(83 * MEBIBYTE);
-    IntStream.range(0, 15).forEach(_ -> buffers.reserve(MEBIBYTE));
-
-    assertThat(pool.getQueryBytes()).isGreaterThanOrEqualTo(98 * MEBIBYTE);
-  }
-
-  private MemoryAccount createHeavyAccount() {
-    QueryMemory query = pool.tryAdmitQuery(MEBIBYTE, Long.MAX_VALUE);
-    query.setLeavesLightShare(true);
-    return query.createAccount();
   }
 
   @Test
