@@ -37,6 +37,8 @@ UNSUPPORTED_EXPRESSIONS = [
     "array_append($2, 'c ')", "array_prepend('c ', $2)", "array_replace($2, 'a', 'c ')", """$2 || '{"c "}'""",
     """coalesce(NULL::bpchar[], '{"c "}')""", """$2 WHERE false UNION ALL SELECT '{"c "}'""", "nullif('c ', $1)",
     "array_position($2, 'a '::text)", "array_remove($2, 'a '::text)", "$3 = ANY ($2)", "ARRAY['a'::char(3)] || '{c}'",
+    "CASE WHEN false THEN 'b'::char(1) ELSE $5 END", "nullif($5, 'b'::char(3))", "ARRAY['a'::char(3)] || 'b'::text",
+    "array_prepend('a'::char(3), ARRAY['b'])", "array_remove(ARRAY['a'::char(3)], 'b'::text)",
 ]
 NUMERIC_RELATIONS = [
     "VALUES (amount)", "VALUES (amount::numeric)", "VALUES (amount), (amount)", "VALUES (amount), (amount::numeric)",

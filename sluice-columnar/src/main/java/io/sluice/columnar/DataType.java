@@ -37,6 +37,9 @@ public record DataType(
   public static final DataType UNKNOWN = createScalar(TypeKind.UNKNOWN);
   public static final DataType NUMERIC = createScalar(TypeKind.NUMERIC);
 
+  /** The type of a {@code character} placeholder that rejects trailing spaces. No plan has it. */
+  public static final DataType UNPADDED_CHARACTER = TEXT.withPadding(-2);
+
   public DataType(TypeKind kind, int precision, int scale, @Nullable DataType element) {
     this(kind, precision, scale, element, 0);
   }

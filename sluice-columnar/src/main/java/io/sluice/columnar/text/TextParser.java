@@ -37,7 +37,13 @@ public final class TextParser {
    */
   public static Value parseValue(DataType type, String text, ZoneId zone) {
     return switch (type.kind()) {
-      case TEXT, UNKNOWN -> Value.fromText(type.isBlankPadded() ? removePadding(text) : text);
+      case TEXT, UNKNOWN -> {
+        if (type.equals(DataType.UNPADDED_CHARACTER) && text.endsWith(" ")) {
+          throw QueryException.createUnsupported(
+              "combining character(n) with an untyped parameter that has trailing spaces");
+        }
+        yield Value.fromText(type.isBlankPadded() ? removePadding(text) : text);
+      }
       case BOOLEAN -> Value.fromBoolean(parseBoolean(text));
       case SMALLINT, INTEGER, BIGINT -> Value.fromLong(parseInteger(type, text));
       case REAL, DOUBLE -> Value.fromDouble(parseFloatingPoint(type, text));

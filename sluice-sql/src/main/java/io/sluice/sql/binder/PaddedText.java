@@ -27,13 +27,19 @@ final class PaddedText {
   private static final Map<String, Integer> COMPARED_INDEXES_BY_FUNCTION =
       Map.of("nullif", 1, "array_remove", 1, "array_replace", 1);
 
+  /** The functions that return their arguments' elements in the string type of the first one. */
+  private static final Set<String> ARRAY_FUNCTIONS =
+      Set.of("||", "array_append", "array_prepend", "array_cat", "array_remove", "array_replace");
+
   private final TypeResolver types;
+  private final ParameterTable parameters;
   private final Set<Expression> tableColumns = new HashSet<>();
   private boolean hasVarchar;
   private boolean hasStringParameter;
 
-  PaddedText(TypeResolver types) {
+  PaddedText(TypeResolver types, ParameterTable parameters) {
     this.types = types;
+    this.parameters = parameters;
   }
 
   /** Notes that from here on, a text value of the statement may be {@code varchar}. */
@@ -89,12 +95,20 @@ final class PaddedText {
           argument = guardPlaceholder(argument, type);
         }
         converted.set(index, types.convertType(argument, type));
+      } else if (argument.type().getScalarType().padding() > 0
+          && !argument.type().equals(type)
+          && index != comparedIndex
+          && ARRAY_FUNCTIONS.contains(function.name())
+          && function.resultType().element() != null
+          && !arguments.getFirst().type().getScalarType().equals(DataType.TEXT)) {
+        throw QueryException.createUnsupported(
+            function.name() + " of character(n) and another string type or length");
       }
     }
     return converted;
   }
 
-  /** Reads an untyped placeholder as text, because a padded {@code type} would trim it. */
+  /** Makes an untyped placeholder reject the trailing spaces that {@code type} would trim. */
   Expression guardPlaceholder(Expression value, DataType type) {
     if (!type.getScalarType().isBlankPadded()
         || !TypeResolver.isUntyped(value)
@@ -104,7 +118,10 @@ final class PaddedText {
     } else if (!type.getScalarType().equals(UNBOUNDED)) {
       throw QueryException.createUnsupported("combining character(n) with an untyped parameter");
     }
-    Expression text = types.convertType(value, type.withScalarType(DataType.TEXT));
+    Expression typed =
+        parameters.assignType(value, type.withScalarType(DataType.UNPADDED_CHARACTER));
+    // An earlier use of the placeholder may have assigned text, which accepts trailing spaces.
+    Expression text = types.convertType(typed, type.withScalarType(DataType.TEXT));
     return type.element() == null ? convertBranch(text) : convertElements(text);
   }
 

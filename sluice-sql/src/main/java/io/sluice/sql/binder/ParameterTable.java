@@ -119,6 +119,9 @@ final class ParameterTable {
       placeholderTypes.add(DataType.UNKNOWN);
     }
     DataType type = placeholderTypes.get(number - 1);
+    if (type.getScalarType().equals(DataType.UNPADDED_CHARACTER)) {
+      type = type.withScalarType(PaddedText.UNBOUNDED);
+    }
     return addParameter(new PlaceholderValue(number - 1, type), type);
   }
 

@@ -32,11 +32,12 @@ final class TypeResolver {
   private final Map<DataType, String> aliasNames = new HashMap<>();
   private final NameValues nameValues = new NameValues();
   private final DeclaredPrecisions precisions = new DeclaredPrecisions();
-  private final PaddedText paddedText = new PaddedText(this);
+  private final PaddedText paddedText;
   private final DisplayForms displayForms = new DisplayForms(this);
 
   TypeResolver(ParameterTable parameters, UnaryOperator<Expression> copier) {
     this.parameters = parameters;
+    this.paddedText = new PaddedText(this, parameters);
     this.copier = copier;
   }
 
@@ -128,6 +129,9 @@ final class TypeResolver {
   Expression resolveNullif(Expression value, Expression excluded) {
     DataType type = value.type();
     DataType other = excluded.type();
+    if (other.padding() > 0 && isUntypedOfOtherLength(value, other.padding())) {
+      return resolveNullif(value, convertType(excluded, PaddedText.UNBOUNDED));
+    }
     if (type.kind() == TypeKind.TIMESTAMP && other.kind() == TypeKind.TIMESTAMPTZ) {
       // A local time that daylight saving skips does not survive the conversion and its inverse.
       return Expressions.createCall(
