@@ -47,7 +47,8 @@ public record DefectFinder(FileBinder binder) {
                 binder.layout().columns().get(index).name(),
                 SqlState.DATATYPE_MISMATCH,
                 constant.defect().intern(),
-                statistics));
+                statistics,
+                List.copyOf(constant.readablePaths().keySet())));
       }
     }
     return List.copyOf(defects);

@@ -180,7 +180,10 @@ public record FileBinder(TableLayout layout, String location, List<FieldIdentity
         schema.nullMembers().get(memberIndex)
             ? null
             : "column \"%s\" of type %s cannot hold the values of type %s"
-                .formatted(column.name(), target, field.buildNestedType()));
+                .formatted(column.name(), target, field.buildNestedType()),
+        identity == null && !schema.nullMembers().get(memberIndex)
+            ? projector.projectReadablePaths(field, target)
+            : Map.of());
   }
 
   private static ColumnBinding.Constant bindPartition(Column column, Optional<String> text) {
