@@ -18,7 +18,6 @@ import io.sluice.storage.store.MemoryBudget;
 import io.sluice.storage.store.ReadAhead;
 import io.sluice.storage.store.StoredObject;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Where the values of one table column come from in one file. */
@@ -132,19 +131,8 @@ sealed interface ColumnBinding {
    *
    * @param defect why the real values are unreadable, if NULL stands in for them; see {@link
    *     TableDefects}
-   * @param readablePaths the struct members that {@code defect} does not affect; see {@link
-   *     FieldProjector#projectReadablePaths}
    */
-  record Constant(
-      Value value,
-      DataType type,
-      @Nullable String defect,
-      Map<List<String>, FieldProjection> readablePaths)
-      implements ColumnBinding {
-    Constant(Value value, DataType type, @Nullable String defect) {
-      this(value, type, defect, Map.of());
-    }
-
+  record Constant(Value value, DataType type, @Nullable String defect) implements ColumnBinding {
     @Override
     public ChunkStatistics getStatistics(RowGroup rowGroup) {
       return ChunkStatistics.describeConstant(value, rowGroup.rowCount());

@@ -47,8 +47,7 @@ public record DefectFinder(FileBinder binder) {
                 binder.layout().columns().get(index).name(),
                 SqlState.DATATYPE_MISMATCH,
                 constant.defect().intern(),
-                statistics,
-                List.copyOf(constant.readablePaths().keySet())));
+                statistics));
       }
     }
     return List.copyOf(defects);

@@ -10,12 +10,10 @@ import io.sluice.storage.parquet.ParquetField;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,36 +35,6 @@ record FieldProjector(BitSet nullLeaves, Predicate<ParquetField> hasOnlyNulls) {
               ? projection
               : projectEmpty(repeated, target);
     };
-  }
-
-  /**
-   * Returns the readable members of a struct that {@link #projectField} rejects. Each path maps to
-   * a projection of {@code field} that has only that member. Members are matched by name.
-   */
-  Map<List<String>, FieldProjection> projectReadablePaths(ParquetField field, NestedType target) {
-    if (!(field instanceof ParquetField.Struct struct)) {
-      return Map.of();
-    }
-    MemberIndex memberIndex = new MemberIndex(struct, target.fields().keySet());
-    Map<List<String>, FieldProjection> projections = new LinkedHashMap<>();
-    target
-        .fields()
-        .forEach((name, type) -> {
-          int index = memberIndex.findMember(name, null);
-          FieldProjection member =
-              index < 0
-                  ? new FieldProjection.Constant(type.type(), Values.NULL)
-                  : projectMember(struct.members().get(index).field(), type, null);
-          Map<List<String>, FieldProjection> parts =
-              member == null
-                  ? projectReadablePaths(struct.members().get(index).field(), type)
-                  : Map.of(List.of(), member);
-          parts.forEach((keys, part) ->
-              projections.put(
-                  Stream.concat(Stream.of(name), keys.stream()).toList(),
-                  new FieldProjection.Struct(struct, new LinkedHashMap<>(Map.of(name, part)))));
-        });
-    return projections;
   }
 
   /**

@@ -180,10 +180,7 @@ public record FileBinder(TableLayout layout, String location, List<FieldIdentity
         schema.nullMembers().get(memberIndex)
             ? null
             : "column \"%s\" of type %s cannot hold the values of type %s"
-                .formatted(column.name(), target, field.buildNestedType()),
-        identity == null && !schema.nullMembers().get(memberIndex)
-            ? projector.projectReadablePaths(field, target)
-            : Map.of());
+                .formatted(column.name(), target, field.buildNestedType()));
   }
 
   private static ColumnBinding.Constant bindPartition(Column column, Optional<String> text) {

@@ -1,6 +1,5 @@
 package io.sluice.storage.source;
 
-import io.sluice.columnar.Column;
 import io.sluice.columnar.Value;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
@@ -13,7 +12,6 @@ public final class FileDefect {
   private final @Nullable String columnName;
   private final SqlState sqlState;
   private final String message;
-  private final List<List<String>> readablePaths;
 
   /** By the table's column indexes, for one row that stands for all. */
   private final List<ChunkStatistics> statistics;
@@ -27,17 +25,6 @@ public final class FileDefect {
       SqlState sqlState,
       String message,
       List<ChunkStatistics> statistics) {
-    this(location, columnName, sqlState, message, statistics, List.of());
-  }
-
-  FileDefect(
-      String location,
-      @Nullable String columnName,
-      SqlState sqlState,
-      String message,
-      List<ChunkStatistics> statistics,
-      List<List<String>> readablePaths) {
-    this.readablePaths = readablePaths;
     this.location = location;
     this.columnName = columnName;
     this.sqlState = sqlState;
@@ -56,11 +43,6 @@ public final class FileDefect {
   /** Returns the unreadable column, or null if the whole file is unreadable. */
   public @Nullable String getColumnName() {
     return columnName;
-  }
-
-  /** Returns whether {@code column}, whose base is the unreadable column, is a readable member. */
-  boolean isReadableMember(Column column) {
-    return readablePaths.stream().anyMatch(prefix -> PathBinder.hasPathPrefix(column, prefix));
   }
 
   ChunkStatistics getStatistics(int columnIndex) {

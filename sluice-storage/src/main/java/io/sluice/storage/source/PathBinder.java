@@ -19,13 +19,6 @@ final class PathBinder {
     if (path.keys().isEmpty()) {
       return base;
     }
-    if (base instanceof ColumnBinding.Constant constant) {
-      for (Map.Entry<List<String>, FieldProjection> entry : constant.readablePaths().entrySet()) {
-        if (hasPathPrefix(column, entry.getKey())) {
-          return bindPath(new ColumnBinding.Stored(entry.getValue()), column);
-        }
-      }
-    }
     if (!(base instanceof ColumnBinding.Stored(FieldProjection field))) {
       return new ColumnBinding.JsonPart(base, path, column.type());
     }
@@ -34,13 +27,6 @@ final class PathBinder {
         ? direct
         : new ColumnBinding.JsonPart(
             new ColumnBinding.Stored(pruneStructs(field, path.keys())), path, column.type());
-  }
-
-  /** Returns whether {@code column} is the member at {@code prefix}, or a part of that member. */
-  static boolean hasPathPrefix(Column column, List<String> prefix) {
-    return column.path() instanceof ColumnPath path
-        && path.keys().size() >= prefix.size()
-        && path.keys().subList(0, prefix.size()).equals(prefix);
   }
 
   /** Returns a binding that builds no JSON, or null if the path has none. */

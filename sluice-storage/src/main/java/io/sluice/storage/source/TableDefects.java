@@ -64,19 +64,16 @@ public final class TableDefects {
   /** Fails if a scan of {@code scannedColumns} under {@code constraints} may reach a defect. */
   public void checkScan(List<Column> scannedColumns, List<ColumnConstraint> constraints) {
     groupsByColumn.forEach((columnName, group) -> {
-      List<Column> affectedColumns =
-          Stream.concat(
+      if (columnName.isEmpty()
+          || Stream.concat(
                   scannedColumns.stream(), constraints.stream().map(ColumnConstraint::getColumn))
-              .filter(column -> column.findBaseColumn().name().equals(columnName.orElse(null)))
-              .toList();
-      if (columnName.isEmpty() || !affectedColumns.isEmpty()) {
-        checkGroup(group, affectedColumns, constraints);
+              .anyMatch(column -> column.findBaseColumn().name().equals(columnName.get()))) {
+        checkGroup(group, constraints);
       }
     });
   }
 
-  private void checkGroup(
-      DefectGroup group, List<Column> affectedColumns, List<ColumnConstraint> constraints) {
+  private void checkGroup(DefectGroup group, List<ColumnConstraint> constraints) {
     IntStream candidates = IntStream.range(0, group.defects().size());
     for (ColumnConstraint constraint : constraints) {
       ColumnBounds bounds =
@@ -86,11 +83,6 @@ public final class TableDefects {
                   constraint.getColumn().findBaseColumn().name(),
                   _ -> buildBounds(group.defects(), constraint.getColumn().findBaseColumn()));
       candidates = candidates.filter(index -> constraint.mayMatchRun(bounds, index));
-    }
-    if (!affectedColumns.isEmpty()) {
-      candidates =
-          candidates.filter(index ->
-              !affectedColumns.stream().allMatch(group.defects().get(index)::isReadableMember));
     }
     int index = candidates.findFirst().orElse(-1);
     if (index >= 0) {
