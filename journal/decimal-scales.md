@@ -44,4 +44,4 @@ This design rounded a cast of text or a double to `numeric` to 16 fractional dig
 sum over JSON that a browser wrote. With 18 digits, a product of two such values above 170 would have left 128-bit arithmetic.
 The elements of an array parameter all printed the largest scale among them, and `extract` of a field that is not a literal printed no trailing zeros.
 
-These results now have [a scale in each value](bug-quotient-loses-cents.md), and [PostgreSQL's digits](bug-numeric-results-differ.md).
+These results now have [a scale in each value](bugs/quotient-loses-cents.md), and [PostgreSQL's digits](bugs/numeric-results-differ.md).

@@ -40,7 +40,7 @@ for most practical patterns that backtracking already has PostgreSQL's order: 0.
 ## What still differs
 
 - `to_char(..., 'TZ')` at 741 instants from 1840 to 2024 matched in 589 of 597 zones. Windhoek, which had WAT for CAT in
-  1990, has [since been fixed](bug-non-numeric-results-differ.md). Dublin and Eire are error 0A000 in the summer of 1925. In five zones, PostgreSQL's copy of the rules differs;
+  1990, has [since been fixed](bugs/non-numeric-results-differ.md). Dublin and Eire are error 0A000 in the summer of 1925. In five zones, PostgreSQL's copy of the rules differs;
   for the three that we checked, the operating system's copy agrees with Sluice.
 - Ties in windows, which PostgreSQL's unstable sort decides.
 

@@ -40,7 +40,7 @@ The [soak that spills](../docs/benchmarks.md#faults) ran for 32 minutes with 210
 | Disk cache, MB | 185, 154, 164 |
 
 Nothing grew or leaked, and no result was wrong, but **the run failed**: 4,686 requests had no progress for 30 s on cores that builds and the scripts above also used, 3 light queries failed with 58P01,
-and 14 exports with [53200](bug-scan-buffers-exceed-query-limit.md). The heap outside the cache varied between 20 and 172 MB with the running queries, so the soak now subtracts all reservations.
+and 14 exports with [53200](bugs/scan-buffers-exceed-query-limit.md). The heap outside the cache varied between 20 and 172 MB with the running queries, so the soak now subtracts all reservations.
 
 A second run of 205 faults had the fixes of scans, up to 301 MB of spill files, and again builds on its cores. Its resources were flat:
 
@@ -60,20 +60,20 @@ Short runs of the same workload and seed had five cores to themselves, on a mach
 |---|---|---|---|---|
 | 34f5ee5e | 40 | 0.54 s | 31 s | 52 hangs, one 58P01, one 53200 |
 | With the fixes of admission | 20 | 0.57 s | 13 s | None |
-| Also with [foreground I/O](bug-light-io-starves-on-busy-cores.md) and changes of the scheduler | 20 | 0.29 s | 7.0 s | None |
-| Also with [room for spills](bug-stream-takes-memory-of-spill.md) | 40 | 11 s | 43 s | 1,785 hangs, five 58P01 |
+| Also with [foreground I/O](bugs/light-io-starves-on-busy-cores.md) and changes of the scheduler | 20 | 0.29 s | 7.0 s | None |
+| Also with [room for spills](bugs/stream-takes-memory-of-spill.md) | 40 | 11 s | 43 s | 1,785 hangs, five 58P01 |
 
 In the second run the cores were 76 to 100% busy. While workers restarted, a worker's compute thread had 5 to 30% of a core; compilers, the collector and loads of replaced files took most of the rest.
 A request's time includes its wait for one of the 16 clients, so a few slow queries make many late.
 
 **The last run is the worst, and its cause is open.** Light queries were charged 29 ms of CPU time on average, against 17 and 19 ms in the two before, and the machine's load average was about 55. That suggests slower cores,
-but the run was not repeated, so a regression from those changes is not excluded. The 53200 and the [logged error](bug-timer-fails-at-shutdown.md) are fixed. The late cancellation did not recur: the longest took 0.24 s.
+but the run was not repeated, so a regression from those changes is not excluded. The 53200 and the [logged error](bugs/timer-fails-at-shutdown.md) are fixed. The late cancellation did not recur: the longest took 0.24 s.
 
 Commit 1e7ba8de contains both changes. It ran the same workload and seed on cores that nothing else used, once each.
 
 | Cores | Faults | Light p50 | Light p99 | Longest time without progress | Violations |
 |---|---|---|---|---|---|
-| 8 | 205 | 5.6 ms | 1.5 s | 23.1 s | One [XX001](bug-second-damaged-spill-fails-query.md) |
+| 8 | 205 | 5.6 ms | 1.5 s | 23.1 s | One [XX001](bugs/second-damaged-spill-fails-query.md) |
 | 4 | 40 | 26 ms | 3.1 s | 13.5 s | None |
 
 Neither had a hang, a light query with 58P01, a wrong result or a leak. The first kept 4.6 cores busy on average, and its resources were flat.

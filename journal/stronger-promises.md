@@ -10,16 +10,16 @@ In each row, the requirements or one page promised more than another page. The s
 | A query completes or fails within 30 s of a worker's fault | The fault is handled within 30 s. A query that needs longer without any fault cannot complete by then, and failing it would discard a retry that works. A slow worker that answers probes cannot be told from one with costly rows. |
 | A node stays under its cap | Holds for buffered data, as required. The JVM's code, stacks and collector are outside the heap, hence the bound of 1.1 times the cap plus 200 MB. |
 | Short of resources, queries are queued or refused | Holds for the known cases, under [ten times their load](memory-under-load.md). What a query needs is unknown at its admission, so one that neither fits nor spills is refused later, with 53200 or 53100. |
-| Light queries stay within 3 times their idle latency | [Open](bug-light-queries-exceed-idle-latency.md) for small queries. Large ones are [fixed](bug-large-light-queries-lose-their-cores.md). |
+| Light queries stay within 3 times their idle latency | [Open](bugs/light-queries-exceed-idle-latency.md) for small queries. Large ones are [fixed](bugs/large-light-queries-lose-their-cores.md). |
 | A cancellation frees threads and memory within 2 s | Holds, except for a local read that the kernel does not return from, whose buffers it may still write. |
 | Most queries finish within 1 s at 80 TB | Not measured; the figures are extrapolated. Some [stalls](stalls.md) are open. |
-| A change is visible within the refresh interval plus 2 s | Holds while a listing takes under about 1 s. [Open](bug-slow-listing-delays-arrival.md) beyond that, as with 200,000 local files. |
-| A query reads one version of each file | Holds: a worker's own copy is [accepted only by a hash](bug-outdated-copy-is-accepted.md) of all its bytes. |
+| A change is visible within the refresh interval plus 2 s | Holds while a listing takes under about 1 s. [Open](bugs/slow-listing-delays-arrival.md) beyond that, as with 200,000 local files. |
+| A query reads one version of each file | Holds: a worker's own copy is [accepted only by a hash](bugs/outdated-copy-is-accepted.md) of all its bytes. |
 | A restart fails no query | Holds for a query that ends within the drain. After rows have left, an unordered result cannot resume without a record of every delivered row. |
 | An ordered result resumes after rows have left | Cannot hold after a file that it needs is gone: the rest would come from another snapshot. |
-| A changed file fails no light query | Open for [several fast compactors](bug-young-files-compacted-fail-query.md), for overloaded workers, and [after rows have left](bug-renamed-file-fails-streaming-result.md). |
+| A changed file fails no light query | Open for [several fast compactors](bugs/young-files-compacted-fail-query.md), for overloaded workers, and [after rows have left](bugs/renamed-file-fails-streaming-result.md). |
 | `--tenant-concurrency` holds | Cannot hold across a partition without a quorum, unless one side refuses all of the tenant's queries. |
-| Values are PostgreSQL's | [Audited](bug-documented-differences.md). Each remaining documented difference is an error, a constant `clock_timestamp()` or a choice among equal values. The [probes](function-probing.md), of which 51 and 23 differed, have no later count. |
+| Values are PostgreSQL's | [Audited](bugs/documented-differences.md). Each remaining documented difference is an error, a constant `clock_timestamp()` or a choice among equal values. The [probes](function-probing.md), of which 51 and 23 differed, have no later count. |
 | Deleted rows leave the disk | Holds for rows. Open for values in dictionaries. |
 | Changes of files invalidate no other cached data | Holds for files and ordinary columns. Cached rows are sorted by the tenant and time columns, so another such column needs new segments, and a partial result of compacted files names files that are gone. |
 | `current_time` is a `time with time zone` | Holds for its text and epoch. Uses in which it would differ silently are errors. |

@@ -7,7 +7,7 @@ import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.Type;
 import org.jspecify.annotations.Nullable;
 
-/** Which statistics of a writer are used. journal/bug-wrong-footer-statistics.md has the audit. */
+/** Which statistics of a writer are used. journal/bugs/wrong-footer-statistics.md has the audit. */
 enum StatisticsPolicy {
   /** parquet-mr from 1.10, Arrow C++ from 11, and the releases of DuckDB that state a version. */
   RELIABLE(
