@@ -35,4 +35,9 @@ public final class CacheMemory {
   public long getReservedBytes() {
     return reservedBytes.get();
   }
+
+  /** Takes over {@code bytes} that the pool already counts as cache. */
+  void addReservedBytes(long bytes) {
+    reservedBytes.addAndGet(bytes);
+  }
 }

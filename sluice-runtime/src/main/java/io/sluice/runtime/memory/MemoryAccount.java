@@ -111,6 +111,11 @@ public final class MemoryAccount {
     return spillRequested;
   }
 
+  void transferToCache(CacheMemory cache, long bytes) {
+    reservedBytes -= bytes;
+    query.transferToCache(this, cache, bytes);
+  }
+
   boolean isLastResort() {
     return isLastResort;
   }
@@ -140,7 +145,7 @@ public final class MemoryAccount {
   }
 
   /** Returns null, or the limit that refuses {@code bytes}. */
-  private QueryMemory.@Nullable Limit tryGrow(long bytes, ReservationKind kind) {
+  QueryMemory.@Nullable Limit tryGrow(long bytes, ReservationKind kind) {
     long targetBytes = reservedBytes + bytes;
     if (targetBytes > grantedBytes
         && query.tryGrowAccount(this, targetBytes - grantedBytes, computeSlackBytes(kind), kind)

@@ -77,6 +77,7 @@ public final class MemoryPool {
   private final long spillHeadroomBytes;
   private final List<EvictableCache> caches = new CopyOnWriteArrayList<>();
   private final PagePool pagePool;
+  private final MemoryArbitrator arbitrator = new MemoryArbitrator();
   private final SharedReservations sharedReservations;
 
   @GuardedBy("this")
@@ -173,6 +174,10 @@ public final class MemoryPool {
     return peakBytes;
   }
 
+  MemoryArbitrator getArbitrator() {
+    return arbitrator;
+  }
+
   SharedReservations getSharedReservations() {
     return sharedReservations;
   }
@@ -219,17 +224,25 @@ public final class MemoryPool {
     }
     List<Waker> wakers;
     synchronized (this) {
-      queryBytes -= bytes;
-      if (!largeQueries.isEmpty() && query.getGrantedBytes() < largeQueryBytes) {
-        largeQueries.remove(query);
-      }
-      if (waiters.isEmpty()) {
-        return;
-      }
-      wakers = List.copyOf(waiters);
+      removeQueryBytes(query, bytes);
+      wakers = waiters.isEmpty() ? List.of() : List.copyOf(waiters);
       waiters.clear();
     }
+    arbitrator.grantRequests();
     wakers.forEach(Waker::wake);
+  }
+
+  synchronized void transferToCache(QueryMemory query, long bytes) {
+    removeQueryBytes(query, bytes);
+    cacheBytes += bytes;
+  }
+
+  @GuardedBy("this")
+  private void removeQueryBytes(QueryMemory query, long bytes) {
+    queryBytes -= bytes;
+    if (!largeQueries.isEmpty() && query.getGrantedBytes() < largeQueryBytes) {
+      largeQueries.remove(query);
+    }
   }
 
   synchronized boolean tryReserveCache(long bytes) {

@@ -9,6 +9,8 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +40,7 @@ public final class QueryMemory {
   private final boolean hasMinimum;
   private final long limitBytes;
   private final @Nullable MemoryQuota quota;
+  private final AtomicLong pinnedBytes = new AtomicLong();
 
   @GuardedBy("this")
   private long minimumBytes;
@@ -72,6 +75,37 @@ public final class QueryMemory {
 
   public MemoryAccount createAccount() {
     return new MemoryAccount(this);
+  }
+
+  /**
+   * Obtains {@code bytes} that the query cannot continue without, and waits while they do not fit.
+   * Cancelling the result withdraws the request. Its dependent actions must not block.
+   *
+   * <p>The result fails with SQLSTATE 53200 if no wait can help, and with 57014 if the query ends.
+   */
+  public CompletableFuture<MemoryGrant> requestGrant(long bytes) {
+    return pool.getArbitrator().requestGrant(this, bytes);
+  }
+
+  /** Obtains {@code bytes} for optional work such as read-ahead, unless memory is short. */
+  public @Nullable MemoryGrant tryGrant(long bytes) {
+    MemoryAccount account = createAccount();
+    return !pool.getArbitrator().hasRequests()
+            && account.tryGrow(bytes, ReservationKind.DEFERRABLE) == null
+        ? new MemoryGrant(account)
+        : null;
+  }
+
+  /** Records that the query has pinned {@code bytes} of a cache, or unpinned them if negative. */
+  public void addPinnedBytes(long bytes) {
+    pinnedBytes.addAndGet(bytes);
+    if (bytes < 0) {
+      pool.getArbitrator().grantRequests();
+    }
+  }
+
+  public long getPinnedBytes() {
+    return pinnedBytes.get();
   }
 
   public MemoryPool getPool() {
@@ -124,6 +158,7 @@ public final class QueryMemory {
    * Idempotent.
    */
   public void close() {
+    pool.getArbitrator().cancelRequests(this);
     List<Object> keys;
     synchronized (this) {
       keys = List.copyOf(sharedKeys);
@@ -255,14 +290,30 @@ public final class QueryMemory {
   void shrinkAccount(MemoryAccount account, long bytes) {
     long surplusBytes;
     synchronized (this) {
-      account.addGrantedBytes(-bytes);
-      usedBytes -= bytes;
-      if (quota != null) {
-        quota.releaseBytes(bytes);
-      }
+      removeUsedBytes(account, bytes);
       surplusBytes = removeSurplus();
     }
     pool.releaseQuery(this, surplusBytes);
+  }
+
+  void transferToCache(MemoryAccount account, CacheMemory cache, long bytes) {
+    synchronized (this) {
+      removeUsedBytes(account, bytes);
+      long heldBytes = grantedBytes - bytes;
+      grantedBytes = heldBytes;
+      minimumBytes = Math.min(minimumBytes, heldBytes);
+    }
+    pool.transferToCache(this, bytes);
+    cache.addReservedBytes(bytes);
+  }
+
+  @GuardedBy("this")
+  private void removeUsedBytes(MemoryAccount account, long bytes) {
+    account.addGrantedBytes(-bytes);
+    usedBytes -= bytes;
+    if (quota != null) {
+      quota.releaseBytes(bytes);
+    }
   }
 
   synchronized void addSpillable(MemoryAccount account) {
