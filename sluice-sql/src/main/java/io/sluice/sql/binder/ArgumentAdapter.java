@@ -180,6 +180,14 @@ final class ArgumentAdapter {
             value.type().equals(DataType.TEXT)
                 ? types.resolveCall(TypeModifiers.REQUIRE_UNPADDED, value)
                 : value);
+        if (name.equals("array_remove")
+            && adapted.size() == 2
+            && PaddedText.isPaddedArray(adapted.getFirst().type())
+            && adapted.getLast().type().kind() == TypeKind.TEXT) {
+          // The value is only compared, so the array keeps its type.
+          adapted.set(
+              1, types.convertType(adapted.getLast(), adapted.getFirst().type().getScalarType()));
+        }
       }
     }
     if (COMPARISONS.contains(name) && arguments.stream().anyMatch(types.getNameValues()::isName)) {

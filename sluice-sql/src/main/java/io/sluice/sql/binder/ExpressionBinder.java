@@ -109,6 +109,7 @@ final class ExpressionBinder {
 
   Expression bindExpression(ExpressionNode node) {
     context.countExpression();
+    context.getParameters().getPlaceholderUses().recordNode(node);
     try {
       Expression expression = bindNode(node);
       block.grouping().getKeyMatcher().recordSyntax(node, expression);

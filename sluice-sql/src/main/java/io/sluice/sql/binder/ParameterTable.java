@@ -58,6 +58,7 @@ final class ParameterTable {
   private final List<ParameterSource> sources = new ArrayList<>();
   private final List<ParameterSource> untypedSources = new ArrayList<>();
   private final Map<ParameterSource, Parameter> parameters = new HashMap<>();
+  private final PlaceholderUses placeholderUses = new PlaceholderUses();
 
   private int settingChangeCount;
   private boolean isInView;
@@ -111,6 +112,10 @@ final class ParameterTable {
     return literal.text();
   }
 
+  PlaceholderUses getPlaceholderUses() {
+    return placeholderUses;
+  }
+
   Expression bindPlaceholder(int number) {
     if (number < 1 || number > MAX_PLACEHOLDER_COUNT) {
       throw new QueryException(SqlState.UNDEFINED_PARAMETER, "there is no parameter $" + number);
@@ -145,12 +150,20 @@ final class ParameterTable {
     }
     if (findSource(untyped) instanceof PlaceholderValue(int index, _)) {
       if (placeholderTypes.get(index).kind() == TypeKind.UNKNOWN) {
-        placeholderTypes.set(
-            index, type.getScalarType().isDecimal() ? type.withScalarType(DataType.NUMERIC) : type);
+        placeholderTypes.set(index, removeModifiers(type));
       }
       return bindPlaceholder(index + 1);
     }
     return Objects.requireNonNull(reparseLiteral(untyped, type));
+  }
+
+  /** As in PostgreSQL, a placeholder's type has no length, precision or scale. */
+  private static DataType removeModifiers(DataType type) {
+    if (type.getScalarType().isBlankPadded()
+        && !type.getScalarType().equals(DataType.UNPADDED_CHARACTER)) {
+      return type.withScalarType(PaddedText.UNBOUNDED);
+    }
+    return type.getScalarType().isDecimal() ? type.withScalarType(DataType.NUMERIC) : type;
   }
 
   /**
@@ -268,9 +281,16 @@ final class ParameterTable {
 
   /** Returns the placeholders' types; one that nothing constrains is text. */
   List<DataType> listPlaceholderTypes() {
-    return placeholderTypes.stream()
-        .map(type -> type.kind() == TypeKind.UNKNOWN ? DataType.TEXT : type)
-        .toList();
+    return IntStream.range(0, placeholderTypes.size()).mapToObj(this::getInputType).toList();
+  }
+
+  /** A {@code character} placeholder drops trailing spaces only if no use can observe them. */
+  private DataType getInputType(int index) {
+    DataType type = placeholderTypes.get(index);
+    if (type.getScalarType().isBlankPadded() && placeholderUses.canObservePadding(index + 1)) {
+      return type.withScalarType(DataType.UNPADDED_CHARACTER);
+    }
+    return type.kind() == TypeKind.UNKNOWN ? DataType.TEXT : type;
   }
 
   private boolean dependsOnlyOnLiterals(Expression expression) {
