@@ -1,9 +1,9 @@
 package io.sluice.columnar;
 
 /**
- * The non-NULL rows of an {@link Int64Vector} in their producer's encoding. A consumer that needs
- * only a few rows, the runs or a sum never decodes them. Immutable once a kernel or a scan has
- * returned it.
+ * The rows of an {@link Int64Vector} in their producer's encoding, valid for as long as the
+ * vector's content. A consumer that needs only a few rows, the runs or a sum never decodes them.
+ * The value of a NULL row is unspecified.
  */
 public interface DeferredRows {
   /** Writes all rows to the start of {@code target}. */

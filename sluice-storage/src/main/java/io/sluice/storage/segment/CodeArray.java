@@ -1,5 +1,7 @@
 package io.sluice.storage.segment;
 
+import io.sluice.columnar.PackedKernels;
+import io.sluice.columnar.PackedRows;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
@@ -7,7 +9,7 @@ import java.util.Arrays;
  * Non-negative ints stored in 0, 1, 2 or 4 bytes each, with the bounds of each block. One that is
  * decoded for a single scan has only some of the rows.
  */
-final class CodeArray {
+final class CodeArray implements PackedRows.CodeSource {
   private static final byte[] NO_BYTES = {};
   private static final short[] NO_SHORTS = {};
   private static final int[] NO_INTS = {};
@@ -97,7 +99,8 @@ final class CodeArray {
     return maxCode;
   }
 
-  int getCode(int row) {
+  @Override
+  public int getCode(int row) {
     return switch (width) {
       case 0 -> 0;
       case Byte.BYTES -> bytes[row - baseRow] & 0xFF;
@@ -127,38 +130,35 @@ final class CodeArray {
   /** Writes {@code offset + code} for the selected rows to the start of {@code target}. */
   void readCodes(RowSelection selection, int offset, int[] target) {
     int count = selection.getRowCount();
-    if (width == 0) {
-      Arrays.fill(target, 0, count, offset);
-    } else if (!selection.isRange()) {
-      gatherCodes(selection.getRows(), count, offset, target);
-    } else if (width == Byte.BYTES) {
-      VectorKernels.widenBytes(bytes, selection.getFirstRow() - baseRow, count, offset, target);
-    } else if (width == Short.BYTES) {
-      VectorKernels.widenShorts(shorts, selection.getFirstRow() - baseRow, count, offset, target);
+    if (width == 0 || selection.isRange()) {
+      readRange(selection.getFirstRow(), count, offset, target);
     } else {
-      VectorKernels.copyInts(ints, selection.getFirstRow() - baseRow, count, offset, target);
+      gatherCodes(selection.getRows(), count, offset, target);
     }
   }
 
-  /** Writes {@code base + code * step} for {@code count} rows from {@code firstRow}. */
-  void decodeIntegers(int firstRow, int count, long base, long step, long[] target) {
+  @Override
+  public void readCodes(int firstRow, int count, int[] target) {
+    readRange(firstRow, count, 0, target);
+  }
+
+  private void readRange(int firstRow, int count, int offset, int[] target) {
     switch (width) {
-      case 0 -> Arrays.fill(target, 0, count, base);
-      case Byte.BYTES ->
-          VectorKernels.decodeIntegers(bytes, firstRow - baseRow, count, base, step, target);
+      case 0 -> Arrays.fill(target, 0, count, offset);
+      case Byte.BYTES -> VectorKernels.widenBytes(bytes, firstRow - baseRow, count, offset, target);
       case Short.BYTES ->
-          VectorKernels.decodeIntegers(shorts, firstRow - baseRow, count, base, step, target);
-      default -> VectorKernels.decodeIntegers(ints, firstRow - baseRow, count, base, step, target);
+          VectorKernels.widenShorts(shorts, firstRow - baseRow, count, offset, target);
+      default -> VectorKernels.copyInts(ints, firstRow - baseRow, count, offset, target);
     }
   }
 
-  /** Returns the sum of the codes of at most a block of rows. */
-  long sumCodes(int startRow, int endRow) {
+  @Override
+  public long sumCodes(int startRow, int endRow) {
     return switch (width) {
       case 0 -> 0;
       case Byte.BYTES -> VectorKernels.sumCodes(bytes, startRow - baseRow, endRow - baseRow);
       case Short.BYTES -> VectorKernels.sumCodes(shorts, startRow - baseRow, endRow - baseRow);
-      default -> VectorKernels.sumCodes(ints, startRow - baseRow, endRow - baseRow);
+      default -> PackedKernels.sumCodes(ints, startRow - baseRow, endRow - baseRow);
     };
   }
 

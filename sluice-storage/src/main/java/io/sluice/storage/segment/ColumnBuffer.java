@@ -4,6 +4,7 @@ import io.sluice.columnar.Dictionary;
 import io.sluice.columnar.DictionaryVector;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Layout;
+import io.sluice.columnar.PackedRows;
 import org.jspecify.annotations.Nullable;
 
 /** The reusable vectors into which one scan decodes one column. */
@@ -11,6 +12,7 @@ public final class ColumnBuffer {
   private final Layout layout;
   private @Nullable FlatVector flat;
   private @Nullable DictionaryVector encoded;
+  private @Nullable PackedRows packedRows;
 
   private final DictionaryVersions versions;
   private @Nullable DictionaryDomain domain;
@@ -39,6 +41,13 @@ public final class ColumnBuffer {
       flat = layout.createVector();
     }
     return flat;
+  }
+
+  PackedRows getPackedRows() {
+    if (packedRows == null) {
+      packedRows = new PackedRows();
+    }
+    return packedRows;
   }
 
   DictionaryVector getDictionaryVector() {

@@ -1,6 +1,7 @@
 package io.sluice.storage.segment;
 
 import io.sluice.columnar.Int64Vector;
+import io.sluice.columnar.PackedRows;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes 64-bit values as a {@link PackedColumn} where their range allows it. */
@@ -11,7 +12,6 @@ final class NumberPacker {
   /** Up to this magnitude, arithmetic on doubles that hold integers is exact. */
   private static final long MAX_EXACT_INTEGER = 1L << 51;
 
-  private static final long MAX_DECIMAL_DIVISOR = 1_000_000;
   private static final int SAMPLE_ROW_COUNT = 64;
 
   private final long[] values;
@@ -58,7 +58,7 @@ final class NumberPacker {
 
   /** Packs doubles that are short decimal numbers, or returns null if any is not. */
   @Nullable PackedColumn packDoubles() {
-    for (long divisor = 1; divisor <= MAX_DECIMAL_DIVISOR; divisor *= 10) {
+    for (long divisor = 1; divisor <= PackedRows.MAX_DIVISOR; divisor *= 10) {
       if (measureDigits((double) divisor)) {
         if (max - min > MAX_VALUE_CODE) {
           return null;

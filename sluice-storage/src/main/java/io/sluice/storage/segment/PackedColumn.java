@@ -2,10 +2,10 @@ package io.sluice.storage.segment;
 
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DataType;
-import io.sluice.columnar.DeferredRows;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int128Vector;
 import io.sluice.columnar.Int64Vector;
+import io.sluice.columnar.PackedRows;
 import io.sluice.plan.ScanPredicate;
 import io.sluice.storage.source.ColumnConstraint;
 import io.sluice.storage.source.Int64Range;
@@ -71,40 +71,33 @@ final class PackedColumn extends EncodedColumn {
     int count = selection.getRowCount();
     int firstRow = selection.getFirstRow();
     int maxCode = codes.getMaxCode(firstRow, selection.getLastRow());
-    if (buffer.getFlatVector() instanceof Int128Vector decimals) {
+    PackedRows rows = buffer.getPackedRows();
+    rows.setEncoding(base, step, isFloatingPoint, isSorted);
+    if (selection.isRange()) {
+      rows.deferRows(codes, firstRow, count);
+    } else {
+      codes.readCodes(selection, 0, rows.resetRows(count));
+    }
+    FlatVector vector = buffer.getFlatVector();
+    if (vector instanceof Int64Vector longs) {
+      longs.deferRows(count, rows);
+      if (!isFloatingPoint) {
+        longs.setBounds(getLowerBound(firstRow, selection.getLastRow()), decodeBound(maxCode));
+      }
+    } else {
+      Int128Vector decimals = (Int128Vector) vector;
       decimals.resetRows(count);
-      gatherRows(selection, maxCode, decimals.getLowWords(), decimals);
+      rows.writeRows(decimals.getLowWords());
       decimals.extendSigns(0);
-      return decimals;
-    }
-    Int64Vector vector = (Int64Vector) buffer.getFlatVector();
-    if (selection.isRange() && !isFloatingPoint && maxCode <= maxValueCode) {
-      vector.deferRows(count, new RowRange(firstRow, count));
-    } else {
-      gatherRows(selection, maxCode, vector.resetRows(count), vector);
-    }
-    if (!isFloatingPoint) {
-      vector.setBounds(getLowerBound(firstRow, selection.getLastRow()), decodeBound(maxCode));
-    }
-    return vector;
-  }
-
-  private void gatherRows(RowSelection selection, int maxCode, long[] values, FlatVector vector) {
-    int count = selection.getRowCount();
-    int[] scratch = selection.getScratch();
-    codes.readCodes(selection, 0, scratch);
-
-    if (isFloatingPoint) {
-      VectorKernels.decodeDoubles(scratch, count, (double) base, (double) step, values);
-    } else {
-      VectorKernels.decodeIntegers(scratch, 0, count, base, step, values);
     }
     if (maxCode > maxValueCode) {
+      int[] rowCodes = rows.getCodes();
       boolean[] nulls = vector.getWritableNulls();
       for (int row = 0; row < count; row++) {
-        nulls[row] = scratch[row] == maxCode;
+        nulls[row] = rowCodes[row] == maxCode;
       }
     }
+    return vector;
   }
 
   @Override
@@ -183,7 +176,7 @@ final class PackedColumn extends EncodedColumn {
             ? decimals.getLowWords()
             : ((Int64Vector) target).getValues();
     for (int row = 0; row < rowCount; row++) {
-      words[start + row] = decodeWord(rowCodes[row]);
+      words[start + row] = PackedRows.decodeWord(rowCodes[row], base, step, isFloatingPoint);
     }
     if (target instanceof Int128Vector decimals) {
       decimals.extendSigns(start);
@@ -194,44 +187,6 @@ final class PackedColumn extends EncodedColumn {
         nulls[start + row] = rowCodes[row] > maxValueCode;
       }
     }
-  }
-
-  /** Consecutive integers, none of them NULL. */
-  private final class RowRange implements DeferredRows {
-    private final int firstRow;
-    private final int rowCount;
-
-    RowRange(int firstRow, int rowCount) {
-      this.firstRow = firstRow;
-      this.rowCount = rowCount;
-    }
-
-    @Override
-    public void writeRows(long[] target) {
-      codes.decodeIntegers(firstRow, rowCount, base, step, target);
-    }
-
-    @Override
-    public long readRow(int row) {
-      return getInteger(firstRow + row);
-    }
-
-    @Override
-    public long sumRows(int startRow, int endRow) {
-      return base * (endRow - startRow)
-          + step * codes.sumCodes(firstRow + startRow, firstRow + endRow);
-    }
-
-    @Override
-    public boolean isSorted() {
-      return isSorted;
-    }
-  }
-
-  private long decodeWord(int code) {
-    return isFloatingPoint
-        ? Double.doubleToRawLongBits((double) (base + code) / (double) step)
-        : base + code * step;
   }
 
   private long decodeBound(int code) {

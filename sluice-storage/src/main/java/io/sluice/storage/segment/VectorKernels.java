@@ -1,16 +1,12 @@
 package io.sluice.storage.segment;
 
-import static jdk.incubator.vector.VectorOperators.I2D;
-import static jdk.incubator.vector.VectorOperators.I2L;
 import static jdk.incubator.vector.VectorOperators.ULE;
 import static jdk.incubator.vector.VectorOperators.ZERO_EXTEND_B2I;
 import static jdk.incubator.vector.VectorOperators.ZERO_EXTEND_S2I;
 
 import java.util.stream.IntStream;
 import jdk.incubator.vector.ByteVector;
-import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.IntVector;
-import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.ShortVector;
 import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorOperators;
@@ -25,14 +21,9 @@ final class VectorKernels {
   private static final boolean IS_ENABLED = IntVector.SPECIES_PREFERRED.vectorBitSize() >= 256;
   private static final int BITS = IntVector.SPECIES_PREFERRED.vectorBitSize() >= 512 ? 512 : 256;
   private static final int LANES = BITS / Integer.SIZE;
-  private static final int WIDE_LANES = BITS / Long.SIZE;
   private static final VectorSpecies<Integer> INTS = createSpecies(int.class, BITS);
-  private static final VectorSpecies<Integer> HALF_INTS = createSpecies(int.class, BITS / 2);
   private static final VectorSpecies<Short> SHORTS = createSpecies(short.class, BITS / 2);
   private static final VectorSpecies<Byte> BYTES = createSpecies(byte.class, BITS / 4);
-  private static final VectorSpecies<Short> QUARTER_SHORTS = createSpecies(short.class, BITS / 4);
-  private static final VectorSpecies<Long> LONGS = createSpecies(long.class, BITS);
-  private static final VectorSpecies<Double> DOUBLES = createSpecies(double.class, BITS);
   private static final int[] LANE_INDEXES = IntStream.range(0, LANES).toArray();
 
   private VectorKernels() {}
@@ -73,53 +64,6 @@ final class VectorKernels {
     }
   }
 
-  /** Writes {@code base + code * step} for {@code count} codes from {@code start}. */
-  static void decodeIntegers(
-      int[] codes, int start, int count, long base, long step, long[] target) {
-    int index = 0;
-    for (; IS_ENABLED && index <= count - WIDE_LANES; index += WIDE_LANES) {
-      IntVector narrow = IntVector.fromArray(HALF_INTS, codes, start + index);
-      ((LongVector) narrow.convertShape(I2L, LONGS, 0))
-          .mul(step)
-          .add(base)
-          .intoArray(target, index);
-    }
-    for (; index < count; index++) {
-      target[index] = base + codes[start + index] * step;
-    }
-  }
-
-  static void decodeIntegers(
-      short[] codes, int start, int count, long base, long step, long[] target) {
-    int index = 0;
-    for (; IS_ENABLED && index <= count - WIDE_LANES; index += WIDE_LANES) {
-      ShortVector narrow = ShortVector.fromArray(QUARTER_SHORTS, codes, start + index);
-      ((LongVector) narrow.convertShape(VectorOperators.ZERO_EXTEND_S2L, LONGS, 0))
-          .mul(step)
-          .add(base)
-          .intoArray(target, index);
-    }
-    for (; index < count; index++) {
-      target[index] = base + (codes[start + index] & 0xFFFF) * step;
-    }
-  }
-
-  /** No shape is smaller than 8 bytes, so 256-bit vectors use only half of each load. */
-  static void decodeIntegers(
-      byte[] codes, int start, int count, long base, long step, long[] target) {
-    int index = 0;
-    for (; IS_ENABLED && index <= count - Long.BYTES; index += WIDE_LANES) {
-      ByteVector narrow = ByteVector.fromArray(ByteVector.SPECIES_64, codes, start + index);
-      ((LongVector) narrow.convertShape(VectorOperators.ZERO_EXTEND_B2L, LONGS, 0))
-          .mul(step)
-          .add(base)
-          .intoArray(target, index);
-    }
-    for (; index < count; index++) {
-      target[index] = base + (codes[start + index] & 0xFF) * step;
-    }
-  }
-
   static int sumCodes(byte[] codes, int start, int end) {
     IntVector sums = IntVector.zero(INTS);
     int index = start;
@@ -148,32 +92,6 @@ final class VectorKernels {
       sum += codes[index] & 0xFFFF;
     }
     return sum;
-  }
-
-  static long sumCodes(int[] codes, int start, int end) {
-    LongVector sums = LongVector.zero(LONGS);
-    int index = start;
-    for (; IS_ENABLED && index <= end - WIDE_LANES; index += WIDE_LANES) {
-      sums = sums.add(IntVector.fromArray(HALF_INTS, codes, index).convertShape(I2L, LONGS, 0));
-    }
-    long sum = sums.reduceLanes(VectorOperators.ADD);
-    for (; index < end; index++) {
-      sum += codes[index];
-    }
-    return sum;
-  }
-
-  /** Writes the bits of {@code (base + code) / divisor} for each code. */
-  static void decodeDoubles(int[] codes, int count, double base, double divisor, long[] target) {
-    int index = 0;
-    for (; IS_ENABLED && index <= count - WIDE_LANES; index += WIDE_LANES) {
-      IntVector narrow = IntVector.fromArray(HALF_INTS, codes, index);
-      DoubleVector digits = ((DoubleVector) narrow.convertShape(I2D, DOUBLES, 0)).add(base);
-      digits.div(divisor).reinterpretAsLongs().intoArray(target, index);
-    }
-    for (; index < count; index++) {
-      target[index] = Double.doubleToRawLongBits((base + codes[index]) / divisor);
-    }
   }
 
   /** Writes {@code start + index} for each code in {@code [low, high]} and returns their count. */
