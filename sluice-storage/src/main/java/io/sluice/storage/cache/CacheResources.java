@@ -2,6 +2,7 @@ package io.sluice.storage.cache;
 
 import io.sluice.runtime.io.Clock;
 import io.sluice.runtime.io.Timer;
+import io.sluice.storage.disk.DiskTier;
 import io.sluice.storage.source.FooterCache;
 import org.jspecify.annotations.Nullable;
 

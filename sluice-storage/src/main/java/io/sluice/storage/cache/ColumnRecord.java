@@ -1,5 +1,8 @@
 package io.sluice.storage.cache;
 
+import io.sluice.storage.disk.DiskTier;
+import io.sluice.storage.disk.RecordKey;
+import io.sluice.storage.disk.RecordSelector;
 import io.sluice.storage.segment.DictionaryDomain;
 import io.sluice.storage.segment.EncodedColumn;
 import io.sluice.storage.segment.Interval;
@@ -47,7 +50,7 @@ final class ColumnRecord {
     this.diskTier = diskTier;
     this.segment = segment;
     this.column = column;
-    this.key = RecordKey.forSegment(segment.getGroup(), segment.getKey(), column);
+    this.key = segment.getGroup().createRecordKey(segment.getKey(), column);
   }
 
   /**
@@ -62,7 +65,7 @@ final class ColumnRecord {
       EncodedColumn encoded = segment.getColumn(column);
       ByteBuffer content = SegmentCodec.allocateBuffer(encoded.getRetainedBytes(), scratch);
       DictionaryDomain domain = encoded.getDomain();
-      int dictionaryId = RecordIndex.NO_DICTIONARY;
+      int dictionaryId = DiskTier.NO_DICTIONARY;
       if (domain == null) {
         content.putInt(NO_GENERATION).putLong(0);
       } else {

@@ -1,6 +1,7 @@
 package io.sluice.storage.cache;
 
 import io.sluice.columnar.Value;
+import io.sluice.storage.disk.DiskTier;
 import io.sluice.storage.segment.ColumnTarget;
 import io.sluice.storage.segment.DictionaryDomain;
 import io.sluice.storage.segment.EncodedColumn;

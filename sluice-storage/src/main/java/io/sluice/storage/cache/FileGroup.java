@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.VectorHasher;
+import io.sluice.storage.disk.DiskTier;
+import io.sluice.storage.disk.RecordKey;
 import io.sluice.storage.segment.BucketDirectory;
 import io.sluice.storage.segment.SegmentKey;
 import io.sluice.storage.segment.SourceChunk;
@@ -358,6 +360,13 @@ public final class FileGroup extends CacheItem {
       }
     }
     return hash;
+  }
+
+  /** Returns the key of a column of a segment, or of its source rows if {@code column} is null. */
+  RecordKey createRecordKey(SegmentKey key, @Nullable CachedColumn column) {
+    return column == null
+        ? RecordKey.forSourceRows(id, key, hashMembership(key))
+        : RecordKey.forColumn(id, key, hashMembership(key), column.getId());
   }
 
   void recordUse(SegmentKey key, long nanos) {

@@ -3,6 +3,9 @@ package io.sluice.storage.cache;
 import io.netty.buffer.Unpooled;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
+import io.sluice.storage.disk.DiskTier;
+import io.sluice.storage.disk.RecordKey;
+import io.sluice.storage.disk.RecordSelector;
 import io.sluice.storage.segment.BucketDirectory;
 import io.sluice.storage.segment.SegmentBuilder;
 import io.sluice.storage.segment.SegmentCodec;
@@ -72,7 +75,7 @@ final class GroupWriter implements AutoCloseable {
     for (int bucket : group.findUnknownBuckets(buckets).stream().toArray()) {
       BucketDirectory stored =
           readRecord(
-              () -> RecordKey.forDirectory(group, bucket),
+              () -> RecordKey.forDirectory(group.getId(), bucket),
               input ->
                   BucketDirectory.decode(
                       Unpooled.wrappedBuffer(input.order(ByteOrder.BIG_ENDIAN))));
@@ -152,7 +155,7 @@ final class GroupWriter implements AutoCloseable {
       if (directory != null) {
         storeRecord(
             diskTier,
-            RecordKey.forDirectory(group, bucket),
+            RecordKey.forDirectory(group.getId(), bucket),
             _ -> ByteBuffer.wrap(directory.encode()));
       }
     }
@@ -165,7 +168,7 @@ final class GroupWriter implements AutoCloseable {
 
       storeRecord(
           diskTier,
-          RecordKey.forSegment(group, segment.getKey(), null),
+          group.createRecordKey(segment.getKey(), null),
           scratch -> SegmentCodec.encodeRows(segment.getSourceRows(), scratch));
       for (ColumnStore store : stores) {
         store.storeColumn(index, diskTier);
@@ -186,8 +189,7 @@ final class GroupWriter implements AutoCloseable {
   }
 
   private boolean tryRestoreSegment(SegmentKey key) {
-    SourceRows rows =
-        readRecord(() -> RecordKey.forSegment(group, key, null), SegmentCodec::decodeRows);
+    SourceRows rows = readRecord(() -> group.createRecordKey(key, null), SegmentCodec::decodeRows);
     return rows != null && segments.add(group.createSegment(key, rows, budget));
   }
 
@@ -215,7 +217,7 @@ final class GroupWriter implements AutoCloseable {
       DiskTier target, RecordKey key, Function<MemoryBudget, ByteBuffer> encoder) {
     if (!target.hasRecord(key)) {
       try (ScratchBudget scratch = new ScratchBudget(budget)) {
-        target.writeRecord(key, RecordIndex.NO_DICTIONARY, encoder.apply(scratch));
+        target.writeRecord(key, DiskTier.NO_DICTIONARY, encoder.apply(scratch));
       }
     }
   }

@@ -1,6 +1,7 @@
 package io.sluice.storage.cache;
 
 import io.sluice.runtime.error.QueryException;
+import io.sluice.storage.disk.DiskTier;
 import io.sluice.storage.segment.BucketDirectory;
 import io.sluice.storage.segment.ExtractRequest;
 import io.sluice.storage.segment.ExtractRowSource;
@@ -251,12 +252,12 @@ public final class SegmentLoader {
       SegmentKey key,
       List<CachedColumn> columns,
       Predicate<CachedColumn> isExempt) {
-    return diskTier.hasRecord(RecordKey.forSegment(group, key, null))
+    return diskTier.hasRecord(group.createRecordKey(key, null))
         && columns.stream()
             .allMatch(column ->
                 ColumnStore.findConstant(column, key) != null
                     || isExempt.test(column)
-                    || diskTier.hasRecord(RecordKey.forSegment(group, key, column)));
+                    || diskTier.hasRecord(group.createRecordKey(key, column)));
   }
 
   /** Returns whether the tenant column had to be read. */

@@ -3,6 +3,7 @@ package io.sluice.storage.cache;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.VectorHasher;
+import io.sluice.storage.disk.DiskTier;
 import io.sluice.storage.segment.DictionaryDomain;
 import io.sluice.storage.segment.EncodedColumn;
 import io.sluice.storage.segment.SegmentKey;

@@ -3,6 +3,9 @@ package io.sluice.storage.cache;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.sluice.storage.disk.DiskTier;
+import io.sluice.storage.disk.RecordKey;
+import io.sluice.storage.disk.RecordSelector;
 import io.sluice.storage.source.FilePart;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -77,7 +80,7 @@ final class StoredGroups {
       ByteBuffer content =
           ByteBuffer.allocate(Long.BYTES * partIds.length).order(ByteOrder.LITTLE_ENDIAN);
       content.asLongBuffer().put(partIds);
-      diskTier.writeRecord(key, RecordIndex.NO_DICTIONARY, content);
+      diskTier.writeRecord(key, DiskTier.NO_DICTIONARY, content);
       putGroup(group.getId(), partIds);
     }
     return true;

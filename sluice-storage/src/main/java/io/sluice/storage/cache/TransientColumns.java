@@ -2,6 +2,7 @@ package io.sluice.storage.cache;
 
 import static java.util.Objects.requireNonNull;
 
+import io.sluice.storage.disk.DiskTier;
 import io.sluice.storage.segment.BucketDirectory;
 import io.sluice.storage.segment.EncodedColumn;
 import io.sluice.storage.segment.Interval;

@@ -6,6 +6,8 @@ import io.sluice.columnar.Value;
 import io.sluice.storage.DuckDbFiles;
 import io.sluice.storage.TestWorker;
 import io.sluice.storage.catalog.TableSnapshot;
+import io.sluice.storage.disk.DiskTier;
+import io.sluice.storage.disk.RecordKey;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
@@ -157,7 +159,7 @@ class DiskTierTest {
       for (int groupId = 1; groupId <= 100; groupId++) {
         tier.writeRecord(
             RecordKey.forParts(groupId),
-            RecordIndex.NO_DICTIONARY,
+            DiskTier.NO_DICTIONARY,
             ByteBuffer.allocate(Long.BYTES * partCount));
       }
     }
@@ -253,7 +255,8 @@ class DiskTierTest {
     fillDiskTier(1 << 30);
     try (RandomAccessFile file = new RandomAccessFile(listCacheFiles().getFirst().toFile(), "rw")) {
       file.setLength(POOL_BYTES);
-      file.seek(RecordFormat.LENGTH_OFFSET);
+      // The length follows the checksum of the header.
+      file.seek(Integer.BYTES);
       file.writeInt((int) file.length());
     }
     TestWorker.assertSameRows(startWorker(1 << 30).readTable(table), expectedRows);

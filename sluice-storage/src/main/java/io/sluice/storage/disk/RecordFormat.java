@@ -1,4 +1,4 @@
-package io.sluice.storage.cache;
+package io.sluice.storage.disk;
 
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;

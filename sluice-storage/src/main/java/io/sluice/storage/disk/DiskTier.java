@@ -1,4 +1,4 @@
-package io.sluice.storage.cache;
+package io.sluice.storage.disk;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.storage.segment.SegmentCodec;
@@ -39,6 +39,9 @@ import org.slf4j.LoggerFactory;
  * Parquet instead.
  */
 public final class DiskTier implements AutoCloseable {
+  /** The dictionary id of a record that has neither codes nor entries of one. */
+  public static final int NO_DICTIONARY = 0;
+
   private static final Logger LOGGER = LoggerFactory.getLogger(DiskTier.class);
   private static final String FILE_PREFIX = "v" + SegmentCodec.FORMAT_VERSION + "-";
   private static final String EXTENSION = ".segment";
@@ -114,28 +117,28 @@ public final class DiskTier implements AutoCloseable {
     files.values().forEach(file -> removeFile(file, false));
   }
 
-  long getUsedBytes() {
+  public long getUsedBytes() {
     return usedBytes.get();
   }
 
   /** Returns whether more records fit without displacing any, with room left for merges. */
-  boolean hasFreeSpace() {
+  public boolean hasFreeSpace() {
     return usedBytes.get() < capacityBytes / 8 * 7;
   }
 
-  Set<Long> listGroupIds() {
+  public Set<Long> listGroupIds() {
     return files.values().stream()
         .flatMap(file -> file.listGroupIds().stream())
         .filter(groupId -> groupId != RecordKey.NO_GROUP)
         .collect(Collectors.toSet());
   }
 
-  long getReadBytes() {
+  public long getReadBytes() {
     return readBytes.sum();
   }
 
   /** Returns whether a record is probably stored. */
-  boolean hasRecord(RecordKey key) {
+  public boolean hasRecord(RecordKey key) {
     return findFile(index.findExtent(key.computeHash())) != null;
   }
 
@@ -143,7 +146,7 @@ public final class DiskTier implements AutoCloseable {
    * Returns the result of {@code decoder} for the selected content of a record, or null if it is
    * not stored.
    */
-  <T> @Nullable T readRecord(
+  public <T> @Nullable T readRecord(
       RecordKey key,
       RecordSelector selector,
       MemoryBudget budget,
@@ -173,14 +176,14 @@ public final class DiskTier implements AutoCloseable {
    *
    * @param dictionaryId that of the dictionary whose codes or entries the record has
    */
-  void writeRecord(RecordKey key, int dictionaryId, ByteBuffer content) {
+  public void writeRecord(RecordKey key, int dictionaryId, ByteBuffer content) {
     int dictionaryTag = key.groupId() == RecordKey.NO_GROUP ? -dictionaryId : dictionaryId;
     appendRecord(
         key, dictionaryTag, RecordFormat.createHeader(key, dictionaryTag, content), content);
   }
 
   /** Forgets a record that is of no use. */
-  void removeRecord(RecordKey key) {
+  public void removeRecord(RecordKey key) {
     long hash = key.computeHash();
     forgetRecord(key.groupId(), hash, index.findExtent(hash));
   }
@@ -189,7 +192,7 @@ public final class DiskTier implements AutoCloseable {
    * Deletes the records of the file groups in {@code groupIds}, and the dictionaries that only they
    * used.
    */
-  synchronized void deleteGroups(LongPredicate groupIds) {
+  public synchronized void deleteGroups(LongPredicate groupIds) {
     long previousBytes = usedBytes.get();
     RoaringBitmap previouslyUsedIds = collectUsedDictionaryIds();
     LongPredicate deletedIds = groupIds.and(groupId -> groupId != RecordKey.NO_GROUP);

@@ -1,4 +1,4 @@
-package io.sluice.storage.cache;
+package io.sluice.storage.disk;
 
 import java.io.EOFException;
 import java.io.IOException;

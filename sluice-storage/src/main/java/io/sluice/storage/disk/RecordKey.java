@@ -1,4 +1,4 @@
-package io.sluice.storage.cache;
+package io.sluice.storage.disk;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -6,7 +6,6 @@ import io.netty.buffer.Unpooled;
 import io.sluice.columnar.VectorHasher;
 import io.sluice.storage.segment.SegmentKey;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Identifies a record of the {@link DiskTier}.
@@ -14,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param groupId the file group whose removal makes the record obsolete, or {@link #NO_GROUP}
  * @param name is stored and compared in full, so that no tenant id can be chosen to collide
  */
-record RecordKey(long groupId, byte[] name) {
-  static final long NO_GROUP = 0;
+public record RecordKey(long groupId, byte[] name) {
+  public static final long NO_GROUP = 0;
 
   private enum Kind {
     PARTS,
@@ -25,29 +24,26 @@ record RecordKey(long groupId, byte[] name) {
     DICTIONARY
   }
 
-  static RecordKey forParts(long groupId) {
+  public static RecordKey forParts(long groupId) {
     return createKey(groupId, Kind.PARTS, _ -> {});
   }
 
-  static RecordKey forDirectory(FileGroup group, int bucket) {
-    return createKey(group.getId(), Kind.DIRECTORY, output -> output.writeInt(bucket));
+  public static RecordKey forDirectory(long groupId, int bucket) {
+    return createKey(groupId, Kind.DIRECTORY, output -> output.writeInt(bucket));
   }
 
-  /** Identifies a column of a segment, or its source rows if {@code column} is null. */
-  static RecordKey forSegment(FileGroup group, SegmentKey key, @Nullable CachedColumn column) {
-    return createKey(
-        group.getId(),
-        column == null ? Kind.SOURCE_ROWS : Kind.COLUMN,
-        output -> {
-          key.encode(output);
-          output
-              .writeLong(group.hashMembership(key))
-              .writeLong(column == null ? 0 : column.getId());
-        });
+  public static RecordKey forSourceRows(long groupId, SegmentKey key, long membershipHash) {
+    return forSegment(groupId, Kind.SOURCE_ROWS, key, membershipHash, 0);
+  }
+
+  public static RecordKey forColumn(
+      long groupId, SegmentKey key, long membershipHash, long columnId) {
+    return forSegment(groupId, Kind.COLUMN, key, membershipHash, columnId);
   }
 
   /** Identifies the entries that follow {@code checkpoint} in a shared dictionary. */
-  static RecordKey forDictionary(long familyId, SegmentKey key, int generation, long checkpoint) {
+  public static RecordKey forDictionary(
+      long familyId, SegmentKey key, int generation, long checkpoint) {
     return createKey(
         NO_GROUP,
         Kind.DICTIONARY,
@@ -55,7 +51,7 @@ record RecordKey(long groupId, byte[] name) {
             key.encode(output.writeLong(familyId).writeInt(generation).writeLong(checkpoint)));
   }
 
-  long computeHash() {
+  public long computeHash() {
     return VectorHasher.hashWords(groupId, VectorHasher.computeFingerprint(name, 0, name.length));
   }
 
@@ -63,5 +59,16 @@ record RecordKey(long groupId, byte[] name) {
     ByteBuf output = Unpooled.buffer(64);
     nameWriter.accept(output.writeByte(kind.ordinal()));
     return new RecordKey(groupId, ByteBufUtil.getBytes(output));
+  }
+
+  private static RecordKey forSegment(
+      long groupId, Kind kind, SegmentKey key, long membershipHash, long columnId) {
+    return createKey(
+        groupId,
+        kind,
+        output -> {
+          key.encode(output);
+          output.writeLong(membershipHash).writeLong(columnId);
+        });
   }
 }

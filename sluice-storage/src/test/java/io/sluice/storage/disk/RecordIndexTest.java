@@ -1,4 +1,4 @@
-package io.sluice.storage.cache;
+package io.sluice.storage.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,7 +13,7 @@ class RecordIndexTest {
     long[] hashes = new Random(1).longs(50_000).toArray();
     for (int position = 0; position < hashes.length; position++) {
       index.putExtent(
-          hashes[position], new RecordIndex.Extent(position, 1, RecordIndex.NO_DICTIONARY));
+          hashes[position], new RecordIndex.Extent(position, 1, DiskTier.NO_DICTIONARY));
     }
 
     assertThat(Arrays.stream(hashes).filter(hash -> index.findExtent(hash) == null)).isEmpty();

@@ -1,10 +1,10 @@
-package io.sluice.storage.cache;
+package io.sluice.storage.disk;
 
 import io.sluice.storage.segment.Interval;
 import java.nio.ByteBuffer;
 
 /** Selects the bytes of a record's content that are read: a head, and a body that it locates. */
-interface RecordSelector {
+public interface RecordSelector {
   RecordSelector ALL = new RecordSelector() {};
 
   default int countHeadBytes(int contentBytes) {

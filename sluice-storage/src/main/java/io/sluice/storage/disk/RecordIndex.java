@@ -1,4 +1,4 @@
-package io.sluice.storage.cache;
+package io.sluice.storage.disk;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.util.function.ObjLongConsumer;
@@ -11,8 +11,6 @@ import org.jspecify.annotations.Nullable;
 final class RecordIndex {
   /** With fewer ways, many sets overflow while the table is half empty. */
   private static final int WAY_COUNT = 64;
-
-  static final int NO_DICTIONARY = 0;
 
   /**
    * A record's range of the log.
@@ -63,7 +61,7 @@ final class RecordIndex {
       int slot = findSlot(hash);
       hashes[slot] = 0;
       endPositions[slot] = 0;
-      dictionaryTags[slot] = NO_DICTIONARY;
+      dictionaryTags[slot] = DiskTier.NO_DICTIONARY;
     }
   }
 
@@ -74,7 +72,7 @@ final class RecordIndex {
     for (int set = 0; set < setCount; set++) {
       synchronized (this) {
         for (int slot = set * WAY_COUNT; slot < (set + 1) * WAY_COUNT; slot++) {
-          if (dictionaryTags[slot] != NO_DICTIONARY) {
+          if (dictionaryTags[slot] != DiskTier.NO_DICTIONARY) {
             visitor.accept(getExtent(slot), hashes[slot]);
           }
         }

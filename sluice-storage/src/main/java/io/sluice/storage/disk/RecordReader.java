@@ -1,6 +1,6 @@
-package io.sluice.storage.cache;
+package io.sluice.storage.disk;
 
-import static io.sluice.storage.cache.RecordFormat.PAGE_BYTES;
+import static io.sluice.storage.disk.RecordFormat.PAGE_BYTES;
 
 import io.sluice.storage.segment.Interval;
 import java.io.IOException;
