@@ -15,6 +15,7 @@ import picocli.CommandLine.Command;
       ReuseCommand.class,
       RunCommand.class,
       LiveCommand.class,
+      ProductionCommand.class,
       SlowdownCommand.class,
       DashboardCommand.class,
       StallCommand.class,

@@ -4,14 +4,18 @@ import io.sluice.bench.client.Target;
 import io.sluice.bench.load.AnswerLog;
 import io.sluice.bench.load.LatencyStatistics;
 import io.sluice.bench.load.LoadGenerator;
+import io.sluice.bench.load.LoadSummary;
 import io.sluice.bench.load.MeasurementWindow;
 import io.sluice.bench.workload.Request;
 import io.sluice.bench.workload.Workload;
+import java.nio.file.Path;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import tools.jackson.databind.json.JsonMapper;
 
 /** The light and heavy clients of a throughput measurement. */
 final class ClientOptions {
@@ -34,6 +38,14 @@ final class ClientOptions {
   @Option(names = "--print-intervals", description = "Print the light figures of every 5 seconds.")
   boolean printsIntervals;
 
+  @Option(
+      names = "--record-share",
+      description = "Share of the answers that are recorded for the check.")
+  double recordedShare = 1;
+
+  @Option(names = "--summary-file", description = "Also write the figures to this file, as JSON.")
+  @Nullable Path summaryFile;
+
   /** Runs the warm-up and the measurement, and prints the figures. */
   void runClients(
       Workload workload,
@@ -54,6 +66,12 @@ final class ClientOptions {
       light.printIntervals(printsIntervals);
       light.printSummary("light", "queries/s", 1);
       heavy.printSummary("heavy", "queries/min", 60);
+      if (summaryFile != null) {
+        JsonMapper.shared()
+            .writeValue(
+                summaryFile,
+                new LoadSummary(window, light.computeFigures(), heavy.computeFigures()));
+      }
     }
   }
 }

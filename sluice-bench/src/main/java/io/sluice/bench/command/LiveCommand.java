@@ -60,11 +60,6 @@ final class LiveCommand implements Callable<Integer> {
       description = "Seconds after which an answer must include a file: refresh interval plus 2.")
   int freshnessSeconds = 7;
 
-  @Option(
-      names = "--record-share",
-      description = "Share of the answers that are recorded for the check.")
-  double recordedShare = 1;
-
   @ArgGroup(exclusive = false)
   @Nullable IcebergOptions iceberg;
 
@@ -86,7 +81,7 @@ final class LiveCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
-    try (AnswerLog answers = clients.load.createAnswerLog(recordedShare)) {
+    try (AnswerLog answers = clients.load.createAnswerLog(clients.recordedShare)) {
       try (LiveTables tables = openTables();
           Target target =
               options.createTarget(tables instanceof DuckDbTables own ? own.getDatabase() : null)) {

@@ -16,7 +16,7 @@ final class RunCommand implements Callable<Integer> {
   @Override
   public Integer call() throws Exception {
     Workload workload = options.loadWorkload();
-    try (AnswerLog answers = clients.load.createAnswerLog()) {
+    try (AnswerLog answers = clients.load.createAnswerLog(clients.recordedShare)) {
       try (Target target = options.openTarget()) {
         clients.runClients(
             workload, target, answers, options.workload.seed, workload::drawLightRequest);

@@ -55,41 +55,61 @@ public final class LatencyStatistics {
                         formatPercentiles(nanos))));
   }
 
+  public LoadSummary.Figures computeFigures() {
+    Histogram total = mergeQueries();
+    return new LoadSummary.Figures(
+        total.getTotalCount(),
+        total.getTotalCount() * 1e9 / elapsedNanos.get(),
+        total.getValueAtPercentile(99) / 1e6,
+        total.getMaxValue() / 1e6,
+        nanosByInterval.stream().mapToDouble(LatencyStatistics::getIntervalRate).min().orElse(0),
+        nanosByInterval.stream()
+            .mapToDouble(nanos -> nanos.getValueAtPercentile(99) / 1e6)
+            .max()
+            .orElse(0));
+  }
+
   /** Prints the extremes of the 5 s intervals, after each one's figures if {@code printsEach}. */
   public void printIntervals(boolean printsEach) {
-    double minRate = Double.POSITIVE_INFINITY;
-    long maxP99Nanos = 0;
-    for (int index = 0; index < nanosByInterval.size(); index++) {
+    for (int index = 0; printsEach && index < nanosByInterval.size(); index++) {
       Histogram nanos = nanosByInterval.get(index);
-      double rate = nanos.getTotalCount() * 1e9 / INTERVAL_NANOS;
-      minRate = Math.min(minRate, rate);
-      maxP99Nanos = Math.max(maxP99Nanos, nanos.getValueAtPercentile(99));
-      if (printsEach) {
-        IO.println(
-            "%5.0f s %9.1f queries/s  %s"
-                .formatted(index * (INTERVAL_NANOS / 1e9), rate, formatPercentiles(nanos)));
-      }
+      IO.println(
+          "%5.0f s %9.1f queries/s  %s"
+              .formatted(
+                  index * (INTERVAL_NANOS / 1e9),
+                  getIntervalRate(nanos),
+                  formatPercentiles(nanos)));
     }
-    if (maxP99Nanos > 0) {
+    LoadSummary.Figures figures = computeFigures();
+    if (figures.maxIntervalP99Millis() > 0) {
       IO.println(
           "5 s intervals: lowest rate %.1f, highest p99 %.3f ms"
-              .formatted(minRate, maxP99Nanos / 1e6));
+              .formatted(figures.minIntervalQueriesPerSecond(), figures.maxIntervalP99Millis()));
     }
   }
 
   /** Prints the throughput per {@code unitSeconds} and the latency percentiles, if any exist. */
   public void printSummary(String label, String unitName, int unitSeconds) {
-    var total = new Histogram(3);
-    nanosByQuery.values().forEach(total::add);
-    if (total.getTotalCount() > 0) {
+    LoadSummary.Figures figures = computeFigures();
+    if (figures.queryCount() > 0) {
       IO.println(
           "%s: %.1f %s  %s"
               .formatted(
                   label,
-                  total.getTotalCount() * 1e9 * unitSeconds / elapsedNanos.get(),
+                  figures.queriesPerSecond() * unitSeconds,
                   unitName,
-                  formatPercentiles(total)));
+                  formatPercentiles(mergeQueries())));
     }
+  }
+
+  private Histogram mergeQueries() {
+    var total = new Histogram(3);
+    nanosByQuery.values().forEach(total::add);
+    return total;
+  }
+
+  private static double getIntervalRate(Histogram nanos) {
+    return nanos.getTotalCount() * 1e9 / INTERVAL_NANOS;
   }
 
   static String formatPercentiles(Histogram nanos) {
