@@ -7,6 +7,7 @@ import io.sluice.storage.catalog.CatalogSnapshot;
 import io.sluice.storage.catalog.Split;
 import io.sluice.storage.catalog.TableStatus;
 import io.sluice.storage.source.Manifest;
+import io.sluice.storage.source.StatisticsContradiction;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collection;
@@ -74,6 +75,11 @@ public final class PublishedCatalog implements Catalog {
           publishSnapshot(observeLatest());
           return getSnapshot();
         });
+  }
+
+  @Override
+  public void distrustWriter(StatisticsContradiction contradiction) {
+    source.distrustWriter(contradiction);
   }
 
   @Override

@@ -21,6 +21,7 @@ import io.sluice.execution.result.ResultChunk;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.runtime.transport.NodeAddress;
+import io.sluice.storage.source.StatisticsContradiction;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -299,7 +300,7 @@ final class AttemptSupervisor {
       handleSuspicion();
       return;
     }
-    if (error.getSqlState() == SqlState.UNDEFINED_FILE && deliveredForm == null) {
+    if (RetryPolicy.needsNewSnapshot(error) && deliveredForm == null) {
       retryPolicy.recordChangedFile(attempt.getPlacement());
       execution.retryOnNewSnapshot(query.pruned().statement(), error);
       return;
@@ -344,6 +345,10 @@ final class AttemptSupervisor {
 
   void recordWorkerError(Member worker, QueryException error) {
     retryPolicy.recordWorkerError(worker, error);
+    if (StatisticsContradiction.parseError(error)
+        instanceof StatisticsContradiction contradiction) {
+      context.catalog().distrustWriter(contradiction);
+    }
     if (error.getSqlState() == SqlState.UNDEFINED_FILE) {
       retryPolicy.getMissingFiles().recordMissingFile(worker, query.pruned().splits());
     }

@@ -4,6 +4,7 @@ import io.sluice.storage.catalog.Catalog;
 import io.sluice.storage.catalog.CatalogSnapshot;
 import io.sluice.storage.catalog.Split;
 import io.sluice.storage.catalog.TableStatus;
+import io.sluice.storage.source.StatisticsContradiction;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +41,11 @@ final class FreshCatalog {
   /** See {@link Catalog#addReaderOrigin}. */
   void addReaderOrigin(String origin) {
     source.addReaderOrigin(origin);
+  }
+
+  /** See {@link Catalog#distrustWriter}. */
+  void distrustWriter(StatisticsContradiction contradiction) {
+    source.distrustWriter(contradiction);
   }
 
   /** See {@link Catalog#reportLateRead}. */

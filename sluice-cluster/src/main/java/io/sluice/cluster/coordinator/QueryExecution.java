@@ -222,8 +222,7 @@ final class QueryExecution implements QueryHandle {
   void failQuery(QueryException failure) {
     QueryException cause = request.session().redactFailure(failure);
     QueryException error =
-        cause.getSqlState() == SqlState.UNDEFINED_FILE
-                && request.session().statement().pinsSnapshot()
+        RetryPolicy.needsNewSnapshot(cause) && request.session().statement().pinsSnapshot()
             ? new QueryException(
                 SqlState.SERIALIZATION_FAILURE,
                 "cannot read the transaction's snapshot: " + cause.getMessage(),
@@ -236,7 +235,7 @@ final class QueryExecution implements QueryHandle {
 
   /**
    * Plans the query again after a refresh of its tables, because {@code error} reports a changed
-   * file. No row may have been delivered. The query keeps its tenant's slot.
+   * file or wrong statistics. No row may have been delivered. The query keeps its tenant's slot.
    */
   void retryOnNewSnapshot(CachedQuery plan, QueryException error) {
     if (!retryPolicy.tryChargeRefresh()) {

@@ -78,6 +78,12 @@ final class RetryPolicy {
     };
   }
 
+  /** Returns whether {@code error} reports a changed file or wrong statistics. */
+  static boolean needsNewSnapshot(QueryException error) {
+    return error.getSqlState() == SqlState.UNDEFINED_FILE
+        || error.getSqlState() == SqlState.INDEX_CORRUPTED;
+  }
+
   WorkerLosses getWorkerLosses() {
     return workerLosses;
   }

@@ -86,7 +86,8 @@ public enum SqlState {
   SNAPSHOT_TOO_OLD("72000", true),
   CONFIG_FILE_ERROR("F0000", false),
   INTERNAL_ERROR("XX000", false),
-  DATA_CORRUPTED("XX001", false);
+  DATA_CORRUPTED("XX001", false),
+  INDEX_CORRUPTED("XX002", true);
 
   private final String code;
   private final boolean retryable;

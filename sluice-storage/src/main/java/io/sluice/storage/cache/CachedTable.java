@@ -91,6 +91,7 @@ public final class CachedTable {
 
   /** Returns the cached form of each of a scan's columns, and records their use. */
   public List<CachedColumn> resolveColumns(List<Column> scanColumns, long nanos) {
+    definition.checkTrustedWriters(resources.footers());
     List<CachedColumn> resolved = new ArrayList<>(scanColumns.size());
     for (Column column : scanColumns) {
       int index = definition.getLayout().getColumnIndex(column);

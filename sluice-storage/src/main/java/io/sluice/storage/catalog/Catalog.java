@@ -1,5 +1,6 @@
 package io.sluice.storage.catalog;
 
+import io.sluice.storage.source.StatisticsContradiction;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +32,9 @@ public interface Catalog {
 
   /** Makes later refreshes give files versions that a worker with this data origin can verify. */
   default void addReaderOrigin(String origin) {}
+
+  /** Makes later refreshes of a table ignore the statistics of a writer. */
+  default void distrustWriter(StatisticsContradiction contradiction) {}
 
   /** Notes that workers may have cached {@code splits} after their files had left the catalog. */
   default void reportLateRead(List<Split> splits) {}

@@ -110,7 +110,7 @@ final class DirectoryTable {
       observedFiles.retainAll(
           listing.streamFiles().filter(observedFiles::contains).collect(Collectors.toSet()));
     }
-    if (isStateStale || context.timeColumn().isOutdated()) {
+    if (isStateStale || context.isStateOutdated()) {
       TableState built = buildState(streamIncludedFiles());
       state =
           nullColumns.addConflicts(built, streamIncludedFiles())

@@ -50,7 +50,7 @@ final class IcebergTable {
   /** Returns the state that {@code metadata} describes. Blocks. */
   TableState refreshState(TableMetadata metadata) {
     IcebergVersion version = IcebergVersion.describeMetadata(metadata);
-    if (!version.equals(builtVersion) || context.timeColumn().isOutdated()) {
+    if (!version.equals(builtVersion) || context.isStateOutdated()) {
       CompactionDelay.Listing listing =
           compactionDelay.listFiles(
               metadata,

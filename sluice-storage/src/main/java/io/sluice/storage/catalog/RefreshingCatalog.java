@@ -10,6 +10,7 @@ import io.sluice.runtime.memory.MemoryPool;
 import io.sluice.runtime.memory.PinnedMemory;
 import io.sluice.storage.iceberg.RestCatalogClient;
 import io.sluice.storage.source.FooterCache;
+import io.sluice.storage.source.StatisticsContradiction;
 import io.sluice.storage.source.TableDefects;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -139,6 +140,11 @@ public final class RefreshingCatalog implements Catalog, AutoCloseable {
   public CompletableFuture<CatalogSnapshot> refreshTables(Collection<String> tableNames) {
     detectPause();
     return limitWait(CompletableFuture.allOf(recovery, requestRefreshes(tableNames)));
+  }
+
+  @Override
+  public void distrustWriter(StatisticsContradiction contradiction) {
+    trackers.values().forEach(tracker -> tracker.distrustWriter(contradiction));
   }
 
   @Override

@@ -42,6 +42,7 @@ final class TableAssembler {
   TableSnapshot assembleTable(
       List<Column> columns,
       List<FieldIdentity> identities,
+      List<Long> untrustedWriters,
       List<CatalogFile> files,
       List<CatalogFile> upcomingFiles,
       FileReservation reservation) {
@@ -54,7 +55,8 @@ final class TableAssembler {
         timeColumn.selectLayout(
             TableLayout.createLayout(columns, isClustered ? tenantColumnIndex : -1));
     TableDefinition table =
-        TableDefinition.defineFileTable(new FileBinder(layout, location, identities));
+        TableDefinition.defineFileTable(
+            new FileBinder(layout, location, identities, untrustedWriters));
     if (packer == null || packer.getTableId() != table.getId()) {
       packer = createPacker(table);
     }

@@ -11,4 +11,9 @@ record TableContext(
     FooterCache footers,
     Clock clock,
     FileReservation reservation,
-    TableStateBuilder stateBuilder) {}
+    TableStateBuilder stateBuilder) {
+  /** Returns whether the same files would now give another state. */
+  boolean isStateOutdated() {
+    return timeColumn.isOutdated() || stateBuilder.isOutdated();
+  }
+}

@@ -9,11 +9,14 @@ import io.sluice.storage.source.FileBinder;
 import io.sluice.storage.source.FileDefect;
 import io.sluice.storage.source.FileSchema;
 import io.sluice.storage.source.FooterCache;
+import io.sluice.storage.source.StatisticsContradiction;
 import io.sluice.storage.source.TableDefects;
 import io.sluice.storage.source.TableLayout;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +32,8 @@ final class TableStateBuilder {
   private final Clock clock;
   private @Nullable DefectFinder defectFinder;
   private long lastBuildNanos;
+  private final Set<Long> untrustedWriters = new ConcurrentSkipListSet<>();
+  private int builtUntrustedWriterCount;
   private IdentityHashMap<TableFile, List<FileDefect>> defectsByFile = new IdentityHashMap<>();
 
   TableStateBuilder(
@@ -52,9 +57,11 @@ final class TableStateBuilder {
       List<FieldIdentity> identities,
       List<TableFile> files,
       List<TableFile> upcomingFiles) {
+    List<Long> writerHashes = untrustedWriters.stream().toList();
     DefectFinder finder =
         new DefectFinder(
-            new FileBinder(TableLayout.createLayout(columns, -1), location, identities));
+            new FileBinder(
+                TableLayout.createLayout(columns, -1), location, identities, writerHashes));
     IdentityHashMap<TableFile, List<FileDefect>> nextDefectsByFile =
         finder.equals(defectFinder) ? defectsByFile : new IdentityHashMap<>(files.size());
     List<CatalogFile> readableFiles = new ArrayList<>(files.size());
@@ -88,10 +95,23 @@ final class TableStateBuilder {
             .filter(file -> findDefects(finder, file).isEmpty())
             .map(file -> ((TableFile.Parsed) file).summary())
             .toList();
-    return new TableState(
-        assembler.assembleTable(columns, identities, readableFiles, upcoming, reservation),
-        tableDefects,
-        0);
+    TableSnapshot snapshot =
+        assembler.assembleTable(
+            columns, identities, writerHashes, readableFiles, upcoming, reservation);
+    builtUntrustedWriterCount = writerHashes.size();
+    return new TableState(snapshot, tableDefects, 0);
+  }
+
+  /** Makes later states ignore the writer's statistics, if the table is this one. Thread-safe. */
+  void distrustWriter(StatisticsContradiction contradiction) {
+    if (contradiction.tableHash() == StatisticsContradiction.hashTable(location)) {
+      untrustedWriters.add(contradiction.writerHash());
+    }
+  }
+
+  /** Returns whether the last state uses statistics that have since been contradicted. */
+  boolean isOutdated() {
+    return builtUntrustedWriterCount != untrustedWriters.size();
   }
 
   /** Builds a state whose scans fail with {@code failure}. Thread-safe. */

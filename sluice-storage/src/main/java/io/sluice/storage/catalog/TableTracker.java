@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
+import io.sluice.storage.source.StatisticsContradiction;
 import java.time.Duration;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -85,6 +86,10 @@ final class TableTracker {
 
   RefreshTask getTask() {
     return task;
+  }
+
+  void distrustWriter(StatisticsContradiction contradiction) {
+    context.stateBuilder().distrustWriter(contradiction);
   }
 
   TableState getState() {

@@ -81,10 +81,12 @@ public final class IcebergFileLister {
     final IcebergFile stored;
     final PartitionTuple partition;
     final long sequenceNumber;
+    final long recordCount;
     IcebergFile live;
     int deleteIndexNumber = -1;
 
-    DataEntry(IcebergFile stored, PartitionTuple partition, long sequenceNumber) {
+    DataEntry(IcebergFile stored, PartitionTuple partition, long sequenceNumber, long recordCount) {
+      this.recordCount = recordCount;
       this.stored = stored;
       this.partition = partition;
       this.sequenceNumber = sequenceNumber;
@@ -162,6 +164,7 @@ public final class IcebergFileLister {
     if (snapshot != null) {
       // ClickHouse declares one file for a manifest of any size.
       checkFileCount(snapshot, manifests, Math.max(fileCount, entries.size() + deletes.size()));
+      checkRecordCount(snapshot, entries);
     }
     return applyDeletes(entries, schema, deleteCountListener);
   }
@@ -179,12 +182,31 @@ public final class IcebergFileLister {
     long expectedCount =
         PropertyUtil.propertyAsLong(summary, SnapshotSummary.TOTAL_DATA_FILES_PROP, 0)
             + PropertyUtil.propertyAsLong(summary, SnapshotSummary.TOTAL_DELETE_FILES_PROP, 0);
-    if (fileCount < expectedCount) {
+    checkTotal(snapshot, "file_count", fileCount, expectedCount);
+  }
+
+  /** A list that has exactly the summary's data files is complete, whatever its record total is. */
+  private static void checkRecordCount(Snapshot snapshot, List<DataEntry> entries) {
+    Map<String, String> summary = snapshot.summary();
+    if (summary != null
+        && PropertyUtil.propertyAsLong(summary, SnapshotSummary.TOTAL_DATA_FILES_PROP, -1)
+            != entries.size()) {
+      checkTotal(
+          snapshot,
+          "record_count",
+          entries.stream().mapToLong(entry -> entry.recordCount).sum(),
+          PropertyUtil.propertyAsLong(summary, SnapshotSummary.TOTAL_RECORDS_PROP, 0));
+    }
+  }
+
+  private static void checkTotal(
+      Snapshot snapshot, String name, long listedCount, long expectedCount) {
+    if (listedCount < expectedCount) {
       throw ObjectStore.createIoError(
           String.valueOf(snapshot.manifestListLocation()),
           new IOException(
-              "the manifest list has file_count=%d, but the snapshot summary has file_count=%d"
-                  .formatted(fileCount, expectedCount)));
+              "the manifest list has %s=%d, but the snapshot summary has %s=%d"
+                  .formatted(name, listedCount, name, expectedCount)));
     }
   }
 
@@ -287,7 +309,10 @@ public final class IcebergFileLister {
                   schema.getRanges(file, boundedColumns),
                   IcebergFile.findUnsupportedFeature(file));
           return new DataEntry(
-              stored, shared.getKey(), Objects.requireNonNullElse(file.dataSequenceNumber(), 0L));
+              stored,
+              shared.getKey(),
+              Objects.requireNonNullElse(file.dataSequenceNumber(), 0L),
+              file.recordCount());
         });
   }
 

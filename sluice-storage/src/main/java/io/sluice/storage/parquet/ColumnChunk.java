@@ -1,6 +1,7 @@
 package io.sluice.storage.parquet;
 
 import io.sluice.columnar.Value;
+import io.sluice.columnar.Values;
 import org.apache.parquet.format.CompressionCodec;
 
 /**
@@ -20,4 +21,17 @@ public record ColumnChunk(
     long nullCount,
     int distinctCount,
     Value min,
-    Value max) {}
+    Value max) {
+  ColumnChunk withoutStatistics() {
+    return new ColumnChunk(
+        offset,
+        length,
+        uncompressedBytes,
+        valueCount,
+        codec,
+        -1,
+        distinctCount,
+        Values.NULL,
+        Values.NULL);
+  }
+}

@@ -62,7 +62,11 @@ final class FooterParser {
       }
       rowGroups.add(new RowGroup(Math.toIntExact(rowGroup.getNum_rows()), chunks));
     }
-    return new ParquetFooter(schema, List.copyOf(rowGroups), hashFooter(footer));
+    return new ParquetFooter(
+        schema,
+        List.copyOf(rowGroups),
+        hashFooter(footer),
+        VectorHasher.hashValue(Value.fromText(String.valueOf(metadata.getCreated_by()))));
   }
 
   static long hashFooter(byte[] footer) {
@@ -94,7 +98,7 @@ final class FooterParser {
             : new Statistics();
     Value min = Values.NULL;
     Value max = Values.NULL;
-    if (hasOrderedBounds(type) && policy.acceptsBounds(type, column)) {
+    if (hasOrderedBounds(type)) {
       if (statistics.isSetMin_value() && (hasTypeOrder || type.hasSignedOrder())) {
         min = parseBound(statistics.getMin_value(), type, false);
         max = parseBound(statistics.getMax_value(), type, true);
@@ -104,7 +108,8 @@ final class FooterParser {
       }
     }
     // Statistics that contradict each other come from a faulty writer, and would prune valid rows.
-    if (!min.isNull() && ValueOrder.compareValues(type.dataType(), min, max) > 0) {
+    if (!policy.acceptsBounds(type, column, min)
+        || (!min.isNull() && ValueOrder.compareValues(type.dataType(), min, max) > 0)) {
       min = Values.NULL;
       max = Values.NULL;
     }

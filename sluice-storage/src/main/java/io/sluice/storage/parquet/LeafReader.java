@@ -29,6 +29,7 @@ final class LeafReader implements ColumnReader {
   private final ParquetField.Primitive leaf;
   private final PageReader pages;
   private final ValueDecoder values;
+  private final StatisticsValidator validator;
   private final HybridDecoder codeDecoder;
   private final HybridDecoder repetitionDecoder;
   private final HybridDecoder definitionDecoder;
@@ -63,6 +64,7 @@ final class LeafReader implements ColumnReader {
     this.leaf = leaf;
     this.pages = new PageReader(object, leaf, buffers, budget);
     this.values = new ValueDecoder(leaf.type(), pages.getValueInput(), budget);
+    this.validator = new StatisticsValidator(leaf);
     this.codeDecoder = new HybridDecoder(pages.getValueInput());
     this.repetitionDecoder = new HybridDecoder(pages.getRepetitionInput());
     this.definitionDecoder = new HybridDecoder(pages.getDefinitionInput());
@@ -77,6 +79,7 @@ final class LeafReader implements ColumnReader {
   public void openRowGroup(RowGroup rowGroup) {
     ColumnChunk chunk = rowGroup.chunks()[leaf.leafIndex()];
     pages.openChunk(chunk);
+    validator.openChunk(chunk);
     if (dictionary != null) {
       // Only one dictionary is reserved, and the vector would keep the previous one reachable.
       encodedValues = new DictionaryVector();
@@ -96,6 +99,7 @@ final class LeafReader implements ColumnReader {
     skipPages(0);
     int count = takeValues(maxRowCount);
     int definedCount = readLevels(count);
+    validator.checkNullCount(count, definedCount);
     return isDictionaryEncoded ? readCodes(count, definedCount) : readValues(count, definedCount);
   }
 
@@ -208,6 +212,7 @@ final class LeafReader implements ColumnReader {
       values.readValues(count, physicalValues);
       entries.appendRange(leaf.type().convertValues(physicalValues), 0, count);
     }
+    validator.openDictionary(entries);
     if (leaf.definitionLevel() > 0) {
       entries.appendNull();
     }
@@ -283,6 +288,7 @@ final class LeafReader implements ColumnReader {
     if (violations < 0) {
       throw new MalformedParquetException("dictionary code exceeds entry_count=" + nullCode);
     }
+    validator.checkCodes(dictionary.getValues(), codes, definedCount);
     if (definedCount < count) {
       for (int row = count - 1; row >= 0; row--) {
         int code = codes[valueIndexes[row]];
@@ -297,6 +303,7 @@ final class LeafReader implements ColumnReader {
   private ColumnVector readValues(int count, int definedCount) {
     values.readValues(definedCount, physicalValues);
     FlatVector defined = leaf.type().convertValues(physicalValues);
+    validator.checkValues(defined);
     if (definedCount == count) {
       return defined;
     }

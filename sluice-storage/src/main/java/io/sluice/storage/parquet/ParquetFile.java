@@ -158,6 +158,7 @@ public final class ParquetFile implements AutoCloseable {
       return exception.getSqlState() == SqlState.FEATURE_NOT_SUPPORTED
               || exception.getSqlState() == SqlState.NUMERIC_VALUE_OUT_OF_RANGE
               || exception.getSqlState() == SqlState.DATATYPE_MISMATCH
+              || exception.getSqlState() == SqlState.INDEX_CORRUPTED
           ? new QueryException(
               exception.getSqlState(),
               "%s, in file \"%s\"".formatted(exception.getMessage(), object.location()))

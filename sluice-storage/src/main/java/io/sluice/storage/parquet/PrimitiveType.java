@@ -34,6 +34,8 @@ public record PrimitiveType(
   public enum Conversion {
     NONE,
     ALWAYS_NULL,
+    /** Reads a timestamp as its stored integer. The chunk's bounds remain in microseconds. */
+    UNSCALED_NANOS,
     UNSIGNED_INT32,
     UNSIGNED_INT64,
     MILLIS_TO_MICROS,

@@ -3,6 +3,7 @@ package io.sluice.storage.source;
 import io.sluice.columnar.Values;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
+import io.sluice.storage.parquet.ParquetField;
 import io.sluice.storage.parquet.ParquetFooter;
 import io.sluice.storage.parquet.RowGroup;
 import io.sluice.storage.store.StoredObject;
@@ -11,18 +12,26 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Describes what cannot be read of a table's files under one schema. */
 public record DefectFinder(FileBinder binder) {
   private static final ChunkStatistics UNKNOWN =
       new ChunkStatistics(Values.NULL, Values.NULL, -1, -1, 0);
 
-  /** Returns the defects of a file that has a footer, which is read only if there are any. */
+  /**
+   * Returns the defects of a file that has a footer, which is read only if there are any, or if a
+   * writer is untrusted.
+   */
   public List<FileDefect> findDefects(
       StoredObject object, FileSchema schema, FileOverlay overlay, FooterCache footers) {
+    FileSchema verifiedSchema =
+        binder.untrustedWriters().isEmpty() ? schema : verifySchema(object, schema, footers);
     ColumnBinding[] bindings;
     try {
-      bindings = binder.bindColumns(object, schema, overlay);
+      bindings = binder.bindColumns(object, verifiedSchema, overlay);
     } catch (QueryException failure) {
       return List.of(describeUnreadableFile(object, overlay, Map.of(), failure));
     }
@@ -31,7 +40,10 @@ public record DefectFinder(FileBinder binder) {
     for (int index = 0; index < bindings.length; index++) {
       if (bindings[index] instanceof ColumnBinding.Constant constant && constant.defect() != null) {
         statistics =
-            statistics != null ? statistics : summarizeColumns(bindings, footers.getFooter(object));
+            statistics != null
+                ? statistics
+                : summarizeColumns(
+                    bindings, binder.dropUntrustedStatistics(footers.getFooter(object)));
         if (isDeleteKey(overlay, index)) {
           return List.of(
               new FileDefect(
@@ -71,6 +83,26 @@ public record DefectFinder(FileBinder binder) {
         .forEach((index, constant) -> statistics.set(index, describeConstant(constant)));
     return new FileDefect(
         object.location(), null, failure.getSqlState(), failure.getMessage(), statistics);
+  }
+
+  /** Reads the columns in which, according to an untrusted writer, a leaf has only NULLs. */
+  private FileSchema verifySchema(StoredObject object, FileSchema schema, FooterCache footers) {
+    ParquetFooter footer = footers.getFooter(object);
+    if (binder.trustsWriter(footer)) {
+      return schema;
+    }
+    List<ParquetField.Member> members = schema.root().members();
+    Set<String> foldedNames =
+        IntStream.range(0, members.size())
+            .filter(index ->
+                schema.nullMembers().get(index)
+                    || members.get(index).field().listLeaves().stream()
+                        .anyMatch(leaf -> schema.nullLeaves().get(leaf.leafIndex())))
+            .mapToObj(index -> FileSchema.foldName(members.get(index).name()))
+            .collect(Collectors.toSet());
+    return FileSchema.summarizeFooter(footer.withoutStatistics())
+        .withNullFields(NullColumnProbe.findNullFields(object, foldedNames, footers))
+        .withExactLeaves(schema.exactLeaves());
   }
 
   private static boolean isDeleteKey(FileOverlay overlay, int columnIndex) {

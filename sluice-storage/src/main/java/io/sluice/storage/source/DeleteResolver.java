@@ -118,12 +118,18 @@ final class DeleteResolver implements MemoryBudget, AutoCloseable {
     });
     keysByColumns.forEach((columns, keySets) ->
         deletedRows.or(
-            findEqualRows(
-                range.object(),
-                rowGroups,
-                columns.selectBindings(bindings, range.object()),
-                columns.indexes().size(),
-                keySets)));
+            footers
+                .getContradictions()
+                .runDecoder(
+                    binder.location(),
+                    footer.writerHash(),
+                    () ->
+                        findEqualRows(
+                            range.object(),
+                            rowGroups,
+                            columns.selectBindings(bindings, range.object()),
+                            columns.indexes().size(),
+                            keySets))));
     reserve(deletedRows.getLongSizeInBytes());
     return deletedRows;
   }
@@ -142,7 +148,7 @@ final class DeleteResolver implements MemoryBudget, AutoCloseable {
   /** Decodes the pages of the Parquet {@code file} that hold its deletes, and keeps nothing. */
   void verifyPages(FileOverlay.DeleteFile file) {
     StoredObject object = file.object();
-    ParquetFooter footer = footers.getFooter(object);
+    ParquetFooter footer = readDeleteFooter(object);
     List<ColumnBinding> bindings =
         file instanceof FileOverlay.EqualityDeletes(_, List<Integer> columns)
             ? new KeyColumns(columns, List.of())
@@ -227,7 +233,7 @@ final class DeleteResolver implements MemoryBudget, AutoCloseable {
   }
 
   private Map<Value, Roaring64NavigableMap> readPositions(StoredObject object) {
-    ParquetFooter footer = footers.getFooter(object);
+    ParquetFooter footer = readDeleteFooter(object);
     Map<Value, Roaring64NavigableMap> positions = new HashMap<>();
     createReader()
         .readBatches(
@@ -251,7 +257,7 @@ final class DeleteResolver implements MemoryBudget, AutoCloseable {
   }
 
   private Map.Entry<KeyColumns, EqualityKeys> readKeys(StoredObject object, List<Integer> columns) {
-    ParquetFooter footer = footers.getFooter(object);
+    ParquetFooter footer = readDeleteFooter(object);
     ColumnBinding[] bindings = binder.bindColumns(object, footer, FileOverlay.NONE, footers);
     KeyColumns keyColumns =
         new KeyColumns(
@@ -266,6 +272,11 @@ final class DeleteResolver implements MemoryBudget, AutoCloseable {
             object,
             footer.rowGroups(),
             requireStored(object, keyColumns.selectBindings(bindings, object))));
+  }
+
+  /** A delete file is read in full, so its statistics may be wrong. */
+  private ParquetFooter readDeleteFooter(StoredObject object) {
+    return footers.getFooter(object).withoutStatistics();
   }
 
   private BatchReader createReader() {

@@ -25,8 +25,27 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds a table's columns in its files: by name and partition directory below {@code location}, or
  * by {@code identities} if the table has those.
+ *
+ * @param untrustedWriters the sorted {@linkplain ParquetFooter#writerHash hashes} of the writers
+ *     whose statistics are ignored
  */
-public record FileBinder(TableLayout layout, String location, List<FieldIdentity> identities) {
+public record FileBinder(
+    TableLayout layout,
+    String location,
+    List<FieldIdentity> identities,
+    List<Long> untrustedWriters) {
+  public FileBinder(TableLayout layout, String location, List<FieldIdentity> identities) {
+    this(layout, location, identities, List.of());
+  }
+
+  boolean trustsWriter(ParquetFooter footer) {
+    return !untrustedWriters.contains(footer.writerHash());
+  }
+
+  ParquetFooter dropUntrustedStatistics(ParquetFooter footer) {
+    return trustsWriter(footer) ? footer : footer.withoutStatistics();
+  }
+
   /** Blocks to read the elements of another type that may all be NULL, as the catalog has. */
   ColumnBinding[] bindColumns(
       StoredObject object, ParquetFooter footer, FileOverlay overlay, FooterCache footers) {
@@ -129,6 +148,8 @@ public record FileBinder(TableLayout layout, String location, List<FieldIdentity
   long hashRowOrder() {
     ByteBuf output = Unpooled.buffer();
     WirePrimitives.writeText(output, location);
+    // Statistics decide which row groups are read for a segment.
+    untrustedWriters.forEach(output::writeLong);
     ShardFilter filter = layout.shardFilter();
     ShardFilter.encode(output, filter);
     for (int index :
@@ -145,13 +166,15 @@ public record FileBinder(TableLayout layout, String location, List<FieldIdentity
   void encode(ByteBuf output) {
     WirePrimitives.writeText(output, location);
     WirePrimitives.writeList(output, identities, identity -> identity.encode(output));
+    WirePrimitives.writeList(output, untrustedWriters, output::writeLong);
   }
 
   static FileBinder decode(TableLayout layout, ByteBuf input) {
     return new FileBinder(
         layout,
         WirePrimitives.readText(input),
-        WirePrimitives.readList(input, () -> FieldIdentity.decode(input)));
+        WirePrimitives.readList(input, () -> FieldIdentity.decode(input)),
+        WirePrimitives.readList(input, input::readLong));
   }
 
   private static long hashBytes(ByteBuf bytes) {

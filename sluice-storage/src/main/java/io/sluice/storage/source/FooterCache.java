@@ -27,6 +27,7 @@ public final class FooterCache {
   private final Cache<StoredObject, ParquetFooter> footers;
   private final TransientMemory parseMemory;
   private final TransientMemory openMemory;
+  private final ContradictionRegistry contradictions = new ContradictionRegistry();
 
   public FooterCache(ObjectStore store, MemoryPool pool) {
     this.store = store;
@@ -45,6 +46,10 @@ public final class FooterCache {
 
   public ObjectStore getStore() {
     return store;
+  }
+
+  ContradictionRegistry getContradictions() {
+    return contradictions;
   }
 
   MemoryPool getPool() {

@@ -18,7 +18,11 @@ final class NanosecondKeys {
   private static final int NANOS_PER_MICRO = 1000;
   private static final PrimitiveType RAW_TYPE =
       new PrimitiveType(
-          Type.INT64, Long.BYTES, DataType.BIGINT, PrimitiveType.Conversion.NONE, Long.MIN_VALUE);
+          Type.INT64,
+          Long.BYTES,
+          DataType.BIGINT,
+          PrimitiveType.Conversion.UNSCALED_NANOS,
+          Long.MIN_VALUE);
 
   private NanosecondKeys() {}
 

@@ -212,7 +212,7 @@ public final class NullColumnProbe implements MemoryBudget {
       new BatchReader(footers.getStore(), budget)
           .readBatches(
               object,
-              footer.rowGroups(),
+              footer.withoutStatistics().rowGroups(),
               List.of(new ColumnBinding.Stored(projection)),
               rowLimit,
               (_, _, _) -> {});

@@ -1,6 +1,7 @@
 package io.sluice.storage.source;
 
 import io.sluice.columnar.Column;
+import io.sluice.columnar.ColumnVector;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.storage.parquet.ColumnCursor;
@@ -30,12 +31,15 @@ final class ParquetSource implements SourceData {
   private static final int BYTES_PER_ENTRY = 192;
 
   private final ObjectStore store;
+  private final ContradictionRegistry contradictions;
+  private final String tableLocation;
   private final boolean isRemote;
   private final List<BoundRowGroup> rowGroups = new ArrayList<>();
   private final RowGroupIndex index;
   private long retainedBytes;
 
-  private record BoundFile(RowGroupRange range, TableLayout layout, ColumnBinding[] bindings) {
+  private record BoundFile(
+      RowGroupRange range, long writerHash, TableLayout layout, ColumnBinding[] bindings) {
     ColumnBinding getBinding(int columnIndex) {
       if (columnIndex < bindings.length) {
         return bindings[columnIndex];
@@ -67,8 +71,10 @@ final class ParquetSource implements SourceData {
 
   private ParquetSource(FileBinder binder, List<RowGroupRange> ranges, FooterCache footers) {
     this.store = footers.getStore();
+    this.contradictions = footers.getContradictions();
+    this.tableLocation = binder.location();
     this.isRemote = ranges.stream().allMatch(range -> store.isRemote(range.object().location()));
-    Function<RowGroupRange, ParquetFooter> reader = range -> readFooter(range, footers);
+    Function<RowGroupRange, ParquetFooter> reader = range -> readFooter(binder, range, footers);
     List<ParquetFooter> rangeFooters =
         isRemote
             ? ranges.stream()
@@ -81,6 +87,7 @@ final class ParquetSource implements SourceData {
       addRowGroups(
           new BoundFile(
               range,
+              footer.writerHash(),
               binder.layout(),
               binder.bindColumns(range.object(), footer, range.overlay(), footers)),
           footer);
@@ -123,11 +130,11 @@ final class ParquetSource implements SourceData {
     }
   }
 
-  static ParquetFooter readFooter(RowGroupRange range, FooterCache footers) {
+  static ParquetFooter readFooter(FileBinder binder, RowGroupRange range, FooterCache footers) {
     try {
       ParquetFooter footer = footers.getFooter(range.object());
       if (footer.hash() == range.footerHash()) {
-        return footer;
+        return binder.dropUntrustedStatistics(footer);
       }
     } catch (QueryException exception) {
       // The coordinator parsed this footer, so a malformed one belongs to other content.
@@ -168,7 +175,18 @@ final class ParquetSource implements SourceData {
               columnIndex,
               _ -> bound.file().getBinding(columnIndex).createReader(openFile, fileBudget));
       reader.openRowGroup(bound.rowGroup());
-      return reader;
+      return new ColumnCursor() {
+        @Override
+        public ColumnVector readRows(int maxRowCount) {
+          return contradictions.runDecoder(
+              tableLocation, bound.file().writerHash(), () -> reader.readRows(maxRowCount));
+        }
+
+        @Override
+        public void skipRows(int rowCount) {
+          reader.skipRows(rowCount);
+        }
+      };
     }
 
     @Override

@@ -137,7 +137,9 @@ public final class TableDefinition {
   private TableDefinition replaceLayout(TableLayout newLayout) {
     return binder == null
         ? defineInlineTable(newLayout)
-        : defineFileTable(new FileBinder(newLayout, binder.location(), binder.identities()));
+        : defineFileTable(
+            new FileBinder(
+                newLayout, binder.location(), binder.identities(), binder.untrustedWriters()));
   }
 
   /** Describes {@code range}, whose row groups store {@code rowCount} rows. */
@@ -160,6 +162,13 @@ public final class TableDefinition {
 
   public boolean isRemote(FooterCache footers) {
     return binder != null && footers.getStore().isRemote(binder.location());
+  }
+
+  /** Fails if this definition uses the statistics of a writer that this node has found wrong. */
+  public void checkTrustedWriters(FooterCache footers) {
+    if (binder != null) {
+      footers.getContradictions().checkTrustedWriters(binder);
+    }
   }
 
   /** Opens the stored rows of {@code parts}. This blocks while it reads footers. */
@@ -190,7 +199,8 @@ public final class TableDefinition {
               Gatherers.mapConcurrent(
                   concurrency,
                   range ->
-                      resolver.findDeletedRows(range, ParquetSource.readFooter(range, footers))))
+                      resolver.findDeletedRows(
+                          range, ParquetSource.readFooter(requireNonNull(binder), range, footers))))
           .toList();
     }
   }

@@ -796,8 +796,13 @@ class IcebergTableTest extends CatalogFixture {
     Files.write(list, content);
     assertThat(refreshAndScan(catalog, "id")).containsExactly("1", "2");
 
-    // Without the optional totals, only the sync marker shows the truncation.
     Path metadata = Path.of(table.operations().current().metadataFileLocation());
+    Files.writeString(metadata, Files.readString(metadata).replace("\"total-d", "\"other-d"));
+    assertThat(refreshAndScan(openCatalog(), "id")).containsExactly("1", "2");
+    Files.write(list, Arrays.copyOf(content, headerBytes));
+    assertFailure(() -> refreshAndScan(openCatalog(), "id"), SqlState.IO_ERROR, "record_count=0");
+
+    // Without the optional totals, only the sync marker shows the truncation.
     Files.writeString(metadata, Files.readString(metadata).replace("\"total-", "\"other-"));
     Files.write(list, Arrays.copyOf(content, content.length - 40));
     assertFailure(() -> refreshAndScan(openCatalog(), "id"), SqlState.IO_ERROR, "sync marker");

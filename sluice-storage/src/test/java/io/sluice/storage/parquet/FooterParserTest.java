@@ -1,11 +1,15 @@
 package io.sluice.storage.parquet;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sluice.columnar.LittleEndian;
+import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.storage.CatalogFixture;
 import io.sluice.storage.TestWorker;
+import io.sluice.storage.catalog.RefreshingCatalog;
+import io.sluice.storage.source.StatisticsContradiction;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
@@ -51,7 +55,98 @@ class FooterParserTest extends CatalogFixture {
         "SELECT if(id = 1, 'a', %s) AS tenant_id, id FROM range(100000) t(id)"
             .formatted(otherTenant),
         footer -> getStatistics(footer).setMax_value(new byte[] {'a'}).setNull_count(0));
-    assertThat(refreshAndScan(openCatalog(), "id", "tenant_id=a")).hasSize(1).contains("1");
+    RefreshingCatalog catalog = openCatalog();
+    reportContradiction(catalog, "id", "tenant_id=a");
+    assertThat(refreshAndScan(catalog, "id", "tenant_id=a")).containsExactly("1");
+  }
+
+  /** A modulus of 10 gives dictionary pages, and the others plain pages. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "BIGINT|10|true",
+        "BIGINT|1000|true",
+        "INTEGER|1000|false",
+        "TEXT|10|false",
+        "TEXT|1000|true",
+        "DECIMAL(30, 0)|1000|false",
+        "UBIGINT|1000|true"
+      })
+  void ignoresBoundsOfWriterAfterContradiction(String type, int modulus, boolean lowersMaximum)
+      throws Exception {
+    writeFile(
+        "SELECT (id %% %d)::%s AS item FROM range(1000) t(id)".formatted(modulus, type),
+        footer -> {
+          Statistics statistics = getStatistics(footer);
+          byte[] bound = lowersMaximum ? statistics.getMin_value() : statistics.getMax_value();
+          statistics.setMin_value(bound).setMax_value(bound);
+        });
+    Files.copy(directory.resolve("t/a.parquet"), directory.resolve("t/b.parquet"));
+    RefreshingCatalog catalog = openCatalog();
+    reportContradiction(catalog, "item");
+    assertThat(refreshAndScan(catalog, "item=5")).hasSize(2000 / modulus);
+    assertThat(refreshAndScan(catalog, "item")).hasSize(2000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void ignoresNullCountsOfWriterAfterContradiction(int nullCount) throws Exception {
+    writeFile(
+        "SELECT unnest(['a', NULL]) AS item",
+        footer -> {
+          getStatistics(footer).clear();
+          getStatistics(footer).setNull_count(nullCount);
+        });
+    RefreshingCatalog catalog = openCatalog();
+    reportContradiction(catalog, "item");
+    assertThat(refreshAndScan(catalog, "item", "item=a")).containsExactly("a");
+  }
+
+  @Test
+  void reportsContradictionToEachCatalogOfOnlyThatTable() throws Exception {
+    writeFile(
+        "SELECT unnest([1, NULL]) AS item, 7 AS id",
+        footer -> getStatistics(footer).setNull_count(0));
+    files.writeFile("other/a.parquet", "SELECT 1 AS id");
+    reportContradiction(openCatalog(), "item");
+    RefreshingCatalog secondCatalog = openCatalog();
+    reportContradiction(secondCatalog, "id");
+    assertThat(refreshAndScan(secondCatalog, "id")).containsExactly("7", "7");
+    assertThat(secondCatalog.getSnapshot().findTable("other").getStatistics(0).max().toLong())
+        .isEqualTo(1);
+  }
+
+  @Test
+  void verifiesColumnsOfNullsAfterContradiction() throws Exception {
+    writeFile(
+        "SELECT unnest([true, NULL]) AS item, NULL::BOOLEAN AS absent, unnest([1, NULL]) AS id",
+        footer -> {
+          getStatistics(footer).clear();
+          getStatistics(footer).setNull_count(2);
+          footer
+              .getRow_groups()
+              .getFirst()
+              .getColumns()
+              .getLast()
+              .getMeta_data()
+              .getStatistics()
+              .setNull_count(0);
+        });
+    files.writeFile("t/b.parquet", "SELECT DATE '2024-03-01' AS item, item AS absent, 3 AS id");
+    RefreshingCatalog catalog = openCatalog();
+    reportContradiction(catalog, "id");
+    assertThat(refreshAndScan(catalog, "absent")).containsExactly("", "", "2024-03-01");
+    assertFailure(() -> refreshAndScan(catalog, "item"), SqlState.DATATYPE_MISMATCH, "a.parquet");
+  }
+
+  @Test
+  void acceptsUnusedDictionaryEntriesOutsideBounds() throws Exception {
+    writeFile(
+        "SELECT 'm'::ENUM('a', 'm', 'z') AS item FROM range(100)",
+        footer ->
+            getStatistics(footer).setMin_value(new byte[] {'m'}).setMax_value(new byte[] {'m'}));
+    assertThat(refreshAndScan(openCatalog(), "item")).hasSize(100).containsOnly("m");
   }
 
   @ParameterizedTest
@@ -72,6 +167,9 @@ class FooterParserTest extends CatalogFixture {
           Polars                                 | BLOB           | false | false
           Polars                                 | TEXT           | true  | false
           DuckDB                                 | BIGINT         | true  | false
+          DuckDB version v9.0.0 (build 1)        | BIGINT         | false | false
+          parquet-cpp-arrow version 110.0.0      | BIGINT         | false | false
+          unknown-writer version 1.0             | BIGINT         | false | false
           DuckDB version v1.5.1 (build 1)        | TEXT           | true  | true
           fastparquet-python version 2025.12.0   | BIGINT         | true  | true
                                                  | DECIMAL(30, 0) | false | false
@@ -98,6 +196,18 @@ class FooterParserTest extends CatalogFixture {
           getStatistics(footer).setNull_count(2);
         });
     assertThat(refreshAndScan(openCatalog(), "item", "item=a")).containsExactly("a");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1.3.2, 00, false", "1.3.2, 00.5, true", "1.4.1, 00, true"})
+  void ignoresBoundsThatDuckDbMayHaveScaledFromSeconds(
+      String version, String seconds, boolean hasBounds) throws Exception {
+    ColumnChunk chunk =
+        parseFirstChunk(
+            writeFile(
+                "SELECT TIMESTAMP '2024-03-01 12:00:%s' AS time".formatted(seconds),
+                footer -> footer.setCreated_by("DuckDB version v" + version)));
+    assertThat(chunk.min().isNull()).isEqualTo(!hasBounds);
   }
 
   @Test
@@ -283,6 +393,17 @@ class FooterParserTest extends CatalogFixture {
     worker = new TestWorker(directory.toString(), 32 << 20);
     assertThat(refreshAndScan(openCatalog(), "id", "day=1")).containsExactly("1");
     assertFailure(() -> refreshAndScan(openCatalog(), "id"), SqlState.DATA_CORRUPTED, "day=2");
+  }
+
+  /** Expects a scan of {@code items} to fail, and handles its error as a coordinator does. */
+  private void reportContradiction(RefreshingCatalog catalog, String... items) {
+    assertThatThrownBy(() -> refreshAndScan(catalog, items))
+        .isInstanceOfSatisfying(
+            QueryException.class,
+            error -> {
+              assertThat(error.getSqlState()).isEqualTo(SqlState.INDEX_CORRUPTED);
+              catalog.distrustWriter(StatisticsContradiction.parseError(error));
+            });
   }
 
   private static Statistics getStatistics(FileMetaData footer) {
