@@ -26,6 +26,6 @@ class SegmentCodecTest {
     }
 
     assertThat(List.of(SegmentCodec.FORMAT_VERSION, output.flip().hashCode()))
-        .containsExactly(11, -801067611);
+        .containsExactly(12, -801067611);
   }
 }
