@@ -149,8 +149,7 @@ final class DirectoryTable {
                 location -> HivePartitions.parsePath(context.location(), location).isEmpty())) {
       throw timeout;
     }
-    // The failure is no read error that may pass, for which the previous state would be kept.
-    long failureNanos = context.clock().getNanos() - TableFile.READ_ERROR_TIMEOUT.toNanos();
+    long failureNanos = context.clock().getNanos();
     Stream<TableFile> uncertainFiles =
         uncertainLocations.stream()
             .map(location ->

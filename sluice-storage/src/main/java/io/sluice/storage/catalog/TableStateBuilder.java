@@ -1,4 +1,7 @@
 package io.sluice.storage.catalog;
+import io.sluice.runtime.error.SqlState;
+import java.util.stream.Collectors;
+import java.util.Comparator;
 
 import io.sluice.columnar.Column;
 import io.sluice.runtime.error.QueryException;
@@ -31,7 +34,10 @@ final class TableStateBuilder {
   private final FooterCache footers;
   private final Clock clock;
   private @Nullable DefectFinder defectFinder;
-  private long lastBuildNanos;
+  
+/** The scopes of the defects in the last state that was not partial; null before the first. */
+private @Nullable Set<FileDefect.Scope> publishedScopes;
+
   private final Set<Long> untrustedWriters = new ConcurrentSkipListSet<>();
   private int builtUntrustedWriterCount;
   private IdentityHashMap<TableFile, List<FileDefect>> defectsByFile = new IdentityHashMap<>();
@@ -62,13 +68,18 @@ final class TableStateBuilder {
         new DefectFinder(
             new FileBinder(
                 TableLayout.createLayout(columns, -1), location, identities, writerHashes));
-    IdentityHashMap<TableFile, List<FileDefect>> nextDefectsByFile =
+    QueryException recentError = findRecentReadError(finder, files);
+if (recentError != null && recentError.getSqlState() == SqlState.UNDEFINED_FILE) {
+// The tracker lists the files again at once.
+throw recentError;
+}
+IdentityHashMap<TableFile, List<FileDefect>> nextDefectsByFile =
         finder.equals(defectFinder) ? defectsByFile : new IdentityHashMap<>(files.size());
     List<CatalogFile> readableFiles = new ArrayList<>(files.size());
     List<FileDefect> defects = new ArrayList<>();
     for (TableFile file : files) {
       if (file instanceof TableFile.Unreadable unreadable
-          && (columns.isEmpty() || hasRecentReadError(unreadable))) {
+          && columns.isEmpty()) {
         throw unreadable.failure();
       }
       List<FileDefect> fileDefects =
@@ -80,7 +91,7 @@ final class TableStateBuilder {
       }
     }
     defectFinder = finder;
-    lastBuildNanos = clock.getNanos();
+    
     defectsByFile = nextDefectsByFile;
     if (nextDefectsByFile.size() > files.size()) {
       // Drops the entries of removed files.
@@ -99,7 +110,10 @@ final class TableStateBuilder {
         assembler.assembleTable(
             columns, identities, writerHashes, readableFiles, upcoming, reservation);
     builtUntrustedWriterCount = writerHashes.size();
-    return new TableState(snapshot, tableDefects, 0);
+    TableState state = new TableState(snapshot, tableDefects, 0);
+if (recentError != null) { return state.markPartial(); }
+publishedScopes = defects.stream().map(FileDefect::getScope).collect(Collectors.toSet());
+return state;
   }
 
   /** Makes later states ignore the writer's statistics, if the table is this one. Thread-safe. */
@@ -124,13 +138,21 @@ final class TableStateBuilder {
         0);
   }
 
-  /** A new read error may be temporary, so the previous state keeps serving for a while. */
-  private boolean hasRecentReadError(TableFile.Unreadable file) {
-    return defectFinder != null
-        && file.firstFailureNanos() - lastBuildNanos >= 0
-        && TableFile.isTransient(file.failure())
-        && clock.getNanos() - file.firstFailureNanos() < TableFile.READ_ERROR_TIMEOUT.toNanos();
-  }
+/**
+ * Returns the oldest read error that would fail further queries, if it is recent enough to be
+ * temporary. Later errors do not prolong the time for which the previous state serves instead.
+ */
+private @Nullable QueryException findRecentReadError(DefectFinder finder, List<TableFile> files) {
+Set<FileDefect.Scope> knownScopes = publishedScopes;
+if (knownScopes == null) { return null; }
+long nowNanos = clock.getNanos();
+return files.stream().filter(TableFile.Unreadable.class::isInstance).map(TableFile.Unreadable.class::cast)
+ .filter(file -> file.failure().getSqlState() == SqlState.IO_ERROR || file.failure().getSqlState() == SqlState.UNDEFINED_FILE)
+ .filter(file -> !knownScopes.contains(findDefects(finder, file).getFirst().getScope()))
+ .max(Comparator.comparingLong(file -> nowNanos - file.firstFailureNanos()))
+ .filter(file -> nowNanos - file.firstFailureNanos() < TableFile.READ_ERROR_TIMEOUT.toNanos())
+ .map(TableFile.Unreadable::failure).orElse(null);
+}
 
   private List<FileDefect> findDefects(DefectFinder finder, TableFile file) {
     return switch (file) {

@@ -19,7 +19,10 @@ public final class FileDefect {
   /** The values of one column in one file. A bound is NULL if it is unknown. */
   public record ValueRange(Value min, Value max) {}
 
-  FileDefect(
+  /** Defects with equal scopes fail the same scans. */
+public record Scope(@Nullable String columnName, List<?> statistics) {}
+
+FileDefect(
       String location,
       @Nullable String columnName,
       SqlState sqlState,
@@ -32,7 +35,9 @@ public final class FileDefect {
     this.statistics = statistics;
   }
 
-  SqlState getSqlState() {
+  public Scope getScope() { return new Scope(columnName, statistics); }
+
+SqlState getSqlState() {
     return sqlState;
   }
 
