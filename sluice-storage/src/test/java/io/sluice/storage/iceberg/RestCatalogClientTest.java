@@ -1,4 +1,6 @@
 package io.sluice.storage.iceberg;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -24,7 +26,8 @@ class RestCatalogClientTest {
 
   private volatile int firstValidToken = 1;
   private volatile int rejectionStatus = 401;
-  private HttpServer server;
+  private final AtomicInteger remainingRejectionCount = new AtomicInteger();
+private HttpServer server;
 
   @AfterEach
   void stopServer() {
@@ -66,7 +69,16 @@ class RestCatalogClientTest {
     }
   }
 
-  private RestCatalogClient connectToServer(int tokenSeconds) throws IOException {
+  @ParameterizedTest
+@ValueSource(ints = {429, 502})
+void retriesStatusThatHasNoExceptionClass(int status) throws Exception {
+try (RestCatalogClient client = connectToServer(3600)) {
+rejectionStatus = status;
+remainingRejectionCount.set(2);
+assertThat(client.listTableNames()).hasSize(1);
+}}
+
+private RestCatalogClient connectToServer(int tokenSeconds) throws IOException {
     server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext(
         "/",
@@ -76,7 +88,7 @@ class RestCatalogClientTest {
           String token = exchange.getRequestHeaders().getFirst("Authorization");
           boolean isRejected =
               exchange.getRequestMethod().equals("GET")
-                  && Integer.parseInt(token.substring("Bearer token".length())) < firstValidToken;
+                  && (Integer.parseInt(token.substring("Bearer token".length())) < firstValidToken || remainingRejectionCount.getAndDecrement() > 0);
           String response =
               switch (exchange.getRequestURI().getPath()) {
                 case "/v1/oauth/tokens" ->
