@@ -5,7 +5,7 @@ Found by a model that tested the system independently. While S3 delayed its repl
 **Cause.** Closing a scan did not reach the request on which its I/O thread waited, and an interrupt does not end a socket's read.
 
 **Fix.** A closed scan aborts the HTTP requests of its streams, and refuses their retries. That closes their connections, also after a satisfied LIMIT. Loads
-into the cache go on, because other scans may wait for them.
+into the cache [end after their current column](canceled-load-keeps-running.md).
 
 **Test.** `S3FaultTest.abortsRunningReadWhenItIsCanceled` and `regression/hangs/canceled_s3_read_keeps_memory.py`.
 

@@ -1,4 +1,5 @@
 package io.sluice.storage.cache;
+import io.sluice.storage.store.ReadCancellation;
 
 import io.netty.buffer.Unpooled;
 import io.sluice.runtime.error.QueryException;
@@ -112,7 +113,8 @@ final class GroupWriter implements AutoCloseable {
   }
 
   /**
-   * Loads what the claimed segments of {@code load} lack.
+   * Loads what the claimed segments of {@code load} lack. A canceled load ends after the
+ * column that it is decoding, so a query that always times out still fills the cache.
    *
    * @param builder supplies the same builder whenever rows have to be decoded
    */
@@ -134,7 +136,7 @@ final class GroupWriter implements AutoCloseable {
         addSegment(key, rows);
       }
     }
-    columns.forEach(column -> loadColumn(column, builder));
+    for (CachedColumn column : columns) { if (loadColumn(column, builder) && ReadCancellation.isLoadCanceled()) { return; } }
   }
 
   /** Adds the segment of {@code key} if it is in memory, and returns whether it is. */
@@ -193,7 +195,8 @@ final class GroupWriter implements AutoCloseable {
     return rows != null && segments.add(group.createSegment(key, rows, budget));
   }
 
-  private void loadColumn(CachedColumn column, Supplier<SegmentBuilder> builder) {
+  /** Returns whether rows had to be decoded. */
+private boolean loadColumn(CachedColumn column, Supplier<SegmentBuilder> builder) {
     ColumnStore store = new ColumnStore(column, segments, budget);
     List<Segment> lacking = new ArrayList<>();
     for (int index = 0; index < segments.size(); index++) {
@@ -211,6 +214,7 @@ final class GroupWriter implements AutoCloseable {
               column.getIndex(),
               new ColumnStore(column, lacking, budget));
     }
+return !lacking.isEmpty();
   }
 
   private void storeRecord(

@@ -552,8 +552,7 @@ public final class TableScan {
         if (task instanceof StreamTask) {
           cancellation.runReads(() -> task.run(new TaskOutput()));
         } else {
-          // Other scans may wait for a load, and its buffers are not the query's.
-          task.run(new TaskOutput());
+          cancellation.runLoads(ReadCancellation.LOAD_GRACE_PERIOD, () -> task.run(new TaskOutput()));
         }
         return task;
       });
