@@ -1,4 +1,7 @@
 package io.sluice.storage.cache;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import java.util.Iterator;
 
 import io.sluice.storage.source.DeletedRows;
 import io.sluice.storage.source.FilePart;
@@ -25,11 +28,25 @@ final class PartDeletes {
 
   private final TableDefinition table;
 
-  /**
-   * By part, the version that was read last and the one before it. Queries need that one until the
-   * new snapshot is published.
-   */
-  private final Map<Long, List<DeletedRows>> versionsByPart = new ConcurrentHashMap<>();
+private final Map<Long, Entry> entriesByPart = new ConcurrentHashMap<>();
+
+/** The version {@code part} has the delete files of {@code known} and of {@code unread}. */
+record PendingRead(FilePart part, DeleteLayers known, FilePart unread) {}
+
+/** The unread delete files of {@code request} remove {@code addedRows}. */
+record CompletedRead(PendingRead request, RoaringBitmap addedRows, DeletedRows result) {}
+
+/**
+ * The deletes of one part.
+ *
+ * @param versions the one that was read last and the one before it, which queries need until the new snapshot is published
+ */
+private record Entry(List<DeletedRows> versions, DeleteLayers layers) {
+static final Entry EMPTY = new Entry(List.of(), DeleteLayers.EMPTY);
+
+long estimateBytes() {
+return versions.isEmpty() ? 0 : 2L * versions.getFirst().part().estimateRetainedBytes() + BITMAP_COPY_COUNT * versions.getFirst().rows().getLongSizeInBytes() + layers.estimateRetainedBytes();
+}}
 
   PartDeletes(TableDefinition table) {
     this.table = table;
@@ -42,7 +59,7 @@ final class PartDeletes {
     List<FilePart> unknown = new ArrayList<>();
     for (FilePart part : parts) {
       if (part.hasDeletes()) {
-        listVersions(part).stream()
+        getEntry(part).versions().stream()
             .filter(known -> known.part().versionId() == part.versionId())
             .findAny()
             .ifPresentOrElse(known -> deletesById.put(part.id(), known), () -> unknown.add(part));
@@ -51,61 +68,49 @@ final class PartDeletes {
     return unknown;
   }
 
-  /**
-   * Returns the deletes of {@code parts}. Reads only delete files that are new for a part. Blocks.
-   */
-  List<DeletedRows> readDeletes(List<FilePart> parts, Reader reader) {
-    List<FilePart> unread = new ArrayList<>();
-    List<RoaringBitmap> knownRows = new ArrayList<>();
-    for (FilePart part : parts) {
-      List<DeletedRows> versions = listVersions(part);
-      FilePart added =
-          versions.isEmpty() ? null : table.subtractDeletes(part, versions.getFirst().part());
-      unread.add(added == null ? part : added);
-      knownRows.add(added == null ? new RoaringBitmap() : versions.getFirst().rows());
-    }
-    List<RoaringBitmap> readRows =
-        unread.isEmpty() ? List.of() : reader.findDeletedRows(table, unread);
-    List<DeletedRows> deletes = new ArrayList<>();
-    for (int index = 0; index < parts.size(); index++) {
-      RoaringBitmap rows = RoaringBitmap.or(knownRows.get(index), readRows.get(index));
-      rows.runOptimize();
-      deletes.add(new DeletedRows(parts.get(index), rows));
-    }
-    return deletes;
-  }
+/** Like {@link #collectKnown}, but returns what remains to be read of the other parts. */
+List<PendingRead> planReads(List<FilePart> parts, Map<Long, DeletedRows> deletesById) { return collectKnown(parts, deletesById).stream().map(this::planRead).toList(); }
 
-  /** Keeps {@code deletes} if their part's {@code group} can reserve the memory. */
-  void retainDeletes(DeletedRows deletes, FileGroup group) {
-    List<DeletedRows> versions = listVersions(deletes.part());
-    if (group.tryReserveBytes(
-        Math.max(0, estimateBytes(List.of(deletes)) - estimateBytes(versions)))) {
-      versionsByPart.put(
-          deletes.part().id(),
-          versions.isEmpty() ? List.of(deletes) : List.of(deletes, versions.getFirst()));
-    }
-  }
+private PendingRead planRead(FilePart part) {
+DeleteLayers known = getEntry(part).layers().selectLayers(table.listDeleteIds(part));
+return new PendingRead(part, known, table.subtractDeletes(part, known.streamDeleteIds().boxed().collect(Collectors.toSet())));
+}
+
+/** Completes {@code reads}. Blocks if any of them has an unread delete file. */
+List<CompletedRead> readDeletes(List<PendingRead> reads, Reader reader) {
+List<FilePart> unread = reads.stream().map(PendingRead::unread).filter(FilePart::hasDeletes).toList();
+Iterator<RoaringBitmap> readRows = (unread.isEmpty() ? List.<RoaringBitmap>of() : reader.findDeletedRows(table, unread)).iterator();
+List<CompletedRead> completed = new ArrayList<>();
+for (PendingRead read : reads) {
+RoaringBitmap addedRows = read.unread().hasDeletes() ? readRows.next() : new RoaringBitmap();
+addedRows.runOptimize();
+RoaringBitmap rows = RoaringBitmap.or(read.known().uniteRows(), addedRows);
+rows.runOptimize();
+completed.add(new CompletedRead(read, addedRows, new DeletedRows(read.part(), rows)));
+}
+return completed;
+}
+
+/** Keeps what {@code read} has found in files, if its part's {@code group} can reserve the memory. */
+void retainDeletes(CompletedRead read, FileGroup group) {
+PendingRead request = read.request();
+if (!request.unread().hasDeletes()) { return; }
+Entry previous = getEntry(request.part());
+Entry next = new Entry(Stream.concat(Stream.of(read.result()), previous.versions().stream().limit(1)).toList(),
+ previous.layers().addLayer(new DeleteLayers.Layer(table.listDeleteIds(request.unread()), read.addedRows()), request.known()));
+if (group.tryReserveBytes(Math.max(0, next.estimateBytes() - previous.estimateBytes()))) { entriesByPart.put(request.part().id(), next); }
+}
 
   /** Reserves the deletes of the parts of {@code merged} in that group, or else forgets them. */
   void moveDeletes(FileGroup merged) {
     if (!merged.tryReserveBytes(
-        merged.getParts().stream().mapToLong(part -> estimateBytes(listVersions(part))).sum())) {
+        merged.getParts().stream().mapToLong(part -> getEntry(part).estimateBytes()).sum())) {
       merged.getParts().forEach(this::removeDeletes);
     }
   }
 
   void removeDeletes(FilePart part) {
-    versionsByPart.remove(part.id());
+    entriesByPart.remove(part.id());
   }
 
-  private List<DeletedRows> listVersions(FilePart part) {
-    return versionsByPart.getOrDefault(part.id(), List.of());
-  }
-
-  private static long estimateBytes(List<DeletedRows> versions) {
-    return versions.isEmpty()
-        ? 0
-        : 2L * versions.getFirst().part().estimateRetainedBytes()
-            + BITMAP_COPY_COUNT * versions.getFirst().rows().getLongSizeInBytes();
-  }
-}
+private Entry getEntry(FilePart part) { return entriesByPart.getOrDefault(part.id(), Entry.EMPTY); }}

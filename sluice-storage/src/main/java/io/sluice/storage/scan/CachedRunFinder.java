@@ -39,8 +39,8 @@ final class CachedRunFinder {
 
     void handleMiss(GroupMiss miss, RunPinner pinner);
 
-    /** Requests a call of {@link #addCover} with the result of the blocking {@code opener}. */
-    void openCover(Supplier<Cover> opener);
+    /** Requests a call of {@link #addCover} with the cover of {@code manifest}. */
+    void openCover(CachedTable table, Manifest manifest);
   }
 
   /** A tenant, a bucket, or all rows of a table without tenants. */
@@ -210,7 +210,7 @@ final class CachedRunFinder {
     }
     if (cover == null) {
       pendingCoverCount++;
-      missListener.openCover(() -> table.openCover(manifest));
+      missListener.openCover(table, manifest);
     } else {
       views.addAll(cover.views());
     }

@@ -1,4 +1,5 @@
 package io.sluice.storage.scan;
+import io.sluice.storage.source.Manifest;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.runtime.error.QueryException;
@@ -608,8 +609,8 @@ public final class TableScan {
      * No other task runs before the finder has all covers, so the last of these wakes the cursors.
      */
     @Override
-    public void openCover(Supplier<Cover> opener) {
-      queueTask(_ -> addCover(opener.get()));
+    public void openCover(CachedTable table, Manifest manifest) {
+      queueTask(new CoverTask(table, manifest, TableScan.this::addCover));
     }
   }
 

@@ -1,4 +1,6 @@
 package io.sluice.storage.source;
+import io.sluice.columnar.VectorHasher;
+import io.netty.buffer.Unpooled;
 
 import io.netty.buffer.ByteBuf;
 import io.sluice.columnar.Value;
@@ -61,7 +63,13 @@ public record FileOverlay(Map<Integer, Value> partitionValues, List<DeleteFile> 
         values, WirePrimitives.readList(input, () -> decodeDeleteFile(input, dataLocation)));
   }
 
-  private static void encodeDeleteFile(ByteBuf output, String dataLocation, DeleteFile file) {
+  static long hashDeleteFile(DeleteFile file) {
+ByteBuf output = Unpooled.buffer();
+encodeDeleteFile(output, "", file);
+return VectorHasher.computeFingerprint(output.array(), output.arrayOffset(), output.writerIndex());
+}
+
+private static void encodeDeleteFile(ByteBuf output, String dataLocation, DeleteFile file) {
     WirePrimitives.writeTextSuffix(output, dataLocation, file.object().location());
     WirePrimitives.writeText(output.writeLong(file.object().size()), file.object().version());
     switch (file) {

@@ -205,24 +205,16 @@ public final class TableDefinition {
     }
   }
 
-  /**
-   * Returns {@code part} with only the delete files that its version {@code known} lacks, or null
-   * if that has others.
-   */
-  public @Nullable FilePart subtractDeletes(FilePart part, FilePart known) {
-    RowGroupRange range = decodeRange(part);
-    Set<FileOverlay.DeleteFile> deletes = new LinkedHashSet<>(range.overlay().deletes());
-    List<FileOverlay.DeleteFile> knownDeletes = decodeRange(known).overlay().deletes();
-    if (!deletes.containsAll(knownDeletes)) {
-      return null;
-    }
-    knownDeletes.forEach(deletes::remove);
-    return new FilePart(
-        part.id(),
-        VectorHasher.hashWords(part.versionId(), known.versionId()),
-        part.rowCount(),
-        encodeRange(range.withDeletes(List.copyOf(deletes))));
-  }
+/** Returns a hash of each delete file of {@code part}. */
+public long[] listDeleteIds(FilePart part) {
+return decodeRange(part).overlay().deletes().stream().mapToLong(FileOverlay::hashDeleteFile).toArray();
+}
+
+/** Returns {@code part} without the delete files that have {@code deleteIds}. */
+public FilePart subtractDeletes(FilePart part, Set<Long> deleteIds) {
+RowGroupRange range = decodeRange(part);
+return describeRange(range.withDeletes(range.overlay().deletes().stream().filter(file -> !deleteIds.contains(FileOverlay.hashDeleteFile(file))).toList()), part.rowCount());
+}
 
   public long estimateRetainedBytes() {
     return (long) BYTES_PER_DESCRIPTOR_BYTE * descriptor.length;
