@@ -1,8 +1,4 @@
 package io.sluice.storage.cache;
-import org.roaringbitmap.RoaringBitmap;
-import java.util.function.Consumer;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.CompletableFuture;
 
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.Column;
@@ -22,9 +18,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
@@ -32,6 +31,7 @@ import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * A table's file groups on one worker, and the covers that they give its manifests. Thread-safe.
@@ -65,7 +65,8 @@ public final class CachedTable {
   private final Set<Long> obsoletePartIds = ConcurrentHashMap.newKeySet();
 
   /** The end of the running read of delete files. One runs at a time, which bounds their memory. */
-private final AtomicReference<@Nullable CompletableFuture<Void>> deleteReadEnd = new AtomicReference<>();
+  private final AtomicReference<@Nullable CompletableFuture<Void>> deleteReadEnd =
+      new AtomicReference<>();
 
   private final AtomicInteger scanCount = new AtomicInteger();
   private final MissHistory smallGroupMisses = new MissHistory();
@@ -132,53 +133,87 @@ private final AtomicReference<@Nullable CompletableFuture<Void>> deleteReadEnd =
 
   /** Returns a cover of {@code manifest}. Blocks while it reads delete files or copies groups. */
   public Cover openCover(Manifest manifest) {
-Cover known = findCover(manifest);
-return known != null ? known : openCovers(List.of(manifest), this::readDeletes).getFirst();
-}
+    Cover known = findCover(manifest);
+    return known != null ? known : openCovers(List.of(manifest), this::readDeletes).getFirst();
+  }
 
-/**
- * Like {@link #openCover}, but does not wait for another thread's read of delete files. In that case it
- * passes the end of the read to {@code deferralListener}, and returns null.
- */
-public @Nullable Cover tryOpenCover(Manifest manifest, Consumer<CompletableFuture<Void>> deferralListener) {
-if (findCover(manifest) instanceof Cover known) { return known; }
-List<Cover> opened = tryOpenCovers(List.of(manifest), this::readDeletes, deferralListener);
-return opened == null ? null : opened.getFirst();
-}
+  /**
+   * Like {@link #openCover}, but does not wait for another thread's read of delete files. In that
+   * case it passes the end of the read to {@code deferralListener}, and returns null.
+   */
+  public @Nullable Cover tryOpenCover(
+      Manifest manifest, Consumer<CompletableFuture<Void>> deferralListener) {
+    if (findCover(manifest) instanceof Cover known) {
+      return known;
+    }
+    List<Cover> opened = tryOpenCovers(List.of(manifest), this::readDeletes, deferralListener);
+    return opened == null ? null : opened.getFirst();
+  }
 
-/** Returns a cover of each of one snapshot's {@code manifests}. Blocks while {@code reader} runs. */
-List<Cover> openCovers(List<Manifest> manifests, PartDeletes.Reader reader) {
-List<Cover> opened = null;
-while (opened == null) { opened = tryOpenCovers(manifests, reader, CompletableFuture::join); }
-return opened;
-}
+  /**
+   * Returns a cover of each of one snapshot's {@code manifests}. Blocks while {@code reader} runs.
+   */
+  List<Cover> openCovers(List<Manifest> manifests, PartDeletes.Reader reader) {
+    List<Cover> opened = null;
+    while (opened == null) {
+      opened = tryOpenCovers(manifests, reader, CompletableFuture::join);
+    }
+    return opened;
+  }
 
-private List<RoaringBitmap> readDeletes(TableDefinition table, List<FilePart> parts) { return table.findDeletedRows(parts, resources.footers()); }
+  private List<RoaringBitmap> readDeletes(TableDefinition table, List<FilePart> parts) {
+    return table.findDeletedRows(parts, resources.footers());
+  }
 
-private @Nullable List<Cover> tryOpenCovers(List<Manifest> manifests, PartDeletes.Reader reader, Consumer<CompletableFuture<Void>> deferralListener) {
-List<FilePart> parts = manifests.stream().flatMap(manifest -> manifest.parts().stream()).toList();
-listTransferableGroups(parts).forEach(group -> GroupTransfer.transferGroup(group, this));
-Map<Long, DeletedRows> deletes = new HashMap<>();
-List<PartDeletes.PendingRead> reads = partDeletes.planReads(parts, deletes);
-if (reads.stream().noneMatch(read -> read.unread().hasDeletes())) { return createCovers(manifests, deletes, partDeletes.readDeletes(reads, reader)); }
-CompletableFuture<Void> end = new CompletableFuture<>();
-CompletableFuture<Void> otherEnd = deleteReadEnd.compareAndExchange(null, end);
-if (otherEnd != null) { deferralListener.accept(otherEnd); return null; }
-try {
-// Another read may have ended since the first plan.
-return createCovers(manifests, deletes, partDeletes.readDeletes(partDeletes.planReads(parts, deletes), reader));
-} finally { deleteReadEnd.set(null); end.complete(null); }
-}
+  private @Nullable List<Cover> tryOpenCovers(
+      List<Manifest> manifests,
+      PartDeletes.Reader reader,
+      Consumer<CompletableFuture<Void>> deferralListener) {
+    List<FilePart> parts =
+        manifests.stream().flatMap(manifest -> manifest.parts().stream()).toList();
+    listTransferableGroups(parts).forEach(group -> GroupTransfer.transferGroup(group, this));
+    Map<Long, DeletedRows> deletes = new HashMap<>();
+    List<PartDeletes.PendingRead> reads = partDeletes.planReads(parts, deletes);
+    if (reads.stream().noneMatch(read -> read.unread().hasDeletes())) {
+      return createCovers(manifests, deletes, partDeletes.readDeletes(reads, reader));
+    }
+    CompletableFuture<Void> end = new CompletableFuture<>();
+    CompletableFuture<Void> otherEnd = deleteReadEnd.compareAndExchange(null, end);
+    if (otherEnd != null) {
+      deferralListener.accept(otherEnd);
+      return null;
+    }
+    try {
+      // Another read may have ended since the first plan.
+      return createCovers(
+          manifests,
+          deletes,
+          partDeletes.readDeletes(partDeletes.planReads(parts, deletes), reader));
+    } finally {
+      deleteReadEnd.set(null);
+      end.complete(null);
+    }
+  }
 
-private List<Cover> createCovers(List<Manifest> manifests, Map<Long, DeletedRows> deletes, List<PartDeletes.CompletedRead> reads) {
-reads.forEach(read -> deletes.put(read.result().part().id(), read.result()));
-List<Cover> opened = manifests.stream().map(manifest -> Objects.requireNonNullElseGet(findKnownCover(manifest), () -> createCover(manifest, deletes))).toList();
-for (PartDeletes.CompletedRead read : reads) {
-FileGroup group = groupsByPart.get(read.result().part().id());
-if (group != null) { partDeletes.retainDeletes(read, group); }
-}
-return opened;
-}
+  private List<Cover> createCovers(
+      List<Manifest> manifests,
+      Map<Long, DeletedRows> deletes,
+      List<PartDeletes.CompletedRead> reads) {
+    reads.forEach(read -> deletes.put(read.result().part().id(), read.result()));
+    List<Cover> opened =
+        manifests.stream()
+            .map(manifest ->
+                Objects.requireNonNullElseGet(
+                    findKnownCover(manifest), () -> createCover(manifest, deletes)))
+            .toList();
+    for (PartDeletes.CompletedRead read : reads) {
+      FileGroup group = groupsByPart.get(read.result().part().id());
+      if (group != null) {
+        partDeletes.retainDeletes(read, group);
+      }
+    }
+    return opened;
+  }
 
   /** Returns the current cover of {@code manifest}, if a scan or a load has needed one. */
   @Nullable Cover findKnownCover(Manifest manifest) {

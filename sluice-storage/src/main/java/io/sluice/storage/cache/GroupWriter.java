@@ -1,5 +1,4 @@
 package io.sluice.storage.cache;
-import io.sluice.storage.store.ReadCancellation;
 
 import io.netty.buffer.Unpooled;
 import io.sluice.runtime.error.QueryException;
@@ -14,6 +13,7 @@ import io.sluice.storage.segment.SegmentKey;
 import io.sluice.storage.segment.SourceRows;
 import io.sluice.storage.source.TenantBuckets;
 import io.sluice.storage.store.MemoryBudget;
+import io.sluice.storage.store.ReadCancellation;
 import io.sluice.storage.store.ScratchBudget;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -113,8 +113,8 @@ final class GroupWriter implements AutoCloseable {
   }
 
   /**
-   * Loads what the claimed segments of {@code load} lack. A canceled load ends after the
- * column that it is decoding, so a query that always times out still fills the cache.
+   * Loads what the claimed segments of {@code load} lack. A canceled load ends after the column
+   * that it is decoding, so a query that always times out still fills the cache.
    *
    * @param builder supplies the same builder whenever rows have to be decoded
    */
@@ -136,7 +136,11 @@ final class GroupWriter implements AutoCloseable {
         addSegment(key, rows);
       }
     }
-    for (CachedColumn column : columns) { if (loadColumn(column, builder) && ReadCancellation.isLoadCanceled()) { return; } }
+    for (CachedColumn column : columns) {
+      if (loadColumn(column, builder) && ReadCancellation.isLoadCanceled()) {
+        return;
+      }
+    }
   }
 
   /** Adds the segment of {@code key} if it is in memory, and returns whether it is. */
@@ -196,7 +200,7 @@ final class GroupWriter implements AutoCloseable {
   }
 
   /** Returns whether rows had to be decoded. */
-private boolean loadColumn(CachedColumn column, Supplier<SegmentBuilder> builder) {
+  private boolean loadColumn(CachedColumn column, Supplier<SegmentBuilder> builder) {
     ColumnStore store = new ColumnStore(column, segments, budget);
     List<Segment> lacking = new ArrayList<>();
     for (int index = 0; index < segments.size(); index++) {
@@ -214,7 +218,7 @@ private boolean loadColumn(CachedColumn column, Supplier<SegmentBuilder> builder
               column.getIndex(),
               new ColumnStore(column, lacking, budget));
     }
-return !lacking.isEmpty();
+    return !lacking.isEmpty();
   }
 
   private void storeRecord(

@@ -1,5 +1,4 @@
 package io.sluice.storage.catalog;
-import io.sluice.storage.store.ThrottlingTimeout;
 
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
@@ -9,6 +8,7 @@ import io.sluice.storage.source.FileDefect;
 import io.sluice.storage.source.FileOverlay;
 import io.sluice.storage.source.FileSchema;
 import io.sluice.storage.store.StoredObject;
+import io.sluice.storage.store.ThrottlingTimeout;
 import java.time.Duration;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -17,16 +17,20 @@ import org.jspecify.annotations.Nullable;
 sealed interface TableFile {
   int CONCURRENT_FOOTER_READS = 96;
 
-  /** For this long, a read error keeps the table's previous state. Then it affects only its file. */
+  /**
+   * For this long, a read error keeps the table's previous state. Then it affects only its file.
+   */
   Duration READ_ERROR_TIMEOUT = Duration.ofSeconds(10);
 
   /** The next refresh repeats a throttled read, and meanwhile other files must not wait for it. */
-Duration THROTTLING_TIMEOUT = Duration.ofSeconds(3);
+  Duration THROTTLING_TIMEOUT = Duration.ofSeconds(3);
 
-StoredObject object();
+  StoredObject object();
 
   static Parsed readFooter(StoredObject object, TableContext context) {
-    ParquetFooter footer = ThrottlingTimeout.runWithTimeout(THROTTLING_TIMEOUT, () -> context.footers().getFooter(object));
+    ParquetFooter footer =
+        ThrottlingTimeout.runWithTimeout(
+            THROTTLING_TIMEOUT, () -> context.footers().getFooter(object));
     FileSchema schema = FileSchema.summarizeFooter(footer);
     context.reservation().addSchema(schema);
     return new Parsed(CatalogFile.summarizeFooter(object, footer), schema);

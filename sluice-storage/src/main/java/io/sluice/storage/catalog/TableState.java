@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
  * The result of one refresh of a table.
  *
  * @param snapshot null for a directory that has never had a data file
- * @param isPartial whether some defects may be temporary: recent read errors, or files whose removal the listing could not order
+ * @param isPartial whether some defects may be temporary: recent read errors, or files whose
+ *     removal the listing could not order
  */
 record TableState(
     @Nullable TableSnapshot snapshot,

@@ -1,10 +1,8 @@
 package io.sluice.storage.catalog;
-import io.sluice.runtime.error.SqlState;
-import java.util.stream.Collectors;
-import java.util.Comparator;
 
 import io.sluice.columnar.Column;
 import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
 import io.sluice.runtime.io.Clock;
 import io.sluice.storage.source.DefectFinder;
 import io.sluice.storage.source.FieldIdentity;
@@ -16,10 +14,12 @@ import io.sluice.storage.source.StatisticsContradiction;
 import io.sluice.storage.source.TableDefects;
 import io.sluice.storage.source.TableLayout;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,9 +34,9 @@ final class TableStateBuilder {
   private final FooterCache footers;
   private final Clock clock;
   private @Nullable DefectFinder defectFinder;
-  
-/** The scopes of the defects in the last state that was not partial; null before the first. */
-private @Nullable Set<FileDefect.Scope> publishedScopes;
+
+  /** The scopes of the defects in the last state that was not partial; null before the first. */
+  private @Nullable Set<FileDefect.Scope> publishedScopes;
 
   private final Set<Long> untrustedWriters = new ConcurrentSkipListSet<>();
   private int builtUntrustedWriterCount;
@@ -69,17 +69,16 @@ private @Nullable Set<FileDefect.Scope> publishedScopes;
             new FileBinder(
                 TableLayout.createLayout(columns, -1), location, identities, writerHashes));
     QueryException recentError = findRecentReadError(finder, files);
-if (recentError != null && recentError.getSqlState() == SqlState.UNDEFINED_FILE) {
-// The tracker lists the files again at once.
-throw recentError;
-}
-IdentityHashMap<TableFile, List<FileDefect>> nextDefectsByFile =
+    if (recentError != null && recentError.getSqlState() == SqlState.UNDEFINED_FILE) {
+      // The tracker lists the files again at once.
+      throw recentError;
+    }
+    IdentityHashMap<TableFile, List<FileDefect>> nextDefectsByFile =
         finder.equals(defectFinder) ? defectsByFile : new IdentityHashMap<>(files.size());
     List<CatalogFile> readableFiles = new ArrayList<>(files.size());
     List<FileDefect> defects = new ArrayList<>();
     for (TableFile file : files) {
-      if (file instanceof TableFile.Unreadable unreadable
-          && columns.isEmpty()) {
+      if (file instanceof TableFile.Unreadable unreadable && columns.isEmpty()) {
         throw unreadable.failure();
       }
       List<FileDefect> fileDefects =
@@ -91,7 +90,7 @@ IdentityHashMap<TableFile, List<FileDefect>> nextDefectsByFile =
       }
     }
     defectFinder = finder;
-    
+
     defectsByFile = nextDefectsByFile;
     if (nextDefectsByFile.size() > files.size()) {
       // Drops the entries of removed files.
@@ -111,9 +110,11 @@ IdentityHashMap<TableFile, List<FileDefect>> nextDefectsByFile =
             columns, identities, writerHashes, readableFiles, upcoming, reservation);
     builtUntrustedWriterCount = writerHashes.size();
     TableState state = new TableState(snapshot, tableDefects, 0);
-if (recentError != null) { return state.markPartial(); }
-publishedScopes = defects.stream().map(FileDefect::getScope).collect(Collectors.toSet());
-return state;
+    if (recentError != null) {
+      return state.markPartial();
+    }
+    publishedScopes = defects.stream().map(FileDefect::getScope).collect(Collectors.toSet());
+    return state;
   }
 
   /** Makes later states ignore the writer's statistics, if the table is this one. Thread-safe. */
@@ -138,21 +139,29 @@ return state;
         0);
   }
 
-/**
- * Returns the oldest read error that would fail further queries, if it is recent enough to be
- * temporary. Later errors do not prolong the time for which the previous state serves instead.
- */
-private @Nullable QueryException findRecentReadError(DefectFinder finder, List<TableFile> files) {
-Set<FileDefect.Scope> knownScopes = publishedScopes;
-if (knownScopes == null) { return null; }
-long nowNanos = clock.getNanos();
-return files.stream().filter(TableFile.Unreadable.class::isInstance).map(TableFile.Unreadable.class::cast)
- .filter(file -> file.failure().getSqlState() == SqlState.IO_ERROR || file.failure().getSqlState() == SqlState.UNDEFINED_FILE)
- .filter(file -> !knownScopes.contains(findDefects(finder, file).getFirst().getScope()))
- .max(Comparator.comparingLong(file -> nowNanos - file.firstFailureNanos()))
- .filter(file -> nowNanos - file.firstFailureNanos() < TableFile.READ_ERROR_TIMEOUT.toNanos())
- .map(TableFile.Unreadable::failure).orElse(null);
-}
+  /**
+   * Returns the oldest read error that would fail further queries, if it is recent enough to be
+   * temporary. Later errors do not prolong the time for which the previous state serves instead.
+   */
+  private @Nullable QueryException findRecentReadError(DefectFinder finder, List<TableFile> files) {
+    Set<FileDefect.Scope> knownScopes = publishedScopes;
+    if (knownScopes == null) {
+      return null;
+    }
+    long nowNanos = clock.getNanos();
+    return files.stream()
+        .filter(TableFile.Unreadable.class::isInstance)
+        .map(TableFile.Unreadable.class::cast)
+        .filter(file ->
+            file.failure().getSqlState() == SqlState.IO_ERROR
+                || file.failure().getSqlState() == SqlState.UNDEFINED_FILE)
+        .filter(file -> !knownScopes.contains(findDefects(finder, file).getFirst().getScope()))
+        .max(Comparator.comparingLong(file -> nowNanos - file.firstFailureNanos()))
+        .filter(
+            file -> nowNanos - file.firstFailureNanos() < TableFile.READ_ERROR_TIMEOUT.toNanos())
+        .map(TableFile.Unreadable::failure)
+        .orElse(null);
+  }
 
   private List<FileDefect> findDefects(DefectFinder finder, TableFile file) {
     return switch (file) {

@@ -15,82 +15,112 @@ import java.util.function.LongSupplier;
  * nothing, so a slow one delays no other. Thread-safe.
  */
 final class RequestPacer {
-private static final Duration MEASUREMENT_WINDOW = Duration.ofSeconds(2);
+  private static final Duration MEASUREMENT_WINDOW = Duration.ofSeconds(2);
 
-/** A server whose quota is used up also refuses the first requests at a lower rate. */
-private static final Duration DECREASE_INTERVAL = Duration.ofSeconds(1);
+  /** A server whose quota is used up also refuses the first requests at a lower rate. */
+  private static final Duration DECREASE_INTERVAL = Duration.ofSeconds(1);
 
-private static final double MIN_REQUESTS_PER_SECOND = 2;
-private static final double DECREASE_FACTOR = 0.8;
+  private static final double MIN_REQUESTS_PER_SECOND = 2;
+  private static final double DECREASE_FACTOR = 0.8;
 
-/** Each success adds this to the rate, which thus grows by 5% a second while requests wait. */
-private static final double PROBING_INCREMENT = 0.05;
+  /** Each success adds this to the rate, which thus grows by 5% a second while requests wait. */
+  private static final double PROBING_INCREMENT = 0.05;
 
-/** A server that has refused every request has shown no limit, so the rate recovers quickly. */
-private static final double RECOVERY_INCREMENT = 2;
+  /** A server that has refused every request has shown no limit, so the rate recovers quickly. */
+  private static final double RECOVERY_INCREMENT = 2;
 
-private final LongSupplier clock;
-private final LongConsumer sleeper;
+  private final LongSupplier clock;
+  private final LongConsumer sleeper;
 
-/** At most one first attempt at a time queues for {@link #startLock}. */
-private final ReentrantLock firstAttemptLock = new ReentrantLock(true);
-private final ReentrantLock startLock = new ReentrantLock(true);
+  /** At most one first attempt at a time queues for {@link #startLock}. */
+  private final ReentrantLock firstAttemptLock = new ReentrantLock(true);
 
-@GuardedBy("this") private final Deque<Long> successNanos = new ArrayDeque<>();
+  private final ReentrantLock startLock = new ReentrantLock(true);
 
-@GuardedBy("this") private double requestsPerSecond = Double.POSITIVE_INFINITY;
+  @GuardedBy("this")
+  private final Deque<Long> successNanos = new ArrayDeque<>();
 
-@GuardedBy("this") private double rateIncrement;
+  @GuardedBy("this")
+  private double requestsPerSecond = Double.POSITIVE_INFINITY;
 
-@GuardedBy("this") private long lastStartNanos;
+  @GuardedBy("this")
+  private double rateIncrement;
 
-@GuardedBy("this") private long nextDecreaseNanos;
+  @GuardedBy("this")
+  private long lastStartNanos;
 
-/** Creates a pacer whose {@code clock} and {@code sleeper} use nanoseconds. */
-RequestPacer(LongSupplier clock, LongConsumer sleeper) {
-this.clock = clock; this.sleeper = sleeper;
-this.lastStartNanos = clock.getAsLong(); this.nextDecreaseNanos = lastStartNanos;
+  @GuardedBy("this")
+  private long nextDecreaseNanos;
+
+  /** Creates a pacer whose {@code clock} and {@code sleeper} use nanoseconds. */
+  RequestPacer(LongSupplier clock, LongConsumer sleeper) {
+    this.clock = clock;
+    this.sleeper = sleeper;
+    this.lastStartNanos = clock.getAsLong();
+    this.nextDecreaseNanos = lastStartNanos;
+  }
+
+  /** Blocks until the first attempt of a request may start, and returns that time. */
+  long awaitFirstAttempt() {
+    firstAttemptLock.lock();
+    try {
+      awaitRetry();
+      return clock.getAsLong();
+    } finally {
+      firstAttemptLock.unlock();
+    }
+  }
+
+  /** Blocks until a further attempt may start. */
+  void awaitRetry() {
+    startLock.lock();
+    try {
+      for (long delayNanos = tryStart(); delayNanos > 0; delayNanos = tryStart()) {
+        sleeper.accept(delayNanos);
+      }
+    } finally {
+      startLock.unlock();
+    }
+  }
+
+  synchronized void recordSuccess() {
+    removeOldSuccesses();
+    successNanos.add(clock.getAsLong());
+    requestsPerSecond += rateIncrement;
+  }
+
+  /**
+   * Lowers the rate, unless the last decrease had no effect yet at the attempt's {@code
+   * startNanos}.
+   */
+  synchronized void recordThrottling(long startNanos) {
+    if (startNanos - nextDecreaseNanos >= 0) {
+      removeOldSuccesses();
+      double acceptedRate = (double) successNanos.size() / MEASUREMENT_WINDOW.toSeconds();
+      requestsPerSecond =
+          Math.max(
+              MIN_REQUESTS_PER_SECOND, DECREASE_FACTOR * Math.min(requestsPerSecond, acceptedRate));
+      rateIncrement = successNanos.isEmpty() ? RECOVERY_INCREMENT : PROBING_INCREMENT;
+      nextDecreaseNanos = clock.getAsLong() + DECREASE_INTERVAL.toNanos();
+    }
+  }
+
+  /** Returns the remaining delay in nanoseconds, and records a start if it is not positive. */
+  private synchronized long tryStart() {
+    long nowNanos = clock.getAsLong();
+    long delayNanos =
+        (long) (TimeUnit.SECONDS.toNanos(1) / requestsPerSecond) - (nowNanos - lastStartNanos);
+    if (delayNanos <= 0) {
+      lastStartNanos = nowNanos;
+    }
+    return delayNanos;
+  }
+
+  @GuardedBy("this")
+  private void removeOldSuccesses() {
+    while (!successNanos.isEmpty()
+        && clock.getAsLong() - successNanos.getFirst() > MEASUREMENT_WINDOW.toNanos()) {
+      successNanos.removeFirst();
+    }
+  }
 }
-
-/** Blocks until the first attempt of a request may start, and returns that time. */
-long awaitFirstAttempt() {
-firstAttemptLock.lock();
-try { awaitRetry(); return clock.getAsLong(); } finally { firstAttemptLock.unlock(); }
-}
-
-/** Blocks until a further attempt may start. */
-void awaitRetry() {
-startLock.lock();
-try {
-for (long delayNanos = tryStart(); delayNanos > 0; delayNanos = tryStart()) { sleeper.accept(delayNanos); }
-} finally { startLock.unlock(); }
-}
-
-synchronized void recordSuccess() {
-removeOldSuccesses();
-successNanos.add(clock.getAsLong());
-requestsPerSecond += rateIncrement;
-}
-
-/** Lowers the rate, unless the last decrease had no effect yet at the attempt's {@code startNanos}. */
-synchronized void recordThrottling(long startNanos) {
-if (startNanos - nextDecreaseNanos >= 0) {
-removeOldSuccesses();
-double acceptedRate = (double) successNanos.size() / MEASUREMENT_WINDOW.toSeconds();
-requestsPerSecond = Math.max(MIN_REQUESTS_PER_SECOND, DECREASE_FACTOR * Math.min(requestsPerSecond, acceptedRate));
-rateIncrement = successNanos.isEmpty() ? RECOVERY_INCREMENT : PROBING_INCREMENT;
-nextDecreaseNanos = clock.getAsLong() + DECREASE_INTERVAL.toNanos();
-}}
-
-/** Returns the remaining delay in nanoseconds, and records a start if it is not positive. */
-private synchronized long tryStart() {
-long nowNanos = clock.getAsLong();
-long delayNanos = (long) (TimeUnit.SECONDS.toNanos(1) / requestsPerSecond) - (nowNanos - lastStartNanos);
-if (delayNanos <= 0) { lastStartNanos = nowNanos; }
-return delayNanos;
-}
-
-@GuardedBy("this")
-private void removeOldSuccesses() {
-while (!successNanos.isEmpty() && clock.getAsLong() - successNanos.getFirst() > MEASUREMENT_WINDOW.toNanos()) { successNanos.removeFirst(); }
-}}

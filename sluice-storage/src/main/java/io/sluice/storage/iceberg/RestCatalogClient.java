@@ -1,22 +1,20 @@
 package io.sluice.storage.iceberg;
-import org.apache.iceberg.exceptions.ServiceFailureException;
-import org.apache.iceberg.exceptions.ServiceUnavailableException;
-import java.util.concurrent.locks.LockSupport;
-import java.util.regex.Pattern;
-import java.util.List;
-import java.time.Duration;
 
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.storage.store.ObjectStore;
 import io.sluice.storage.store.TransientMemory;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.apache.iceberg.CatalogProperties;
 import org.apache.iceberg.HasTableOperations;
@@ -29,6 +27,8 @@ import org.apache.iceberg.exceptions.ForbiddenException;
 import org.apache.iceberg.exceptions.NoSuchTableException;
 import org.apache.iceberg.exceptions.NotAuthorizedException;
 import org.apache.iceberg.exceptions.RESTException;
+import org.apache.iceberg.exceptions.ServiceFailureException;
+import org.apache.iceberg.exceptions.ServiceUnavailableException;
 import org.apache.iceberg.rest.HTTPClient;
 import org.apache.iceberg.rest.RESTSessionCatalog;
 import org.apache.iceberg.rest.RESTUtil;
@@ -47,13 +47,16 @@ public final class RestCatalogClient implements AutoCloseable {
   private static final String EXPIRED_TOKEN_MESSAGE = "Unable to process (code: 419,";
 
   /** Nor has it one for these. */
-private static final String THROTTLED_MESSAGE = "Unable to process (code: 429,";
-private static final Pattern GATEWAY_ERROR_MESSAGE = Pattern.compile("Unable to process \\(code: (408|502|504),");
+  private static final String THROTTLED_MESSAGE = "Unable to process (code: 429,";
 
-private static final List<Duration> RETRY_DELAYS = List.of(Duration.ofSeconds(1), Duration.ofSeconds(5), Duration.ofSeconds(15));
+  private static final Pattern GATEWAY_ERROR_MESSAGE =
+      Pattern.compile("Unable to process \\(code: (408|502|504),");
 
-private final RequestPacer pacer = new RequestPacer(System::nanoTime, LockSupport::parkNanos);
-private final String uri;
+  private static final List<Duration> RETRY_DELAYS =
+      List.of(Duration.ofSeconds(1), Duration.ofSeconds(5), Duration.ofSeconds(15));
+
+  private final RequestPacer pacer = new RequestPacer(System::nanoTime, LockSupport::parkNanos);
+  private final String uri;
   private final Namespace namespace;
   private final ObjectStore store;
   private final Map<String, String> properties = new HashMap<>();
@@ -65,8 +68,8 @@ private final String uri;
     properties.put("rest.client.connection-timeout-ms", TIMEOUT_MILLIS);
     properties.put("rest.client.socket-timeout-ms", TIMEOUT_MILLIS);
     // The least that iceberg-core accepts. Its retries bypass the pacer.
-properties.put("rest.client.max-retries", "1");
-// The history of a table would only be skipped.
+    properties.put("rest.client.max-retries", "1");
+    // The history of a table would only be skipped.
     properties.put("snapshot-loading-mode", "refs");
     // Every OAuth server renews a token for client credentials, but few support token exchange.
     properties.put(
@@ -150,28 +153,42 @@ properties.put("rest.client.max-retries", "1");
     return ((HasTableOperations) table).operations().current();
   }
 
-  private <T> T callCatalog(Function<RESTSessionCatalog, T> call) { return sendRequest(() -> callSession(call)); }
+  private <T> T callCatalog(Function<RESTSessionCatalog, T> call) {
+    return sendRequest(() -> callSession(call));
+  }
 
-/** Only a first attempt lowers the rate, so that one table that is always refused cannot stop the others. */
-private <T> T sendRequest(Supplier<T> request) {
-long startNanos = pacer.awaitFirstAttempt();
-for (int retryCount = 0; ; retryCount++) {
-try {
-T result = request.get();
-pacer.recordSuccess();
-return result;
-} catch (RESTException failure) {
-String message = String.valueOf(failure.getMessage());
-boolean isThrottled = failure instanceof ServiceUnavailableException || message.startsWith(THROTTLED_MESSAGE);
-if (isThrottled && retryCount == 0) { pacer.recordThrottling(startNanos); }
-boolean isTransient = isThrottled || failure instanceof ServiceFailureException || GATEWAY_ERROR_MESSAGE.matcher(message).lookingAt();
-if (!isTransient || retryCount == RETRY_DELAYS.size()) { throw failure; }
-}
-LockSupport.parkNanos(RETRY_DELAYS.get(retryCount).toNanos());
-pacer.awaitRetry();
-}}
+  /**
+   * Only a first attempt lowers the rate, so that one table that is always refused cannot stop the
+   * others.
+   */
+  private <T> T sendRequest(Supplier<T> request) {
+    long startNanos = pacer.awaitFirstAttempt();
+    for (int retryCount = 0; ; retryCount++) {
+      try {
+        T result = request.get();
+        pacer.recordSuccess();
+        return result;
+      } catch (RESTException failure) {
+        String message = String.valueOf(failure.getMessage());
+        boolean isThrottled =
+            failure instanceof ServiceUnavailableException || message.startsWith(THROTTLED_MESSAGE);
+        if (isThrottled && retryCount == 0) {
+          pacer.recordThrottling(startNanos);
+        }
+        boolean isTransient =
+            isThrottled
+                || failure instanceof ServiceFailureException
+                || GATEWAY_ERROR_MESSAGE.matcher(message).lookingAt();
+        if (!isTransient || retryCount == RETRY_DELAYS.size()) {
+          throw failure;
+        }
+      }
+      LockSupport.parkNanos(RETRY_DELAYS.get(retryCount).toNanos());
+      pacer.awaitRetry();
+    }
+  }
 
-/**
+  /**
    * iceberg-core never renews a token again once a renewal has failed, so it gets a new session.
    */
   private <T> T callSession(Function<RESTSessionCatalog, T> call) {
@@ -183,8 +200,9 @@ pacer.awaitRetry();
           || String.valueOf(failure.getMessage()).startsWith(EXPIRED_TOKEN_MESSAGE))) {
         throw failure;
       }
-      return call.apply(replaceCatalog(current)); } }
-
+      return call.apply(replaceCatalog(current));
+    }
+  }
 
   private synchronized RESTSessionCatalog replaceCatalog(RESTSessionCatalog rejected) {
     if (catalog == rejected) {

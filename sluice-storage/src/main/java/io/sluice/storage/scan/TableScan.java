@@ -1,5 +1,4 @@
 package io.sluice.storage.scan;
-import io.sluice.storage.source.Manifest;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.runtime.error.QueryException;
@@ -12,6 +11,7 @@ import io.sluice.storage.cache.Cover;
 import io.sluice.storage.cache.SegmentCache;
 import io.sluice.storage.catalog.Split;
 import io.sluice.storage.segment.EncodedColumn;
+import io.sluice.storage.source.Manifest;
 import io.sluice.storage.source.RowGroupIndex;
 import io.sluice.storage.store.ReadCancellation;
 import io.sluice.storage.store.ReadProgress;
@@ -24,7 +24,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -553,7 +552,8 @@ public final class TableScan {
         if (task instanceof StreamTask) {
           cancellation.runReads(() -> task.run(new TaskOutput()));
         } else {
-          cancellation.runLoads(ReadCancellation.LOAD_GRACE_PERIOD, () -> task.run(new TaskOutput()));
+          cancellation.runLoads(
+              ReadCancellation.LOAD_GRACE_PERIOD, () -> task.run(new TaskOutput()));
         }
         return task;
       });

@@ -20,9 +20,9 @@ public final class FileDefect {
   public record ValueRange(Value min, Value max) {}
 
   /** Defects with equal scopes fail the same scans. */
-public record Scope(@Nullable String columnName, List<?> statistics) {}
+  public record Scope(@Nullable String columnName, List<?> statistics) {}
 
-FileDefect(
+  FileDefect(
       String location,
       @Nullable String columnName,
       SqlState sqlState,
@@ -35,9 +35,11 @@ FileDefect(
     this.statistics = statistics;
   }
 
-  public Scope getScope() { return new Scope(columnName, statistics); }
+  public Scope getScope() {
+    return new Scope(columnName, statistics);
+  }
 
-SqlState getSqlState() {
+  SqlState getSqlState() {
     return sqlState;
   }
 

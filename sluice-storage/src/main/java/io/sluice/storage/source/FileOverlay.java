@@ -1,9 +1,9 @@
 package io.sluice.storage.source;
-import io.sluice.columnar.VectorHasher;
-import io.netty.buffer.Unpooled;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.sluice.columnar.Value;
+import io.sluice.columnar.VectorHasher;
 import io.sluice.columnar.wire.WirePrimitives;
 import io.sluice.storage.store.StoredObject;
 import java.util.HashMap;
@@ -64,12 +64,13 @@ public record FileOverlay(Map<Integer, Value> partitionValues, List<DeleteFile> 
   }
 
   static long hashDeleteFile(DeleteFile file) {
-ByteBuf output = Unpooled.buffer();
-encodeDeleteFile(output, "", file);
-return VectorHasher.computeFingerprint(output.array(), output.arrayOffset(), output.writerIndex());
-}
+    ByteBuf output = Unpooled.buffer();
+    encodeDeleteFile(output, "", file);
+    return VectorHasher.computeFingerprint(
+        output.array(), output.arrayOffset(), output.writerIndex());
+  }
 
-private static void encodeDeleteFile(ByteBuf output, String dataLocation, DeleteFile file) {
+  private static void encodeDeleteFile(ByteBuf output, String dataLocation, DeleteFile file) {
     WirePrimitives.writeTextSuffix(output, dataLocation, file.object().location());
     WirePrimitives.writeText(output.writeLong(file.object().size()), file.object().version());
     switch (file) {

@@ -11,7 +11,6 @@ import io.sluice.columnar.Column;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.VectorHasher;
 import java.nio.ByteBuffer;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -205,16 +204,23 @@ public final class TableDefinition {
     }
   }
 
-/** Returns a hash of each delete file of {@code part}. */
-public long[] listDeleteIds(FilePart part) {
-return decodeRange(part).overlay().deletes().stream().mapToLong(FileOverlay::hashDeleteFile).toArray();
-}
+  /** Returns a hash of each delete file of {@code part}. */
+  public long[] listDeleteIds(FilePart part) {
+    return decodeRange(part).overlay().deletes().stream()
+        .mapToLong(FileOverlay::hashDeleteFile)
+        .toArray();
+  }
 
-/** Returns {@code part} without the delete files that have {@code deleteIds}. */
-public FilePart subtractDeletes(FilePart part, Set<Long> deleteIds) {
-RowGroupRange range = decodeRange(part);
-return describeRange(range.withDeletes(range.overlay().deletes().stream().filter(file -> !deleteIds.contains(FileOverlay.hashDeleteFile(file))).toList()), part.rowCount());
-}
+  /** Returns {@code part} without the delete files that have {@code deleteIds}. */
+  public FilePart subtractDeletes(FilePart part, Set<Long> deleteIds) {
+    RowGroupRange range = decodeRange(part);
+    return describeRange(
+        range.withDeletes(
+            range.overlay().deletes().stream()
+                .filter(file -> !deleteIds.contains(FileOverlay.hashDeleteFile(file)))
+                .toList()),
+        part.rowCount());
+  }
 
   public long estimateRetainedBytes() {
     return (long) BYTES_PER_DESCRIPTOR_BYTE * descriptor.length;

@@ -1,20 +1,20 @@
 package io.sluice.storage.store;
-import java.util.function.BooleanSupplier;
-import java.time.Duration;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.function.BooleanSupplier;
 
 /** Ends the remote requests and the cache loads whose result nobody needs any more. Thread-safe. */
 public final class ReadCancellation {
   /** Lets an ordinary load finish after a satisfied LIMIT, or after a hedged attempt has lost. */
-public static final Duration LOAD_GRACE_PERIOD = Duration.ofSeconds(1);
+  public static final Duration LOAD_GRACE_PERIOD = Duration.ofSeconds(1);
 
-private static final ScopedValue<ReadCancellation> CURRENT = ScopedValue.newInstance();
-private static final ScopedValue<BooleanSupplier> IS_LOAD_CANCELED = ScopedValue.newInstance();
+  private static final ScopedValue<ReadCancellation> CURRENT = ScopedValue.newInstance();
+  private static final ScopedValue<BooleanSupplier> IS_LOAD_CANCELED = ScopedValue.newInstance();
 
   @GuardedBy("this")
   private final Map<Thread, Runnable> abortActions = new HashMap<>(0);
@@ -22,8 +22,8 @@ private static final ScopedValue<BooleanSupplier> IS_LOAD_CANCELED = ScopedValue
   @GuardedBy("this")
   private boolean isCanceled;
 
-@GuardedBy("this")
-private long cancelNanos;
+  @GuardedBy("this")
+  private long cancelNanos;
 
   /** Runs {@code reader}, whose remote requests fail after {@link #cancelReads}. */
   public void runReads(Runnable reader) {
@@ -31,22 +31,24 @@ private long cancelNanos;
   }
 
   /**
- * Runs {@code loader}, for which {@link #isLoadCanceled} holds from {@code gracePeriod} after
- * {@link #cancelReads}. Its requests are not aborted, because the cache keeps their results.
- */
-public void runLoads(Duration gracePeriod, Runnable loader) {
-ScopedValue.where(IS_LOAD_CANCELED, () -> isCanceledFor(gracePeriod)).run(loader);
-}
+   * Runs {@code loader}, for which {@link #isLoadCanceled} holds from {@code gracePeriod} after
+   * {@link #cancelReads}. Its requests are not aborted, because the cache keeps their results.
+   */
+  public void runLoads(Duration gracePeriod, Runnable loader) {
+    ScopedValue.where(IS_LOAD_CANCELED, () -> isCanceledFor(gracePeriod)).run(loader);
+  }
 
-/** Returns whether the scan for which the calling thread loads has ended. */
-public static boolean isLoadCanceled() { return IS_LOAD_CANCELED.isBound() && IS_LOAD_CANCELED.get().getAsBoolean(); }
+  /** Returns whether the scan for which the calling thread loads has ended. */
+  public static boolean isLoadCanceled() {
+    return IS_LOAD_CANCELED.isBound() && IS_LOAD_CANCELED.get().getAsBoolean();
+  }
 
-/** Aborts the running requests, and refuses later ones. Does not block. */
+  /** Aborts the running requests, and refuses later ones. Does not block. */
   public void cancelReads() {
     List<Runnable> actions;
     synchronized (this) {
       cancelNanos = isCanceled ? cancelNanos : System.nanoTime();
-isCanceled = true;
+      isCanceled = true;
       actions = List.copyOf(abortActions.values());
     }
     // Closing a TLS connection may wait for its peer.
@@ -73,9 +75,11 @@ isCanceled = true;
     }
   }
 
-  private synchronized boolean isCanceledFor(Duration duration) { return isCanceled && System.nanoTime() - cancelNanos >= duration.toNanos(); }
+  private synchronized boolean isCanceledFor(Duration duration) {
+    return isCanceled && System.nanoTime() - cancelNanos >= duration.toNanos();
+  }
 
-private synchronized boolean putAction(Runnable abortAction) {
+  private synchronized boolean putAction(Runnable abortAction) {
     abortActions.put(Thread.currentThread(), abortAction);
     return !isCanceled;
   }

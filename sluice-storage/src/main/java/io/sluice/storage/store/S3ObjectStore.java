@@ -100,11 +100,12 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
                 overrides
                     .apiCallTimeout(CALL_TIMEOUT)
                     .retryStrategy(
-                        new ThrottlingRetryStrategy(AwsRetryStrategy.standardRetryStrategy().toBuilder()
-                            .maxAttempts(MAX_ATTEMPT_COUNT)
-                            // The concurrent reads of one scan would use up its tokens.
-                            .circuitBreakerEnabled(false)
-                            .build())));
+                        new ThrottlingRetryStrategy(
+                            AwsRetryStrategy.standardRetryStrategy().toBuilder()
+                                .maxAttempts(MAX_ATTEMPT_COUNT)
+                                // The concurrent reads of one scan would use up its tokens.
+                                .circuitBreakerEnabled(false)
+                                .build())));
     if (config.endpoint() != null) {
       builder.endpointOverride(config.endpoint()).forcePathStyle(true);
     }

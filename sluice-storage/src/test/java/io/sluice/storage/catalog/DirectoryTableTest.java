@@ -1,5 +1,4 @@
 package io.sluice.storage.catalog;
-import java.util.ArrayList;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -16,6 +15,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -265,23 +265,26 @@ class DirectoryTableTest extends CatalogFixture {
   }
 
   @ParameterizedTest
-@ValueSource(booleans = {false, true})
-void publishesFilesWhileUnreadableOnesKeepArriving(boolean hasNewPartitions) throws Exception {
-Path original = files.writeFile("t/city=Berlin/a.parquet", "SELECT 0 AS id");
-RefreshingCatalog catalog = openCatalog();
-List<Integer> rowCounts = new ArrayList<>();
-for (int index = 0; index < 6; index++) {
-Path parent = Files.createDirectories(directory.resolve("t/city=Other" + (hasNewPartitions ? index : 0)));
-Files.copy(original, Path.of(URI.create(parent.toUri() + "" + index + "%FC.parquet")));
-Files.copy(original, original.resolveSibling(index + ".parquet"));
-rowCounts.add(refreshAndScan(catalog, "id", "city=Berlin").size());
-worker.advanceTime(TableFile.READ_ERROR_TIMEOUT.dividedBy(2));
-}
-assertThat(rowCounts).isEqualTo(hasNewPartitions ? List.of(1, 1, 4, 4, 4, 7) : List.of(1, 1, 4, 5, 6, 7));
-assertFailure(() -> refreshAndScan(catalog, "id"), SqlState.IO_ERROR, "UTF-8");
-}
+  @ValueSource(booleans = {false, true})
+  void publishesFilesWhileUnreadableOnesKeepArriving(boolean hasNewPartitions) throws Exception {
+    Path original = files.writeFile("t/city=Berlin/a.parquet", "SELECT 0 AS id");
+    RefreshingCatalog catalog = openCatalog();
+    List<Integer> rowCounts = new ArrayList<>();
+    for (int index = 0; index < 6; index++) {
+      Path parent =
+          Files.createDirectories(
+              directory.resolve("t/city=Other" + (hasNewPartitions ? index : 0)));
+      Files.copy(original, Path.of(URI.create(parent.toUri() + "" + index + "%FC.parquet")));
+      Files.copy(original, original.resolveSibling(index + ".parquet"));
+      rowCounts.add(refreshAndScan(catalog, "id", "city=Berlin").size());
+      worker.advanceTime(TableFile.READ_ERROR_TIMEOUT.dividedBy(2));
+    }
+    assertThat(rowCounts)
+        .isEqualTo(hasNewPartitions ? List.of(1, 1, 4, 4, 4, 7) : List.of(1, 1, 4, 5, 6, 7));
+    assertFailure(() -> refreshAndScan(catalog, "id"), SqlState.IO_ERROR, "UTF-8");
+  }
 
-@Test
+  @Test
   void warnsOfCompleteFileThatKeepsTemporaryName() throws Exception {
     files.writeFile("t/a.parquet", "SELECT 1 AS id");
     writeText("t/notes.bak", "not a Parquet file");

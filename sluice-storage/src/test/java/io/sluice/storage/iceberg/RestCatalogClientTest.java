@@ -1,6 +1,4 @@
 package io.sluice.storage.iceberg;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -20,6 +18,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RestCatalogClientTest {
   private final AtomicInteger tokenCount = new AtomicInteger();
@@ -27,7 +27,7 @@ class RestCatalogClientTest {
   private volatile int firstValidToken = 1;
   private volatile int rejectionStatus = 401;
   private final AtomicInteger remainingRejectionCount = new AtomicInteger();
-private HttpServer server;
+  private HttpServer server;
 
   @AfterEach
   void stopServer() {
@@ -70,15 +70,16 @@ private HttpServer server;
   }
 
   @ParameterizedTest
-@ValueSource(ints = {429, 502})
-void retriesStatusThatHasNoExceptionClass(int status) throws Exception {
-try (RestCatalogClient client = connectToServer(3600)) {
-rejectionStatus = status;
-remainingRejectionCount.set(2);
-assertThat(client.listTableNames()).hasSize(1);
-}}
+  @ValueSource(ints = {429, 502})
+  void retriesStatusThatHasNoExceptionClass(int status) throws Exception {
+    try (RestCatalogClient client = connectToServer(3600)) {
+      rejectionStatus = status;
+      remainingRejectionCount.set(2);
+      assertThat(client.listTableNames()).hasSize(1);
+    }
+  }
 
-private RestCatalogClient connectToServer(int tokenSeconds) throws IOException {
+  private RestCatalogClient connectToServer(int tokenSeconds) throws IOException {
     server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext(
         "/",
@@ -88,7 +89,8 @@ private RestCatalogClient connectToServer(int tokenSeconds) throws IOException {
           String token = exchange.getRequestHeaders().getFirst("Authorization");
           boolean isRejected =
               exchange.getRequestMethod().equals("GET")
-                  && (Integer.parseInt(token.substring("Bearer token".length())) < firstValidToken || remainingRejectionCount.getAndDecrement() > 0);
+                  && (Integer.parseInt(token.substring("Bearer token".length())) < firstValidToken
+                      || remainingRejectionCount.getAndDecrement() > 0);
           String response =
               switch (exchange.getRequestURI().getPath()) {
                 case "/v1/oauth/tokens" ->

@@ -1,5 +1,4 @@
 package io.sluice.storage.store;
-import java.time.Duration;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,6 +13,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -127,33 +127,44 @@ class S3FaultTest {
   }
 
   @ParameterizedTest
-@CsvSource({"503,SlowDown", "503,ServiceUnavailable", "429,TooManyRequests"})
-void countsNoThrottledReplyAsAttempt(int status, String code) {
-AtomicInteger requestCount = new AtomicInteger();
-handler = exchange -> {
- int requestNumber = requestCount.incrementAndGet();
- if (requestNumber > 6) { sendReply(exchange, 206, "x"); }
- else if (requestNumber % 2 == 0) { sendReply(exchange, 500, "<Error><Code>InternalError</Code></Error>"); }
- else { sendReply(exchange, status, "<Error><Code>" + code + "</Code></Error>"); }
-};
-assertThat(readByte("a", "1")).isEqualTo('x');
-}
+  @CsvSource({"503,SlowDown", "503,ServiceUnavailable", "429,TooManyRequests"})
+  void countsNoThrottledReplyAsAttempt(int status, String code) {
+    AtomicInteger requestCount = new AtomicInteger();
+    handler =
+        exchange -> {
+          int requestNumber = requestCount.incrementAndGet();
+          if (requestNumber > 6) {
+            sendReply(exchange, 206, "x");
+          } else if (requestNumber % 2 == 0) {
+            sendReply(exchange, 500, "<Error><Code>InternalError</Code></Error>");
+          } else {
+            sendReply(exchange, status, "<Error><Code>" + code + "</Code></Error>");
+          }
+        };
+    assertThat(readByte("a", "1")).isEqualTo('x');
+  }
 
-@Test
-void reportsThrottledReplyAfterTimeout() {
-handler = exchange -> sendReply(exchange, 503, "<Error><Code>SlowDown</Code></Error>");
-assertThatThrownBy(() -> ThrottlingTimeout.runWithTimeout(Duration.ofMillis(300), () -> readByte("a", "1"))).hasMessageContaining("503");
-}
+  @Test
+  void reportsThrottledReplyAfterTimeout() {
+    handler = exchange -> sendReply(exchange, 503, "<Error><Code>SlowDown</Code></Error>");
+    assertThatThrownBy(() ->
+            ThrottlingTimeout.runWithTimeout(Duration.ofMillis(300), () -> readByte("a", "1")))
+        .hasMessageContaining("503");
+  }
 
-@Test
-void limitsAttemptsAfterOtherErrors() {
-AtomicInteger requestCount = new AtomicInteger();
-handler = exchange -> { requestCount.incrementAndGet(); sendReply(exchange, 500, "<Error><Code>InternalError</Code></Error>"); };
-assertState(() -> readByte("a", "1"), SqlState.IO_ERROR);
-assertThat(requestCount).hasValue(4);
-}
+  @Test
+  void limitsAttemptsAfterOtherErrors() {
+    AtomicInteger requestCount = new AtomicInteger();
+    handler =
+        exchange -> {
+          requestCount.incrementAndGet();
+          sendReply(exchange, 500, "<Error><Code>InternalError</Code></Error>");
+        };
+    assertState(() -> readByte("a", "1"), SqlState.IO_ERROR);
+    assertThat(requestCount).hasValue(4);
+  }
 
-@Test
+  @Test
   void abortsRunningReadWhenItIsCanceled() {
     ReadCancellation cancellation = new ReadCancellation();
     AtomicInteger requestCount = new AtomicInteger();
