@@ -10,7 +10,6 @@ import io.sluice.storage.source.FileSchema;
 import io.sluice.storage.source.HivePartitions;
 import io.sluice.storage.source.TypeWidening;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -28,7 +27,7 @@ import java.util.Set;
  */
 final class SchemaMerger {
   private final String tableLocation;
-  private final IdentityHashMap<FileSchema, long[]> rowCounts = new IdentityHashMap<>();
+  private final IdentityHashMap<FileSchema, Long> rowCounts = new IdentityHashMap<>();
   private final List<FileSchema> schemas = new ArrayList<>();
   private final Map<String, Partition> partitions = new LinkedHashMap<>();
   private String previousLocation = "";
@@ -49,7 +48,7 @@ final class SchemaMerger {
   /** A type as a file declares it, and without the types of the parts that have only NULLs. */
   private record StoredType(NestedType declared, NestedType ofValues) {}
 
-  private SchemaMerger(String tableLocation) {
+  SchemaMerger(String tableLocation) {
     this.tableLocation = tableLocation;
   }
 
@@ -57,19 +56,19 @@ final class SchemaMerger {
       String tableLocation, String tenantColumn, List<TableFile> files) {
     SchemaMerger merger = new SchemaMerger(tableLocation);
     files.forEach(merger::addFile);
-    return merger.schemas.isEmpty() ? List.of() : List.copyOf(merger.buildColumns(tenantColumn));
+    return merger.schemas.isEmpty() ? List.of() : merger.buildColumns(tenantColumn);
+  }
+
+  void addSchema(FileSchema schema, long rowCount) {
+    if (rowCounts.putIfAbsent(schema, 0L) == null) {
+      schemas.add(schema);
+    }
+    rowCounts.merge(schema, rowCount, Long::sum);
   }
 
   private void addFile(TableFile file) {
     if (file instanceof TableFile.Parsed(CatalogFile summary, FileSchema schema)) {
-      rowCounts
-              .computeIfAbsent(
-                  schema,
-                  _ -> {
-                    schemas.add(schema);
-                    return new long[1];
-                  })[0] +=
-          summary.rowCount();
+      addSchema(schema, summary.rowCount());
     }
     String location = file.object().location();
     if (!location.regionMatches(0, previousLocation, 0, location.lastIndexOf('/') + 1)) {
@@ -85,7 +84,7 @@ final class SchemaMerger {
     previousLocation = location;
   }
 
-  private Collection<Column> buildColumns(String tenantColumn) {
+  List<Column> buildColumns(String tenantColumn) {
     Set<String> ambiguousNames = new HashSet<>();
     schemas.forEach(schema ->
         ambiguousNames.addAll(
@@ -96,8 +95,7 @@ final class SchemaMerger {
       List<ParquetField.Member> members = schema.root().members();
       for (int index = 0; index < members.size(); index++) {
         String name = members.get(index).name();
-        long rowCount =
-            schema.nullMembers().get(index) ? 0 : requireNonNull(rowCounts.get(schema))[0];
+        long rowCount = schema.nullMembers().get(index) ? 0 : requireNonNull(rowCounts.get(schema));
         ParquetField field = members.get(index).field();
         StoredType type = new StoredType(field.buildNestedType(), schema.buildValueType(field));
         if (type.declared().type().isFloatingPoint() && name.equalsIgnoreCase(tenantColumn)) {
@@ -139,7 +137,7 @@ final class SchemaMerger {
         columns.put(key, new Column(stored.name(), widened));
       }
     }
-    return columns.values();
+    return List.copyOf(columns.values());
   }
 
   private static NestedType chooseType(Map<StoredType, TypeUsage> usages) {

@@ -5,7 +5,7 @@ import io.sluice.columnar.NestedType;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.Values;
 import io.sluice.runtime.error.QueryException;
-import io.sluice.storage.source.TypeWidening;
+import io.sluice.storage.source.TypeConversion;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
@@ -88,7 +88,7 @@ final class IcebergTypes {
       // The value was written before a date was promoted.
       case Integer epochDay
           when convertType(type).isDateOrTimestamp() && type.typeId() != Type.TypeID.DATE ->
-          Value.fromLong(TypeWidening.convertDate(epochDay));
+          TypeConversion.convertDate(epochDay);
       case Integer number -> Value.fromLong(number);
       case Long number ->
           Value.fromLong(

@@ -7,12 +7,11 @@ import java.util.ArrayDeque;
 import java.util.Base64;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.apache.arrow.flatbuf.Duration;
 import org.apache.arrow.flatbuf.Field;
@@ -22,6 +21,7 @@ import org.apache.arrow.flatbuf.Type;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.KeyValue;
 import org.apache.parquet.format.SchemaElement;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -41,7 +41,11 @@ final class DurationColumns {
   private static final int CONTINUATION_MARKER = -1;
 
   private final Map<Integer, Conversion> conversionsByLeaf = new HashMap<>();
-  private final Set<String> pandasNames = new HashSet<>();
+
+  /**
+   * The conversion of each duration in the pandas metadata, which is empty if its unit is unknown.
+   */
+  private final Map<String, Optional<Conversion>> conversionsByName = new HashMap<>();
 
   DurationColumns(FileMetaData metadata) {
     for (KeyValue entry :
@@ -60,20 +64,36 @@ final class DurationColumns {
     }
   }
 
-  /** Returns the type of a leaf for which the Parquet schema alone gives {@code type}. */
-  PrimitiveType refineType(int leafIndex, String name, PrimitiveType type) {
-    Conversion conversion =
-        switch (type.dataType().kind()) {
-          case BIGINT -> conversionsByLeaf.get(leafIndex);
-          case TIME ->
-              type.conversion() == Conversion.NONE && pandasNames.contains(name)
-                  ? Conversion.MICROS_TO_INTERVAL
-                  : null;
-          default -> null;
-        };
-    return conversion == null
-        ? type
-        : new PrimitiveType(type.physicalType(), type.byteLength(), DataType.INTERVAL, conversion);
+  /** Returns the leaf for which the Parquet schema alone gives {@code leaf}. */
+  ParquetField.Primitive refineLeaf(String name, ParquetField.Primitive leaf) {
+    PrimitiveType type = leaf.type();
+    if (type.dataType().equals(DataType.BIGINT)
+        && conversionsByLeaf.get(leaf.leafIndex()) instanceof Conversion conversion) {
+      return createInterval(leaf, conversion, leaf.unsupportedFeature());
+    }
+    Optional<Conversion> conversion = conversionsByName.get(name);
+    if (conversion == null
+        || !type.dataType().equals(DataType.TIME)
+        || type.conversion() != Conversion.NONE) {
+      return leaf;
+    }
+    return createInterval(
+        leaf,
+        conversion.orElse(Conversion.MICROS_TO_INTERVAL),
+        conversion.isPresent()
+            ? leaf.unsupportedFeature()
+            : "column \"%s\", a duration whose unit fastparquet has not recorded,".formatted(name));
+  }
+
+  private static ParquetField.Primitive createInterval(
+      ParquetField.Primitive leaf, Conversion conversion, @Nullable String unsupportedFeature) {
+    return new ParquetField.Primitive(
+        leaf.leafIndex(),
+        leaf.definitionLevel(),
+        leaf.repetitionLevel(),
+        new PrimitiveType(
+            leaf.type().physicalType(), leaf.type().byteLength(), DataType.INTERVAL, conversion),
+        unsupportedFeature);
   }
 
   /** Both schemas have the same leaves, unless a tool has copied the entry from another file. */
@@ -111,10 +131,17 @@ final class DurationColumns {
     JsonNode root = JsonMapper.shared().readTree(json);
     boolean isFastparquet = root.path("creator").path("library").asString("").equals("fastparquet");
     for (JsonNode column : root.path("columns")) {
+      String numpyType = column.path("numpy_type").asString("");
       // The metadata omits the type of categories, but fastparquet writes TIME only for durations.
-      if (column.path("numpy_type").asString("").startsWith("timedelta64")
+      if (numpyType.startsWith("timedelta64")
           || (isFastparquet && column.path("pandas_type").asString("").equals("categorical"))) {
-        pandasNames.add(column.path("name").asString(""));
+        conversionsByName.put(
+            column.path("name").asString(""),
+            Optional.ofNullable(
+                isFastparquet
+                    ? FastparquetDurations.findConversion(
+                        root.path("creator").path("version").asString(""), numpyType)
+                    : Conversion.MICROS_TO_INTERVAL));
       }
     }
   }

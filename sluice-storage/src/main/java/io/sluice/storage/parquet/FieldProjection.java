@@ -31,7 +31,7 @@ public sealed interface FieldProjection {
   }
 
   /** A member whose stored type does not fit the table's. Any value but NULL is an error. */
-  record OnlyNull(DataType type, ParquetField field) implements FieldProjection {
+  record OnlyNull(String columnName, DataType type, ParquetField field) implements FieldProjection {
     @Override
     public List<ParquetField.Primitive> listLeaves() {
       return field.listLeaves().subList(0, 1);
@@ -39,7 +39,7 @@ public sealed interface FieldProjection {
   }
 
   /** A list or map whose stored type does not fit the table's. Any element is an error. */
-  record OnlyEmpty(DataType type, ParquetField.Repeated field, boolean isMap)
+  record OnlyEmpty(String columnName, DataType type, ParquetField.Repeated field, boolean isMap)
       implements FieldProjection {
     @Override
     public List<ParquetField.Primitive> listLeaves() {

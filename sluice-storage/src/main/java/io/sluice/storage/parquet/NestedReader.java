@@ -116,7 +116,8 @@ final class NestedReader implements ColumnReader {
     switch (field) {
       case FieldProjection.Constant constant -> json.writeScalar(field.type(), constant.value());
       case FieldProjection.Scalar scalar -> json.writeScalar(field.type(), readValue(scalar));
-      case FieldProjection.OnlyNull member -> throw createMismatch(member, member.field());
+      case FieldProjection.OnlyNull member ->
+          throw createMismatch(member.columnName(), member, member.field());
       case FieldProjection.OnlyEmpty collection -> {
         skipEmpty(collection);
         if (collection.isMap()) {
@@ -149,15 +150,16 @@ final class NestedReader implements ColumnReader {
 
   private void skipEmpty(FieldProjection.OnlyEmpty collection) {
     if (!skipIfBelowLevel(collection, collection.field().definitionLevel() + 1)) {
-      throw createMismatch(collection, collection.field());
+      throw createMismatch(collection.columnName(), collection, collection.field());
     }
   }
 
-  private static QueryException createMismatch(FieldProjection projection, ParquetField field) {
+  private static QueryException createMismatch(
+      String columnName, FieldProjection projection, ParquetField field) {
     return new QueryException(
         SqlState.DATATYPE_MISMATCH,
-        "a member of type %s cannot hold the values of type %s"
-            .formatted(projection.type(), field.buildNestedType()));
+        "a member of type %s in column \"%s\" cannot hold the values of type %s"
+            .formatted(projection.type(), columnName, field.buildNestedType()));
   }
 
   private void writeStruct(FieldProjection.Struct struct, int depth) {

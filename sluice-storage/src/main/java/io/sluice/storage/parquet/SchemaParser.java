@@ -109,14 +109,14 @@ final class SchemaParser {
       if (!element.isSetType()) {
         throw new MalformedParquetException("group \"" + element.getName() + "\" has no fields");
       }
-      PrimitiveType type =
-          durations.refineType(leafCount, element.getName(), PrimitiveTypes.resolveType(element));
-      return new ParquetField.Primitive(
-          leafCount++,
-          definitionLevel,
-          repetitionLevel,
-          conventions.restrictCalendar(type),
-          node.unsupportedFeature());
+      return durations.refineLeaf(
+          element.getName(),
+          new ParquetField.Primitive(
+              leafCount++,
+              definitionLevel,
+              repetitionLevel,
+              conventions.restrictCalendar(PrimitiveTypes.resolveType(element)),
+              node.unsupportedFeature()));
     }
     Node entries = node.children().getFirst();
     if (node.children().size() > 1 || !entries.isRepeated() || !isCollection(element)) {

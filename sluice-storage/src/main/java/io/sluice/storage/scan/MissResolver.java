@@ -63,6 +63,7 @@ final class MissResolver {
       Set.of(
           SqlState.UNDEFINED_FILE,
           SqlState.DATA_CORRUPTED,
+          SqlState.DATATYPE_MISMATCH,
           SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
           SqlState.FEATURE_NOT_SUPPORTED);
 

@@ -106,8 +106,8 @@ sealed interface ColumnBinding {
       if (field instanceof FieldProjection.Scalar(DataType type, ParquetField.Primitive leaf, _)) {
         ColumnChunk chunk = rowGroup.chunks()[leaf.leafIndex()];
         return new ChunkStatistics(
-            TypeWidening.convertBound(chunk.min(), leaf.getDataType(), type),
-            TypeWidening.convertBound(chunk.max(), leaf.getDataType(), type),
+            TypeConversion.convertBound(chunk.min(), leaf.getDataType(), type),
+            TypeConversion.convertBound(chunk.max(), leaf.getDataType(), type),
             chunk.nullCount(),
             chunk.distinctCount(),
             chunk.uncompressedBytes());

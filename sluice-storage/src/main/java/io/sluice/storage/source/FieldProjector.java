@@ -19,10 +19,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * Maps a field of a file to the type that it has in the table.
  *
+ * @param columnName the column that contains the field, for errors
  * @param nullLeaves the indexes of the leaves that fit any type, because they hold only NULLs
  * @param hasOnlyNulls matches further fields that fit any type, and is asked only after a mismatch
  */
-record FieldProjector(BitSet nullLeaves, Predicate<ParquetField> hasOnlyNulls) {
+record FieldProjector(String columnName, BitSet nullLeaves, Predicate<ParquetField> hasOnlyNulls) {
   /** Returns null if some part of {@code field} cannot be read as that part of {@code target}. */
   @Nullable FieldProjection projectField(
       ParquetField field, NestedType target, @Nullable FieldIdentity identity) {
@@ -57,7 +58,7 @@ record FieldProjector(BitSet nullLeaves, Predicate<ParquetField> hasOnlyNulls) {
         field.listLeaves().stream().anyMatch(leaf -> leaf.getDataType().isFloatingPoint());
     return hasDoubles && !lacksValues(field)
         ? null
-        : new FieldProjection.OnlyNull(target.type(), field);
+        : new FieldProjection.OnlyNull(columnName, target.type(), field);
   }
 
   private @Nullable FieldProjection projectLeaf(ParquetField.Primitive leaf, NestedType target) {
@@ -76,27 +77,28 @@ record FieldProjector(BitSet nullLeaves, Predicate<ParquetField> hasOnlyNulls) {
         });
   }
 
-  private static FieldProjection.@Nullable Scalar projectScalar(
+  private FieldProjection.@Nullable Scalar projectScalar(
       ParquetField.Primitive leaf, DataType type) {
-    DataType fileType = leaf.getDataType();
     if (leaf.isNullType()) {
       return new FieldProjection.Scalar(type, leaf, _ -> Values.NULL);
-    } else if (!TypeWidening.isConvertible(fileType, type) && !isUnannotatedUuid(leaf, type)) {
-      return null;
     }
-    return new FieldProjection.Scalar(
-        type,
-        leaf,
-        TypeWidening.hasSameRepresentation(fileType, type)
-            ? null
-            : value -> TypeWidening.convertValue(value, fileType, type));
+    TypeConversion conversion =
+        isUnannotatedUuid(leaf, type)
+            ? TypeConversion.UNANNOTATED_UUID
+            : TypeConversion.findConversion(leaf.getDataType(), type);
+    if (conversion == null) {
+      return null;
+    } else if (conversion.method() == TypeConversion.Method.IDENTITY) {
+      return new FieldProjection.Scalar(type, leaf, null);
+    }
+    String origin = "column \"%s\"".formatted(columnName).intern();
+    return new FieldProjection.Scalar(type, leaf, value -> conversion.convertValue(value, origin));
   }
 
-  /** Some Iceberg writers omit the annotation. */
   private static boolean isUnannotatedUuid(ParquetField.Primitive leaf, DataType type) {
     return type.equals(DataType.UUID)
         && leaf.getDataType().equals(DataType.BYTEA)
-        && leaf.type().byteLength() == TypeWidening.UUID_BYTES;
+        && leaf.type().byteLength() == TypeConversion.UUID_BYTES;
   }
 
   private @Nullable FieldProjection projectStruct(
@@ -131,7 +133,7 @@ record FieldProjector(BitSet nullLeaves, Predicate<ParquetField> hasOnlyNulls) {
 
   private @Nullable FieldProjection projectEmpty(ParquetField.Repeated field, NestedType target) {
     return target.element() != null && !field.listLeaves().isEmpty() && lacksValues(field.element())
-        ? new FieldProjection.OnlyEmpty(target.type(), field, target.keyType() != null)
+        ? new FieldProjection.OnlyEmpty(columnName, target.type(), field, target.keyType() != null)
         : null;
   }
 
@@ -147,7 +149,7 @@ record FieldProjector(BitSet nullLeaves, Predicate<ParquetField> hasOnlyNulls) {
       ParquetField element, NestedType target, @Nullable FieldIdentity identity) {
     FieldProjection projection = projectField(element, target, identity);
     return projection == null && !element.listLeaves().isEmpty() && lacksValues(element)
-        ? new FieldProjection.OnlyNull(target.type(), element)
+        ? new FieldProjection.OnlyNull(columnName, target.type(), element)
         : projection;
   }
 

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,21 +55,18 @@ public record FileBinder(
         object,
         schema,
         overlay,
-        new FieldProjector(
-            schema.nullLeaves(),
-            field -> NullColumnProbe.hasOnlyNulls(field, object, footer, footers)));
+        field -> NullColumnProbe.hasOnlyNulls(field, object, footer, footers));
   }
 
   ColumnBinding[] bindColumns(StoredObject object, FileSchema schema, FileOverlay overlay) {
-    return bindColumns(
-        object,
-        schema,
-        overlay,
-        new FieldProjector(schema.nullLeaves(), schema.nullFields()::contains));
+    return bindColumns(object, schema, overlay, schema.nullFields()::contains);
   }
 
   private ColumnBinding[] bindColumns(
-      StoredObject object, FileSchema schema, FileOverlay overlay, FieldProjector projector) {
+      StoredObject object,
+      FileSchema schema,
+      FileOverlay overlay,
+      Predicate<ParquetField> hasOnlyNulls) {
     MemberIndex members =
         new MemberIndex(schema.root(), layout.columns().stream().map(Column::name).toList());
     if (!identities.isEmpty()
@@ -89,7 +87,7 @@ public record FileBinder(
               : members.findMember(column.name(), identity);
       bindings[index] =
           memberIndex >= 0
-              ? bindMember(schema, memberIndex, column, identity, projector)
+              ? bindMember(schema, memberIndex, column, identity, hasOnlyNulls)
               : partitions.getOrDefault(
                   index,
                   new ColumnBinding.Constant(
@@ -186,11 +184,13 @@ public record FileBinder(
       int memberIndex,
       Column column,
       @Nullable FieldIdentity identity,
-      FieldProjector projector) {
+      Predicate<ParquetField> hasOnlyNulls) {
     ParquetField field = schema.root().members().get(memberIndex).field();
     NestedType target =
         Objects.requireNonNullElse(column.nestedType(), NestedType.createPlain(column.type()));
-    FieldProjection projection = projector.projectField(field, target, identity);
+    FieldProjection projection =
+        new FieldProjector(column.name(), schema.nullLeaves(), hasOnlyNulls)
+            .projectField(field, target, identity);
     if (projection != null
         && !(column.type().isFloatingPoint()
             && field instanceof ParquetField.Primitive leaf

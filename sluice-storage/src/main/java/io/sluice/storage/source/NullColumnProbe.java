@@ -137,7 +137,8 @@ public final class NullColumnProbe implements MemoryBudget {
         && tryRead(
             object,
             footer,
-            projectPath(footer.schema(), field, new FieldProjection.OnlyNull(DataType.JSON, field)),
+            projectPath(
+                footer.schema(), field, new FieldProjection.OnlyNull("", DataType.JSON, field)),
             Long.MAX_VALUE,
             footers);
   }

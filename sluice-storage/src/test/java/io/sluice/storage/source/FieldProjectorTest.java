@@ -20,7 +20,7 @@ class FieldProjectorTest extends CatalogFixture {
     ParquetField narrow = root.members().getFirst().field();
     ParquetField wide = root.members().getLast().field();
     BitSet nullLeaves = new BitSet();
-    FieldProjector projector = new FieldProjector(nullLeaves, _ -> false);
+    FieldProjector projector = new FieldProjector("item", nullLeaves, _ -> false);
 
     assertThat(projector.projectField(narrow, wide.buildNestedType(), null)).isNotNull();
     assertThat(projector.projectField(wide, narrow.buildNestedType(), null)).isNull();

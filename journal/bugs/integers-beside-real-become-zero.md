@@ -1,0 +1,8 @@
+# Integers beside float32 were read as zero
+
+- **Found by.** A model that tested the system independently.
+- **Cause.** One function decided whether two types are convertible, by comparing their representations, and another how. The first accepted bigint as real. The second had no case for that, and its default converted a date.
+- **Fix.** `TypeConversion.findConversion` decides both, with switches that have no default. A number is read as real only if its value and its text stay the same. Otherwise the scan fails with 22003 and names the column, the file and both types. It omits the value, which may be another tenant's.
+- **Same cause.** A double member was rounded to real. A date after the year 294,247 overflowed as a timestamp. A decimal was read as a narrower decimal or integer of the same layout without a range check.
+- **Rejected without a trial.** Refusing every other type beside real is shorter, but fails queries whose values are exact.
+- **Tests.** `MixedTypesTest` merges every triple of 27 types in seven shapes, with ordinary and extreme values. It scans each distinct combination of a file and a resulting type once. `TypeConversionTest` checks single random numbers.
