@@ -17,6 +17,16 @@
 | Distrust the writer in all tables | One damaged file would end pruning and empty the cache for the whole cluster. |
 | Workers adopt the set from definitions | Nodes would pass it to each other through every rolling restart, so it could never be cleared. |
 
+## Cost of the check
+
+CPU time to decode the 14 columns of one file of the dashboard's events, alternately with and without statistics, six times each on a busy machine. An integer costs 1 to 2 ns.
+
+| Check of strings | Added time for a row of the page path | For all columns |
+|---|---|---|
+| Two whole comparisons | 23 ns | 11% |
+| First 8 bytes, with branches. Many paths share those with a bound. | 22 ns | 17%, in a noisy run |
+| First 14 bytes, without a branch (chosen) | 10 to 11 ns | 6% and 7% |
+
 ## Limits and next step
 
 A query that prunes the only contradicting row group decodes nothing, and is wrong until another read finds the value. A coordinator learns only from a worker that has decoded it.

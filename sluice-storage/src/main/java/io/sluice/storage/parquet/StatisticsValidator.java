@@ -1,7 +1,9 @@
 package io.sluice.storage.parquet;
 
+import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int64Vector;
+import io.sluice.columnar.LittleEndian;
 import io.sluice.columnar.order.ValueOrder;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
@@ -13,6 +15,9 @@ import io.sluice.runtime.error.SqlState;
 final class StatisticsValidator {
   private static final int MIN_ROW = 0;
   private static final int MAX_ROW = 1;
+
+  /** The difference of two such words cannot overflow. */
+  private static final int WORD_BYTES = 7;
 
   private final ParquetField.Primitive leaf;
 
@@ -80,6 +85,8 @@ final class StatisticsValidator {
     int rowCount = values.getRowCount();
     if (values instanceof Int64Vector integers) {
       return areIntegersWithinBounds(integers.getValues(), rowCount);
+    } else if (values instanceof BytesVector strings) {
+      return areStringsWithinBounds(strings);
     }
     for (int row = 0; row < rowCount; row++) {
       if (!isWithinBounds(values, row)) {
@@ -98,6 +105,40 @@ final class StatisticsValidator {
       }
     }
     return true;
+  }
+
+  /**
+   * Compares prefixes of two words without a branch, and a whole string only if its prefix is not
+   * strictly between those of the bounds.
+   */
+  private boolean areStringsWithinBounds(BytesVector values) {
+    BytesVector limits = (BytesVector) bounds;
+    long minHigh = limits.isNull(MIN_ROW) ? -1 : readWord(limits, MIN_ROW, 0);
+    long minLow = readWord(limits, MIN_ROW, 1);
+    long maxHigh = limits.isNull(MAX_ROW) ? Long.MAX_VALUE : readWord(limits, MAX_ROW, 0);
+    long maxLow = readWord(limits, MAX_ROW, 1);
+    for (int row = 0; row < values.getRowCount(); row++) {
+      long high = readWord(values, row, 0);
+      long low = readWord(values, row, 1);
+      long distanceToMin = high - minHigh + ((low - minLow - 1) >> 63);
+      long distanceToMax = maxHigh - high + ((maxLow - low - 1) >> 63);
+      if ((distanceToMin | distanceToMax) < 0 && !isWithinBounds(values, row)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns a big-endian word of a string that is padded with zeros. */
+  private static long readWord(BytesVector strings, int row, int wordIndex) {
+    int length = strings.getLength(row);
+    int start = Math.min(length, wordIndex * WORD_BYTES);
+    return Long.reverseBytes(
+            LittleEndian.readPrefix(
+                strings.getData(),
+                strings.getOffset(row) + start,
+                Math.min(length - start, WORD_BYTES)))
+        >>> Byte.SIZE;
   }
 
   private boolean isWithinBounds(FlatVector values, int row) {
