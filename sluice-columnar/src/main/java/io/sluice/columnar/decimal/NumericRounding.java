@@ -33,12 +33,58 @@ public final class NumericRounding {
 
   /** Divides by a {@code divisor} that is not zero. */
   public static BigDecimal divideNumbers(BigDecimal dividend, BigDecimal divisor) {
-    int weight =
-        getWeight(dividend)
-            - getWeight(divisor)
-            - (getLeadingGroup(dividend) <= getLeadingGroup(divisor) ? 1 : 0);
-    int scale = chooseScale(GROUP_DIGITS * weight, Math.max(dividend.scale(), divisor.scale()));
+    int scale =
+        chooseQuotientScale(
+            getWeight(dividend) - getWeight(divisor),
+            getLeadingGroup(dividend),
+            getLeadingGroup(divisor),
+            Math.max(dividend.scale(), divisor.scale()));
     return dividend.divide(divisor, scale, RoundingMode.HALF_UP);
+  }
+
+  /**
+   * Like {@link #divideNumbers}, for unscaled values and without an allocation. Sets the unscaled
+   * {@code quotient} and returns its scale, or returns -1 if 128 bits do not suffice.
+   */
+  public static int tryDivide(
+      long dividend, int dividendScale, long divisor, int divisorScale, MutableInt128 quotient) {
+    if (dividend == Long.MIN_VALUE || divisor == Long.MIN_VALUE) {
+      return -1;
+    }
+    int dividendWeight = getUnscaledWeight(Math.abs(dividend), dividendScale);
+    int divisorWeight = getUnscaledWeight(Math.abs(divisor), divisorScale);
+    int scale =
+        chooseQuotientScale(
+            dividendWeight - divisorWeight,
+            dropDigits(Math.abs(dividend), dividendScale + GROUP_DIGITS * dividendWeight),
+            dropDigits(Math.abs(divisor), divisorScale + GROUP_DIGITS * divisorWeight),
+            Math.max(dividendScale, divisorScale));
+    int addedDigitCount = scale - dividendScale + divisorScale;
+    quotient.set(dividend);
+    if (addedDigitCount < 0 || !quotient.scaleUp(addedDigitCount)) {
+      return -1;
+    }
+    quotient.divideRounded(divisor);
+    return scale;
+  }
+
+  private static int chooseQuotientScale(
+      int weightDifference, long dividendGroup, long divisorGroup, int operandScale) {
+    return chooseScale(
+        GROUP_DIGITS * (weightDifference - (dividendGroup <= divisorGroup ? 1 : 0)), operandScale);
+  }
+
+  private static int getUnscaledWeight(long magnitude, int scale) {
+    // 1233 / 4096 approximates log10(2), so the estimate is the decimal exponent or one more.
+    int exponent = ((Long.SIZE - Long.numberOfLeadingZeros(magnitude)) * 1233) >> 12;
+    exponent -= magnitude < Decimals.getPowerOfTen(exponent) ? 1 : 0;
+    return magnitude == 0 ? 0 : Math.floorDiv(exponent - scale, GROUP_DIGITS);
+  }
+
+  /** Removes the last {@code digitCount} digits, or appends zeros if that is negative. */
+  private static long dropDigits(long magnitude, int digitCount) {
+    long power = magnitude == 0 ? 1 : Decimals.getPowerOfTen(Math.abs(digitCount));
+    return digitCount <= 0 ? magnitude * power : magnitude / power;
   }
 
   /** Returns the root of a {@code number} that is not negative, rounded to {@code scale}. */

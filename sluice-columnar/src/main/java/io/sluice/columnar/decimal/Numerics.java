@@ -4,8 +4,11 @@ import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.Value;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**
@@ -18,6 +21,8 @@ public final class Numerics {
   public static final int MAX_DIGIT_COUNT = 16_383;
 
   private static final int HEADER_BYTES = 2;
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
   /** An encoding of at most this length has an unscaled value of 64 bits. */
   public static final int MAX_NARROW_BYTES = HEADER_BYTES + Long.BYTES;
@@ -86,15 +91,42 @@ public final class Numerics {
 
   /** Appends {@code unscaled} divided by ten to the power of {@code scale}. */
   public static void appendUnscaled(long unscaled, int scale, BytesVector target) {
-    int bitCount = Long.SIZE - Long.numberOfLeadingZeros(unscaled ^ (unscaled >> 63));
-    int byteCount = bitCount / Byte.SIZE + 1;
+    int byteCount = countBytes(unscaled);
     int length = startValue(byteCount, scale, unscaled < 0, target);
-    byte[] data = target.getData();
-    int last = target.getDataLength() + length - 1;
-    for (int index = 0; index < byteCount; index++) {
-      data[last - index] = (byte) (unscaled >> (Byte.SIZE * index));
-    }
+    writeBytes(unscaled, byteCount, target.getData(), target.getDataLength() + length);
     target.appendReserved(length);
+  }
+
+  /** Like {@link #appendUnscaled(long, int, BytesVector)}, for 128 bits. */
+  public static void appendUnscaled(MutableInt128 unscaled, int scale, BytesVector target) {
+    if (unscaled.fitsInLong()) {
+      appendUnscaled(unscaled.getLow(), scale, target);
+      return;
+    }
+    int highByteCount = countBytes(unscaled.getHigh());
+    int length = startValue(highByteCount + Long.BYTES, scale, unscaled.isNegative(), target);
+    int end = target.getDataLength() + length;
+    writeBytes(unscaled.getHigh(), highByteCount, target.getData(), end - Long.BYTES);
+    writeBytes(unscaled.getLow(), Long.BYTES, target.getData(), end);
+    target.appendReserved(length);
+  }
+
+  /**
+   * Loads the unscaled value of a row and returns its scale, or returns -1 if it has over 128 bits.
+   */
+  public static int tryLoadRow(BytesVector vector, int row, MutableInt128 unscaled) {
+    byte[] data = vector.getData();
+    int start = vector.getOffset(row);
+    int end = vector.getOffset(row + 1);
+    if (end - start <= MAX_NARROW_BYTES) {
+      unscaled.set(decodeUnscaled(data, start, end));
+    } else if (end - start <= MAX_NARROW_BYTES + Long.BYTES) {
+      unscaled.set(
+          decodeUnscaled(data, start, end - Long.BYTES), (long) WORDS.get(data, end - Long.BYTES));
+    } else {
+      return -1;
+    }
+    return decodeScale(data, start);
   }
 
   public static BigDecimal decodeRow(BytesVector vector, int row) {
@@ -117,6 +149,9 @@ public final class Numerics {
   /** Decodes the unscaled value of an encoding of at most {@link #MAX_NARROW_BYTES}. */
   public static long decodeUnscaled(byte[] data, int start, int end) {
     int first = start + HEADER_BYTES;
+    if (first <= data.length - Long.BYTES) {
+      return (long) WORDS.get(data, first) >> (Long.SIZE - Byte.SIZE * (end - first));
+    }
     long unscaled = data[first];
     for (int index = first + 1; index < end; index++) {
       unscaled = unscaled << Byte.SIZE | (data[index] & 0xFF);
@@ -139,14 +174,28 @@ public final class Numerics {
         : Arrays.compareUnsigned(left, leftStart, leftEnd, right, rightStart, rightEnd);
   }
 
+  private static int countBytes(long word) {
+    return (Long.SIZE - Long.numberOfLeadingZeros(word ^ (word >> 63))) / Byte.SIZE + 1;
+  }
+
+  /**
+   * Writes the low {@code byteCount} bytes of {@code word} before {@code end}, and zeros after it.
+   */
+  private static void writeBytes(long word, int byteCount, byte[] data, int end) {
+    WORDS.set(data, end - byteCount, word << (Long.SIZE - Byte.SIZE * byteCount));
+  }
+
   /** Writes all of a value but its last {@code byteCount} bytes, and returns its length. */
   private static int startValue(int byteCount, int scale, boolean negative, BytesVector target) {
     int length = HEADER_BYTES + Math.max(byteCount, scale / MAX_FRACTION_DIGITS_PER_BYTE);
-    byte[] data = target.reserveData(length);
+    byte[] data = target.reserveData((long) length + Long.BYTES);
     int start = target.getDataLength();
     data[start] = (byte) (scale >> Byte.SIZE);
     data[start + 1] = (byte) scale;
-    Arrays.fill(data, start + HEADER_BYTES, start + length - byteCount, (byte) (negative ? -1 : 0));
+    if (length > HEADER_BYTES + byteCount) {
+      Arrays.fill(
+          data, start + HEADER_BYTES, start + length - byteCount, (byte) (negative ? -1 : 0));
+    }
     return length;
   }
 }

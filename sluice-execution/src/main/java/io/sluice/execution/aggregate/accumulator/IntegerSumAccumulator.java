@@ -139,13 +139,26 @@ public final class IntegerSumAccumulator extends Accumulator {
       long rowCount = sums.getCount(group);
       if (rowCount == 0) {
         target.appendNull();
-      } else {
+      } else if (!sums.fitsInLong(group)
+          || !tryAppendNumeric(sums.getWord(group), rowCount, target)) {
         BigDecimal sum = getSum(group);
         Numerics.appendNumber(
             average ? NumericRounding.divideNumbers(sum, BigDecimal.valueOf(rowCount)) : sum,
             target);
       }
     }
+  }
+
+  private boolean tryAppendNumeric(long sum, long rowCount, BytesVector target) {
+    result.set(sum);
+    int scale =
+        average
+            ? NumericRounding.tryDivide(sum, inputType.scale(), rowCount, 0, result)
+            : inputType.scale();
+    if (scale >= 0) {
+      Numerics.appendUnscaled(result, scale, target);
+    }
+    return scale >= 0;
   }
 
   private BigDecimal getSum(int group) {
