@@ -63,19 +63,29 @@ public final class CodeBitmaps extends CodePairs {
     int[] rowCodes = encoded.getCodes();
     if (groups.hasRuns()) {
       for (int run = 0; run < groups.getRunCount(); run++) {
-        int firstWord = groups.getRunGroup(run) * wordsPerGroup;
-        for (int row = groups.getRunStart(run), end = groups.getRunEnd(run); row < end; row++) {
-          words[firstWord + (rowCodes[row] >>> 6)] |= 1L << rowCodes[row];
-        }
+        setBits(
+            words,
+            groups.getRunGroup(run) * wordsPerGroup,
+            rowCodes,
+            groups.getRunStart(run),
+            groups.getRunEnd(run));
       }
     } else {
-      int[] ids = groups.getGroupIds();
-      int stride = wordsPerGroup;
-      for (int row = 0; row < rowCount; row++) {
-        words[ids[row] * stride + (rowCodes[row] >>> 6)] |= 1L << rowCodes[row];
-      }
+      setBits(words, wordsPerGroup, groups.getGroupIds(), rowCodes, rowCount);
     }
     return true;
+  }
+
+  private static void setBits(long[] words, int firstWord, int[] codes, int startRow, int endRow) {
+    for (int row = startRow; row < endRow; row++) {
+      words[firstWord + (codes[row] >>> 6)] |= 1L << codes[row];
+    }
+  }
+
+  private static void setBits(long[] words, int stride, int[] groupIds, int[] codes, int rowCount) {
+    for (int row = 0; row < rowCount; row++) {
+      words[groupIds[row] * stride + (codes[row] >>> 6)] |= 1L << codes[row];
+    }
   }
 
   /** Returns how many of {@code count} groups, at least one, have the words of one step. */

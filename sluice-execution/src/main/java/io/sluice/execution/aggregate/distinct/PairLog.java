@@ -37,13 +37,13 @@ final class PairLog {
     return (long) group << 32 | code;
   }
 
-  /** Appends the {@code candidates} whose flag is negative, and overwrites the flags. */
-  void appendFlaggedPairs(long[] candidates, int[] flags, int candidateCount) {
+  /** Appends the pairs of the rows whose flag is negative, and overwrites the flags. */
+  void appendFlaggedPairs(int[] groupIds, int[] codes, int[] flags, int candidateCount) {
     int count = RowKernels.listNegativeRows(flags, candidateCount, flags);
     buffer = arena.ensureBuffer(buffer, count);
     long[] words = buffer;
     for (int index = 0; index < count; index++) {
-      words[index] = candidates[flags[index]];
+      words[index] = packPair(groupIds[flags[index]], codes[flags[index]]);
     }
     pairs.ensureLength(pairCount + count);
     pairs.writeRange(pairCount, count, words);

@@ -18,7 +18,6 @@ final class RunPairs extends LoggedPairs {
 
   private int latestGroup;
   private int[] flags = {};
-  private long[] pairs = {};
 
   RunPairs(StateArena arena) {
     super(arena);
@@ -37,7 +36,6 @@ final class RunPairs extends LoggedPairs {
       return false;
     }
     flags = arena.ensureBuffer(flags, groups.getRowCount());
-    pairs = arena.ensureBuffer(pairs, groups.getRowCount());
     for (int run = 0; run < groups.getRunCount(); run++) {
       addRun(
           column.getCodes(),
@@ -46,7 +44,8 @@ final class RunPairs extends LoggedPairs {
           groups.getRunGroup(run),
           words);
     }
-    uniquePairs.appendFlaggedPairs(pairs, flags, groups.getRowCount());
+    uniquePairs.appendFlaggedPairs(
+        groups.getGroupIds(), column.getCodes(), flags, groups.getRowCount());
     return true;
   }
 
@@ -62,7 +61,6 @@ final class RunPairs extends LoggedPairs {
 
   private void addRun(int[] rowCodes, int startRow, int endRow, int group, long[] words) {
     int[] newFlags = flags;
-    long[] rowPairs = pairs;
     long emptyWord = PairLog.packPair(group, 0);
     for (int row = startRow; row < endRow; row++) {
       int code = rowCodes[row];
@@ -71,7 +69,6 @@ final class RunPairs extends LoggedPairs {
       int bits = (int) (excess & ~(excess >> 63));
       words[code >>> 5] = emptyWord | Integer.toUnsignedLong(bits | (Integer.MIN_VALUE >>> code));
       newFlags[row] = ~(bits << code);
-      rowPairs[row] = emptyWord | code;
     }
   }
 }

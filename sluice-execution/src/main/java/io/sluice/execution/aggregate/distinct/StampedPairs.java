@@ -24,7 +24,8 @@ final class StampedPairs extends LoggedPairs {
 
   private int[] rowBuffer = {};
   private int[] flagBuffer = {};
-  private long[] pairs = {};
+  private int[] listedCodes = {};
+  private int[] listedIds = {};
 
   StampedPairs(StateArena arena) {
     super(arena);
@@ -82,26 +83,31 @@ final class StampedPairs extends LoggedPairs {
 
   /** Logs the first {@code count} rows of {@link #rowBuffer}. */
   private void logRows(int[] rowCodes, int[] ids, int count) {
+    listedCodes = arena.ensureBuffer(listedCodes, count);
+    listedIds = arena.ensureBuffer(listedIds, count);
     flagBuffer = arena.ensureBuffer(flagBuffer, count);
-    pairs = arena.ensureBuffer(pairs, count);
-    int[] rows = rowBuffer;
-    int[] uniqueFlags = flagBuffer;
-    int[] otherFlags = rows;
-    long[] rowPairs = pairs;
-    int[] entries = stamps.getEntries();
-    int bias = stamps.getSlotBias();
+    RowKernels.gatherInts(rowCodes, rowBuffer, count, listedCodes);
+    RowKernels.gatherInts(ids, rowBuffer, count, listedIds);
+    int[] groups = listedIds;
+    int[] firstGroups = rowBuffer;
+    int[] otherFlags = flagBuffer;
+    stampCodes(stamps.getEntries(), stamps.getSlotBias(), listedCodes, groups, count, firstGroups);
     for (int index = 0; index < count; index++) {
-      int code = rowCodes[rows[index]];
-      int group = ids[rows[index]];
-      int firstMask = (entries[code - bias] - 1) >> 31;
-      int firstStamp = entries[code - bias] | ((group + 1) & firstMask);
-      entries[code - bias] = firstStamp;
-      rowPairs[index] = PairLog.packPair(group, code);
-      uniqueFlags[index] = firstMask;
-      otherFlags[index] = -(firstStamp ^ (group + 1));
+      otherFlags[index] = -(firstGroups[index] ^ groups[index]);
     }
-    uniquePairs.appendFlaggedPairs(rowPairs, uniqueFlags, count);
-    otherPairs.appendFlaggedPairs(rowPairs, otherFlags, count);
+    uniquePairs.appendFlaggedPairs(groups, listedCodes, firstGroups, count);
+    otherPairs.appendFlaggedPairs(groups, listedCodes, otherFlags, count);
+  }
+
+  /** Stamps the codes that have no stamp. Writes the first group of the others, and else -1. */
+  private static void stampCodes(
+      int[] entries, int bias, int[] codes, int[] groups, int count, int[] firstGroups) {
+    for (int index = 0; index < count; index++) {
+      int slot = codes[index] - bias;
+      int stamp = entries[slot];
+      entries[slot] = stamp | ((groups[index] + 1) & ((stamp - 1) >> 31));
+      firstGroups[index] = stamp - 1;
+    }
   }
 
   /** Keeps the loaded pairs, which are sorted by group, that are new. Returns their number. */
