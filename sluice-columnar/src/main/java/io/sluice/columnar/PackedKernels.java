@@ -25,7 +25,10 @@ public final class PackedKernels {
 
   /** Writes the wrapping {@code base + code * step} for each code. */
   public static void decodeIntegers(int[] codes, int count, long base, long step, long[] target) {
-    int row = 0;
+    int row =
+        Long.bitCount(step) == 1
+            ? shiftIntegers(codes, count, base, Long.numberOfTrailingZeros(step), target)
+            : 0;
     for (; IS_ENABLED && row <= count - LANES; row += LANES) {
       ((LongVector) IntVector.fromArray(HALF_INTS, codes, row).convertShape(I2L, LONGS, 0))
           .mul(step)
@@ -37,19 +40,94 @@ public final class PackedKernels {
     }
   }
 
-  /** Writes the bits of {@code (base + code) / divisor} for each code. */
-  static void decodeDoubles(int[] codes, int count, double base, double divisor, long[] target) {
+  /** Spares the slow 64-bit multiplication. Returns the number of rows that it has written. */
+  private static int shiftIntegers(int[] codes, int count, long base, int shift, long[] target) {
     int row = 0;
     for (; IS_ENABLED && row <= count - LANES; row += LANES) {
-      ((DoubleVector) IntVector.fromArray(HALF_INTS, codes, row).convertShape(I2D, DOUBLES, 0))
+      ((LongVector) IntVector.fromArray(HALF_INTS, codes, row).convertShape(I2L, LONGS, 0))
+          .lanewise(VectorOperators.LSHL, shift)
           .add(base)
-          .div(divisor)
-          .reinterpretAsLongs()
           .intoArray(target, row);
+    }
+    return row;
+  }
+
+  /**
+   * Returns whether {@link Math#fma} is an instruction, as it is wherever vectors have 256 bits.
+   */
+  public static boolean hasFusedMultiplyAdd() {
+    return IS_ENABLED;
+  }
+
+  /**
+   * Writes the bits of {@code (base + code) / divisor} for each code.
+   *
+   * <p>Vectors multiply by the reciprocal in two parts, which is exact to 2^-104 before it is
+   * rounded. The quotient is at least {@code ulp / (2 * divisor)} from any midpoint between two
+   * doubles, so both round to the same double.
+   */
+  static void decodeDoubles(int[] codes, int count, double base, double divisor, long[] target) {
+    int row = 0;
+    if (IS_ENABLED) {
+      DoubleVector reciprocal = DoubleVector.broadcast(DOUBLES, 1 / divisor);
+      double reciprocalError = computeReciprocalError(divisor);
+      for (; row <= count - LANES; row += LANES) {
+        DoubleVector digits =
+            ((DoubleVector)
+                    IntVector.fromArray(HALF_INTS, codes, row).convertShape(I2D, DOUBLES, 0))
+                .add(base);
+        digits
+            .fma(reciprocal, digits.mul(reciprocalError))
+            .reinterpretAsLongs()
+            .intoArray(target, row);
+      }
     }
     for (; row < count; row++) {
       target[row] = Double.doubleToRawLongBits((base + codes[row]) / divisor);
     }
+  }
+
+  /**
+   * Writes by how much each double exceeds {@code (base + code) * r}, in units of {@code ulp(r)},
+   * where r is the double nearest to the reciprocal of the divisor. The magnitude of {@code base +
+   * code} must be below 2^49.
+   */
+  public static void computeResiduals(PackedRows rows, int count, long[] target) {
+    computeResiduals(
+        rows.getCodes(), count, (double) rows.getBase(), (double) rows.getStep(), target);
+  }
+
+  private static void computeResiduals(
+      int[] codes, int count, double base, double divisor, long[] target) {
+    double reciprocal = 1 / divisor;
+    double reciprocalError = computeReciprocalError(divisor);
+    // The last place of this number is the unit, so adding it converts a residual to an integer.
+    double converter = 0x1.8p52 * Math.ulp(reciprocal);
+    long converterBits = Double.doubleToRawLongBits(converter);
+    int row = 0;
+    for (; IS_ENABLED && row <= count - LANES; row += LANES) {
+      DoubleVector digits =
+          ((DoubleVector) IntVector.fromArray(HALF_INTS, codes, row).convertShape(I2D, DOUBLES, 0))
+              .add(base);
+      DoubleVector quotients =
+          digits.fma(DoubleVector.broadcast(DOUBLES, reciprocal), digits.mul(reciprocalError));
+      digits
+          .fma(DoubleVector.broadcast(DOUBLES, -reciprocal), quotients)
+          .add(converter)
+          .reinterpretAsLongs()
+          .sub(converterBits)
+          .intoArray(target, row);
+    }
+    for (; row < count; row++) {
+      double digits = base + codes[row];
+      target[row] =
+          Double.doubleToRawLongBits(Math.fma(digits, -reciprocal, digits / divisor) + converter)
+              - converterBits;
+    }
+  }
+
+  private static double computeReciprocalError(double divisor) {
+    return Math.fma(-1 / divisor, divisor, 1) / divisor;
   }
 
   /** Returns the sum of {@code codes[startRow, endRow)}. */

@@ -92,17 +92,16 @@ public final class RowKernels {
   }
 
   /** Writes the bit of {@code bits} that each row's code, which is below 32, selects. */
-  public static void lookUpBits(int[] codes, int rowCount, int bits, long[] target) {
+  public static void lookUpBits(int[] codes, int rowCount, int bits, int[] target) {
     int row = 0;
-    for (; IS_ENABLED && row <= rowCount - LONGS.length(); row += LONGS.length()) {
-      IntVector flags =
-          IntVector.broadcast(HALF_INTS, bits)
-              .lanewise(VectorOperators.LSHR, IntVector.fromArray(HALF_INTS, codes, row))
-              .and(1);
-      ((LongVector) flags.convertShape(VectorOperators.I2L, LONGS, 0)).intoArray(target, row);
+    for (; IS_ENABLED && row <= rowCount - LANES; row += LANES) {
+      IntVector.broadcast(INTS, bits)
+          .lanewise(VectorOperators.LSHR, IntVector.fromArray(INTS, codes, row))
+          .and(1)
+          .intoArray(target, row);
     }
     for (; row < rowCount; row++) {
-      target[row] = ((long) bits >>> codes[row]) & 1;
+      target[row] = (bits >>> codes[row]) & 1;
     }
   }
 
@@ -122,7 +121,21 @@ public final class RowKernels {
         IS_ENABLED && tableLength <= 2 * LANES && rowCount >= 8 * LANES
             ? permuteInts(Arrays.copyOf(table, 2 * LANES), indexes, bias, addend, rowCount, target)
             : 0;
-    for (; row < rowCount; row++) {
+    gatherInts(table, indexes, bias, addend, row, rowCount, target);
+  }
+
+  /** Writes {@code table[indexes[row]]} for each row. {@code target} is not the table. */
+  public static void gatherInts(int[] table, int[] indexes, int rowCount, int[] target) {
+    gatherInts(table, indexes, 0, 0, 0, rowCount, target);
+  }
+
+  private static void gatherInts(
+      int[] table, int[] indexes, int bias, int addend, int startRow, int endRow, int[] target) {
+    int row = startRow;
+    for (; IS_ENABLED && row <= endRow - LANES; row += LANES) {
+      IntVector.fromArray(INTS, table, -bias, indexes, row).add(addend).intoArray(target, row);
+    }
+    for (; row < endRow; row++) {
       target[row] = table[indexes[row] - bias] + addend;
     }
   }
@@ -178,6 +191,17 @@ public final class RowKernels {
       count += values[row] == value ? 1 : 0;
     }
     return count;
+  }
+
+  /** Sets each row's flag to whether it has {@code value}. */
+  public static void markEqualRows(long[] values, int rowCount, long value, boolean[] flags) {
+    int row = 0;
+    for (; IS_ENABLED && row <= rowCount - LONGS.length(); row += LONGS.length()) {
+      LongVector.fromArray(LONGS, values, row).eq(value).intoArray(flags, row);
+    }
+    for (; row < rowCount; row++) {
+      flags[row] = values[row] == value;
+    }
   }
 
   /** Lists the rows whose flag is false, and returns their number. */

@@ -6,6 +6,7 @@ import io.sluice.columnar.Dictionary;
 import io.sluice.columnar.DictionaryVector;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int64Vector;
+import io.sluice.columnar.PackedRows;
 import io.sluice.columnar.RowKernels;
 import io.sluice.columnar.TypeKind;
 
@@ -27,6 +28,7 @@ final class CodeTableEvaluator extends PerCodeEvaluator {
 
   private final boolean predicate;
   private final Int64Vector result;
+  private final PackedRows flags = new PackedRows();
   private byte[] states = NO_STATES;
   private long[] values = NO_VALUES;
   private int[] newCodes = {};
@@ -54,16 +56,20 @@ final class CodeTableEvaluator extends PerCodeEvaluator {
     }
     int rowCount = batch.getRowCount();
     int[] codes = column.getCodes();
-    long[] target = result.resetRows(rowCount);
     byte[] codeStates = states;
-    long[] codeValues = values;
-    if (predicate && codeStates.length <= Integer.SIZE) {
-      RowKernels.lookUpBits(codes, rowCount, collectTrueBits(), target);
-    } else if (predicate) {
-      for (int row = 0; row < rowCount; row++) {
-        target[row] = codeStates[codes[row]] & 1;
+    if (predicate) {
+      int[] target = flags.resetRows(rowCount);
+      result.deferRows(rowCount, flags);
+      if (codeStates.length <= Integer.SIZE) {
+        RowKernels.lookUpBits(codes, rowCount, collectTrueBits(), target);
+      } else {
+        for (int row = 0; row < rowCount; row++) {
+          target[row] = codeStates[codes[row]] & 1;
+        }
       }
     } else {
+      long[] target = result.resetRows(rowCount);
+      long[] codeValues = values;
       for (int row = 0; row < rowCount; row++) {
         target[row] = codeValues[codes[row]];
       }

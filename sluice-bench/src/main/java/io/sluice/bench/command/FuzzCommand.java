@@ -42,6 +42,11 @@ final class FuzzCommand implements Callable<Integer> {
   int queryCount = 1_000;
 
   @Option(
+      names = "--coded-queries",
+      description = "With --large, further aggregations over codes. Default: --queries.")
+  @Nullable Integer codedQueryCount;
+
+  @Option(
       names = "--partitions",
       split = ",",
       description = "Values of sluice.partition_count for every query.")
@@ -80,7 +85,13 @@ final class FuzzCommand implements Callable<Integer> {
             : fuzzer.checkQueries(seed, queryCount, IO::println);
     IO.println(summary.counts());
     int mismatchCount = summary.getMismatchCount();
-    if (!isLarge && postgresUrl != null) {
+    if (isLarge) {
+      Fuzzer.Summary coded =
+          fuzzer.checkCodedAggregations(
+              seed, codedQueryCount == null ? queryCount : codedQueryCount, IO::println);
+      IO.println("aggregations over codes: " + coded.counts());
+      mismatchCount += coded.getMismatchCount();
+    } else if (postgresUrl != null) {
       Fuzzer.Summary exact = fuzzer.checkExactStatements(seed, queryCount, IO::println);
       IO.println("exact statements: " + exact.counts());
       mismatchCount += exact.getMismatchCount();

@@ -90,6 +90,18 @@ public record Fuzzer(
         reporter);
   }
 
+  /** Like {@link #checkLargeQueries}, with aggregations that take the paths over codes. */
+  public Summary checkCodedAggregations(long firstSeed, int queryCount, Consumer<String> reporter)
+      throws IOException, SQLException, InterruptedException, ExecutionException {
+    Grammar grammar = new Grammar(false);
+    return checkSeeds(
+        firstSeed,
+        queryCount,
+        seed -> LargeQueryGenerator.generateCodedAggregation(grammar, seed),
+        true,
+        reporter);
+  }
+
   private Summary checkSeeds(
       long firstSeed,
       int queryCount,

@@ -34,6 +34,20 @@ final class LargeQueryGenerator {
                   "coalesce(bucket, kind) % 64"))
           .flatMap(List::stream)
           .toList();
+  private static final List<String> CODED_KEYS =
+      List.of(
+          "kind",
+          "bucket",
+          "user_id",
+          "visitor_id",
+          "session_id",
+          "url",
+          "country",
+          "upper(country)",
+          "(device).width",
+          "id % 30000",
+          "event_time::date",
+          "date_trunc('hour', event_time)");
   private static final List<String> CONDITIONS =
       List.of("kind < 3", "country = 'us'", "bucket IS NULL", "score > 700", "url LIKE '%a'");
   private static final int DIGEST_CHARACTER_COUNT = 3;
@@ -48,7 +62,17 @@ final class LargeQueryGenerator {
   }
 
   static FuzzQuery generateQuery(Grammar grammar, long seed) {
-    Relation rows = new LargeQueryGenerator(new RandomChoices(grammar, seed)).generateRelation();
+    return createDigest(
+        new LargeQueryGenerator(new RandomChoices(grammar, seed)).generateRelation());
+  }
+
+  /** Generates an aggregation whose keys and calls qualify for the paths over codes. */
+  static FuzzQuery generateCodedAggregation(Grammar grammar, long seed) {
+    return createDigest(
+        new LargeQueryGenerator(new RandomChoices(grammar, seed)).generateCodedGroups());
+  }
+
+  private static FuzzQuery createDigest(Relation rows) {
     String text =
         IntStream.range(0, rows.columnCount())
             .mapToObj("coalesce(c%d::text, 'null')"::formatted)
@@ -94,6 +118,65 @@ final class LargeQueryGenerator {
         Stream.concat(keys.stream(), Stream.generate(this::generateCall).limit(callCount)).toList(),
         "FROM %s WHERE %s%s"
             .formatted(source, generateFilter(), keys.isEmpty() ? "" : " GROUP BY " + grouping));
+  }
+
+  private Relation generateCodedGroups() {
+    List<String> keys =
+        Stream.generate(() -> random.chooseItem(CODED_KEYS))
+            .limit(random.chooseItem(List.of(0, 1, 1, 1, 2, 2, 3)))
+            .distinct()
+            .toList();
+    Stream<String> calls = Stream.generate(this::generateCodedCall).limit(random.drawInteger(1, 5));
+    Relation groups =
+        createSelect(
+            Stream.concat(keys.stream(), calls).toList(),
+            "FROM events WHERE %s%s"
+                .formatted(
+                    generateFilter(),
+                    keys.isEmpty() ? "" : " GROUP BY " + String.join(", ", keys)));
+    if (keys.size() == 1 && random.drawChance(20)) {
+      return addWindow(groups);
+    }
+    if (keys.size() == 1 && random.drawChance(40)) {
+      return new Relation(
+          "%s ORDER BY %d %s NULLS LAST, 1 NULLS LAST LIMIT %d"
+              .formatted(
+                  groups.sql(),
+                  random.drawInteger(1, groups.columnCount()),
+                  random.chooseText("ASC", "DESC"),
+                  1 << random.drawInteger(0, 8)),
+          groups.columnCount());
+    }
+    return groups;
+  }
+
+  private String generateCodedCall() {
+    String number =
+        random.chooseText("kind", "bucket", "amount", "volume", "id", "-kind", "user_id");
+    String filter =
+        random.drawChance(25) ? " FILTER (WHERE " + random.chooseItem(CONDITIONS) + ")" : "";
+    return random
+        .chooseText(
+            "count(*)",
+            "count(*)${filter}",
+            "count(${number})${filter}",
+            "count(DISTINCT %s)${filter}"
+                .formatted(random.chooseText("user_id", "visitor_id", "session_id")),
+            "sum(${number})${filter}",
+            "sum(${number})${filter}",
+            "min(${number})${filter}",
+            "max(${number})${filter}",
+            "max(event_time)${filter}",
+            "round(avg(bucket)${filter} * count(bucket)${filter})::bigint",
+            "round(100 * sum(price)${filter})::bigint",
+            "round(100 * min(price)${filter})::bigint",
+            // DuckDB's sums of doubles are inexact. A negated column takes the general path.
+            "(sum(price)${filter} = -sum(-price)${filter})",
+            "round(sum(coalesce(amount, 0) * 3 - kind)${filter}, 2)",
+            "round(sum(CASE WHEN %s THEN amount ELSE %d END)${filter}, 2)"
+                .formatted(random.chooseItem(CONDITIONS), random.drawLiteral(0, 1)))
+        .replace("${number}", number)
+        .replace("${filter}", filter);
   }
 
   private Relation generateWideGroups() {

@@ -46,7 +46,6 @@ final class AggregateOperator implements MergingAggregation {
   private @Nullable StateBatch inputState;
   private @Nullable Batch output;
   private @Nullable OutputCopier outputCopier;
-  private @Nullable EmptyGroupFilter emptyGroupFilter;
   private boolean hasWholeGroups;
   private boolean spilling;
   private boolean isSpillRequested;
@@ -72,9 +71,6 @@ final class AggregateOperator implements MergingAggregation {
       input = null;
       return OperatorStatus.HAS_OUTPUT;
     }
-    if (input != null && table == null && spill == null && plan.rowCountIndex >= 0) {
-      tryUseCodesAsGroups(input);
-    }
     // A table that is converting its keys from codes to values may have to spill before the input.
     boolean hasInput = !spilling && !addPendingInput();
     if (!spilling && !(hasInput && getTable().hasPartialInput()) && shouldSpill()) {
@@ -95,8 +91,8 @@ final class AggregateOperator implements MergingAggregation {
       case READING_INPUT -> requestInput();
       case FINISHING_INPUT -> finishTable();
       case FOLDING_PAIRS -> foldPairs();
-      case EMITTING_TABLE -> removeEmptyGroups(emitTable());
-      case MERGING_STATES -> removeEmptyGroups(mergeStates());
+      case EMITTING_TABLE -> emitTable();
+      case MERGING_STATES -> mergeStates();
     };
   }
 
@@ -157,9 +153,6 @@ final class AggregateOperator implements MergingAggregation {
     if (outputCopier != null) {
       outputCopier.releaseMemory();
     }
-    if (emptyGroupFilter != null) {
-      emptyGroupFilter.releaseMemory();
-    }
     if (spill != null) {
       spill.close();
     }
@@ -195,26 +188,6 @@ final class AggregateOperator implements MergingAggregation {
       return OperatorStatus.IN_PROGRESS;
     }
     return OperatorStatus.NEEDS_INPUT;
-  }
-
-  private void tryUseCodesAsGroups(Batch firstBatch) {
-    if (!hasWholeGroups
-        && getTable()
-            .tryAddAllGroups(firstBatch, context.getExpectedRowCount(), Integer.MAX_VALUE)) {
-      emptyGroupFilter =
-          new EmptyGroupFilter(
-              plan.rowCountIndex,
-              plan.keyIndexes.length + plan.specs.length,
-              context.createMemoryAccount());
-    }
-  }
-
-  private OperatorStatus removeEmptyGroups(OperatorStatus status) {
-    if (status != OperatorStatus.HAS_OUTPUT || emptyGroupFilter == null) {
-      return status;
-    }
-    output = emptyGroupFilter.filterResults(getOutput());
-    return output == null ? OperatorStatus.IN_PROGRESS : status;
   }
 
   int getGroupCount() {

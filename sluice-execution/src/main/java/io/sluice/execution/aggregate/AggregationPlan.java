@@ -4,6 +4,7 @@ import io.sluice.columnar.Batch;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Layout;
 import io.sluice.execution.aggregate.call.AggregateSpec;
+import io.sluice.execution.aggregate.dense.DensePlan;
 import io.sluice.execution.operator.OperatorContext;
 import io.sluice.execution.operator.OperatorFactory;
 import io.sluice.function.aggregate.AggregateCatalog;
@@ -83,12 +84,6 @@ public final class AggregationPlan implements OperatorFactory {
   /** Whether a batch of states with unique keys can become results in one step, without a table. */
   final boolean convertsUniqueStates;
 
-  /**
-   * The output column of {@code count(*)}, if groups without rows are cheap and it reveals them;
-   * else -1.
-   */
-  final int rowCountIndex;
-
   /** The groups of one batch, which are fewer if the states of many calls would make it large. */
   final int maxOutputRowCount;
 
@@ -97,6 +92,7 @@ public final class AggregationPlan implements OperatorFactory {
 
   private final List<AggregateCall> calls;
   private final boolean isPartial;
+  private final @Nullable DensePlan densePlan;
 
   private AggregationPlan(
       List<Integer> keyIndexes,
@@ -149,12 +145,7 @@ public final class AggregationPlan implements OperatorFactory {
     }
     spilledStateIndexes[specs.length] = stateTypes.size();
     this.partialColumnCount = partialStateIndex;
-    int countCall = calls.indexOf(AggregateCall.createPlain("count", DataType.BIGINT));
-    if (countCall < 0 || !convertsUniqueStates || readsStates || writesStates != isPartial) {
-      this.rowCountIndex = -1;
-    } else {
-      this.rowCountIndex = isPartial ? partialStateIndexes[countCall] : keyTypes.size() + countCall;
-    }
+    this.densePlan = readsStates ? null : DensePlan.tryCompile(this.keyIndexes, calls, specs);
     this.stateRowTypes = List.copyOf(stateTypes);
     this.maxOutputRowCount = computeMaxOutputRowCount(stateTypes);
     this.distinctInputs =
@@ -178,6 +169,13 @@ public final class AggregationPlan implements OperatorFactory {
 
   @Override
   public MergingAggregation createOperator(OperatorContext context) {
+    MergingAggregation general = createGeneralOperator(context);
+    return densePlan == null
+        ? general
+        : new DenseAggregateOperator(densePlan, !writesStates, general, context);
+  }
+
+  private MergingAggregation createGeneralOperator(OperatorContext context) {
     if (isPartial) {
       return new PartialAggregateOperator(this, context);
     }

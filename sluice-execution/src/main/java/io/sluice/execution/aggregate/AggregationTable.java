@@ -25,14 +25,6 @@ import org.jspecify.annotations.Nullable;
  * repeats the call with the same batch. A batch that is read stays valid until the next call.
  */
 abstract sealed class AggregationTable permits CompleteTable, PartialTable {
-  /**
-   * Clearing and emitting one call's state of an empty group costs as much as looking up this many
-   * rows.
-   */
-  private static final int MIN_ROWS_PER_STATE = 2;
-
-  private static final int MAX_STATE_BYTES = 2 * Long.BYTES;
-
   private static final int DISTINCT_INPUTS_PER_STEP = 4;
 
   /** The objects of an accumulator and its output vectors, before they have any rows. */
@@ -77,19 +69,6 @@ abstract sealed class AggregationTable permits CompleteTable, PartialTable {
 
   final int getGroupCount() {
     return grouper.getGroupCount();
-  }
-
-  /**
-   * Before the first batch, tries to create a group for each possible key; see {@link KeyGrouper}.
-   */
-  final boolean tryAddAllGroups(Batch batch, long expectedRowCount, int maxGroupCount) {
-    // A short batch suggests that an operator below has dropped rows.
-    long rowCount = expectedRowCount * batch.getRowCount() / Batch.MAX_ROW_COUNT;
-    long stateCount =
-        Math.min(rowCount / MIN_ROWS_PER_STATE, arena.getMaxArrayBytes() / MAX_STATE_BYTES);
-    return grouper.tryAddAllGroups(
-        loadKeys(batch, plan.keyIndexes),
-        (int) Math.min(maxGroupCount, stateCount / plan.specs.length));
   }
 
   /** Groups the rows of {@code batch} by the columns that {@code keyIndexes} starts with. */

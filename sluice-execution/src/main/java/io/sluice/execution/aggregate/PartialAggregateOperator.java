@@ -43,7 +43,6 @@ final class PartialAggregateOperator implements MergingAggregation {
   private @Nullable Batch input;
   private @Nullable StateBatch inputState;
   private @Nullable Batch output;
-  private @Nullable EmptyGroupFilter emptyGroupFilter;
   private boolean inputFinished;
   private boolean flushing;
   private boolean hasInput;
@@ -91,9 +90,7 @@ final class PartialAggregateOperator implements MergingAggregation {
         return continueInput();
       }
       tableRowCount += input.getRowCount();
-      if (!getTable().hasEmptyGroups()) {
-        clustering.finishBatch(getTable().grouper.getGroups(), getTable().getGroupCount());
-      }
+      clustering.finishBatch(getTable().grouper.getGroups(), getTable().getGroupCount());
       input = null;
     }
     if (inputState != null) {
@@ -112,9 +109,6 @@ final class PartialAggregateOperator implements MergingAggregation {
 
   @Override
   public void addInput(Batch batch) {
-    if (!hasInput) {
-      getTable().tryUseCodesAsGroups(batch, context.getExpectedRowCount(), MAX_GROUP_COUNT - 1);
-    }
     recordInput();
     input = batch;
     flushing = clustering.startBatch(batch);
@@ -145,9 +139,6 @@ final class PartialAggregateOperator implements MergingAggregation {
     releaseTable();
     if (inputTable != null) {
       inputTable.close();
-    }
-    if (emptyGroupFilter != null) {
-      emptyGroupFilter.releaseMemory();
     }
     combiner.closeInstance();
   }
@@ -226,8 +217,7 @@ final class PartialAggregateOperator implements MergingAggregation {
   }
 
   private boolean reducesInput() {
-    return getTable().hasEmptyGroups()
-        || tableRowCount >= MIN_REDUCTION * getTable().getGroupCount();
+    return tableRowCount >= MIN_REDUCTION * getTable().getGroupCount();
   }
 
   private OperatorStatus emitGroups() {
@@ -237,10 +227,6 @@ final class PartialAggregateOperator implements MergingAggregation {
         return OperatorStatus.IN_PROGRESS;
       }
       emittedGroupCount += output.getRowCount();
-      output = getTable().hasEmptyGroups() ? removeEmptyGroups(output) : output;
-      if (output == null) {
-        return OperatorStatus.IN_PROGRESS;
-      }
       combiner.recordOutput();
       output.setUniqueKeys(flushesUniqueKeys);
       return OperatorStatus.HAS_OUTPUT;
@@ -259,15 +245,6 @@ final class PartialAggregateOperator implements MergingAggregation {
     releaseTable();
     rowsToPassThrough = passedRowCount;
     return OperatorStatus.IN_PROGRESS;
-  }
-
-  private @Nullable Batch removeEmptyGroups(Batch states) {
-    if (emptyGroupFilter == null) {
-      emptyGroupFilter =
-          new EmptyGroupFilter(
-              plan.rowCountIndex, plan.partialColumnCount, context.createMemoryAccount());
-    }
-    return emptyGroupFilter.filterResults(states);
   }
 
   private PartialTable getTable() {

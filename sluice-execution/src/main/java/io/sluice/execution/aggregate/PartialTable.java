@@ -38,7 +38,6 @@ final class PartialTable extends AggregationTable {
   private long addedRowCount;
 
   private boolean isComplete;
-  private boolean hasEmptyGroups;
 
   /**
    * As the argument of {@link #addTable}: the groups that are merged, and the states of the next.
@@ -67,16 +66,6 @@ final class PartialTable extends AggregationTable {
     memory.releaseAll();
   }
 
-  /** Before the first batch, lets codes be the group ids if that pays. */
-  void tryUseCodesAsGroups(Batch batch, long expectedRowCount, int maxGroupCount) {
-    hasEmptyGroups =
-        plan.rowCountIndex >= 0 && tryAddAllGroups(batch, expectedRowCount, maxGroupCount);
-  }
-
-  boolean hasEmptyGroups() {
-    return hasEmptyGroups;
-  }
-
   boolean isCheapToMerge() {
     return !plan.collectsRows
         && getGroupCount() <= MAX_MERGED_GROUP_COUNT
@@ -89,7 +78,6 @@ final class PartialTable extends AggregationTable {
    * was left. The bitmaps that cannot be merged remain in {@code other}.
    */
   boolean addTable(PartialTable other) {
-    hasEmptyGroups |= other.hasEmptyGroups;
     int startGroup = other.mergedGroupCount;
     if (startGroup == other.getGroupCount()) {
       return true;

@@ -3,7 +3,6 @@ package io.sluice.execution.hash;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.Dictionary;
 import io.sluice.columnar.DictionaryVector;
-import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.RowKernels;
 import io.sluice.execution.state.StateArena;
 import java.util.Arrays;
@@ -11,8 +10,7 @@ import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One int for each combination of dictionary codes or small integers in some columns. A row's slot
- * is its position in the product of the columns' {@link CodeRange}s. Entries start at 0.
+ * One int for each slot of a {@link SlotLayout}. Entries start at 0.
  *
  * <p>Clearing an entry costs about 1/50 of hashing a row. The cache therefore earns credit for each
  * row and spends it on each entry that it clears, which bounds its cost on any input. A single
@@ -36,10 +34,10 @@ public final class CodeCache {
 
   private final StateArena arena;
   private final @Nullable ColumnVector[] decodedColumns;
-  private CodeRange @Nullable [] ranges;
+  private @Nullable SlotLayout layout;
 
-  /** The ranges of the last batch passed to {@link #coverBatch}, or null if a column has none. */
-  private CodeRange @Nullable [] batchRanges;
+  /** The slots of the last batch passed to {@link #coverBatch}, or null if a column has none. */
+  private @Nullable SlotLayout batchLayout;
 
   private int[] entries = {};
   private int slotCount;
@@ -62,22 +60,20 @@ public final class CodeCache {
         credit < 0
             ? getInitialCredit(columns, rowCount)
             : credit + (long) CREDIT_PER_ROW * rowCount;
-    batchRanges = null;
-    CodeRange[] required = new CodeRange[columns.length];
-    boolean covered = ranges != null;
-    for (int column = 0; column < columns.length; column++) {
-      CodeRange range = CodeRange.computeRange(columns[column], rowCount);
-      if (range == null) {
-        return false;
-      }
-      required[column] = range;
-      covered &= ranges != null && ranges[column].containsRange(range);
+    SlotLayout required = SlotLayout.coverRows(columns, rowCount);
+    batchLayout = required;
+    if (required == null || layout == null) {
+      return false;
     }
-    batchRanges = required;
+    boolean covered = layout.containsLayout(required);
+    if (!(required.findOnlyRange() instanceof CodeRange range)) {
+      return covered;
+    }
     if (clearedChunks != null) {
-      return covered && clearChunks(clearedChunks, required[0]);
+      return covered && clearChunks(clearedChunks, range);
     }
-    return covered || (ranges != null && isLinear() && widenOnlyRange(ranges, required[0]));
+    return covered
+        || (findLinearRange() instanceof CodeRange current && widenOnlyRange(current, range));
   }
 
   /**
@@ -85,24 +81,13 @@ public final class CodeCache {
    * false, and changes nothing, if that is impossible or too costly.
    */
   public boolean resetForBatch() {
-    if (batchRanges == null) {
+    SlotLayout required = batchLayout;
+    if (required == null) {
       return false;
     }
-    if (batchRanges.length == 1 && resetToDictionary(batchRanges[0])) {
-      return true;
-    }
-    if (ranges != null) {
-      CodeRange[] widened = batchRanges.clone();
-      for (int column = 0; column < widened.length; column++) {
-        if (ranges[column].sharesCodes(widened[column])) {
-          widened[column] = ranges[column].widenRange(widened[column]);
-        }
-      }
-      if (resetRanges(widened)) {
-        return true;
-      }
-    }
-    return resetRanges(batchRanges);
+    return (required.findOnlyRange() instanceof CodeRange range && resetToDictionary(range))
+        || (layout != null && resetLayout(layout.widenLayout(required, CodeRange::getGrowthMargin)))
+        || resetLayout(required);
   }
 
   /** Returns the entries by slot. The array is valid until the next batch is covered. */
@@ -115,15 +100,11 @@ public final class CodeCache {
    * caller must not modify it.
    */
   public int[] computeSlots(ColumnVector[] columns, int rowCount) {
-    if (hasOnlyCodes()) {
+    if (findOnlyCodes() != null) {
       return ((DictionaryVector) columns[0]).getCodes();
     }
     slots = arena.ensureBuffer(slots, rowCount);
-    Arrays.fill(slots, 0, rowCount, 0);
-    for (int column = 0; column < columns.length; column++) {
-      getRanges()[column].combineOffsets(columns[column], rowCount, slots);
-    }
-    return slots;
+    return getLayout().computeSlots(columns, rowCount, slots);
   }
 
   /**
@@ -153,77 +134,51 @@ public final class CodeCache {
   }
 
   public int getSlotBias() {
-    return hasOnlyCodes() ? (int) getRanges()[0].min() : 0;
+    return findOnlyCodes() instanceof CodeRange range ? (int) range.min() : 0;
   }
 
   /** Returns a number whose sum with a slot is not changed by {@link #coverBatch}. */
   long getSlotOrigin() {
-    return isLinear() ? getRanges()[0].min() : 0;
+    return findLinearRange() instanceof CodeRange range ? range.min() : 0;
   }
 
   /** Returns whether different slots always stand for different keys. */
   boolean isInjective() {
-    for (CodeRange range : getRanges()) {
-      Dictionary dictionary = range.dictionary();
-      if (dictionary != null && !dictionary.isDistinct()) {
-        return false;
-      }
-    }
-    return true;
+    return getLayout().isInjective();
   }
 
   /** Sets {@code target} to the keys of {@code listedSlots}, valid until the next call. */
   void decodeSlots(int[] listedSlots, int count, ColumnVector[] target) {
-    CodeRange[] columnRanges = getRanges();
-    int stride = slotCount;
-    for (int column = 0; column < columnRanges.length; column++) {
-      CodeRange range = columnRanges[column];
-      int[] columnOffsets = listedSlots;
-      if (columnRanges.length > 1) {
-        offsets = arena.ensureBuffer(offsets, count);
-        columnOffsets = offsets;
-        int size = (int) range.getSize();
-        stride /= size;
-        for (int index = 0; index < count; index++) {
-          columnOffsets[index] = listedSlots[index] / stride % size;
-        }
-      }
-      target[column] = getDecodedColumn(column, range.dictionary() != null);
-      range.decodeOffsets(columnOffsets, count, target[column]);
-    }
+    offsets = arena.ensureBuffer(offsets, decodedColumns.length > 1 ? count : 0);
+    getLayout().decodeSlots(listedSlots, count, offsets, decodedColumns);
+    System.arraycopy(decodedColumns, 0, target, 0, decodedColumns.length);
   }
 
-  private ColumnVector getDecodedColumn(int column, boolean encoded) {
-    ColumnVector vector = decodedColumns[column];
-    if (vector == null || (vector instanceof DictionaryVector) != encoded) {
-      vector = encoded ? new DictionaryVector() : new Int64Vector();
-      decodedColumns[column] = vector;
-    }
-    return vector;
-  }
-
-  private CodeRange[] getRanges() {
-    if (ranges == null) {
+  private SlotLayout getLayout() {
+    if (layout == null) {
       throw new IllegalStateException("code cache covers no batch");
     }
-    return ranges;
+    return layout;
   }
 
-  private boolean hasOnlyCodes() {
-    return getRanges().length == 1 && getRanges()[0].dictionary() != null;
+  private @Nullable CodeRange findOnlyCodes() {
+    return getLayout().findOnlyRange() instanceof CodeRange range && range.dictionary() != null
+        ? range
+        : null;
   }
 
-  /** Returns whether widening only shifts the slots. */
-  private boolean isLinear() {
-    return getRanges().length == 1 && !getRanges()[0].nullable();
+  /** Returns the only range, if widening it only shifts the slots. */
+  private @Nullable CodeRange findLinearRange() {
+    return getLayout().findOnlyRange() instanceof CodeRange range && !range.nullable()
+        ? range
+        : null;
   }
 
-  private boolean widenOnlyRange(CodeRange[] columnRanges, CodeRange required) {
-    CodeRange current = columnRanges[0];
+  private boolean widenOnlyRange(CodeRange current, CodeRange required) {
     if (!current.sharesCodes(required) || required.nullable()) {
       return false;
     }
-    CodeRange widened = current.widenRange(required);
+    CodeRange widened = current.widenRange(required, current.getGrowthMargin());
     int[] newEntries = acquireSlots(widened.getSize(), widened.getSize());
     if (newEntries == null) {
       return false;
@@ -234,22 +189,19 @@ public final class CodeCache {
     Arrays.fill(newEntries, 0, shift, 0);
     Arrays.fill(newEntries, shift + slotCount, newCount, 0);
     credit -= newCount;
-    replaceSlots(new CodeRange[] {widened}, newEntries, newCount);
+    replaceSlots(new SlotLayout(widened), newEntries);
     return true;
   }
 
-  private boolean resetRanges(CodeRange[] newRanges) {
-    long newCount = 1;
-    for (int column = 0; column < newRanges.length && newCount <= Integer.MAX_VALUE; column++) {
-      newCount *= Math.min(newRanges[column].getSize(), Integer.MAX_VALUE);
-    }
+  private boolean resetLayout(SlotLayout newLayout) {
+    int newCount = newLayout.getSlotCount();
     int[] newEntries = acquireSlots(newCount, newCount);
     if (newEntries == null) {
       return false;
     }
-    Arrays.fill(newEntries, 0, (int) newCount, 0);
+    Arrays.fill(newEntries, 0, newCount, 0);
     credit -= newCount;
-    replaceSlots(newRanges, newEntries, (int) newCount);
+    replaceSlots(newLayout, newEntries);
     return true;
   }
 
@@ -263,7 +215,7 @@ public final class CodeCache {
     if (newEntries == null) {
       return false;
     }
-    replaceSlots(new CodeRange[] {CodeRange.coverDictionary(dictionary)}, newEntries, codeCount);
+    replaceSlots(new SlotLayout(CodeRange.coverDictionary(dictionary)), newEntries);
     clearedChunks = new BitSet();
     return clearChunks(clearedChunks, required);
   }
@@ -291,13 +243,13 @@ public final class CodeCache {
     return count <= entries.length ? entries : arena.tryAcquireInts(count);
   }
 
-  private void replaceSlots(CodeRange[] newRanges, int[] newEntries, int newCount) {
+  private void replaceSlots(SlotLayout newLayout, int[] newEntries) {
     if (newEntries != entries) {
       arena.releaseArray(entries);
     }
-    ranges = newRanges;
+    layout = newLayout;
     entries = newEntries;
-    slotCount = newCount;
+    slotCount = newLayout.getSlotCount();
     clearedChunks = null;
   }
 

@@ -93,12 +93,16 @@ record CodeRange(
         && (nullable || !other.nullable);
   }
 
+  /** Returns by how much a side should move, so that repeated widening is amortized. */
+  long getGrowthMargin() {
+    return getSize() * (getSize() < MAX_FAST_GROWTH_SIZE ? 3 : 1);
+  }
+
   /**
    * Returns a range that contains this one and {@code other}, which shares its codes. A side that
-   * moves does so by the size or more, so that repeated widening is amortized.
+   * moves does so by {@code margin} or more.
    */
-  CodeRange widenRange(CodeRange other) {
-    long margin = getSize() * (getSize() < MAX_FAST_GROWTH_SIZE ? 3 : 1);
+  CodeRange widenRange(CodeRange other, long margin) {
     long lowest = dictionary == null ? -MAX_MAGNITUDE : 0;
     long highest = dictionary == null ? MAX_MAGNITUDE : dictionary.getEntryCount() - 1;
     return new CodeRange(
@@ -110,14 +114,14 @@ record CodeRange(
         nullable || other.nullable);
   }
 
-  /** Multiplies each row's entry in {@code slots} by the size, and adds the row's offset. */
-  void combineOffsets(ColumnVector vector, int rowCount, int[] slots) {
+  /** Writes each row's entry in {@code outerSlots} times the size, plus its offset. */
+  void combineOffsets(ColumnVector vector, int rowCount, int[] outerSlots, int[] slots) {
     int size = (int) getSize();
     if (vector instanceof DictionaryVector encoded) {
       int base = (int) min;
       int[] codes = encoded.getCodes();
       for (int row = 0; row < rowCount; row++) {
-        slots[row] = slots[row] * size + codes[row] - base;
+        slots[row] = outerSlots[row] * size + codes[row] - base;
       }
       return;
     }
@@ -127,7 +131,7 @@ record CodeRange(
       for (int start = 0; start < rowCount; start = runs.getRunEnd(start)) {
         int offset = (int) ((runs.readRow(start) - firstValue) / step);
         for (int row = start, end = runs.getRunEnd(start); row < end; row++) {
-          slots[row] = slots[row] * size + offset;
+          slots[row] = outerSlots[row] * size + offset;
         }
       }
       return;
@@ -139,12 +143,12 @@ record CodeRange(
       boolean[] nulls = longs.getNulls();
       for (int row = 0; row < rowCount; row++) {
         slots[row] =
-            slots[row] * size
+            outerSlots[row] * size
                 + (nulls[row] ? size - 1 : (int) ((values[row] - firstValue) >> shift) * inverse);
       }
     } else {
       for (int row = 0; row < rowCount; row++) {
-        slots[row] = slots[row] * size + (int) ((values[row] - firstValue) >> shift) * inverse;
+        slots[row] = outerSlots[row] * size + (int) ((values[row] - firstValue) >> shift) * inverse;
       }
     }
   }

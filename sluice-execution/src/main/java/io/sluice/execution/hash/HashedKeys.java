@@ -122,7 +122,7 @@ final class HashedKeys {
     for (int column = 0; column < columns.length; column++) {
       columns[column].loadRows(keys[column], rowCount);
       CodeRange.coverDictionary(((DictionaryVector) keys[column]).getDictionary())
-          .combineOffsets(keys[column], rowCount, words);
+          .combineOffsets(keys[column], rowCount, words, words);
     }
     mixInvertibly(words, rowCount);
   }

@@ -74,22 +74,12 @@ public final class KeyTable {
   }
 
   /**
-   * Before the first insertion, tries to add every combination of the entries of the dictionaries
-   * of {@code keys}, if there are at most {@code maxKeyCount}. Rows then need no lookup.
-   */
-  public boolean tryAddAllKeys(ColumnVector[] keys, int maxKeyCount) {
-    provisionalKeys = DirectKeys.tryCreate(keys, layouts.length, maxKeyCount);
-    keyCount = provisionalKeys == null ? 0 : provisionalKeys.getKeyCount();
-    return provisionalKeys != null;
-  }
-
-  /**
    * Writes the id of each row to {@code ids}, adding the keys that are absent. Returns false after
    * a bounded amount of preparatory work that adds no key; the caller then repeats the call with
    * the same rows.
    */
   public boolean insertKeys(ColumnVector[] keys, int rowCount, int[] ids) {
-    if (!hasInput && provisionalKeys == null) {
+    if (!hasInput) {
       provisionalKeys = chooseProvisionalKeys(keys, rowCount);
     }
     trackDictionaries(keys);

@@ -6,7 +6,7 @@ import io.sluice.columnar.ColumnVector;
  * Holds the keys of a {@link KeyTable} without hashing them, for as long as an assumption about the
  * input holds. Its methods are those of the table.
  */
-sealed interface ProvisionalKeys permits DependentKeys, DirectKeys, RunKeys {
+sealed interface ProvisionalKeys permits DependentKeys, RunKeys {
   /** Also returns false if the rows violate the assumption. */
   boolean insertKeys(ColumnVector[] keys, int rowCount, int[] ids);
 

@@ -7,7 +7,6 @@ import io.sluice.columnar.BatchBuilder;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.text.FormatSettings;
-import io.sluice.execution.StageCompiler;
 import io.sluice.execution.operator.BatchListSource;
 import io.sluice.execution.operator.Driver;
 import io.sluice.execution.operator.InstanceId;
@@ -30,8 +29,10 @@ import io.sluice.simulation.SimulatedNode;
 import io.sluice.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /** Runs aggregation steps on a simulated node, and checks that they release what they held. */
@@ -41,6 +42,7 @@ final class AggregationRunner {
   private final List<AggregateCall> calls;
   private long memoryBytes = 1L << 30;
   private long spilledBytes;
+  private DisturbedAggregation.Disturbance disturbance = DisturbedAggregation.Disturbance.NONE;
 
   AggregationRunner(
       List<DataType> inputTypes, List<Integer> keyIndexes, List<AggregateCall> calls) {
@@ -52,6 +54,19 @@ final class AggregationRunner {
   AggregationRunner limitMemory(long bytes) {
     memoryBytes = bytes;
     return this;
+  }
+
+  AggregationRunner setDisturbance(DisturbedAggregation.Disturbance newDisturbance) {
+    disturbance = newDisturbance;
+    return this;
+  }
+
+  static void assertSameRows(List<List<Value>> actual, List<List<Value>> expected) {
+    Set<List<Value>> expectedRows = new HashSet<>(expected);
+    assertThat(actual.stream().filter(row -> !expectedRows.remove(row)).limit(3))
+        .as("unexpected rows")
+        .isEmpty();
+    assertThat(expectedRows.stream().limit(3)).as("missing rows").isEmpty();
   }
 
   /** Returns copies of {@code batches} that have only their rows. */
@@ -113,11 +128,13 @@ final class AggregationRunner {
               : List.of(call.type()));
     }
     PlanNode source = new PlanNode.ExchangeSource(0, inputTypes);
+    PlanNode.Aggregate aggregate = new PlanNode.Aggregate(source, step, keyIndexes, calls, types);
+    AggregationPlan plan = AggregationPlan.compileAggregate(aggregate);
     List<Batch> output = new ArrayList<>();
     runTree(
         new OperatorTree(
             _ -> new Collector(types, output),
-            new PlanNode.Aggregate(source, step, keyIndexes, calls, types),
+            aggregate,
             node ->
                 node == source
                     ? context ->
@@ -125,7 +142,7 @@ final class AggregationRunner {
                             selectShare(
                                 input, context.getInstanceId().localIndex(), instances.size()),
                             context)
-                    : StageCompiler.compileNode(node)),
+                    : context -> new DisturbedAggregation(plan, context, disturbance)),
         instances);
     return output;
   }
@@ -144,7 +161,7 @@ final class AggregationRunner {
     return rows;
   }
 
-  /** Overestimates the rows, so that small inputs use codes as group ids too. */
+  /** Overestimates the rows, so that small inputs use dense tables too. */
   private static BatchListSource createSource(List<Batch> input, OperatorContext context) {
     context.setExpectedRowCount(1 << 24);
     return new BatchListSource(input);

@@ -1,5 +1,6 @@
 package io.sluice.execution.aggregate;
 
+import static io.sluice.execution.aggregate.AggregationRunner.assertSameRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.columnar.Batch;
@@ -24,10 +25,8 @@ import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
-import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -465,14 +464,6 @@ final class RandomAggregationTest {
       batches.add(new Batch(rowCount, columns));
     }
     return batches;
-  }
-
-  private static void assertSameRows(List<List<Value>> actual, List<List<Value>> expected) {
-    Set<List<Value>> expectedRows = new HashSet<>(expected);
-    assertThat(actual.stream().filter(row -> !expectedRows.remove(row)).limit(3))
-        .as("unexpected rows")
-        .isEmpty();
-    assertThat(expectedRows.stream().limit(3)).as("missing rows").isEmpty();
   }
 
   private static List<List<Value>> createRows(int rowCount, int keyCount, Random random) {

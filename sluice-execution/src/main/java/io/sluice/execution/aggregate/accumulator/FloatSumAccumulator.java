@@ -4,8 +4,13 @@ import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.Layout;
+import io.sluice.columnar.PackedKernels;
+import io.sluice.columnar.PackedRows;
+import io.sluice.columnar.RowKernels;
 import io.sluice.columnar.TypeKind;
+import io.sluice.columnar.decimal.MutableInt128;
 import io.sluice.execution.aggregate.grouping.GroupAssignment;
+import io.sluice.execution.operator.FastPath;
 import io.sluice.execution.state.StateArena;
 
 /**
@@ -15,6 +20,8 @@ import io.sluice.execution.state.StateArena;
 public final class FloatSumAccumulator extends FloatAccumulator {
   private final boolean average;
   private final boolean singlePrecision;
+  private final MutableInt128 runSum = new MutableInt128();
+  private long[] residuals = {};
 
   public FloatSumAccumulator(boolean average, DataType resultType, StateArena arena) {
     super(1, arena);
@@ -27,8 +34,28 @@ public final class FloatSumAccumulator extends FloatAccumulator {
     counts.countRows(groups);
     if (inputs[0].getLayout() == Layout.BYTES) {
       addEncodedSums(inputs[0], groups);
+    } else if (groups.hasRuns()
+        && DecimalFractions.findRows(inputs[0]) instanceof PackedRows rows) {
+      addFractions(rows, groups);
     } else {
       sums[0].addValues(decodeWords(inputs[0]), groups);
+    }
+  }
+
+  private void addFractions(PackedRows rows, GroupAssignment runs) {
+    FastPath.DECIMAL_FRACTION_RUNS.recordUse();
+    residuals = arena.ensureBuffer(residuals, runs.getRowCount());
+    PackedKernels.computeResiduals(rows, runs.getRowCount(), residuals);
+    for (int run = 0; run < runs.getRunCount(); run++) {
+      int startRow = runs.getRunStart(run);
+      int endRow = runs.getRunEnd(run);
+      int exponent =
+          DecimalFractions.combineSums(
+              rows.getBase() * (endRow - startRow) + rows.sumCodes(startRow, endRow),
+              RowKernels.sumValues(residuals, startRow, endRow, 0),
+              rows.getStep(),
+              runSum);
+      sums[0].addInteger(runs.getRunGroup(run), runSum, exponent);
     }
   }
 

@@ -3,6 +3,7 @@ package io.sluice.execution.aggregate.accumulator;
 import static java.lang.Double.doubleToRawLongBits;
 import static java.lang.Double.longBitsToDouble;
 
+import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.LittleEndian;
 import io.sluice.columnar.decimal.MutableInt128;
 import io.sluice.execution.aggregate.grouping.GroupAssignment;
@@ -167,14 +168,50 @@ final class FloatSums {
   int encodeSum(int group, byte[] data, int offset) {
     Superaccumulator remainder = hasRemainders ? remainders.getElement(group) : null;
     int remainderBytes = remainder == null ? 0 : remainder.getEncodedBytes();
-    LittleEndian.writeInt(data, offset, exponent);
-    LittleEndian.writeInt(data, offset + Integer.BYTES, remainderBytes);
-    LittleEndian.writeLong(data, offset + Long.BYTES, limbs.getLong(2 * group));
-    LittleEndian.writeLong(data, offset + 2 * Long.BYTES, limbs.getLong(2 * group + 1));
+    encodeLimbs(
+        exponent,
+        remainderBytes,
+        limbs.getLong(2 * group),
+        limbs.getLong(2 * group + 1),
+        data,
+        offset);
     if (remainder != null) {
       remainder.encodeSum(data, offset + ENCODED_BYTES);
     }
     return offset + ENCODED_BYTES + remainderBytes;
+  }
+
+  /** Appends the encoding of {@code value * 2^exponent}, where the value has at most 112 bits. */
+  static void appendEncodedSum(MutableInt128 value, int exponent, BytesVector target) {
+    encodeLimbs(
+        exponent,
+        0,
+        getHighLimb(value),
+        getLowLimb(value),
+        target.reserveData(ENCODED_BYTES),
+        target.getDataLength());
+    target.appendReserved(ENCODED_BYTES);
+  }
+
+  /** Adds {@code value * 2^valueExponent}, where the value has at most 112 bits. */
+  void addInteger(int group, MutableInt128 value, int valueExponent) {
+    addScaledLimbs(group, getHighLimb(value), getLowLimb(value), valueExponent);
+  }
+
+  private static long getHighLimb(MutableInt128 value) {
+    return (value.getHigh() << (Long.SIZE - LIMB_BITS)) | (value.getLow() >>> LIMB_BITS);
+  }
+
+  private static long getLowLimb(MutableInt128 value) {
+    return value.getLow() & ((1L << LIMB_BITS) - 1);
+  }
+
+  private static void encodeLimbs(
+      int exponent, int remainderBytes, long high, long low, byte[] data, int offset) {
+    LittleEndian.writeInt(data, offset, exponent);
+    LittleEndian.writeInt(data, offset + Integer.BYTES, remainderBytes);
+    LittleEndian.writeLong(data, offset + Long.BYTES, high);
+    LittleEndian.writeLong(data, offset + 2 * Long.BYTES, low);
   }
 
   /** Adds the sum that is encoded at {@code offset}, and returns the offset after it. */
@@ -183,6 +220,14 @@ final class FloatSums {
     int remainderBytes = LittleEndian.readInt(data, offset + Integer.BYTES);
     long high = LittleEndian.readLong(data, offset + Long.BYTES);
     long low = LittleEndian.readLong(data, offset + 2 * Long.BYTES);
+    addScaledLimbs(group, high, low, otherExponent);
+    if (remainderBytes > 0) {
+      getRemainder(group).addEncodedSum(data, offset + ENCODED_BYTES, remainderBytes);
+    }
+    return offset + ENCODED_BYTES + remainderBytes;
+  }
+
+  private void addScaledLimbs(int group, long high, long low, int otherExponent) {
     if (!windowPlaced && (high | low) != 0) {
       setExponent(otherExponent);
       windowPlaced = true;
@@ -193,10 +238,6 @@ final class FloatSums {
       addForeignLimb(group, high, otherExponent + LIMB_BITS);
       addForeignLimb(group, low, otherExponent);
     }
-    if (remainderBytes > 0) {
-      getRemainder(group).addEncodedSum(data, offset + ENCODED_BYTES, remainderBytes);
-    }
-    return offset + ENCODED_BYTES + remainderBytes;
   }
 
   private void placeWindow(long[] values, int rowCount) {

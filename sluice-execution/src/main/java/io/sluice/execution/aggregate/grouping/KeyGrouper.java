@@ -67,13 +67,6 @@ public final class KeyGrouper {
     return groups;
   }
 
-  /** See {@link KeyTable#tryAddAllKeys}. */
-  public boolean tryAddAllGroups(ColumnVector[] keys, int maxGroupCount) {
-    boolean isAdded = table.tryAddAllKeys(keys, maxGroupCount);
-    assignedGroupCount = table.getKeyCount();
-    return isAdded;
-  }
-
   /**
    * Makes each row of {@code keys} a group. They are distinct, stay valid and are the only input.
    */

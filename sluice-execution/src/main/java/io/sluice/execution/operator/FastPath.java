@@ -1,0 +1,34 @@
+package io.sluice.execution.operator;
+
+import java.util.concurrent.atomic.LongAdder;
+
+/**
+ * The paths that operators choose by their data, each with a count of its uses in this process.
+ * Tests and the fuzzer read the counts to show that they reach every path.
+ */
+public enum FastPath {
+  DENSE_ROWS,
+  DENSE_STATES,
+  DENSE_MASKED_SUMS,
+  DENSE_FILTERED_ROWS,
+  DENSE_DECIMAL_FRACTIONS,
+  DENSE_TESTED_EXTREMA,
+  DENSE_WIDENED_KEYS,
+  DENSE_WIDENED_FIELDS,
+  DENSE_RESULTS,
+  DENSE_FLUSH_FOR_KEYS,
+  DENSE_FLUSH_FOR_VALUES,
+  DENSE_FLUSH_FOR_MEMORY,
+  DECIMAL_FRACTION_RUNS;
+
+  @SuppressWarnings("ImmutableEnumChecker")
+  private final LongAdder useCount = new LongAdder();
+
+  public void recordUse() {
+    useCount.increment();
+  }
+
+  public long getUseCount() {
+    return useCount.sum();
+  }
+}

@@ -1,0 +1,159 @@
+package io.sluice.execution.aggregate;
+
+import static io.sluice.execution.aggregate.AggregationRunner.assertSameRows;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sluice.columnar.Batch;
+import io.sluice.columnar.ColumnVector;
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.Int64Vector;
+import io.sluice.columnar.Value;
+import io.sluice.columnar.VectorHasher;
+import io.sluice.execution.aggregate.DisturbedAggregation.Disturbance;
+import io.sluice.execution.operator.FastPath;
+import io.sluice.function.aggregate.AggregateCatalog;
+import io.sluice.plan.AggregateCall;
+import io.sluice.plan.Expression.ColumnReference;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Compares the paths over codes with the reference, and checks that the inputs reach them all. */
+final class DenseAggregationTest {
+  private static final List<DataType> PAIR_TYPES = List.of(DataType.BIGINT, DataType.BIGINT);
+  private static final AggregateCall ROW_COUNT =
+      AggregateCall.createPlain("count", DataType.BIGINT);
+
+  @Test
+  void matchesTheReferenceOnEveryPath() {
+    Map<FastPath, Long> initialCounts = readCounts();
+    for (int seed = 0; seed < 250; seed++) {
+      Random random = new Random(VectorHasher.hashLong(seed));
+      ScanBatches scan = new ScanBatches(random);
+      List<Integer> keyIndexes =
+          List.of(0, 1, 2).subList(0, new int[] {0, 1, 1, 1, 2, 2, 3}[random.nextInt(7)]);
+      List<AggregateCall> calls =
+          Stream.generate(() -> createCall(random))
+              .limit(random.nextInt(keyIndexes.isEmpty() ? 1 : 0, 6))
+              .toList();
+      List<List<Value>> expected =
+          ReferenceAggregates.aggregateRows(scan.getRows(), keyIndexes, calls);
+      AggregationRunner runner =
+          new AggregationRunner(ScanBatches.TYPES, keyIndexes, calls)
+              .limitMemory(random.nextBoolean() ? 1L << 30 : 12 << 20);
+
+      try {
+        assertSameRows(runner.runSingle(scan.createBatches()), expected);
+        assertSameRows(runner.runFinal(runner.runPartialStage(scan.createBatches(), 2)), expected);
+        assertSameRows(
+            runner.setDisturbance(Disturbance.STATES).runSingle(scan.createBatches()), expected);
+      } catch (AssertionError | RuntimeException failure) {
+        throw new AssertionError("seed=" + seed + " calls=" + calls, failure);
+      }
+    }
+    readCounts()
+        .forEach((path, count) ->
+            assertThat(count).as(path.name()).isGreaterThan(initialCounts.get(path)));
+  }
+
+  /**
+   * One group has nearly all rows, and all have the greatest magnitude, so the bounds are tight.
+   */
+  @ParameterizedTest
+  @ValueSource(
+      longs = {1, -1, 32_767, -32_768, (1L << 31) - 1, -(1L << 42), 1L << 47, Long.MIN_VALUE})
+  void widensFieldsBeforeTheyOverflow(long value) {
+    List<Batch> batches = createPairs(150_000, row -> row % 8 == 0 ? row % 100 : 50, _ -> value);
+    List<AggregateCall> calls =
+        List.of(ROW_COUNT, createCall("sum", 1, PAIR_TYPES), createCall("sum", 0, PAIR_TYPES));
+
+    assertSameRows(
+        new AggregationRunner(PAIR_TYPES, List.of(0), calls).runSingle(batches),
+        ReferenceAggregates.aggregateRows(AggregationRunner.listRows(batches), List.of(0), calls));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"SPILLS_DURING_INPUT", "SPILLS_DURING_OUTPUT"})
+  void releasesItsTableWhenThePoolRequestsThat(Disturbance disturbance) {
+    List<Batch> batches = createPairs(200_000, row -> row * 7 % 100_000, row -> row);
+    List<AggregateCall> calls =
+        List.of(ROW_COUNT, createCall("max", 1, PAIR_TYPES), createCall("avg", 1, PAIR_TYPES));
+    AggregationRunner runner = new AggregationRunner(PAIR_TYPES, List.of(0), calls);
+    long initialCount = FastPath.DENSE_FLUSH_FOR_MEMORY.getUseCount();
+
+    assertSameRows(
+        runner.setDisturbance(disturbance).runSingle(batches),
+        ReferenceAggregates.aggregateRows(AggregationRunner.listRows(batches), List.of(0), calls));
+    assertThat(FastPath.DENSE_FLUSH_FOR_MEMORY.getUseCount()).isGreaterThan(initialCount);
+    assertThat(runner.getSpilledBytes()).isPositive();
+  }
+
+  private static Map<FastPath, Long> readCounts() {
+    return EnumSet.range(FastPath.DENSE_ROWS, FastPath.DECIMAL_FRACTION_RUNS).stream()
+        .filter(path -> path != FastPath.DENSE_FLUSH_FOR_MEMORY)
+        .collect(Collectors.toMap(path -> path, FastPath::getUseCount));
+  }
+
+  private static List<Batch> createPairs(
+      int rowCount, LongUnaryOperator getKey, LongUnaryOperator getValue) {
+    List<Batch> batches = new ArrayList<>();
+    for (int start = 0; start < rowCount; start += Batch.MAX_ROW_COUNT) {
+      int end = Math.min(rowCount, start + Batch.MAX_ROW_COUNT);
+      batches.add(
+          new Batch(
+              end - start,
+              new ColumnVector[] {
+                new Int64Vector(LongStream.range(start, end).map(getKey).toArray()),
+                new Int64Vector(LongStream.range(start, end).map(getValue).toArray())
+              }));
+    }
+    return batches;
+  }
+
+  private static AggregateCall createCall(Random random) {
+    int column = random.nextInt(ScanBatches.KEY_COUNT, ScanBatches.FLAG);
+    AggregateCall call =
+        switch (random.nextInt(16)) {
+          case 0, 1, 2 -> ROW_COUNT;
+          case 3 -> createCall("count", random.nextInt(ScanBatches.FLAG), ScanBatches.TYPES);
+          case 4 ->
+              createCall(
+                  random.nextBoolean() ? "bool_and" : "bool_or",
+                  ScanBatches.FLAG,
+                  ScanBatches.TYPES);
+          case 5 ->
+              new AggregateCall(
+                  "count",
+                  List.of(new ColumnReference(2, DataType.BIGINT)),
+                  true,
+                  null,
+                  List.of(),
+                  DataType.BIGINT);
+          case 6, 7, 8 ->
+              createCall(random.nextBoolean() ? "min" : "max", column, ScanBatches.TYPES);
+          default -> createCall(random.nextBoolean() ? "sum" : "avg", column, ScanBatches.TYPES);
+        };
+    ColumnReference filter =
+        random.nextInt(4) == 0 ? new ColumnReference(ScanBatches.FLAG, DataType.BOOLEAN) : null;
+    return new AggregateCall(
+        call.name(), call.arguments(), call.distinct(), filter, List.of(), call.type());
+  }
+
+  private static AggregateCall createCall(String name, int column, List<DataType> types) {
+    DataType type = types.get(column);
+    return AggregateCall.createPlain(
+        name,
+        AggregateCatalog.resolveSignature(name, List.of(type), List.of()).resultType(),
+        new ColumnReference(column, type));
+  }
+}
