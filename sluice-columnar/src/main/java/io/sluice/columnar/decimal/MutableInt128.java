@@ -188,6 +188,18 @@ public final class MutableInt128 {
     return remainder;
   }
 
+  /** Returns the number of decimal digits, which is 0 for zero. */
+  public int countDigits() {
+    long sign = high >> 63;
+    int bitCount =
+        high == sign
+            ? Long.SIZE - Long.numberOfLeadingZeros(low ^ sign)
+            : 2 * Long.SIZE - Long.numberOfLeadingZeros(high ^ sign);
+    // 1233 / 4096 approximates log10(2), so the estimate is the count or one less.
+    int estimate = (bitCount * 1233) >> 12;
+    return estimate + (exceedsPrecision(estimate) ? 1 : 0);
+  }
+
   /** Returns whether the value has more than {@code precision} decimal digits. */
   public boolean exceedsPrecision(int precision) {
     long magnitudeHigh = high >= 0 ? high : low == 0 ? -high : ~high;

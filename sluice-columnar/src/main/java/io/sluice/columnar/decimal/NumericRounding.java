@@ -51,8 +51,8 @@ public final class NumericRounding {
     if (dividend == Long.MIN_VALUE || divisor == Long.MIN_VALUE) {
       return -1;
     }
-    int dividendWeight = getUnscaledWeight(Math.abs(dividend), dividendScale);
-    int divisorWeight = getUnscaledWeight(Math.abs(divisor), divisorScale);
+    int dividendWeight = getUnscaledWeight(dividend, dividendScale, quotient);
+    int divisorWeight = getUnscaledWeight(divisor, divisorScale, quotient);
     int scale =
         chooseQuotientScale(
             dividendWeight - divisorWeight,
@@ -74,11 +74,9 @@ public final class NumericRounding {
         GROUP_DIGITS * (weightDifference - (dividendGroup <= divisorGroup ? 1 : 0)), operandScale);
   }
 
-  private static int getUnscaledWeight(long magnitude, int scale) {
-    // 1233 / 4096 approximates log10(2), so the estimate is the decimal exponent or one more.
-    int exponent = ((Long.SIZE - Long.numberOfLeadingZeros(magnitude)) * 1233) >> 12;
-    exponent -= magnitude < Decimals.getPowerOfTen(exponent) ? 1 : 0;
-    return magnitude == 0 ? 0 : Math.floorDiv(exponent - scale, GROUP_DIGITS);
+  private static int getUnscaledWeight(long unscaled, int scale, MutableInt128 scratch) {
+    scratch.set(unscaled);
+    return unscaled == 0 ? 0 : Math.floorDiv(scratch.countDigits() - scale - 1, GROUP_DIGITS);
   }
 
   /** Removes the last {@code digitCount} digits, or appends zeros if that is negative. */

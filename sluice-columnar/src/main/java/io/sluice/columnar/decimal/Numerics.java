@@ -8,6 +8,8 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.math.MathContext;
+import java.math.RoundingMode;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 
@@ -29,6 +31,11 @@ public final class Numerics {
 
   /** Sign extension to this density keeps the size of a text proportional to its encoding's. */
   private static final int MAX_FRACTION_DIGITS_PER_BYTE = 4;
+
+  /** The digits in the result of {@link #computeOrderWord}, and the bits that hold them. */
+  private static final int ORDERED_DIGIT_COUNT = 14;
+
+  private static final int ORDERED_DIGIT_BITS = 47;
 
   private Numerics() {}
 
@@ -112,15 +119,13 @@ public final class Numerics {
   }
 
   /**
-   * Loads the unscaled value of a row and returns its scale, or returns -1 if it has over 128 bits.
+   * Loads the unscaled value of {@code data[start, end)} and returns its scale, or returns -1 if it
+   * has over 120 bits.
    */
-  public static int tryLoadRow(BytesVector vector, int row, MutableInt128 unscaled) {
-    byte[] data = vector.getData();
-    int start = vector.getOffset(row);
-    int end = vector.getOffset(row + 1);
+  public static int tryLoadNumber(byte[] data, int start, int end, MutableInt128 unscaled) {
     if (end - start <= MAX_NARROW_BYTES) {
       unscaled.set(decodeUnscaled(data, start, end));
-    } else if (end - start <= MAX_NARROW_BYTES + Long.BYTES) {
+    } else if (end - start < MAX_NARROW_BYTES + Long.BYTES) {
       unscaled.set(
           decodeUnscaled(data, start, end - Long.BYTES), (long) WORDS.get(data, end - Long.BYTES));
     } else {
@@ -165,6 +170,17 @@ public final class Numerics {
     if (leftEnd - leftStart != rightEnd - rightStart
         || left[leftStart] != right[rightStart]
         || left[leftStart + 1] != right[rightStart + 1]) {
+      MutableInt128 first = new MutableInt128();
+      MutableInt128 second = new MutableInt128();
+      int firstScale = tryLoadNumber(left, leftStart, leftEnd, first);
+      int secondScale = tryLoadNumber(right, rightStart, rightEnd, second);
+      if ((firstScale | secondScale) >= 0
+          && first.scaleUp(secondScale - firstScale)
+          && second.scaleUp(firstScale - secondScale)) {
+        return first.getHigh() == second.getHigh()
+            ? Long.compareUnsigned(first.getLow(), second.getLow())
+            : Long.compare(first.getHigh(), second.getHigh());
+      }
       return decodeNumber(left, leftStart, leftEnd)
           .compareTo(decodeNumber(right, rightStart, rightEnd));
     }
@@ -172,6 +188,30 @@ public final class Numerics {
     return order != 0
         ? order
         : Arrays.compareUnsigned(left, leftStart, leftEnd, right, rightStart, rightEnd);
+  }
+
+  /**
+   * Returns a word that is equal for equal values, and never less for a greater one. It holds the
+   * sign, the decimal exponent and the leading digits of the value in {@code data[start, end)}.
+   */
+  public static long computeOrderWord(byte[] data, int start, int end) {
+    MutableInt128 digits = new MutableInt128();
+    int scale = tryLoadNumber(data, start, end, digits);
+    if (scale < 0) {
+      BigDecimal number =
+          decodeNumber(data, start, end)
+              .round(new MathContext(ORDERED_DIGIT_COUNT, RoundingMode.DOWN));
+      digits.set(number.unscaledValue().longValueExact());
+      scale = number.scale();
+    }
+    if (digits.isZero()) {
+      return 0;
+    }
+    int digitCount = digits.countDigits();
+    digits.scaleDown(digitCount - ORDERED_DIGIT_COUNT, RoundingMode.DOWN);
+    digits.scaleUp(ORDERED_DIGIT_COUNT - digitCount);
+    long exponentBits = ((long) digitCount - scale + 2 * MAX_DIGIT_COUNT) << ORDERED_DIGIT_BITS;
+    return digits.getLow() + (digits.isNegative() ? -exponentBits : exponentBits);
   }
 
   private static int countBytes(long word) {

@@ -7,6 +7,7 @@ import io.sluice.columnar.Int128Vector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.Value;
+import io.sluice.columnar.decimal.MutableInt128;
 import io.sluice.columnar.decimal.Numerics;
 import io.sluice.columnar.time.Dates;
 import io.sluice.columnar.time.ZoneConverter;
@@ -125,8 +126,7 @@ public final class TextFormatter {
           target.appendHex(data[index], 2);
         }
       }
-      case NUMERIC ->
-          target.appendText(Numerics.decodeNumber(data, offset, offset + length).toPlainString());
+      case NUMERIC -> appendNumeric(data, offset, offset + length, target);
       case REGCLASS, REGTYPE, REGNAMESPACE -> {
         int nameOffset = offset + 1;
         while (data[nameOffset - 1] != ' ') {
@@ -151,6 +151,16 @@ public final class TextFormatter {
                           0)));
         }
       }
+    }
+  }
+
+  private void appendNumeric(byte[] data, int start, int end, TextBuffer target) {
+    MutableInt128 unscaled = new MutableInt128();
+    int scale = Numerics.tryLoadNumber(data, start, end, unscaled);
+    if (scale >= 0 && scale <= DataType.MAX_DECIMAL_PRECISION) {
+      getNumberFormatter().appendDecimal(unscaled.getHigh(), unscaled.getLow(), scale, target);
+    } else {
+      target.appendText(Numerics.decodeNumber(data, start, end).toPlainString());
     }
   }
 

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.columnar.BytesVector;
 import java.math.BigDecimal;
+import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 final class NumericRoundingTest {
@@ -38,6 +40,33 @@ final class NumericRoundingTest {
       }
     }
     assertThat(dividedCount).isGreaterThan(70_000);
+  }
+
+  @Test
+  void ordersEncodingsAsTheirValues() {
+    Random random = new Random(2);
+    List<BigDecimal> numbers =
+        Stream.generate(() -> drawNumber(random).pow(random.nextInt(1, 4)))
+            .limit(20_000)
+            .flatMap(
+                number -> Stream.of(number, number.setScale(number.scale() + random.nextInt(30))))
+            .sorted()
+            .toList();
+    for (int index = 1; index < numbers.size(); index++) {
+      byte[] lesser = Numerics.encodeValue(numbers.get(index - 1)).toBytes();
+      byte[] greater = Numerics.encodeValue(numbers.get(index)).toBytes();
+      int order = numbers.get(index - 1).compareTo(numbers.get(index));
+
+      assertThat(
+              Integer.signum(
+                  Numerics.compareNumbers(lesser, 0, lesser.length, greater, 0, greater.length)))
+          .isEqualTo(order);
+      assertThat(
+              Long.compare(
+                  Numerics.computeOrderWord(lesser, 0, lesser.length),
+                  Numerics.computeOrderWord(greater, 0, greater.length)))
+          .isIn(order, 0);
+    }
   }
 
   private static BigDecimal drawNumber(Random random) {

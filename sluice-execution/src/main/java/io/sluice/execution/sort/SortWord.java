@@ -84,9 +84,7 @@ record SortWord(Kind kind, int columnIndex, DataType type, long inversionMask) {
 
   /** Returns the word of the {@code numeric} in {@code data[offset, offset + length)}. */
   static long getEstimateWord(byte[] data, int offset, int length) {
-    // Correct rounding keeps the order.
-    double estimate = Numerics.decodeNumber(data, offset, offset + length).doubleValue();
-    return ValueOrder.getDoubleSortKey(Double.doubleToRawLongBits(estimate));
+    return Numerics.computeOrderWord(data, offset, offset + length);
   }
 
   boolean needsPivot() {

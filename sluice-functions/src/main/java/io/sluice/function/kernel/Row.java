@@ -54,6 +54,7 @@ public final class Row {
   private final FlatVector result;
   private final TextBuffer buffer;
   private final MutableInt128 number = new MutableInt128();
+  private final MutableInt128 secondNumber = new MutableInt128();
   private final @Nullable FlatVector[] elementBuffers;
   private final @Nullable TextFormatter[] formatters;
   private final @Nullable Object[] preparedValues;
@@ -173,6 +174,28 @@ public final class Row {
   public MutableInt128 startNumber(long value) {
     number.set(value);
     return number;
+  }
+
+  /** Returns a holder other than that of {@link #getUnscaled}. */
+  public MutableInt128 getSecondNumber() {
+    return secondNumber;
+  }
+
+  /**
+   * Loads the digits of an integer or decimal and returns its scale, or returns -1 if they are too
+   * many.
+   */
+  public int tryLoadNumber(int index, MutableInt128 unscaled) {
+    int position = getPosition(index);
+    if (arguments[index] instanceof BytesVector numbers) {
+      return Numerics.tryLoadNumber(
+          numbers.getData(),
+          numbers.getOffset(position),
+          numbers.getOffset(position + 1),
+          unscaled);
+    }
+    unscaled.loadRow(arguments[index], position);
+    return getType(index).scale();
   }
 
   /** Returns an integer or a decimal, with its display scale. */

@@ -19,6 +19,7 @@ import java.math.RoundingMode;
 import java.util.List;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The arithmetic and bitwise operators. */
@@ -86,6 +87,7 @@ public final class ArithmeticFunctions {
             createDecimalKernel(
                 call -> DecimalArithmetic.addRows(call, 1),
                 call -> DecimalArithmetic.tryAddNumerics(call, 1),
+                row -> NarrowNumerics.tryAdd(row, false),
                 BigDecimal::add));
     registry.addKernel(
         "-" + binary,
@@ -94,6 +96,7 @@ public final class ArithmeticFunctions {
             createDecimalKernel(
                 call -> DecimalArithmetic.addRows(call, -1),
                 call -> DecimalArithmetic.tryAddNumerics(call, -1),
+                row -> NarrowNumerics.tryAdd(row, true),
                 BigDecimal::subtract));
     registry.addKernel(
         "*" + binary,
@@ -102,8 +105,15 @@ public final class ArithmeticFunctions {
             createDecimalKernel(
                 DecimalArithmetic::multiplyRows,
                 DecimalArithmetic::tryMultiplyNumerics,
+                NarrowNumerics::tryMultiply,
                 ArithmeticFunctions::multiplyNumbers));
-    registry.addRowFunction("/" + binary, row -> row.returnDecimal(computeQuotient(row)));
+    registry.addRowFunction(
+        "/" + binary,
+        row -> {
+          if (!NarrowNumerics.tryDivide(row)) {
+            row.returnDecimal(computeQuotient(row));
+          }
+        });
     registry.addRowFunction(
         "%; mod" + binary,
         (types, _) -> DecimalTypes.getComparedType(types.get(0), types.get(1)),
@@ -123,10 +133,14 @@ public final class ArithmeticFunctions {
   private static Kernel createDecimalKernel(
       Kernel fixedScaleKernel,
       Function<Invocation, @Nullable FlatVector> narrowKernel,
+      Predicate<Row> narrowOperator,
       BinaryOperator<BigDecimal> operator) {
     Kernel numericKernel =
-        new RowKernel(
-            row -> row.returnDecimal(operator.apply(row.getDecimal(0), row.getDecimal(1))));
+        new RowKernel(row -> {
+          if (!narrowOperator.test(row)) {
+            row.returnDecimal(operator.apply(row.getDecimal(0), row.getDecimal(1)));
+          }
+        });
     return call -> {
       if (call.getResultType().kind() != TypeKind.NUMERIC) {
         return fixedScaleKernel.computeRows(call);

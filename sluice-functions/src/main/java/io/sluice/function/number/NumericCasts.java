@@ -17,7 +17,6 @@ import io.sluice.function.kernel.Implementation;
 import io.sluice.function.kernel.Invocation;
 import io.sluice.function.kernel.NumericErrors;
 import io.sluice.function.kernel.Row;
-import io.sluice.function.kernel.RowKernel;
 import io.sluice.runtime.error.QueryException;
 import java.math.BigDecimal;
 import java.math.MathContext;
@@ -47,8 +46,7 @@ public final class NumericCasts {
       return Conversions.createRowCast(NumericCasts::convertNumeric);
     }
     if (target.kind() == TypeKind.NUMERIC) {
-      return new Implementation.Scalar(
-          () -> new RowKernel(NumericCasts::encodeNumeric), true, true);
+      return new Implementation.Scalar(() -> NumericCasts::encodeNumerics, true, true);
     }
     if (target.isFloatingPoint()) {
       return new Implementation.Scalar(() -> NumericCasts::convertToFloatingPoint, true, true);
@@ -72,18 +70,31 @@ public final class NumericCasts {
     return Numerics.trimScale(unscaled.toBigDecimal(scale));
   }
 
-  private static void encodeNumeric(Row row) {
-    MutableInt128 unscaled = row.getUnscaled(0);
-    if (unscaled.fitsInLong()) {
-      Numerics.appendUnscaled(
-          unscaled.getLow(), row.getType(0).scale(), (BytesVector) row.getResult());
-    } else {
-      row.returnDecimal(row.getDecimal(0));
+  private static FlatVector encodeNumerics(Invocation call) {
+    FlatVector column = call.getColumn(0);
+    BytesVector result = (BytesVector) call.startAppendedResult();
+    MutableInt128 unscaled = new MutableInt128();
+    int scale = call.getType(0).scale();
+    for (int row = 0, count = call.getRowCount(); row < count; row++) {
+      if (column.isNull(row)) {
+        result.appendNull();
+      } else {
+        unscaled.loadRow(column, row);
+        Numerics.appendUnscaled(unscaled, scale, result);
+      }
     }
+    return result;
   }
 
   private static void convertNumeric(Row row) {
     DataType type = row.getCall().getResultType();
+    MutableInt128 unscaled = row.startNumber(0);
+    int scale =
+        type.isInteger() || type.kind() == TypeKind.DECIMAL ? row.tryLoadNumber(0, unscaled) : -1;
+    if (scale >= 0 && DecimalArithmetic.rescale(unscaled, type.scale() - scale)) {
+      row.returnUnscaled(unscaled);
+      return;
+    }
     BigDecimal number = row.getDecimal(0);
     if (type.isDecimal()) {
       row.returnDecimal(number);

@@ -151,6 +151,9 @@ public final class RoundingFunctions {
   }
 
   private static void roundNumeric(Row row, RoundingMode mode) {
+    if (!row.getType(0).isFloatingPoint() && NarrowNumerics.tryRound(row, row.getInt(1, 0), mode)) {
+      return;
+    }
     BigDecimal number = NumericCasts.readNumber(row);
     int minScale = -1 - (int) Math.max(Numerics.countIntegerDigits(number), 0);
     int scale = Math.clamp(row.getInt(1, 0), minScale, Numerics.MAX_DIGIT_COUNT);

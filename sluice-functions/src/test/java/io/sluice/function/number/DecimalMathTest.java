@@ -6,15 +6,19 @@ import ch.obermuhlner.math.big.BigDecimalMath;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.decimal.Decimals;
+import io.sluice.columnar.decimal.NumericRounding;
 import io.sluice.columnar.decimal.Numerics;
 import io.sluice.columnar.text.FormatSettings;
 import io.sluice.expression.ConstantEvaluator;
 import io.sluice.plan.Expression;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.math.MathContext;
 import java.math.RoundingMode;
 import java.util.List;
+import java.util.Random;
 import java.util.SplittableRandom;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -102,6 +106,31 @@ class DecimalMathTest {
    * The scale is that of an operand, or else leaves about 16 significant digits: PostgreSQL derives
    * it from an estimate of the magnitude.
    */
+  @Test
+  void computesExactlyOnBothSidesOf128Bits() {
+    Random random = new Random(3);
+    Supplier<BigDecimal> drawNumber =
+        () ->
+            new BigDecimal(
+                new BigInteger(random.nextInt(random.nextBoolean() ? 66 : 132), random)
+                    .multiply(BigInteger.valueOf(random.nextBoolean() ? 1 : -5)),
+                random.nextInt(1 << random.nextInt(7)));
+    for (int index = 0; index < 3_000; index++) {
+      BigDecimal left = drawNumber.get();
+      BigDecimal right = drawNumber.get();
+
+      assertThat(evaluateCall("+", left, right)).isEqualTo(left.add(right));
+      assertThat(evaluateCall("-", left, right)).isEqualTo(left.subtract(right));
+      assertThat(evaluateCall("*", left, right)).isEqualTo(left.multiply(right));
+      assertThat(evaluateCall("round", left)).isEqualTo(left.setScale(0, RoundingMode.HALF_UP));
+      assertThat(evaluateCall("floor", left)).isEqualTo(left.setScale(0, RoundingMode.FLOOR));
+      if (right.signum() != 0) {
+        assertThat(evaluateCall("/", left, right))
+            .isEqualTo(NumericRounding.divideNumbers(left, right));
+      }
+    }
+  }
+
   private static void assertRounded(BigDecimal expected, String name, BigDecimal... arguments) {
     BigDecimal result = evaluateCall(name, arguments);
     String description = name + List.of(arguments);

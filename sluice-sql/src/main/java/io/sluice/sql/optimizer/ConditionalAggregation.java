@@ -27,16 +27,23 @@ final class ConditionalAggregation {
       Set.of("count", "sum", "avg", "min", "max");
 
   private final ColumnAllocator allocator;
-  private final Map<ColumnReference, Expression> definitions = new HashMap<>();
+  private final Map<ColumnReference, Expression> definitions;
   private final Map<Expression, Assignment<Expression>> filters = new LinkedHashMap<>();
 
   private ConditionalAggregation(Aggregate aggregate, ColumnAllocator allocator) {
     this.allocator = allocator;
+    this.definitions = collectInputDefinitions(aggregate);
+  }
+
+  /** Returns the columns that the projections directly below {@code aggregate} define. */
+  static Map<ColumnReference, Expression> collectInputDefinitions(Aggregate aggregate) {
+    Map<ColumnReference, Expression> definitions = new HashMap<>();
     for (LogicalPlan input = aggregate.input();
         input instanceof LogicalPlan.Project project;
         input = project.input()) {
       definitions.putAll(Plans.getDefinitions(project));
     }
+    return definitions;
   }
 
   /** Rewrites {@code plan}, which has no correlation. */

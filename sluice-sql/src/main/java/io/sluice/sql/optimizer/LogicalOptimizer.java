@@ -75,7 +75,9 @@ public final class LogicalOptimizer {
     JoinOrderer orderer = new JoinOrderer(estimator);
     LogicalPlan optimized =
         orderer.placeSemiJoins(
-            orderer.postponeLeftJoins(ConditionalAggregation.convertToFilters(plan, allocator)));
+            orderer.postponeLeftJoins(
+                ConditionalAggregation.convertToFilters(
+                    DefaultValueSums.separateDefaults(plan, allocator), allocator)));
     optimized = PartitionAggregation.joinPartitionTotals(optimized, allocator, estimator);
     optimized = DistinctSeparation.separateCalls(optimized, allocator, estimator);
     optimized = EagerAggregation.aggregateEagerly(optimized, allocator, estimator);

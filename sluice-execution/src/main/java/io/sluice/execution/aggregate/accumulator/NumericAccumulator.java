@@ -4,6 +4,7 @@ import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.VectorRows;
+import io.sluice.columnar.decimal.MutableInt128;
 import io.sluice.columnar.decimal.NumericRounding;
 import io.sluice.columnar.decimal.Numerics;
 import io.sluice.execution.aggregate.grouping.GroupAssignment;
@@ -40,6 +41,7 @@ public final class NumericAccumulator extends Accumulator {
 
   private final GroupWords subtotalScales;
 
+  private final MutableInt128 scaledTerm = new MutableInt128();
   private long maxReservedBytes;
 
   public NumericAccumulator(AggregateFunction function, StateArena arena) {
@@ -191,7 +193,7 @@ public final class NumericAccumulator extends Accumulator {
     sums.get(sumIndex).setElement(group, sum == null ? term : sum.add(term));
   }
 
-  /** Adds a value of 64 bits without an allocation, unless it changes the scale or overflows. */
+  /** Adds a value of 64 bits without an allocation, unless it raises the scale or overflows. */
   private boolean tryAddToSubtotal(int group, BytesVector values, int row) {
     int start = values.getOffset(row);
     int end = values.getOffset(row + 1);
@@ -202,12 +204,17 @@ public final class NumericAccumulator extends Accumulator {
     long subtotal = subtotals.getLong(group);
     long subtotalScale = subtotalScales.getLong(group);
     long term = Numerics.decodeUnscaled(values.getData(), start, end);
-    long total = subtotal + term;
-    boolean overflows = ((subtotal ^ total) & (term ^ total)) < 0;
     if (scale < subtotalScale) {
       // The subtotal already gives the sum a greater scale.
-      return term == 0;
+      scaledTerm.set(term);
+      if (!scaledTerm.scaleUp((int) subtotalScale - scale) || !scaledTerm.fitsInLong()) {
+        return false;
+      }
+      term = scaledTerm.getLow();
+      scale = (int) subtotalScale;
     }
+    long total = subtotal + term;
+    boolean overflows = ((subtotal ^ total) & (term ^ total)) < 0;
     if (overflows || (scale > subtotalScale && subtotal != 0)) {
       reserveSums(group, Numerics.MAX_NARROW_BYTES);
       addTerm(0, group, BigDecimal.valueOf(subtotal, (int) subtotalScale));
