@@ -14,6 +14,7 @@ import io.sluice.execution.operator.FastPath;
 import io.sluice.function.aggregate.AggregateCatalog;
 import io.sluice.plan.AggregateCall;
 import io.sluice.plan.Expression.ColumnReference;
+import io.sluice.plan.SortKey;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -55,8 +56,10 @@ final class DenseAggregationTest {
       try {
         assertSameRows(runner.runSingle(scan.createBatches()), expected);
         assertSameRows(runner.runFinal(runner.runPartialStage(scan.createBatches(), 2)), expected);
-        assertSameRows(
-            runner.setDisturbance(Disturbance.STATES).runSingle(scan.createBatches()), expected);
+        if (calls.stream().allMatch(AggregateCatalog::isDecomposable)) {
+          assertSameRows(
+              runner.setDisturbance(Disturbance.STATES).runSingle(scan.createBatches()), expected);
+        }
       } catch (AssertionError | RuntimeException failure) {
         throw new AssertionError("seed=" + seed + " calls=" + calls, failure);
       }
@@ -123,7 +126,7 @@ final class DenseAggregationTest {
   private static AggregateCall createCall(Random random) {
     int column = random.nextInt(ScanBatches.KEY_COUNT, ScanBatches.FLAG);
     AggregateCall call =
-        switch (random.nextInt(16)) {
+        switch (random.nextInt(18)) {
           case 0, 1, 2 -> ROW_COUNT;
           case 3 -> createCall("count", random.nextInt(ScanBatches.FLAG), ScanBatches.TYPES);
           case 4 ->
@@ -139,6 +142,14 @@ final class DenseAggregationTest {
                   null,
                   List.of(),
                   DataType.BIGINT);
+          case 9 ->
+              new AggregateCall(
+                  "mode",
+                  List.of(),
+                  false,
+                  null,
+                  List.of(SortKey.createAscending(new ColumnReference(1, DataType.BIGINT))),
+                  DataType.BIGINT);
           case 6, 7, 8 ->
               createCall(random.nextBoolean() ? "min" : "max", column, ScanBatches.TYPES);
           default -> createCall(random.nextBoolean() ? "sum" : "avg", column, ScanBatches.TYPES);
@@ -146,7 +157,7 @@ final class DenseAggregationTest {
     ColumnReference filter =
         random.nextInt(4) == 0 ? new ColumnReference(ScanBatches.FLAG, DataType.BOOLEAN) : null;
     return new AggregateCall(
-        call.name(), call.arguments(), call.distinct(), filter, List.of(), call.type());
+        call.name(), call.arguments(), call.distinct(), filter, call.orderKeys(), call.type());
   }
 
   private static AggregateCall createCall(String name, int column, List<DataType> types) {

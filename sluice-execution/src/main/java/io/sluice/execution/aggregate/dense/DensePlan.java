@@ -78,12 +78,14 @@ public final class DensePlan {
   private boolean tryAddCall(AggregateCall call, AggregateSpec spec, int stateIndex) {
     List<Expression> arguments = call.arguments();
     if (AggregateCatalog.removesDuplicates(call)
+        || !call.orderKeys().isEmpty()
         || arguments.size() > 1
         || !arguments.stream().allMatch(ColumnReference.class::isInstance)) {
       return false;
     }
     AggregateFunction function = AggregateFunction.getFunction(call.name());
-    Kind kind = arguments.isEmpty() ? Kind.COUNT : findKind(function, arguments.getFirst().type());
+    Kind kind =
+        findKind(function, arguments.isEmpty() ? DataType.UNKNOWN : arguments.getFirst().type());
     if (kind == null) {
       return false;
     }

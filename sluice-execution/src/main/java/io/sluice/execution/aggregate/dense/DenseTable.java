@@ -38,6 +38,9 @@ public final class DenseTable {
   /** Clearing and scanning this many words costs about as much as the table saves for a row. */
   private static final int MAX_WORDS_PER_ROW = 8;
 
+  /** With several keys, the arrays are rebuilt more often, and in short pieces. */
+  private static final int PRODUCT_WORD_COST = 4;
+
   /** Without an estimate of the input, a batch is taken to be one of this many. */
   private static final int ASSUMED_BATCH_COUNT = 8;
 
@@ -115,7 +118,10 @@ public final class DenseTable {
       }
       long totalRowCount =
           Math.max(expectedRowCount, rowCount + (long) ASSUMED_BATCH_COUNT * count);
-      if (!tryChooseLayouts(requiredSlots, MIN_WORD_LIMIT + MAX_WORDS_PER_ROW * totalRowCount)) {
+      if (!tryChooseLayouts(
+          requiredSlots,
+          MIN_WORD_LIMIT
+              + MAX_WORDS_PER_ROW * totalRowCount / (keys.length == 1 ? 1 : PRODUCT_WORD_COST))) {
         return refuseBatch(FastPath.DENSE_FLUSH_FOR_KEYS);
       }
     }
