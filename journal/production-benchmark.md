@@ -1,0 +1,32 @@
+# The production benchmark
+
+## Problem
+
+All headline figures were of data in memory. The customer has three times more data than memory, arrivals and heavy queries at all times. Measuring that took
+several scripts, none of which checked answers or ran DuckDB.
+
+## Design
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Load generator | `bench run` and `bench live` as child processes under `taskset` | Threads of one JVM: DuckDB needs the engine's cores and the clients the others, and a JVM sizes its own threads by its first affinity. |
+| Starting the cluster | The measured release's own `bin/sluice` | The launcher in process, which would give another release this one's JVM options. |
+| Counters of a phase | Samples of every second, cut to the timed window | Differences around the process, which include the answer check and the removal of the arrived files. |
+| End of the fill | 10 s without source reads or growth of the disk tiers | `/ready`, which commit 0d8e8795 reports with a quarter of the data on disk. |
+
+The command has no mode for direct reads, so its figures include the kernel's page cache.
+
+## Commit 0d8e8795
+
+450 million rows (12.4 GB, seed 61), four workers of 987 MB on 8 cores of an idle AMD EPYC virtual machine, `--duration 75 --warmup 15`, reuse off. Three runs, without steal time, errors or wrong sampled answers.
+
+| Phase | Light queries/s | p99, s | Slowest, s | Heavy queries ended | Source reads, GB |
+|---|---|---|---|---|---|
+| `COLD`, 25 s | 12, 13, 12 | 26 to 27 | 26 to 28 | | 9.6 to 10.0 |
+| `LIGHT` | 476, 460, 397 | 0.6 to 0.8 | 2.3 to 2.6 | | 0.05 to 0.07 |
+| `HEAVY` | | | | 4, 4, 4 | 0 |
+| `MIXED` | **88, 161, 131** | 1.8 to 2.5 | 32 to 80 | 0, 0, 0 | 10.5 to 15.4 |
+| `DUCKDB` | 219, 197, 209 | 0.5 to 0.6 | 1.4 to 1.6 | | |
+
+The fill read 4.85 times the data and stored 2.33 times. Neither kind of query reads much Parquet alone; together they read the whole data set once in 75 s,
+which agrees with the fallback to streams under memory pressure. Light queries alone read 3 MB each from the disk tiers.
