@@ -1,5 +1,7 @@
 package io.sluice.cluster;
 
+import io.sluice.cluster.coordinator.CoordinatorRuntime;
+import io.sluice.cluster.coordinator.SpoolSpace;
 import com.sun.management.OperatingSystemMXBean;
 import io.sluice.cluster.api.NodeMonitor;
 import io.sluice.cluster.api.QueryService;
@@ -71,7 +73,7 @@ public final class ClusterNode implements AutoCloseable {
       throws IOException {
     this.config = config;
     this.closeActions = closeActions;
-    pool = new MemoryPool(config.poolBytes());
+    
     int threadCount = config.threadCount();
     eventLoops =
         new EventLoops(
@@ -84,6 +86,7 @@ public final class ClusterNode implements AutoCloseable {
     closeActions.push(transport::close);
 
     EventLoop eventLoop = eventLoops.chooseEventLoop();
+ pool = new MemoryPool(config.poolBytes(), Clock.SYSTEM, eventLoop);
     Storage storage = new Storage(config.storage(), pool, Clock.SYSTEM, ioExecutor, eventLoop);
     closeActions.push(storage::close);
     Executor backgroundExecutor = action -> ioExecutor.execute(null, action);
@@ -111,12 +114,11 @@ public final class ClusterNode implements AutoCloseable {
     if (config.role().isWorker()) {
       startCacheAgent(runtime, storage.getSegmentCache());
     }
-    node =
-        new Node(
-            config.settings(),
-            runtime,
-            catalog,
-            config.role().isWorker() ? startWorkerRuntime(storage, eventLoop) : null);
+    DiskTemporaryStorage spillStorage = new DiskTemporaryStorage(config.stateDirectory().resolve("spill"));
+    spillStorage.deleteAbandonedFiles();
+    SpillSpace spillSpace = new SpillSpace(spillStorage, ioExecutor, config.spillLimitBytes());
+    node = new Node(config.settings(), runtime, catalog == null ? null : startCoordinatorRuntime(catalog, spillSpace),
+            config.role().isWorker() ? startWorkerRuntime(storage, spillSpace, eventLoop) : null);
     closeActions.push(node::stopNode);
     PlacementMapFile mapFile =
         new PlacementMapFile(config.stateDirectory().resolve("placement-map"));
@@ -282,22 +284,25 @@ public final class ClusterNode implements AutoCloseable {
     new CacheAgent(runtime, cache, extracts).registerHandlers();
   }
 
-  private WorkerRuntime startWorkerRuntime(Storage storage, Timer timer) throws IOException {
+  private CoordinatorRuntime startCoordinatorRuntime(Catalog catalog, SpillSpace spillSpace) {
+    // The I/O threads may all be waiting for the memory that a spool frees.
+    Executor spoolExecutor = startThreads(Thread.ofPlatform().name("sluice-spool").daemon().factory(), 1);
+    return new CoordinatorRuntime(catalog, new SpoolSpace(spillSpace, spoolExecutor));
+  }
+
+  private WorkerRuntime startWorkerRuntime(Storage storage, SpillSpace spillSpace, Timer timer) throws IOException {
     ThreadPoolScheduler scheduler = new ThreadPoolScheduler(config.threadCount());
     closeActions.push(scheduler::close);
     storage
         .getSegmentCache()
         .setQueryLoadProbe(() -> 2 * scheduler.countIdleThreads() < config.threadCount());
-    DiskTemporaryStorage spillStorage =
-        new DiskTemporaryStorage(config.stateDirectory().resolve("spill"));
-    spillStorage.deleteAbandonedFiles();
+    
     return new WorkerRuntime(
         scheduler,
         ioExecutor,
         new ExchangeService(new StreamService(transport, timer, pool), pool, config.threadCount()),
-        new SpillSpace(spillStorage, ioExecutor, config.spillLimitBytes()),
-        new DiskProbe(
-            spillStorage,
+        spillSpace,
+        new DiskProbe(spillSpace.getStorage(),
             startThreads(Thread.ofPlatform().name("sluice-disk-probe").daemon().factory(), 1)),
         storage.getSegmentCache(),
         new StateCache(pool, StateCache.DEFAULT_MIN_SPAN_ROW_COUNT));

@@ -1,5 +1,6 @@
 package io.sluice.cluster;
 
+import io.sluice.cluster.coordinator.CoordinatorRuntime;
 import io.sluice.cluster.api.InstanceWait;
 import io.sluice.cluster.api.NodeMonitor;
 import io.sluice.cluster.api.NodeMonitor.Metric;
@@ -35,16 +36,16 @@ public final class Node implements NodeMonitor {
   /**
    * Starts a node, which joins its coordinators in the background.
    *
-   * @param catalog null unless the node is a coordinator
+   * @param coordinatorRuntime null unless the node is a coordinator
    * @param workerRuntime null unless the node is a worker
    */
   public Node(
       NodeSettings settings,
       NodeRuntime runtime,
-      @Nullable Catalog catalog,
+      @Nullable CoordinatorRuntime coordinatorRuntime,
       @Nullable WorkerRuntime workerRuntime) {
     NodeRole role =
-        catalog == null
+        coordinatorRuntime == null
             ? NodeRole.WORKER
             : workerRuntime == null ? NodeRole.COORDINATOR : NodeRole.BOTH;
     int threadCount = workerRuntime == null ? 0 : workerRuntime.scheduler().getThreadCount();
@@ -62,9 +63,9 @@ public final class Node implements NodeMonitor {
             workerRuntime == null ? null : workerRuntime.segmentCache());
     RemoteCalls calls = new RemoteCalls(runtime);
     this.coordinator =
-        catalog == null
+        coordinatorRuntime == null
             ? null
-            : new Coordinator(settings, runtime, catalog, calls, sessions::measureUsage);
+            : new Coordinator(settings, runtime, coordinatorRuntime, calls, sessions::measureUsage);
     this.worker =
         workerRuntime == null ? null : new Worker(settings, runtime, workerRuntime, sessions);
     if (coordinator != null) {

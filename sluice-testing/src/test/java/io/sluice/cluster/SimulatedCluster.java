@@ -1,5 +1,7 @@
 package io.sluice.cluster;
 
+import io.sluice.cluster.coordinator.CoordinatorRuntime;
+import io.sluice.cluster.coordinator.SpoolSpace;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.cluster.api.ClientMemory;
@@ -61,7 +63,8 @@ public final class SimulatedCluster {
   private QueryLimits limits = QueryLimits.DEFAULT;
   private TenantPolicy tenants = TenantPolicy.DEFAULT;
   private long poolBytes = 256 << 20;
-  private int threadCount = 2;
+  
+private int threadCount = 2;
   private int exchangeBufferBytes = 64 << 10;
 
   /** One incarnation of a node. */
@@ -101,7 +104,9 @@ public final class SimulatedCluster {
     return this;
   }
 
-  public SimulatedCluster setResources(long poolBytes, int threadCount, int exchangeBufferBytes) {
+  
+
+public SimulatedCluster setResources(long poolBytes, int threadCount, int exchangeBufferBytes) {
     this.poolBytes = poolBytes;
     this.threadCount = threadCount;
     this.exchangeBufferBytes = exchangeBufferBytes;
@@ -129,7 +134,7 @@ public final class SimulatedCluster {
   /** Starts a new incarnation of {@code nodeId}, which must not be running. */
   public void startNode(String nodeId, NodeRole role) {
     SimulatedNode host = simulation.startNode(getAddress(nodeId), threadCount);
-    MemoryPool pool = new MemoryPool(poolBytes);
+    MemoryPool pool = new MemoryPool(poolBytes, simulation, host);
     long startNanos = simulation.getNanos();
     NodeRuntime runtime =
         new NodeRuntime(
@@ -145,12 +150,14 @@ public final class SimulatedCluster {
             simulation.getRandom().nextLong());
     NodeSettings settings =
         new NodeSettings(nodeId, CatalogSettings.DEFAULT, limits, tenants, ROW_GROUP_SIZE);
-    Node node =
+    SpillSpace spillSpace = new SpillSpace(host.getDisk(), host.getIoExecutor(), 1L << 30);
+ SpoolSpace spoolSpace = new SpoolSpace(spillSpace, action -> host.getIoExecutor().execute(null, action));
+Node node =
         new Node(
             settings,
             runtime,
-            role.isCoordinator() ? catalog : null,
-            role.isWorker() ? createWorkerRuntime(host, pool) : null);
+            role.isCoordinator() ? new CoordinatorRuntime(catalog, spoolSpace) : null,
+            role.isWorker() ? createWorkerRuntime(host, pool, spillSpace) : null);
     processes.put(nodeId, new Incarnation(nodeId, role, node, host, pool, new ClientMemory(pool)));
   }
 
@@ -217,7 +224,7 @@ public final class SimulatedCluster {
         && process.host.getDisk().getOpenFileCount() == 0;
   }
 
-  private WorkerRuntime createWorkerRuntime(SimulatedNode host, MemoryPool pool) {
+  private WorkerRuntime createWorkerRuntime(SimulatedNode host, MemoryPool pool, SpillSpace spillSpace) {
     IoExecutor ioExecutor = host.getIoExecutor();
     return new WorkerRuntime(
         host.getScheduler(),
@@ -227,7 +234,7 @@ public final class SimulatedCluster {
             pool,
             threadCount,
             exchangeBufferBytes),
-        new SpillSpace(host.getDisk(), ioExecutor, 1L << 30),
+        spillSpace,
         new DiskProbe(host.getDisk(), action -> ioExecutor.execute(null, action)),
         new Storage(StorageConfig.forDirectory("simulated"), pool, simulation, ioExecutor, host)
             .getSegmentCache(),

@@ -116,10 +116,7 @@ public final class ClientMemory {
       return getReservedBytes() + bytes <= limitBytes / 4;
     }
 
-    /** Returns whether half of the limit is free. */
-    public boolean isLimitHalfFree() {
-      return getReservedBytes() <= limitBytes / 2;
-    }
+    
 
     private void chargeBytes(long targetBytes) {
       long addedBytes = targetBytes - chargedBytes;

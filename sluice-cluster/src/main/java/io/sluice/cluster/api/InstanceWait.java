@@ -38,7 +38,7 @@ public record InstanceWait(
                   .map(Stage::id)
                   .toList();
           case JOIN_BUILD, IDLE_THREAD -> List.of(stageId);
-          case RESULT_CREDIT, STORAGE_READ, PARTIAL_RESULT, SPILL -> List.of();
+          case RESULT_CREDIT, STORAGE_READ, PARTIAL_RESULT, SPILL, MEMORY -> List.of();
         };
     return new InstanceWait(
         Long.toHexString(attemptId), stageId, instance.partitionIndex(), reason, awaitedStageIds);

@@ -1,5 +1,6 @@
 package io.sluice.cluster.coordinator;
 
+import io.sluice.cluster.protocol.DeliveryMessage;
 import io.sluice.cluster.membership.Member;
 import io.sluice.cluster.placement.Placement;
 import io.sluice.cluster.placement.PrunedQuery;
@@ -50,7 +51,7 @@ final class Attempt {
   private final QueryRecord record;
   private final Placement placement;
   private final long attemptId;
-  private final boolean streamsResult;
+  
   private final ResultBuffer result;
   private final StallTracker stalls = new StallTracker();
 
@@ -67,7 +68,7 @@ final class Attempt {
   private long cpuNanos;
   private long scannedRowCount;
   private boolean isProfiled;
-  private boolean usesHeadroom;
+  
 
   /** What the attempt adds to the interactive load of each worker, or null if nothing. */
   private long @Nullable [] interactiveWork;
@@ -82,18 +83,18 @@ final class Attempt {
       CoordinatorContext context,
       AttemptSupervisor supervisor,
       Placement placement,
-      boolean streamsResult,
+      
       ResultTotals deliveredPrefix) {
     this.context = context;
     this.supervisor = supervisor;
     this.record = supervisor.getRecord();
     this.placement = placement;
-    this.streamsResult = streamsResult;
+    
     this.attemptId = context.allocateId();
     this.result =
         new ResultBuffer(
             context.runtime().pool(),
-            context.holdBackBudget(),
+            
             supervisor.getResultMemory(),
             deliveredPrefix);
     this.usages = new AttemptUsage[placement.shares().size()];
@@ -131,10 +132,7 @@ final class Attempt {
     return state == State.RUNNING;
   }
 
-  /** Returns whether it holds headroom that it may not keep while it waits for its client. */
-  boolean mustCompleteBeforeDelivery() {
-    return usesHeadroom && !streamsResult;
-  }
+  
 
   boolean isQueued() {
     return state == State.RESERVING;
@@ -155,13 +153,24 @@ final class Attempt {
     acquireNextReservation();
   }
 
-  void handleGrant(GrantMessage grant) {
+  void handleGrant() {
     if (state == State.RESERVING) {
-      usesHeadroom |= grant.usesHeadroom();
-      if (mustCompleteBeforeDelivery()) {
-        result.requireFullWindow();
-      }
       acquireNextReservation();
+    }
+  }
+
+  void handleRevocation() {
+    if (state == State.RESERVING || state == State.RUNNING) {
+      supervisor.handleRevocation(this);
+    }
+  }
+
+  /** Tells the workers that still run the attempt that it delivers rows. */
+  void reportDelivery(boolean isClientBlocked) {
+    for (int index = 0; index < usages.length && state == State.RUNNING; index++) {
+      if (usages[index] != null) {
+        getWorker(index).sendMessage(new DeliveryMessage(attemptId, isClientBlocked));
+      }
     }
   }
 
@@ -196,9 +205,7 @@ final class Attempt {
         getWorker(usage.workerIndex()).reportRemoteCpu(attemptId, cpuNanos - usage.cpuNanos());
       }
       supervisor.checkLimits(scannedRowCount, cpuNanos);
-      if (usesHeadroom && state == State.RUNNING) {
-        supervisor.releaseHeadroomIfHeavy(this);
-      }
+      
     }
   }
 
@@ -341,8 +348,7 @@ final class Attempt {
           new QueryException(
               SqlState.CONNECTION_FAILURE, "a worker began to drain while the query was queued"),
           true);
-    } else if (usesHeadroom && !supervisor.isPredictedShort(placement)) {
-      supervisor.queueAgain(this);
+    
     } else {
       startWorkers();
     }

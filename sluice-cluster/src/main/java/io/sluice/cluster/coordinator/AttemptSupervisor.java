@@ -32,9 +32,6 @@ import org.jspecify.annotations.Nullable;
 /**
  * Places, queues, retries and hedges the attempts of one query on one snapshot. Confined to its
  * mailbox.
- *
- * <p>Invariant: the client receives chunks only from {@code committedAttempt}, which is then the
- * only live attempt. A later attempt first verifies that it reproduces {@code deliveredTotals}.
  */
 final class AttemptSupervisor {
   private enum State implements MachineState<State> {
@@ -50,13 +47,15 @@ final class AttemptSupervisor {
     ATTEMPTING,
     /** {@code backoffTimer} runs. */
     BACKING_OFF,
-    STOPPED;
+ /** A delivering attempt has been aborted, and the next begins at the client's demand. */
+ SUSPENDED,
+ STOPPED;
 
     @Override
     public boolean hasTransitionTo(State next) {
       return switch (this) {
         case IDLE -> next != IDLE;
-        case AWAITING_WORKER, AWAITING_REJOIN, ATTEMPTING, BACKING_OFF ->
+        case AWAITING_WORKER, AWAITING_REJOIN, ATTEMPTING, BACKING_OFF, SUSPENDED ->
             next == IDLE || next == STOPPED;
         case STOPPED -> false;
       };
@@ -79,21 +78,9 @@ final class AttemptSupervisor {
   private final MailboxTimer coldHedgeTimer;
   private final MailboxTimer linkTimer;
   private final List<Attempt> liveAttempts = new ArrayList<>(1);
-  private State state = State.IDLE;
-  private @Nullable Attempt committedAttempt;
-  private ResultTotals deliveredTotals = ResultTotals.EMPTY;
-
-  /** The form that produced {@code deliveredTotals}, or null while nothing is delivered. */
-  private @Nullable PlanForm deliveredForm;
-
-  /** Whether a worker has refused an attempt, so that further ones queue before they start. */
-  private boolean mustQueue;
-
-  /** The CPU time after which an attempt had to release the headroom, or 0. */
-  private long measuredCpuNanos;
-
-  /** Whether an attempt had to release the headroom because its result exceeds the buffer. */
-  private boolean hasLargeResult;
+  private final AttemptAdmission admission;
+ private final ResultDelivery delivery;
+ private State state = State.IDLE;
 
   AttemptSupervisor(CoordinatorContext context, QueryExecution execution, PreparedQuery query) {
     this.context = context;
@@ -105,7 +92,9 @@ final class AttemptSupervisor {
     this.retryPolicy = execution.getRetryPolicy();
     retryPolicy.getMissingFiles().recordSnapshot(query.pruned().splits());
     this.hedgePolicy = execution.getHedgePolicy();
-    this.admissionWait = execution.getAdmissionWait();
+    this.admission = new AttemptAdmission(context, execution, query);
+ this.delivery = new ResultDelivery(context, execution);
+this.admissionWait = execution.getAdmissionWait();
     this.workerTimer = execution.createTimer(() -> execution.failQuery(createNoWorkerError()));
     this.rejoinTimer = execution.createTimer(this::failAfterWorkerLosses);
     this.backoffTimer = execution.createTimer(this::resumeAttempts);
@@ -160,7 +149,8 @@ final class AttemptSupervisor {
   void stopAttempts() {
     if (state != State.STOPPED) {
       changeState(State.STOPPED);
-      stopAttemptsExcept(null);
+      delivery.releaseAttempt();
+stopAttemptsExcept(null);
     }
   }
 
@@ -176,31 +166,12 @@ final class AttemptSupervisor {
     return retryPolicy.getWorkerLosses();
   }
 
-  /** Passes buffered chunks to the client while it has demand, and then the end of the result. */
-  void deliverResult() {
-    Attempt attempt = committedAttempt;
-    if (attempt == null || state != State.ATTEMPTING) {
-      return;
-    }
-    ResultBuffer result = attempt.getResult();
-    Consumer<ResultChunk> receiver =
-        chunk -> {
-          deliveredTotals = deliveredTotals.addChunk(chunk);
-          deliveredForm = attempt.getPlacement().form();
-          execution.deliverChunk(chunk);
-        };
-    while (execution.hasDemand() && result.transferChunk(receiver)) {
-      // Each iteration delivers one chunk.
-    }
-    if (execution.hasFullDemand()) {
-      result.returnDeferredCredit();
-    }
-    EndMessage.Completed completion = result.findCompletion();
-    if (completion != null) {
-      result.transferBytes(
-          completion.lastChunk(), () -> execution.completeQuery(attempt, completion));
+  /** Serves the client's demand for a further chunk. */
+  void handleDemand() {
+    if (state == State.SUSPENDED) {
+      resumeAttempts();
     } else {
-      attempt.sendResultCredit();
+      delivery.deliverResult();
     }
   }
 
@@ -226,8 +197,7 @@ final class AttemptSupervisor {
         placement.maxReaderCount(),
         placement.scans(),
         costModel.computeInitialCpuNanos(placement),
-        query.pruned().tenant() != null
-            && costModel.predictsLightAttempt(query.tenant(), placement),
+        admission.isPredictedLight(placement),
         query.isAnalyzed() || !placement.isInteractive(),
         query.request().session().reusesPartialResults());
   }
@@ -236,55 +206,55 @@ final class AttemptSupervisor {
     return new Assignment(
         definition,
         workerIndex,
-        computeDemand(placement, workerIndex),
+        admission.computeDemand(placement, workerIndex),
         placement.shares().get(workerIndex).splits(),
         workerIndex == 0
-            ? new ResultDefinition(query.request().format(), deliveredTotals, query.virtualRows())
+            ? new ResultDefinition(query.request().format(), delivery.getDeliveredTotals(), query.virtualRows())
             : null);
   }
 
   void handleResultProgress(Attempt attempt) {
-    boolean awaitsCompletion = attempt.mustCompleteBeforeDelivery();
-    if (committedAttempt == null && attempt.getResult().tryHoldBack(awaitsCompletion)) {
-      attempt.sendResultCredit();
-      return;
-    }
-    if (committedAttempt == null && awaitsCompletion && !attempt.getResult().isComplete()) {
-      // Its client could stop reading, and it would then keep the headroom for minutes.
-      hasLargeResult = true;
-      handleRefusal(attempt);
-      return;
-    }
-    if (committedAttempt == null) {
-      committedAttempt = attempt;
+    if (!delivery.isCommitted()) {
+      if (attempt.getResult().tryHoldBack()) {
+        attempt.sendResultCredit();
+        return;
+      }
       stopAttemptsExcept(attempt);
+      delivery.commitAttempt(attempt, error -> handleResultFailure(attempt, error));
     }
-    deliverResult();
+    delivery.deliverResult();
   }
 
-  /** Releases all that {@code attempt} holds, and queues for the same workers. */
-  void handleRefusal(Attempt attempt) {
-    record.recordRefusal();
-    queueAgain(attempt);
-  }
-
-  /** The same for an attempt that has not been counted as started. */
-  void queueAgain(Attempt attempt) {
-    removeAttempt(attempt);
-    mustQueue = true;
-    addAttempt(attempt.getPlacement());
-  }
-
-  /**
-   * Queues {@code attempt} again in its measured class if it is heavy, because it holds memory that
-   * short attempts need to start. One of the medium class may only have found the caches cold.
-   */
-  void releaseHeadroomIfHeavy(Attempt attempt) {
-    if (committedAttempt == null
-        && CostClass.MEDIUM.raiseToCover(attempt.getCpuNanos()) != CostClass.MEDIUM) {
-      measuredCpuNanos = attempt.getCpuNanos();
-      costModel.recordHeavyAttempt(query.tenant(), attempt.getPlacement());
+  /** Frees the memory of {@code attempt} without its client's notice. */
+  void handleRevocation(Attempt attempt) {
+    if (delivery.isCommitted()) {
+      delivery.startSpooling();
+    } else {
       handleRefusal(attempt);
+    }
+  }
+
+  /** Replaces an attempt that a worker has refused or aborted with one that queues. */
+  void handleRefusal(Attempt attempt) {
+    boolean wasCommitted = delivery.isCommitted();
+    if (!wasCommitted && !attempt.isQueued()) {
+      record.recordRefusal();
+    }
+    admission.recordRefusal(attempt);
+    removeAttempt(attempt);
+    if (!wasCommitted) {
+      addAttempt(attempt.getPlacement());
+    } else if (!delivery.canResume()) {
+      execution.failQuery(
+          new QueryException(
+              SqlState.INSUFFICIENT_RESOURCES,
+              "other queries needed this query's memory after row_count=%d rows were delivered, and a parallel result without ORDER BY cannot resume"
+                  .formatted(delivery.getDeliveredTotals().rowCount())));
+    } else if (execution.hasDemand()) {
+      resumeAttempts();
+    } else {
+      changeState(State.IDLE);
+changeState(State.SUSPENDED);
     }
   }
 
@@ -300,21 +270,19 @@ final class AttemptSupervisor {
       handleSuspicion();
       return;
     }
-    if (RetryPolicy.needsNewSnapshot(error) && deliveredForm == null) {
+    if (RetryPolicy.needsNewSnapshot(error) && !delivery.hasDeliveredRows()) {
       retryPolicy.recordChangedFile(attempt.getPlacement());
       execution.retryOnNewSnapshot(query.pruned().statement(), error);
       return;
     }
-    if (deliveredForm == null
+    if (!delivery.hasDeliveredRows()
         && isUnreadableValue(error)
         && query.pruned().readsShardKeys()
         && retryPolicy.tryChargeAttempt()) {
       execution.retryWithoutShards();
       return;
     }
-    boolean canResume = deliveredForm == null || deliveredForm.isRepeatable();
-    long delayNanos =
-        canResume
+    long delayNanos = delivery.canResume()
             ? retryPolicy.computeRetryDelay(error, attempt.getPlacement(), isPlanned)
             : RetryPolicy.NO_RETRY;
     if (delayNanos == RetryPolicy.NO_RETRY) {
@@ -359,14 +327,14 @@ final class AttemptSupervisor {
     // A committed attempt may have been waiting for its client.
     retryPolicy.recordLinkWait(
         attempt.getStalls().hasProgressed(),
-        attempt == committedAttempt ? 0 : computeWaitNanos(attempt),
+        delivery.isCommitted() ? 0 : computeWaitNanos(attempt),
         attempt.getPlacement());
   }
 
   /** Ends an attempt whose wait, after those for failed links, exceeds the limit of their sum. */
   private void checkLinkWait() {
     Attempt attempt = liveAttempts.getLast();
-    if (committedAttempt != null || !attempt.isRunning() || attempt.getStalls().hasProgressed()) {
+    if (delivery.isCommitted() || !attempt.isRunning() || attempt.getStalls().hasProgressed()) {
       return;
     }
     long remainingNanos =
@@ -399,7 +367,7 @@ final class AttemptSupervisor {
   /** Begins a further attempt on other workers if every live one waits for a suspected worker. */
   void handleSuspicion() {
     ClusterView view = context.membership().getView();
-    if (committedAttempt == null
+    if (!delivery.isCommitted()
         && HedgePolicy.needsHedgeForSuspicion(liveAttempts, view)
         && hedgePolicy.tryChargeHedge(liveAttempts.getLast())) {
       addAttempt(placeAttempt(view));
@@ -433,7 +401,7 @@ final class AttemptSupervisor {
         admissionWait.endWait(false);
       }
       case BACKING_OFF -> backoffTimer.cancelTimer();
-      case IDLE, STOPPED -> {}
+      case IDLE, SUSPENDED, STOPPED -> {}
     }
     state = state.transitionTo(next);
   }
@@ -453,7 +421,7 @@ final class AttemptSupervisor {
   }
 
   private void hedgeColdAttempt() {
-    if (liveAttempts.size() == 1 && committedAttempt == null) {
+    if (liveAttempts.size() == 1 && !delivery.isCommitted()) {
       ClusterView view = context.membership().getView();
       Set<Member> coldWorkers = findColdWorkers(liveAttempts.getFirst(), view);
       if (!coldWorkers.isEmpty() && hedgePolicy.tryChargeHedge(liveAttempts.getFirst())) {
@@ -464,7 +432,7 @@ final class AttemptSupervisor {
 
   /** A resumed result needs the plan form that began it, so it stays where it is. */
   private Set<Member> findColdWorkers(Attempt attempt, ClusterView view) {
-    return deliveredForm != null
+    return delivery.hasDeliveredRows()
         ? Set.of()
         : QueryPlacer.findColdWorkers(attempt.getPlacement(), view);
   }
@@ -476,7 +444,7 @@ final class AttemptSupervisor {
             .excludeWorkers(retryPolicy.getMissingFiles().getExcludedWorkers());
     long randomBits = VectorHasher.hashLong(record.getSequenceId() + hedgePolicy.getHedgeCount());
     // Only one instance repeats the order of an unsorted result.
-    return deliveredForm == query.pruned().statement().getSingleStageForm()
+    return delivery.getDeliveredForm() == query.pruned().statement().getSingleStageForm()
             || retryPolicy.avoidsLinks()
         ? context.placer().placeSingleInstance(query.pruned(), view, randomBits)
         : context
@@ -486,73 +454,28 @@ final class AttemptSupervisor {
             .reducePartitions(retryPolicy.getMemoryFailureCount());
   }
 
-  /**
-   * Begins an attempt. Its start messages ask for admission, unless a refusal is likely: the other
-   * workers would then set it up in vain.
-   */
   private void addAttempt(Placement placement) {
-    Attempt attempt =
-        new Attempt(context, this, placement, streamsResult(placement), deliveredTotals);
+    Attempt attempt = new Attempt(context, this, placement, delivery.getDeliveredTotals());
     liveAttempts.add(attempt);
-    if (mustQueue || context.backlogs().hasBacklog(getQueueKey(placement))) {
-      attempt.beginAttempt(
-          new ReservationSequence(
-              context.runtime().clock(),
-              attempt.getAttemptId(),
-              query.tenant(),
-              placement,
-              index -> computeDemand(placement, index)));
+    ReservationSequence reservations = admission.planReservations(attempt);
+    attempt.beginAttempt(reservations);
+    if (reservations != null) {
       beginWaitIfAllQueued();
-    } else {
-      attempt.beginAttempt(null);
     }
   }
 
   private void beginWaitIfAllQueued() {
     if (liveAttempts.stream().allMatch(Attempt::isQueued)) {
-      admissionWait.beginWait(getQueueKey(liveAttempts.getLast().getPlacement()));
+      admissionWait.beginWait(admission.getQueueKey(liveAttempts.getLast().getPlacement()));
     }
   }
 
-  private ResourceDemand computeDemand(Placement placement, int workerIndex) {
-    return placement.computeDemand(
-        workerIndex,
-        predictCostClass(placement),
-        retryPolicy.getMemoryFailureCount(),
-        streamsResult(placement));
-  }
-
-  private Backlogs.Key getQueueKey(Placement placement) {
-    return new Backlogs.Key(query.tenant(), predictCostClass(placement), placement.scansManyRows());
-  }
-
-  boolean isPredictedShort(Placement placement) {
-    return predictCpuClass(placement) == CostClass.SHORT;
-  }
-
-  /** An attempt that has lacked memory needs its whole minimum, which the headroom may not give. */
-  private boolean streamsResult(Placement placement) {
-    return hasLargeResult
-        && retryPolicy.getMemoryFailureCount() == 0
-        && isPredictedShort(placement);
-  }
-
-  /** A large result may wait long for memory, so it takes no slot of the short class. */
-  private CostClass predictCostClass(Placement placement) {
-    CostClass costClass = predictCpuClass(placement);
-    return hasLargeResult && costClass == CostClass.SHORT ? CostClass.MEDIUM : costClass;
-  }
-
-  private CostClass predictCpuClass(Placement placement) {
-    return costModel.predictCostClass(query.tenant(), placement).raiseToCover(measuredCpuNanos);
-  }
+  
 
   private void removeAttempt(Attempt attempt) {
     liveAttempts.remove(attempt);
     attempt.stopAttempt();
-    if (attempt == committedAttempt) {
-      committedAttempt = null;
-    }
+    delivery.releaseAttempt();
   }
 
   private void stopAttemptsExcept(@Nullable Attempt survivor) {

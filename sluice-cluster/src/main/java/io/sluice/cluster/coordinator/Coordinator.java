@@ -1,5 +1,7 @@
 package io.sluice.cluster.coordinator;
 
+import java.util.function.Consumer;
+import io.sluice.cluster.protocol.RevokeMessage;
 import io.sluice.cluster.api.AccessScope;
 import io.sluice.cluster.api.Backend;
 import io.sluice.cluster.api.ClusterReport;
@@ -74,10 +76,10 @@ public final class Coordinator implements QueryService {
   public Coordinator(
       NodeSettings settings,
       NodeRuntime runtime,
-      Catalog catalog,
-      RemoteCalls calls,
+      CoordinatorRuntime services, RemoteCalls calls,
       Supplier<NodeUsage> localUsage) {
-    long poolBytes = runtime.pool().getCapacityBytes();
+    Catalog catalog = services.catalog();
+long poolBytes = runtime.pool().getCapacityBytes();
     long planCacheBytes = Math.min(poolBytes / PLAN_CACHE_DIVISOR, MAX_PLAN_CACHE_BYTES);
     if (!new PinnedMemory(runtime.pool()).tryResize(planCacheBytes)) {
       throw new QueryException(
@@ -104,7 +106,7 @@ public final class Coordinator implements QueryService {
             new RetryBudget(),
             new TenantSlots(runtime.eventLoop(), settings.tenants()),
             new Backlogs(runtime.clock()),
-            new HoldBackBudget(runtime.pool()),
+             services.spoolSpace(),
             new CoordinatorContext.Counters(new LongAdder(), new LongAdder()),
             attempts,
             new ConcurrentHashMap<>(),
@@ -124,11 +126,12 @@ public final class Coordinator implements QueryService {
     Transport transport = context.runtime().transport();
     transport.registerHandler(
         EndMessage.TYPE,
-        (_, end) -> routeToAttempt(end.usage().attemptId(), Attempt::handleEnd, end));
+        (_, end) -> routeToAttempt(end.usage().attemptId(), attempt -> attempt.handleEnd(end)));
     transport.registerHandler(
         ChunkMessage.TYPE,
-        (_, chunk) -> routeToAttempt(chunk.attemptId(), Attempt::handleChunk, chunk));
+        (_, chunk) -> routeToAttempt(chunk.attemptId(), attempt -> attempt.handleChunk(chunk)));
     transport.registerHandler(GrantMessage.TYPE, (_, grant) -> handleGrant(grant));
+ transport.registerHandler(RevokeMessage.TYPE, (_, revoke) -> routeToAttempt(revoke.attemptId(), Attempt::handleRevocation));
     signals.registerProcedures();
     inspector.registerProcedures();
     context.membership().startProbing();
@@ -191,6 +194,7 @@ public final class Coordinator implements QueryService {
             "sluice_unfinished_queries",
             "Queries that run or wait.",
             context.queries().getExecutions().size()),
+ new NodeMonitor.Metric("sluice_spooled_result_bytes", "Bytes of unread results on disk.", (double) context.spoolSpace().getUsedBytes()),
         new NodeMonitor.Metric(
             "sluice_retries_total",
             "Attempts started after a failure.",
@@ -317,15 +321,15 @@ public final class Coordinator implements QueryService {
     if (TenantSlots.isSlotId(grant.reservationId())) {
       context.tenantSlots().handleGrant(grant.reservationId());
     } else {
-      routeToAttempt(grant.reservationId(), Attempt::handleGrant, grant);
+      routeToAttempt(grant.reservationId(), Attempt::handleGrant);
     }
   }
 
   /** A message for an unknown attempt is from an older one, and is dropped. */
-  private <T> void routeToAttempt(long attemptId, BiConsumer<Attempt, T> handler, T event) {
+  private void routeToAttempt(long attemptId, Consumer<Attempt> handler) {
     Attempt attempt = context.attempts().get(attemptId);
     if (attempt != null) {
-      attempt.submitAction(() -> handler.accept(attempt, event));
+      attempt.submitAction(() -> handler.accept(attempt));
     }
   }
 
@@ -355,7 +359,7 @@ public final class Coordinator implements QueryService {
 
     @Override
     public void handleProgress(AttemptUsage usage) {
-      routeToAttempt(usage.attemptId(), Attempt::handleProgress, usage);
+      routeToAttempt(usage.attemptId(), attempt -> attempt.handleProgress(usage));
     }
   }
 }

@@ -36,7 +36,7 @@ record CoordinatorContext(
     RetryBudget retryBudget,
     TenantSlots tenantSlots,
     Backlogs backlogs,
-    HoldBackBudget holdBackBudget,
+    SpoolSpace spoolSpace,
     Counters counters,
     Map<Long, Attempt> attempts,
     Map<Long, AttemptSupervisor> workerWaiters,

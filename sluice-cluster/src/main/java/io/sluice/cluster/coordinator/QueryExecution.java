@@ -1,5 +1,6 @@
 package io.sluice.cluster.coordinator;
 
+import io.sluice.runtime.memory.MemoryOwner;
 import io.sluice.cluster.api.QueryHandle;
 import io.sluice.cluster.api.QueryListener;
 import io.sluice.cluster.api.QueryRequest;
@@ -135,7 +136,7 @@ final class QueryExecution implements QueryHandle {
     mailbox.submitAction(() -> {
       demand++;
       if (supervisor != null) {
-        supervisor.deliverResult();
+        supervisor.handleDemand();
       }
     });
   }
@@ -179,8 +180,16 @@ final class QueryExecution implements QueryHandle {
   long getRemainingStatementNanos() {
     long timeoutNanos = TimeUnit.MILLISECONDS.toNanos(request.session().statementTimeoutMillis());
     return timeoutNanos > 0
-        ? timeoutNanos - (context.runtime().clock().getNanos() - startNanos)
+        ? timeoutNanos - getAgeNanos()
         : Long.MAX_VALUE;
+  }
+
+  long getAgeNanos() {
+    return context.runtime().clock().getNanos() - startNanos;
+  }
+
+  MemoryOwner.Arrival getArrival() {
+    return new MemoryOwner.Arrival(startEpochMicros, record.getSequenceId());
   }
 
   MailboxTimer createTimer(Runnable action) {

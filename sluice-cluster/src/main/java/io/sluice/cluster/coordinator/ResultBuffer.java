@@ -24,7 +24,9 @@ import org.jspecify.annotations.Nullable;
  * begun does not run out of memory. Larger chunks are reserved one by one, and the next is sent
  * only when the client has begun to take the previous one. Until the window has filled or the
  * result has ended, the buffer holds its chunks back, and the attempt can be replaced without the
- * client's notice. Within the {@link HoldBackBudget}, it can hold back further windows.
+ * client's notice. 
+ *
+ * <p>Once it is spooling, the oldest chunks move to a {@link ResultSpool} and return their credit.
  */
 final class ResultBuffer {
   private static final int FULL_WINDOW_CHUNKS = AttemptControlMessage.MAX_WINDOW_CREDIT;
@@ -40,12 +42,16 @@ final class ResultBuffer {
   private static final int MAX_SMALL_RESULT_BYTES = 2 << 20;
 
   private final MemoryPool pool;
-  private final HoldBackBudget holdBackBudget;
+  
   private final ClientMemory.Account memory;
   private final ArrayDeque<ResultChunk> chunks = new ArrayDeque<>(0);
   private ResultTotals totals;
 
-  private boolean needsFullWindow;
+  private @Nullable ResultSpool spool;
+
+  /** The chunk that has been read back, which precedes those in the spool and in {@code chunks}. */
+  private @Nullable ResultChunk restoredChunk;
+
   private int windowChunkCount;
   private long windowBytes;
 
@@ -60,8 +66,7 @@ final class ResultBuffer {
   /** The cost of the chunks that are held back outside the window. */
   private long extensionCost;
 
-  /** What remains of their charge to {@code holdBackBudget}. */
-  private long extensionBytes;
+  
 
   /**
    * The cost of the large chunk that waits in the client's connection, which is not yet returned as
@@ -74,10 +79,10 @@ final class ResultBuffer {
 
   ResultBuffer(
       MemoryPool pool,
-      HoldBackBudget holdBackBudget,
+      
       ClientMemory.Account memory,
       ResultTotals deliveredPrefix) {
-    this.holdBackBudget = holdBackBudget;
+    
     this.pool = pool;
     this.memory = memory;
     this.totals = deliveredPrefix;
@@ -129,40 +134,74 @@ final class ResultBuffer {
     completion = end;
   }
 
-  /** Makes the buffer hold a full window back also if memory is short. */
-  void requireFullWindow() {
-    needsFullWindow = true;
-  }
-
-  boolean isComplete() {
-    return completion != null;
-  }
-
   /**
    * Returns whether the buffer can hold further chunks back, before any is taken. It extends its
-   * window for the large chunks of a small result, and for any number of chunks if {@code
-   * awaitsCompletion}.
+   * window for the large chunks of a small result.
    */
-  boolean tryHoldBack(boolean awaitsCompletion) {
-    boolean isSmall = chunks.size() < windowChunkCount && heldBytes <= MAX_SMALL_RESULT_BYTES;
-    if (completion != null || !(isSmall || awaitsCompletion)) {
+  boolean tryHoldBack() {
+    if (completion != null || chunks.size() >= windowChunkCount || heldBytes > MAX_SMALL_RESULT_BYTES) {
       return false;
     } else if (receivedCost - extensionCost < windowChunkCount) {
       return true;
-    } else if (memory.isLimitHalfFree()
-        && holdBackBudget.tryRaiseCharge(extensionBytes, heldBytes)) {
-      extensionBytes = heldBytes;
+    } else if (memory.hasSpareBytes(MAX_SMALL_RESULT_BYTES)) {
       extensionCost = receivedCost;
       return true;
     }
     return false;
   }
 
+  /** Lets {@link #advanceSpool} move chunks to {@code space} from now on. */
+  void startSpooling(SpoolSpace space, Mailbox mailbox) {
+    if (spool == null) {
+      spool = new ResultSpool(space, mailbox);
+    }
+  }
+
+  /**
+   * Reads the next spooled chunk if the client {@code hasDemand}, and otherwise spools a chunk of an
+   * incomplete result. Runs {@code progressAction} or {@code failureHandler} when that has ended.
+   */
+  void advanceSpool(boolean hasDemand, Runnable progressAction, Consumer<QueryException> failureHandler) {
+    if (spool == null) {
+      return;
+    }
+    if (hasDemand && spool.getReadableLength() >= 0) {
+      reserveBytes(HeapRegions.measureArray(spool.getReadableLength()));
+      spool.startRead(
+          chunk -> {
+            restoredChunk = chunk;
+            progressAction.run();
+          },
+          failureHandler);
+    } else if (completion == null && chunks.peek() instanceof ResultChunk chunk) {
+      spool.startWrite(
+          chunk,
+          isWritten -> {
+            if (isWritten) {
+              chunks.remove();
+              takenCost += AttemptControlMessage.computeCost(chunk.length());
+              reserveBytes(-chunk.measureHeapBytes());
+            }
+            progressAction.run();
+          });
+    }
+  }
+
+  /** Returns whether the buffer or its spool has a chunk that the client has not taken. */
+  boolean hasChunks() {
+    return !chunks.isEmpty() || restoredChunk != null || (spool != null && !spool.isEmpty());
+  }
+
   /**
    * Passes the next chunk and its reservation to {@code receiver}; returns whether there was one.
    */
   boolean transferChunk(Consumer<ResultChunk> receiver) {
-    ResultChunk chunk = chunks.poll();
+    if (restoredChunk instanceof ResultChunk restored) {
+      restoredChunk = null;
+      transferBytes(restored, () -> receiver.accept(restored));
+      return true;
+    }
+    ResultChunk chunk = spool == null || spool.isEmpty() ? chunks.poll() : null;
     if (chunk != null) {
       int cost = AttemptControlMessage.computeCost(chunk.length());
       takenCost += cost;
@@ -175,13 +214,13 @@ final class ResultBuffer {
   /** Passes the reservation of {@code chunk} to {@code receiver}. */
   void transferBytes(ResultChunk chunk, Runnable receiver) {
     heldBytes -= chunk.measureHeapBytes();
-    reduceExtensionBytes(heldBytes);
+    
     memory.transferBytes(chunk.measureHeapBytes(), receiver);
   }
 
   /** Returns the verified end of the result once all chunks before it are taken, or else null. */
   EndMessage.@Nullable Completed findCompletion() {
-    return chunks.isEmpty() ? completion : null;
+    return hasChunks() ? null : completion;
   }
 
   /** Notes that the client's connection has begun to send every chunk that it was given. */
@@ -203,7 +242,11 @@ final class ResultBuffer {
     chunks.clear();
     unfinishedChunk = null;
     completion = null;
-    reduceExtensionBytes(0);
+    restoredChunk = null;
+ if (spool != null) {
+ spool.closeSpool();
+ spool = null;
+}
     if (heldBytes + windowBytes > 0) {
       memory.addBytes(-heldBytes);
       memory.addMinimumBytes(-windowBytes);
@@ -212,12 +255,7 @@ final class ResultBuffer {
     }
   }
 
-  private void reduceExtensionBytes(long maxBytes) {
-    if (extensionBytes > maxBytes) {
-      holdBackBudget.releaseBytes(extensionBytes - maxBytes);
-      extensionBytes = maxBytes;
-    }
-  }
+  
 
   private void reserveBytes(long byteCount) {
     memory.addBytes(byteCount);
@@ -228,7 +266,7 @@ final class ResultBuffer {
     long fullBytes = chunkBytes * (FULL_WINDOW_CHUNKS + CONNECTION_CHUNK_COUNT);
     boolean isMemoryPressureLow =
         pool.getQueryBytes() < pool.getCapacityBytes() / 4 && memory.hasSpareBytes(fullBytes);
-    windowChunkCount = isMemoryPressureLow || needsFullWindow ? FULL_WINDOW_CHUNKS : 1;
+    windowChunkCount = isMemoryPressureLow  ? FULL_WINDOW_CHUNKS : 1;
     long byteCount =
         Math.min(chunkBytes, MAX_ORDINARY_CHUNK_BYTES)
             * (windowChunkCount + CONNECTION_CHUNK_COUNT);

@@ -38,7 +38,7 @@ public record Placement(
 
   private static final int MIN_WIDE_WORKER_COUNT = 5;
 
-  /** A minimum of this share of the pool is admitted only while no other large one is. */
+  /** Two minimums of this share of the pool leave no room for a third heavy query. */
   private static final double EXCLUSIVE_POOL_SHARE = 0.45;
 
   /**
@@ -80,15 +80,7 @@ public record Placement(
     return false;
   }
 
-  /** Returns what a worker must grant, after {@code memoryFailureCount} attempts lacked memory. */
-  public ResourceDemand computeDemand(
-      int workerIndex, CostClass costClass, int memoryFailureCount, boolean streamsResult) {
-    return new ResourceDemand(
-        computeMinimumBytes(workerIndex, memoryFailureCount),
-        costClass,
-        Math.ceilDiv(partitionCount, shares.size()),
-        streamsResult);
-  }
+  
 
   /**
    * Returns the memory with which a worker admits its share: fixed buffers, and some operator state

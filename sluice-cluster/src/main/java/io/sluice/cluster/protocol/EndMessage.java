@@ -31,7 +31,7 @@ public record EndMessage(
   /** The worker's instances have finished or were cancelled, and none completed the result. */
   public record Stopped() implements Outcome {}
 
-  /** The worker could not admit the attempt at once, and started nothing. */
+  /** The worker could not admit the attempt at once, or has aborted it to free its memory. */
   public record Refused() implements Outcome {}
 
   /** An instance or a stream failed. */

@@ -4,15 +4,11 @@ import io.netty.buffer.ByteBuf;
 import io.sluice.runtime.transport.Message;
 import io.sluice.runtime.transport.MessageType;
 
-/**
- * Reports that a worker has granted a {@link ReserveMessage} or a {@link TenantSlotMessage}.
- *
- * @param usesHeadroom whether the memory is from the share that the worker keeps for short attempts
- */
-public record GrantMessage(long reservationId, boolean usesHeadroom) implements Message {
+/** Reports that a worker has granted a {@link ReserveMessage} or a {@link TenantSlotMessage}. */
+public record GrantMessage(long reservationId) implements Message {
   public static final MessageType<GrantMessage> TYPE =
       new MessageType<>(
-          MessageCodes.GRANT, input -> new GrantMessage(input.readLong(), input.readBoolean()));
+          MessageCodes.GRANT, input -> new GrantMessage(input.readLong()));
 
   @Override
   public MessageType<?> getType() {
@@ -21,6 +17,6 @@ public record GrantMessage(long reservationId, boolean usesHeadroom) implements 
 
   @Override
   public void encode(ByteBuf output) {
-    output.writeLong(reservationId).writeBoolean(usesHeadroom);
+    output.writeLong(reservationId);
   }
 }

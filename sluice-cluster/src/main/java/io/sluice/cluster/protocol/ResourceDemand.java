@@ -1,23 +1,24 @@
 package io.sluice.cluster.protocol;
 
+import io.sluice.runtime.memory.MemoryOwner;
 import io.netty.buffer.ByteBuf;
 
 /**
  * What a worker must grant before it starts its part of an attempt.
  *
- * @param minimumBytes the memory that no other query can take from the attempt
+ * @param minimumBytes the memory with which the attempt starts
  * @param partitionCount the partitions of each parallel stage on this worker
- * @param streamsResult whether the attempt is short, but its result too large to be held back, so
- *     that its client decides when it ends
+ * @param lightNanos the time for which the attempt may still count as light
+ * @param arrival that of the query, which a preempted attempt keeps
  */
 public record ResourceDemand(
-    long minimumBytes, CostClass costClass, int partitionCount, boolean streamsResult) {
+    long minimumBytes, CostClass costClass, int partitionCount, long lightNanos, MemoryOwner.Arrival arrival) {
   static ResourceDemand decode(ByteBuf input) {
     return new ResourceDemand(
         input.readLong(),
         CostClass.values()[input.readByte()],
         input.readInt(),
-        input.readBoolean());
+        input.readLong(), new MemoryOwner.Arrival(input.readLong(), input.readLong()));
   }
 
   void encode(ByteBuf output) {
@@ -25,6 +26,6 @@ public record ResourceDemand(
         .writeLong(minimumBytes)
         .writeByte(costClass.ordinal())
         .writeInt(partitionCount)
-        .writeBoolean(streamsResult);
+        .writeLong(lightNanos).writeLong(arrival.epochMicros()).writeLong(arrival.queryId());
   }
 }

@@ -20,7 +20,7 @@ final class FairSemaphore {
   /** One request. The semaphore's monitor guards its state. */
   abstract static class Request implements Reservation {
     final String tenant;
-    volatile long amount;
+    final long amount;
     private final FairSemaphore semaphore;
 
     /** Positive once the request has been queued. */
@@ -45,10 +45,7 @@ final class FairSemaphore {
       semaphore.recordGrant(this);
     }
 
-    /** Lowers the amount of a granted request to at most the positive {@code maxAmount}. */
-    final void reduceAmount(long maxAmount) {
-      semaphore.reduceAmount(this, maxAmount);
-    }
+    
 
     /** Does nothing if the request is already granted or released. */
     @Override
@@ -61,13 +58,7 @@ final class FairSemaphore {
       semaphore.releaseRequest(this);
     }
 
-    /**
-     * Acquires what backs the amount. Called under the monitor. After a refusal, the owner of the
-     * semaphore calls {@link #grantWaitingRequests} when a retry may succeed.
-     */
-    boolean tryAcquireResource() {
-      return true;
-    }
+    
 
     /** Orders a tenant's requests. Equal values keep the order in which they were queued. */
     long getArrivalNanos() {
@@ -146,18 +137,7 @@ final class FairSemaphore {
     grantWaitingRequests();
   }
 
-  private void reduceAmount(Request request, long maxAmount) {
-    synchronized (this) {
-      long surplus = request.amount - maxAmount;
-      if (!request.isGranted || surplus <= 0) {
-        return;
-      }
-      request.amount = maxAmount;
-      grantedAmount -= surplus;
-      tenantAmounts.merge(request.tenant, -surplus, Long::sum);
-    }
-    grantWaitingRequests();
-  }
+  
 
   void grantWaitingRequests() {
     for (Request request = grantNextRequest(); request != null; request = grantNextRequest()) {
@@ -226,7 +206,7 @@ final class FairSemaphore {
 
   @GuardedBy("this")
   private boolean tryGrant(Request request) {
-    if (!fitsCapacity(request.amount) || !request.tryAcquireResource()) {
+    if (!fitsCapacity(request.amount) ) {
       return false;
     }
     recordGrant(request);

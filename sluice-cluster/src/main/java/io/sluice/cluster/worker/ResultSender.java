@@ -32,8 +32,7 @@ final class ResultSender {
   private final ResultDefinition result;
   private final TaskGroup taskGroup;
 
-  /** Runs, and may throw, before the first of several chunks is sent. */
-  private final Runnable firstChunkCheck;
+  
 
   /**
    * Holds the chunks until the transport has written them, which may be after the attempt's end.
@@ -52,9 +51,8 @@ final class ResultSender {
       AttemptDefinition attempt,
       ResultDefinition result,
       TaskGroup taskGroup,
-      MemoryAccount queueMemory,
-      Runnable firstChunkCheck) {
-    this.firstChunkCheck = firstChunkCheck;
+      MemoryAccount queueMemory) {
+    
     this.queueMemory = queueMemory;
     this.session = session;
     this.attempt = attempt;
@@ -83,9 +81,7 @@ final class ResultSender {
 
   void sendChunk(ResultChunk chunk) {
     long sequence = totals.chunkCount();
-    if (sequence == 0 && result.deliveredPrefix().chunkCount() == 0) {
-      firstChunkCheck.run();
-    }
+    
     totals = totals.addChunk(chunk);
     if (sequence >= result.deliveredPrefix().chunkCount()) {
       reserveChunk(chunk);

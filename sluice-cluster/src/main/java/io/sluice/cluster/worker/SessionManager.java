@@ -192,7 +192,7 @@ public final class SessionManager {
     List<AttemptUsage> progress = new ArrayList<>();
     session.getAttempts().forEach(attempt -> attempt.reportProgress(progress));
     sendStatus(session, probe.mapVersion(), progress);
-    session.getAttempts().forEach(WorkerAttempt::spillIfIdle);
+    session.getAttempts().forEach(WorkerAttempt::resumeStallChecks);
   }
 
   private void handleDrainBarrier(NodeAddress sender, DrainBarrierMessage barrier) {
@@ -249,7 +249,8 @@ public final class SessionManager {
     if (isDraining) {
       sessions.values().forEach(CoordinatorSession::sendDrainBarrier);
     }
-    if (diskWatchdog instanceof DiskWatchdog watchdog) {
+    runtime.pool().getArbitrator().revokeIdleMemory();
+if (diskWatchdog instanceof DiskWatchdog watchdog) {
       watchdog.handleTick(sessions.values());
     }
     if (description.role().isCoordinator()) {

@@ -1,5 +1,7 @@
 package io.sluice.cluster.worker;
 
+import io.sluice.cluster.protocol.DeliveryMessage;
+import io.sluice.cluster.protocol.RevokeMessage;
 import io.sluice.cluster.api.NodeMonitor;
 import io.sluice.cluster.config.NodeRuntime;
 import io.sluice.cluster.config.NodeSettings;
@@ -30,6 +32,29 @@ public final class Worker {
   private final AdmissionControl admission;
   private final LongAdder startedInstanceCount = new LongAdder();
   private final LongAdder refusalCount = new LongAdder();
+  private final LongAdder revocationCount = new LongAdder();
+  private final LongAdder abortCount = new LongAdder();
+
+  private final class ReservationEvents implements AttemptReservation.Listener {
+    private final CoordinatorSession session;
+    private final long attemptId;
+
+    ReservationEvents(CoordinatorSession session, long attemptId) {
+      this.session = session;
+      this.attemptId = attemptId;
+    }
+
+    @Override
+    public void handleGrant() {
+      sendGrant(session, new GrantMessage(attemptId));
+    }
+
+    @Override
+    public void handleRevocation() {
+      revocationCount.increment();
+      session.sendMessage(Transport.CONTROL_PRIORITY, new RevokeMessage(attemptId));
+    }
+  }
 
   public Worker(
       NodeSettings settings, NodeRuntime runtime, WorkerRuntime services, SessionManager sessions) {
@@ -52,6 +77,7 @@ public final class Worker {
     runtime.transport().registerHandler(ReserveMessage.TYPE, this::handleReserve);
     runtime.transport().registerHandler(TenantSlotMessage.TYPE, this::handleTenantSlot);
     runtime.transport().registerHandler(AttemptControlMessage.TYPE, this::handleControl);
+ runtime.transport().registerHandler(DeliveryMessage.TYPE, this::handleDelivery);
   }
 
   public List<NodeMonitor.Metric> collectMetrics() {
@@ -68,6 +94,8 @@ public final class Worker {
             "sluice_admission_queue_length",
             "Reservations that wait here.",
             admission.getWaitingCount()),
+ new NodeMonitor.Metric("sluice_memory_revocations_total", "Attempts that were asked to queue again or to spool their results.", revocationCount.doubleValue()),
+ new NodeMonitor.Metric("sluice_memory_aborts_total", "Attempts that were aborted because a revocation timed out.", abortCount.doubleValue()),
         new NodeMonitor.Metric(
             "sluice_storage_read_bytes_total",
             "Bytes read from the tables' files.",
@@ -115,7 +143,11 @@ public final class Worker {
     sessions.addLiveInstances(count);
   }
 
-  void recordInstanceEnd() {
+  void recordAbort() {
+ abortCount.increment();
+}
+
+void recordInstanceEnd() {
     sessions.addLiveInstances(-1);
   }
 
@@ -132,7 +164,7 @@ public final class Worker {
     }
     Assignment assignment = message.readAssignment(session.getDecoder());
     long attemptId = assignment.attempt().attemptId();
-    AdmissionControl.AttemptReservation reservation = tryAdmitAttempt(session, assignment);
+    AttemptReservation reservation = tryAdmitAttempt(session, assignment);
     if (reservation == null) {
       refusalCount.increment();
       AttemptUsage usage = AttemptUsage.createEmpty(attemptId, assignment.workerIndex());
@@ -147,27 +179,26 @@ public final class Worker {
     attempt.startInstances();
   }
 
-  private AdmissionControl.@Nullable AttemptReservation tryAdmitAttempt(
+  private @Nullable AttemptReservation tryAdmitAttempt(
       CoordinatorSession session, Assignment assignment) {
     if (session.takeReservation(assignment.attempt().attemptId())
-        instanceof AdmissionControl.AttemptReservation granted) {
+        instanceof AttemptReservation granted) {
       return granted;
     }
-    AdmissionControl.AttemptReservation reservation =
+    AttemptReservation reservation =
         admission.createAttemptReservation(
-            assignment.attempt().tenant(), assignment.demand(), 0, _ -> {});
+            assignment.attempt().tenant(), assignment.demand(), 0, new ReservationEvents(session, assignment.attempt().attemptId()));
     return reservation.tryAcquire() ? reservation : null;
   }
 
   private void handleReserve(NodeAddress coordinator, ReserveMessage message) {
     CoordinatorSession session = findSession(coordinator, message.sessionId());
     if (session != null) {
-      Consumer<Boolean> grantAction =
-          usesHeadroom -> sendGrant(session, new GrantMessage(message.attemptId(), usesHeadroom));
+      
       session.addReservation(
           message.attemptId(),
           admission.createAttemptReservation(
-              message.tenant(), message.demand(), message.waitedNanos(), grantAction));
+              message.tenant(), message.demand(), message.waitedNanos(), new ReservationEvents(session, message.attemptId())));
     }
   }
 
@@ -175,7 +206,7 @@ public final class Worker {
     CoordinatorSession session = findSession(coordinator, message.sessionId());
     if (session != null) {
       Runnable grantAction =
-          () -> sendGrant(session, new GrantMessage(message.reservationId(), false));
+          () -> sendGrant(session, new GrantMessage(message.reservationId()));
       session.addReservation(
           message.reservationId(),
           admission.createTenantSlot(message.tenant(), message.isHeld(), grantAction));
@@ -185,6 +216,13 @@ public final class Worker {
   /** A local grant starts an attempt whose end may grant the next, so each leaves the stack. */
   private void sendGrant(CoordinatorSession session, GrantMessage grant) {
     runtime.eventLoop().execute(() -> session.sendMessage(Transport.CONTROL_PRIORITY, grant));
+  }
+
+  private void handleDelivery(NodeAddress coordinator, DeliveryMessage message) {
+    if (sessions.findSession(coordinator) instanceof CoordinatorSession session
+        && session.findAttempt(message.attemptId()) instanceof WorkerAttempt attempt) {
+      attempt.recordDelivery(message.isClientBlocked());
+    }
   }
 
   private void handleControl(NodeAddress coordinator, AttemptControlMessage message) {

@@ -54,9 +54,8 @@ final class WorkerAttempt implements InstanceListener {
   /** An attempt that was expected to be short is measured once it has used this much CPU time. */
   private static final long PROFILING_THRESHOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  private static final long IDLE_SPILL_DELAY_NANOS = 500_000_000;
-  private static final long MAX_REPEATED_CPU_NANOS = TimeUnit.SECONDS.toNanos(2);
-  private static final long MIN_IDLE_SPILL_BYTES = 2 << 20;
+  private static final long IDLE_DELAY_NANOS = 500_000_000;
+  
 
   /** A network thread sets up at most this many instances, or streams, itself. */
   private static final int MAX_INLINE_SETUP_SIZE = 128;
@@ -67,7 +66,7 @@ final class WorkerAttempt implements InstanceListener {
   private final Assignment assignment;
   private final int messageBytes;
   private final AttemptDefinition attempt;
-  private final AdmissionControl.AttemptReservation reservation;
+  private final AttemptReservation reservation;
   private final QueryMemory memory;
   private final MemoryAccount planMemory;
   private final TaskGroup taskGroup;
@@ -99,7 +98,7 @@ final class WorkerAttempt implements InstanceListener {
       CoordinatorSession session,
       Assignment assignment,
       int messageBytes,
-      AdmissionControl.AttemptReservation reservation) {
+      AttemptReservation reservation) {
     this.worker = worker;
     this.session = session;
     this.assignment = assignment;
@@ -110,7 +109,7 @@ final class WorkerAttempt implements InstanceListener {
     this.planMemory = memory.createAccount();
     this.taskGroup = worker.getServices().scheduler().createGroup(attempt.tenant());
     taskGroup.setInitialCpuNanos(attempt.initialCpuNanos());
-    memory.setLeavesLightShare(!attempt.isLight());
+    
     if (attempt.isLight()) {
       taskGroup.markLight();
     }
@@ -126,12 +125,13 @@ final class WorkerAttempt implements InstanceListener {
         result == null
             ? null
             : new ResultSender(
-                session, attempt, result, taskGroup, memory.createAccount(), this::checkIdleLimit);
+                session, attempt, result, taskGroup, memory.createAccount());
   }
 
   /** Creates the instances: at once if there are few, and otherwise on a compute thread. */
   void startInstances() {
-    reservation.trackProgress(stallDetector);
+    reservation.setAttempt(this);
+reservation.trackProgress(stallDetector);
     if (reservation.hasBacklog()) {
       taskGroup.markBacklogged();
     }
@@ -160,6 +160,21 @@ final class WorkerAttempt implements InstanceListener {
 
   void cancelAttempt() {
     stopInstances(STOPPED);
+  }
+
+  /** Ends the attempt because others need its memory. */
+  void abortAttempt() {
+    if (stopInstances(new EndMessage.Refused())) {
+      worker.recordAbort();
+    }
+  }
+
+  void recordDelivery(boolean isClientBlocked) {
+    reservation.recordDelivery(isClientBlocked);
+  }
+
+  long getTotalCpuNanos() {
+    return taskGroup.getTotalCpuNanos();
   }
 
   void grantResultCredit(long chunkCredit) {
@@ -217,23 +232,17 @@ final class WorkerAttempt implements InstanceListener {
     return drivers;
   }
 
-  /** Spills the state of an attempt that has been stalled for long, if memory is short. */
-  void spillIfIdle() {
+  /** The checks stop while all attempts are stalled, and this one may have continued since. */
+  void resumeStallChecks() {
     if (!stallDetector.isStalled()) {
-      // The checks stop while all attempts are stalled, and this one may have continued since.
       reservation.trackProgress(stallDetector);
     }
-    boolean isStalled = stallDetector.getStalledNanos() > IDLE_SPILL_DELAY_NANOS;
-    // An attempt that waits only for a stage on another worker may belong to a running query.
-    reservation.setIdle(isStalled && hasWaitReason(WaitReason.RESULT_CREDIT));
-    if (isStalled
-        && (hasWaitReason(WaitReason.RESULT_CREDIT) || hasWaitReason(WaitReason.EXCHANGE_CREDIT))) {
-      // It may belong to a cursor, which cannot be retried.
-      memory.setLeavesLightShare(false);
-      if (memory.getReservedBytes() >= MIN_IDLE_SPILL_BYTES) {
-        memory.requestIdleSpill();
-      }
-    }
+  }
+
+  /** Returns whether it has long been waiting for its client or for a consumer on another node. */
+  boolean isIdle() {
+    return stallDetector.getStalledNanos() > IDLE_DELAY_NANOS
+        && (hasWaitReason(WaitReason.RESULT_CREDIT) || hasWaitReason(WaitReason.EXCHANGE_CREDIT));
   }
 
   /** Returns for how many consecutive ticks the attempt has waited for I/O without any CPU time. */
@@ -262,18 +271,7 @@ final class WorkerAttempt implements InstanceListener {
     releaseOpenCount();
   }
 
-  /**
-   * Returns a cheap attempt to the queue before its first chunk if it may not become idle. Attempts
-   * that start together are all admitted before any of them has grown.
-   */
-  private void checkIdleLimit() {
-    if (reservation.isOverIdleLimit() && taskGroup.getTotalCpuNanos() < MAX_REPEATED_CPU_NANOS) {
-      stopInstances(new EndMessage.Refused());
-      throw new QueryException(SqlState.QUERY_CANCELED, "the attempt is queued again");
-    }
-    // After its first chunk, the attempt may not be retried.
-    memory.setLeavesLightShare(false);
-  }
+  
 
   private boolean mayWaitForExtracts() {
     return worker.getServices().segmentCache().getLoader().waitsForPeers()

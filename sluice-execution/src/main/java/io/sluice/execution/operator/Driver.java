@@ -1,5 +1,6 @@
 package io.sluice.execution.operator;
 
+import java.util.concurrent.CompletableFuture;
 import io.sluice.columnar.Batch;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.io.Clock;
@@ -47,7 +48,10 @@ public final class Driver implements Task, OperatorContext {
   /** By the position of their producer. Null until an operator may retain a dictionary. */
   private @Nullable InputDictionaries @Nullable [] inputDictionaries;
 
-  private boolean opened;
+  /** The permission to advance a source of an overdrawn attempt once; null if none is requested. */
+ private @Nullable CompletableFuture<?> continuation;
+
+private boolean opened;
   private int remainingLongRunCount;
   private long outputRowCount;
   private long expectedRowCount;
@@ -206,7 +210,7 @@ public final class Driver implements Task, OperatorContext {
     while (!cancelled) {
       Operator operator = getOperator(position);
       WideBatchSplitter splitter = splitters == null ? null : splitters[position];
-      OperatorStatus status = splitter == null ? operator.advance() : OperatorStatus.HAS_OUTPUT;
+      OperatorStatus status = splitter != null ? OperatorStatus.HAS_OUTPUT : waitsForMemory(position) ? blockOn(WaitReason.MEMORY) : operator.advance();
       if (profile != null) {
         profile.recordTime(position);
       }
@@ -239,6 +243,25 @@ public final class Driver implements Task, OperatorContext {
       }
     }
     return TaskStatus.FINISHED;
+  }
+
+  /**
+   * Returns whether the operator at {@code position} is a source that must not produce, because the
+   * attempt has taken from the pool's reserve. The operators above it can still spill and emit.
+   */
+  private boolean waitsForMemory(int position) {
+    if (!query.getMemory().isOverdrawn() || tree.getSubtreeEnd(position) != position + 1) {
+      return false;
+    }
+    if (continuation == null) {
+      continuation = query.getMemory().requestContinuation();
+      var _ = continuation.whenComplete((_, _) -> handle.wake());
+    }
+    if (!continuation.isDone()) {
+      return true;
+    }
+    continuation = null;
+    return false;
   }
 
   /** Lets the operators below a blocked one spill, and returns whether any made progress. */

@@ -52,7 +52,11 @@ public final class SpillSpace {
     return usedBytes.get();
   }
 
-  TemporaryStorage getStorage() {
+  public long getCapacityBytes() {
+ return capacityBytes;
+}
+
+public TemporaryStorage getStorage() {
     return storage;
   }
 
@@ -60,7 +64,8 @@ public final class SpillSpace {
     return ioExecutor;
   }
 
-  void reserveBytes(long bytes) {
+  /** Counts {@code bytes} of a file, or throws 53100. */
+ public void reserveBytes(long bytes) {
     long totalBytes = usedBytes.addAndGet(bytes);
     if (totalBytes > capacityBytes) {
       capacityBytes = Math.max(capacityBytes, capacityFunction.applyAsLong(totalBytes - bytes));
@@ -73,7 +78,7 @@ public final class SpillSpace {
     }
   }
 
-  void releaseBytes(long bytes) {
+  public void releaseBytes(long bytes) {
     usedBytes.addAndGet(-bytes);
   }
 }

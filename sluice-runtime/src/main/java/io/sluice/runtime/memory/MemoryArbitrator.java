@@ -1,71 +1,319 @@
 package io.sluice.runtime.memory;
 
-import io.sluice.runtime.error.QueryException;
-import io.sluice.runtime.error.SqlState;
-import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.ArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import io.sluice.runtime.io.Clock;
+import java.util.Comparator;
+import java.util.concurrent.CompletableFuture;
+import io.sluice.runtime.io.EventLoop;
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import java.util.LinkedHashSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import io.sluice.runtime.error.QueryException;
+import java.util.Set;
+import io.sluice.runtime.error.SqlState;
+import java.util.function.Supplier;
+import java.util.concurrent.TimeUnit;
+/**
+ * Decides who gets memory when a pool has too little; see docs/memory.md. Thread-safe.
+ *
+ * <p>A request that fits, and passes no waiting one of its priority or a higher one, is granted on
+ * its caller's thread. The others wait for a round, which grants them in order and revokes memory
+ * for the first one that does not fit. Rounds run one at a time on the event loop, without a lock.
+ */
+public final class MemoryArbitrator {
+  /**
+   * The attempts of one priority are admitted up to this share of the pool. More of them would add
+   * no throughput, and would evict the cache. Client-blocked attempts may keep the same share.
+   */
+  private static final double PRIORITY_SHARE = 0.25;
 
-/** Queues the requests that do not fit in a pool, and grants them in order. Thread-safe. */
-final class MemoryArbitrator {
-  private record Request(QueryMemory query, long bytes, CompletableFuture<MemoryGrant> result) {}
+  /** Priorities change and caches unpin entries without notice, so rounds repeat this often. */
+  private static final long ROUND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
-  private final Queue<Request> requests = new ConcurrentLinkedQueue<>();
+  /** A request that no revocation can satisfy fails after this time. */
+  private static final long FAILURE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-  /** The calls of {@link #grantRequests} that the granting thread has yet to handle. */
+  /** Client-blocked attempts have this time to spill before their results are spooled. */
+  private static final long SPOOL_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /**
+   * A waiting request in one round.
+   *
+   * @param isUrgent whether others wait for its attempt, which is the oldest or has been revoked
+   */
+  private record Candidate(
+      MemoryRequest<?> request, MemoryPriority priority, boolean isUrgent, long tenantBytes) {}
+
+  private static final Comparator<Candidate> GRANT_ORDER =
+      Comparator.comparing((Candidate candidate) -> !candidate.isUrgent())
+          .thenComparing(Candidate::priority)
+          .thenComparing(candidate -> candidate.request() instanceof MemoryRequest.Admission)
+          .thenComparingLong(Candidate::tenantBytes)
+          .thenComparing(candidate -> candidate.request().query.getOwner().getArrival());
+
+  private final MemoryPool pool;
+  private final Clock clock;
+  private final EventLoop eventLoop;
+  private final MemoryRevoker revoker;
+
+  @GuardedBy("this")
+  private final Set<QueryMemory> attempts = new LinkedHashSet<>();
+
+  @GuardedBy("this")
+  private final Set<MemoryRequest<?>> requests = new LinkedHashSet<>();
+
+  /** The calls of {@link #scheduleRound} that no round has handled yet. */
   private final AtomicInteger pendingCallCount = new AtomicInteger();
 
-  boolean hasRequests() {
-    return !requests.isEmpty();
+  private final AtomicBoolean isTimerScheduled = new AtomicBoolean();
+  private volatile int requestCount;
+
+  /** The highest priority at which a request lacks memory. No request of this or less passes it. */
+  private volatile @Nullable MemoryPriority exhaustedPriority;
+
+  /** When client-blocked attempts were last within their share. Confined to the event loop. */
+  private long withinShareNanos;
+
+  MemoryArbitrator(MemoryPool pool, Clock clock, EventLoop eventLoop) {
+    this.pool = pool;
+    this.clock = clock;
+    this.eventLoop = eventLoop;
+    this.revoker = new MemoryRevoker(pool);
+    this.withinShareNanos = clock.getNanos();
   }
 
-  CompletableFuture<MemoryGrant> requestGrant(QueryMemory query, long bytes) {
-    Request request = new Request(query, bytes, new CompletableFuture<>());
-    requests.add(request);
-    var _ = request.result().whenComplete((_, _) -> grantRequests());
-    grantRequests();
-    return request.result();
-  }
-
-  void cancelRequests(QueryMemory query) {
-    for (Request request : requests) {
-      if (request.query() == query) {
-        request
-            .result()
-            .completeExceptionally(
-                new QueryException(SqlState.QUERY_CANCELED, "the attempt has ended"));
-      }
-    }
-  }
-
-  /** Grants the first requests while they fit. */
-  void grantRequests() {
-    if (hasRequests() && pendingCallCount.getAndIncrement() == 0) {
-      do {
-        while (requests.peek() instanceof Request request && tryComplete(request)) {
-          requests.remove();
+  /**
+   * Takes memory from attempts whose consumers have stopped, before any request lacks it. The node
+   * calls this on its event loop, several times a second.
+   */
+  public void revokeIdleMemory() {
+    long nanos = clock.getNanos();
+    long limitBytes = pool.computeQueryShare(PRIORITY_SHARE);
+    UsageSnapshot usage = takeSnapshot();
+    revoker.removeEndedAttempts();
+    long pinnedBytes =
+        usage.getHolders().stream().mapToLong(holder -> holder.memory().getPinnedBytes()).sum();
+    if (pool.getQueryBytes() + pinnedBytes > limitBytes) {
+      for (UsageSnapshot.Holder holder : usage.getHolders()) {
+        if (holder.owner().isIdle()) {
+          holder.memory().requestIdleSpill();
         }
-      } while (pendingCallCount.decrementAndGet() > 0);
+      }
+    }
+    if (MemoryRevoker.sumClientBlockedBytes(usage) <= limitBytes) {
+      withinShareNanos = nanos;
+    } else if (nanos - withinShareNanos >= SPOOL_DELAY_NANOS) {
+      revoker.spoolResults(usage, limitBytes, nanos);
     }
   }
 
-  private static boolean tryComplete(Request request) {
-    if (request.result().isDone()) {
-      return true;
-    }
-    MemoryAccount account = request.query().createAccount();
-    QueryMemory.Limit exceeded = account.tryGrow(request.bytes(), ReservationKind.REQUIRED);
-    if (exceeded == null) {
-      if (!request.result().complete(new MemoryGrant(account))) {
-        account.releaseAll();
+  public synchronized int countWaitingAdmissions() {
+    return (int) requests.stream().filter(MemoryRequest.Admission.class::isInstance).count();
+  }
+
+  /** Returns whether a request of {@code priority} would pass one that lacks memory. */
+  boolean isExhausted(MemoryPriority priority) {
+    return isAtOrBelow(priority, exhaustedPriority);
+  }
+
+  /** Grants {@code request} on the caller's thread if it need not wait. */
+  boolean tryGrant(MemoryRequest<?> request) {
+    MemoryPriority priority = request.query.getOwner().getPriority();
+    return !isExhausted(priority)
+        && !exceedsPriorityShare(request, priority, this::takeSnapshot)
+        && request.tryComplete(selectKind(request, priority)) == null;
+  }
+
+  <T> CompletableFuture<T> submitRequest(MemoryRequest<T> request) {
+    if (!tryGrant(request)) {
+      synchronized (this) {
+        requests.add(request);
+        requestCount = requests.size();
       }
-    } else if (exceeded != QueryMemory.Limit.NODE
-        || request.bytes() > request.query().getMaxBytes()) {
-      request
-          .result()
-          .completeExceptionally(request.query().createOutOfMemoryError(exceeded, request.bytes()));
+      var _ = request.result.whenComplete((_, _) -> removeRequest(request));
+      scheduleRound();
     }
-    return request.result().isDone();
+    return request.result;
+  }
+
+  synchronized void addAttempt(QueryMemory query) {
+    if (!query.isClosed()) {
+      attempts.add(query);
+    }
+  }
+
+  synchronized void removeAttempt(QueryMemory query) {
+ attempts.remove(query);
+}
+
+  
+
+  private void removeRequest(MemoryRequest<?> request) {
+    synchronized (this) {
+      requests.remove(request);
+      requestCount = requests.size();
+    }
+    if (request.result.isCancelled()) {
+      scheduleRound();
+    }
+  }
+
+  /** Runs a round soon if a request waits, for example because memory has been released. */
+  void scheduleRound() {
+    if ((requestCount > 0 || exhaustedPriority != null) && pendingCallCount.getAndIncrement() == 0) {
+      eventLoop.execute(this::runRound);
+    }
+  }
+
+  private void runRound() {
+    int callCount = pendingCallCount.get();
+    try {
+      grantRequests();
+    } finally {
+      if (requestCount > 0 && isTimerScheduled.compareAndSet(false, true)) {
+        eventLoop.scheduleAction(
+            ROUND_INTERVAL_NANOS,
+            () -> {
+              isTimerScheduled.set(false);
+              scheduleRound();
+            });
+      }
+      if (pendingCallCount.addAndGet(-callCount) > 0) {
+        eventLoop.execute(this::runRound);
+      }
+    }
+  }
+
+  private void grantRequests() {
+    UsageSnapshot usage = takeSnapshot();
+    MemoryPriority exhausted = null;
+    for (Candidate candidate : listCandidates(usage)) {
+      MemoryRequest<?> request = candidate.request();
+      if (request.query.isClosed()) {
+        request.result.completeExceptionally(
+            new QueryException(SqlState.QUERY_CANCELED, "the attempt has ended"));
+      } else if ((candidate.isUrgent() || !isAtOrBelow(candidate.priority(), exhausted))
+          && !exceedsPriorityShare(request, candidate.priority(), () -> usage)
+          && grantOrRevoke(candidate, usage) instanceof MemoryPriority waiting
+          && !isAtOrBelow(waiting, exhausted)) {
+        exhausted = waiting;
+      }
+    }
+    exhaustedPriority = exhausted;
+  }
+
+  /** Returns the highest priority that must wait behind the candidate, or null if none must. */
+  private @Nullable MemoryPriority grantOrRevoke(Candidate candidate, UsageSnapshot usage) {
+    MemoryRequest<?> request = candidate.request();
+    MemoryPriority priority = candidate.priority();
+    boolean isOldest = usage.isOldest(request.query.getOwner());
+    boolean usesReserve = mayUseReserve(request.query.getOwner(), priority, usage);
+    ReservationKind kind = usesReserve ? ReservationKind.OLDEST : selectKind(request, priority);
+    QueryMemory.Limit exceeded = tryComplete(request, kind, usage);
+    if (exceeded == null) {
+      return null;
+    }
+    long nanos = clock.getNanos();
+    long waitedNanos = priority == MemoryPriority.CLIENT_BLOCKED ? 0 : request.recordRefusal(nanos);
+    if (exceeded != QueryMemory.Limit.NODE || request.bytes > request.query.getMaxBytes()) {
+      handleOwnLimit(request, exceeded, waitedNanos);
+      return null;
+    } else if (!priority.isRunning()) {
+      return priority;
+    }
+    long missingBytes = pool.computeMissingBytes(request.query, request.bytes, kind);
+    revoker.spoolResults(usage, pool.computeQueryShare(PRIORITY_SHARE), nanos);
+    boolean isRevoking =
+        revoker.revokeForRequest(usage, request, priority, missingBytes, waitedNanos, nanos);
+    if (usesReserve
+        && !(isRevoking && revoker.canRevokeBytes(usage, request, priority, missingBytes))
+        && tryComplete(request, ReservationKind.REQUIRED, usage) == null) {
+      return null;
+    } else if (isRevoking) {
+      // What the oldest attempt preempts must not go to others, or it would preempt them forever.
+      return isOldest && waitedNanos >= MemoryRevoker.REVOCATION_TIMEOUT_NANOS
+          ? MemoryPriority.LIGHT
+          : priority;
+    } else if (isOldest && waitedNanos >= FAILURE_TIMEOUT_NANOS) {
+      failRequest(request, exceeded);
+    }
+    return null;
+  }
+
+  private static QueryMemory.@Nullable Limit tryComplete(
+      MemoryRequest<?> request, ReservationKind kind, UsageSnapshot usage) {
+    QueryMemory.Limit exceeded = request.tryComplete(kind);
+    if (exceeded == null && request instanceof MemoryRequest.Admission) {
+      usage.addAttempt(request.query);
+    }
+    return exceeded;
+  }
+
+  /** A request above the limit of its query or tenant waits only while those can free memory. */
+  private static void handleOwnLimit(
+      MemoryRequest<?> request, QueryMemory.Limit exceeded, long waitedNanos) {
+    QueryMemory query = request.query;
+    if (request.bytes > query.getMaxBytes()
+        || waitedNanos >= FAILURE_TIMEOUT_NANOS
+        || (waitedNanos >= MemoryRevoker.REVOCATION_TIMEOUT_NANOS && !query.canReleaseMemory())) {
+      failRequest(request, exceeded);
+    } else if (waitedNanos >= MemoryRevoker.REVOCATION_DELAY_NANOS) {
+      query.requestIdleSpill();
+    }
+  }
+
+  private static void failRequest(MemoryRequest<?> request, QueryMemory.Limit exceeded) {
+    request.result.completeExceptionally(request.query.createOutOfMemoryError(exceeded, request.bytes));
+  }
+
+  /** Execution slots bound the light attempts with small minimums, which end too soon to add up. */
+  private boolean exceedsPriorityShare(
+      MemoryRequest<?> request, MemoryPriority priority, Supplier<UsageSnapshot> usage) {
+    return request instanceof MemoryRequest.Admission
+        && !(priority == MemoryPriority.LIGHT && pool.isSmall(request.bytes))
+        && !usage.get().allowsAdmission(priority, request.query.getOwner().getTenant(), request.bytes);
+  }
+
+  private List<Candidate> listCandidates(UsageSnapshot usage) {
+    List<MemoryRequest<?>> waitingRequests;
+    synchronized (this) {
+      waitingRequests = List.copyOf(requests);
+    }
+    List<Candidate> candidates = new ArrayList<>(waitingRequests.size());
+    for (MemoryRequest<?> request : waitingRequests) {
+      MemoryOwner owner = request.query.getOwner();
+      MemoryPriority priority = owner.getPriority();
+      boolean isUrgent =
+          !(request instanceof MemoryRequest.Admission)
+              && (mayUseReserve(owner, priority, usage) || revoker.isRevoked(request.query));
+      candidates.add(new Candidate(request, priority, isUrgent, usage.getTenantBytes(priority, owner.getTenant())));
+    }
+    candidates.sort(GRANT_ORDER);
+    return candidates;
+  }
+
+  private UsageSnapshot takeSnapshot() {
+    List<QueryMemory> admittedAttempts;
+    synchronized (this) {
+      admittedAttempts = List.copyOf(attempts);
+    }
+    return new UsageSnapshot(admittedAttempts, pool.computeQueryShare(PRIORITY_SHARE));
+  }
+
+  private static boolean mayUseReserve(MemoryOwner owner, MemoryPriority priority, UsageSnapshot usage) {
+    return usage.isOldest(owner) || (priority == MemoryPriority.LIGHT && usage.isOldestLight(owner));
+  }
+
+  private static ReservationKind selectKind(MemoryRequest<?> request, MemoryPriority priority) {
+    return request instanceof MemoryRequest.Admission && priority != MemoryPriority.LIGHT
+        ? ReservationKind.DEFERRABLE
+        : ReservationKind.QUEUED;
+  }
+
+  private static boolean isAtOrBelow(MemoryPriority priority, @Nullable MemoryPriority bound) {
+    return bound != null && !priority.isHigherThan(bound);
   }
 }

@@ -9,7 +9,9 @@ import io.sluice.runtime.error.SqlState;
  * operation reserves its buffers from the grant. Thread-safe.
  */
 public final class MemoryGrant implements AutoCloseable {
-  /** Holds the granted bytes, or the used ones while those are more. */
+  private final QueryMemory query;
+
+/** Holds the granted bytes, or the used ones while those are more. */
   @GuardedBy("this")
   private final MemoryAccount account;
 
@@ -26,7 +28,9 @@ public final class MemoryGrant implements AutoCloseable {
   private boolean isClosed;
 
   /** Takes over the reservation of {@code account}. */
-  MemoryGrant(MemoryAccount account) {
+  MemoryGrant(QueryMemory query, MemoryAccount account) {
+ this.query = query;
+ query.addOpenGrants(1);
     this.account = account;
     this.grantedBytes = account.getReservedBytes();
   }
@@ -72,9 +76,12 @@ public final class MemoryGrant implements AutoCloseable {
   /** Returns all bytes to the query. Idempotent. */
   @Override
   public synchronized void close() {
-    isClosed = true;
+    if (!isClosed) {
+isClosed = true;
     usedBytes = 0;
     account.releaseAll();
+ query.addOpenGrants(-1);
+}
   }
 
   @GuardedBy("this")

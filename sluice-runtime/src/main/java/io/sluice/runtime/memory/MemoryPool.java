@@ -1,5 +1,7 @@
 package io.sluice.runtime.memory;
 
+import io.sluice.runtime.io.Clock;
+import io.sluice.runtime.io.EventLoop;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.runtime.scheduler.Waker;
 import java.util.ArrayList;
@@ -11,80 +13,60 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The memory cap of one node, shared by queries and caches. Thread-safe.
+ * The ledger of one node's memory, which queries and caches share. Thread-safe.
  *
  * <p>Invariant: {@code queryBytes + cacheBytes <= capacityBytes}. Caches fill what queries leave
- * free. Under pressure the pool evicts unprotected cache entries, then asks the largest queries to
- * spill, and only then evicts protected entries. Callbacks run outside the lock.
+ * free, except for the <em>reserve</em>. That is for steps that have begun and cannot wait: an
+ * attempt that takes from it reads no further input until the {@link MemoryArbitrator} allows that.
+ * Callbacks run outside the lock.
  */
 public final class MemoryPool {
   /** Above this share of the capacity in queries, those with more than a fair share spill. */
   private static final double SPILL_THRESHOLD = 0.55;
 
-  /** Above this share in queries, those whose consumers have stopped spill. */
-  private static final double IDLE_SPILL_THRESHOLD = 0.25;
-
-  /** The share up to which queries with less than a fair share grow while larger ones spill. */
-  private static final double SPILLABLE_LIMIT = 0.7;
-
-  /** The share up to which queries are admitted and buffers grow. The rest is headroom. */
+  /** The share in queries up to which {@link ReservationKind#DEFERRABLE} reservations succeed. */
   private static final double DEFERRABLE_LIMIT = 0.8;
 
-  /** The share that small queries together may hold, however much the large ones have. */
-  private static final double SMALL_QUERIES_SHARE = 0.04;
-
-  /**
-   * The share up to which admitted queries may reserve {@link #LARGE_VALUE_BYTES} or more at once.
-   */
-  private static final double LARGE_VALUE_LIMIT = 0.95;
-
-  private static final long LARGE_VALUE_BYTES = 2 << 20;
-
-  /** Below this share in queries, spillable state displaces protected cache entries too. */
+  /** Below this share in queries, the state of heavy ones displaces protected cache entries too. */
   private static final double GUARANTEED_QUERY_SHARE = 0.4;
-
-  /** Caches stop growing at this share of the capacity, so that light queries need not evict. */
-  private static final double CACHE_LIMIT = 0.95;
-
-  /**
-   * The state of large queries and the caches beside it leave this share free, up to {@link
-   * #MAX_SPILL_HEADROOM_BYTES}. Entries that are being loaded or read cannot be evicted, so only
-   * this keeps room for the buffers of a spill.
-   */
-  private static final double SPILL_HEADROOM_SHARE = 0.1;
-
-  private static final long MAX_SPILL_HEADROOM_BYTES = 64 << 20;
-
-  /**
-   * This share, up to {@link #MAX_LIGHT_SHARE_BYTES}, remains for the scans of light queries when
-   * many others grow together.
-   */
-  private static final double LIGHT_SHARE = 1.0 / 16;
-
-  private static final long MAX_LIGHT_SHARE_BYTES = 64 << 20;
-
-  /** The most that {@link PinnedMemory} may hold. */
-  private static final double PINNED_LIMIT = 0.5;
-
-  /** The most that {@link SharedReservations} may hold. It is less than the headroom. */
-  private static final double SHARED_LIMIT = 1.0 / 16;
 
   /** A query that holds at least this share counts when the fair share is computed. */
   private static final double LARGE_QUERY_SHARE = 1.0 / 128;
 
+  /** The size of the reserve, as long as that is between a twentieth and a tenth of the pool. */
+  private static final long RESERVE_BYTES = 64 << 20;
+
+  /** The most that {@link PinnedMemory} may hold. */
+  private static final double PINNED_LIMIT = 0.5;
+
+  /** The most that {@link SharedReservations} may hold. */
+  private static final double SHARED_LIMIT = 1.0 / 16;
+
+  private static final EventLoop CALLER_THREAD =
+      new EventLoop() {
+        @Override
+        public void execute(Runnable action) {
+          action.run();
+        }
+
+        @Override
+        public Timeout scheduleAction(long delayNanos, Runnable action) {
+          return () -> {};
+        }
+      };
+
   private final long capacityBytes;
   private final long largeQueryBytes;
-  private final long spillHeadroomBytes;
+  private final long reserveBytes;
   private final List<EvictableCache> caches = new CopyOnWriteArrayList<>();
   private final PagePool pagePool;
-  private final MemoryArbitrator arbitrator = new MemoryArbitrator();
+  private final MemoryArbitrator arbitrator;
   private final SharedReservations sharedReservations;
 
   @GuardedBy("this")
   private final Set<QueryMemory> largeQueries = new LinkedHashSet<>();
 
-  @GuardedBy("this")
-  private final Set<Waker> waiters = new LinkedHashSet<>();
+  
 
   @GuardedBy("this")
   private long queryBytes;
@@ -99,11 +81,16 @@ public final class MemoryPool {
   @GuardedBy("this")
   private long peakBytes;
 
+  /** Creates a pool for a tool or test. Its requests are retried by releases, and never time out. */
   public MemoryPool(long capacityBytes) {
+    this(capacityBytes, Clock.SYSTEM, CALLER_THREAD);
+  }
+
+  public MemoryPool(long capacityBytes, Clock clock, EventLoop eventLoop) {
     this.capacityBytes = capacityBytes;
     this.largeQueryBytes = computeShare(LARGE_QUERY_SHARE);
-    this.spillHeadroomBytes =
-        Math.min(computeShare(SPILL_HEADROOM_SHARE), MAX_SPILL_HEADROOM_BYTES);
+    this.reserveBytes = Math.clamp(RESERVE_BYTES, capacityBytes / 20, capacityBytes / 10);
+ this.arbitrator = new MemoryArbitrator(this, clock, eventLoop);
     this.pagePool = new PagePool(new CacheMemory(this), capacityBytes / 8);
     this.sharedReservations =
         new SharedReservations(new CacheMemory(this), computeShare(SHARED_LIMIT));
@@ -111,34 +98,24 @@ public final class MemoryPool {
   }
 
   /**
-   * Admits a query with {@code minimumBytes} that only it can use, or returns null.
+   * Creates the empty reservation of an attempt, which has yet to be admitted.
    *
-   * @param limitBytes the most that the query may reserve on this node
+   * @param limitBytes the most that the attempt may reserve on this node
+   * @param quota what its reservations count toward as well
    */
+  public QueryMemory createAttemptMemory(MemoryOwner owner, long limitBytes, @Nullable MemoryQuota quota) {
+    return new QueryMemory(this, owner, limitBytes, quota);
+  }
+
+  /** Returns a reservation with {@code minimumBytes} for a query outside a cluster, or null. */
   public @Nullable QueryMemory tryAdmitQuery(long minimumBytes, long limitBytes) {
-    return tryAdmitQuery(minimumBytes, limitBytes, null);
-  }
-
-  /** Admits a query whose reservations also count toward {@code quota}, or returns null. */
-  public @Nullable QueryMemory tryAdmitQuery(
-      long minimumBytes, long limitBytes, @Nullable MemoryQuota quota) {
-    QueryMemory query = new QueryMemory(this, minimumBytes, limitBytes, quota);
-    return tryReserveQuery(query, minimumBytes, ReservationKind.DEFERRABLE) ? query : null;
-  }
-
-  /**
-   * Like {@link #tryAdmitQuery}, but also above the share at which that refuses. Running queries
-   * need this headroom, so the caller must bound what it admits here.
-   */
-  public @Nullable QueryMemory tryAdmitQueryInHeadroom(
-      long minimumBytes, long limitBytes, @Nullable MemoryQuota quota) {
-    QueryMemory query = new QueryMemory(this, minimumBytes, limitBytes, quota);
-    return tryReserveQuery(query, minimumBytes, ReservationKind.REQUIRED) ? query : null;
+    QueryMemory query = new QueryMemory(this, ServiceOwner.INSTANCE, limitBytes, null);
+    return query.tryReserveMinimum(minimumBytes, ReservationKind.DEFERRABLE) ? query : null;
   }
 
   /** Creates a reservation with no minimum and no limit, for node services and tests. */
   public QueryMemory createQueryMemory() {
-    return new QueryMemory(this, 0, Long.MAX_VALUE, null);
+    return new QueryMemory(this, ServiceOwner.INSTANCE, Long.MAX_VALUE, null);
   }
 
   /** Registers a cache. Caches are asked to evict in the order of their registration. */
@@ -147,10 +124,7 @@ public final class MemoryPool {
     return new CacheMemory(this);
   }
 
-  /** Calls {@code waker} once, when a query next returns memory to the pool. */
-  public synchronized void addWaiter(Waker waker) {
-    waiters.add(waker);
-  }
+  
 
   public PagePool getPagePool() {
     return pagePool;
@@ -174,7 +148,7 @@ public final class MemoryPool {
     return peakBytes;
   }
 
-  MemoryArbitrator getArbitrator() {
+  public MemoryArbitrator getArbitrator() {
     return arbitrator;
   }
 
@@ -182,54 +156,66 @@ public final class MemoryPool {
     return sharedReservations;
   }
 
-  synchronized boolean isAboveIdleSpillThreshold() {
-    return queryBytes > computeQueryShare(IDLE_SPILL_THRESHOLD);
+  /** Returns whether a query of {@code bytes} is too small to be worth a spill. */
+  boolean isSmall(long bytes) {
+    return bytes < largeQueryBytes;
   }
 
+  /** Reserves {@code bytes}, and evicts cache entries for them. Returns whether they fit. */
   boolean tryReserveQuery(QueryMemory query, long bytes, ReservationKind kind) {
+    boolean isHeavyState =
+        kind == ReservationKind.SPILLABLE
+            && !isSmall(query.getGrantedBytes() + bytes)
+            && query.getOwner().getPriority() != MemoryPriority.LIGHT;
+    boolean canEvict = true;
     while (true) {
-      long missingBytes = 0;
+      long overdraftBytes;
       long excessBytes;
       boolean withinLimit;
+      boolean isReserved;
       boolean mayEvictProtected;
       synchronized (this) {
         long targetBytes = queryBytes + bytes;
-        withinLimit = targetBytes <= computeLimit(query, bytes, kind);
+        withinLimit = targetBytes <= computeQueryLimit(query, bytes, kind);
         excessBytes = targetBytes - computeQueryShare(SPILL_THRESHOLD);
-        boolean isLargeState =
-            kind == ReservationKind.SPILLABLE && query.getGrantedBytes() + bytes >= largeQueryBytes;
-        mayEvictProtected =
-            !isLargeState || targetBytes <= computeQueryShare(GUARANTEED_QUERY_SHARE);
-        if (withinLimit) {
-          long freeBytes = isLargeState ? spillHeadroomBytes : computeLightShare(query, bytes);
-          missingBytes = targetBytes + cacheBytes - capacityBytes + freeBytes;
-          if (missingBytes <= 0) {
-            recordReservation(query, bytes);
-          }
+        mayEvictProtected = !isHeavyState || targetBytes <= computeQueryShare(GUARANTEED_QUERY_SHARE);
+        overdraftBytes = computeOverdraft(bytes);
+        isReserved = withinLimit && overdraftBytes <= (canEvict ? 0 : computeMaxOverdraft(query, bytes, kind));
+        if (isReserved) {
+          recordReservation(query, bytes);
         }
       }
-      if (withinLimit && missingBytes > 0 && evictCaches(missingBytes, mayEvictProtected)) {
+      if (withinLimit && !isReserved && canEvict) {
+        canEvict = evictCaches(overdraftBytes, mayEvictProtected);
         continue;
       }
-      if (excessBytes > 0) {
+      if (isReserved && overdraftBytes > 0 && bytes > 0) {
+        query.setOverdrawn(true);
+      }
+      if (excessBytes > 0 && bytes > 0) {
         requestSpill(excessBytes);
       }
-      return withinLimit && missingBytes <= 0;
+      return isReserved;
     }
   }
 
+  /** Returns the bytes that others must release before a reservation can succeed. */
+  synchronized long computeMissingBytes(QueryMemory query, long bytes, ReservationKind kind) {
+    long excessBytes = queryBytes + bytes - computeQueryLimit(query, bytes, kind);
+    // Above the limit for queries, the caches have not been asked to evict.
+    long evictableBytes = excessBytes > 0 ? cacheBytes - pinnedBytes : 0;
+    return Math.max(
+        excessBytes,
+        computeOverdraft(bytes) - evictableBytes - computeMaxOverdraft(query, bytes, kind));
+  }
+
   void releaseQuery(QueryMemory query, long bytes) {
-    if (bytes == 0) {
-      return;
+    if (bytes > 0) {
+      synchronized (this) {
+        removeQueryBytes(query, bytes);
+      }
+      arbitrator.scheduleRound();
     }
-    List<Waker> wakers;
-    synchronized (this) {
-      removeQueryBytes(query, bytes);
-      wakers = waiters.isEmpty() ? List.of() : List.copyOf(waiters);
-      waiters.clear();
-    }
-    arbitrator.grantRequests();
-    wakers.forEach(Waker::wake);
   }
 
   synchronized void transferToCache(QueryMemory query, long bytes) {
@@ -246,9 +232,7 @@ public final class MemoryPool {
   }
 
   synchronized boolean tryReserveCache(long bytes) {
-    long headroomBytes = largeQueries.isEmpty() ? 0 : spillHeadroomBytes;
-    if (queryBytes + cacheBytes + bytes
-        > Math.min(computeShare(CACHE_LIMIT), capacityBytes - headroomBytes)) {
+    if (computeOverdraft(bytes) > 0) {
       return false;
     }
     cacheBytes += bytes;
@@ -294,55 +278,32 @@ public final class MemoryPool {
 
   /** Returns the most that all queries may hold after this reservation. */
   @GuardedBy("this")
-  private long computeLimit(QueryMemory query, long bytes, ReservationKind kind) {
-    return switch (kind) {
-      case REQUIRED ->
-          bytes < LARGE_VALUE_BYTES || !query.hasMinimum()
-              ? capacityBytes
-              : computeQueryShare(LARGE_VALUE_LIMIT);
-      case DEFERRABLE -> computeDeferrableLimit(query, bytes);
-      case SPILLABLE -> {
-        long targetBytes = query.getGrantedBytes() + bytes;
-        if (targetBytes < largeQueryBytes) {
-          yield computeDeferrableLimit(query, bytes);
-        }
-        long fairBytes = computeQueryShare(SPILL_THRESHOLD) / Math.max(1, largeQueries.size());
-        yield computeQueryShare(targetBytes <= fairBytes ? SPILLABLE_LIMIT : SPILL_THRESHOLD);
-      }
-    };
-  }
-
-  /**
-   * Returns the bytes that a reservation must leave free. Queries that start together are all
-   * admitted before any has grown, so they and the cache entries that they use can fill the pool.
-   */
-  @GuardedBy("this")
-  private long computeLightShare(QueryMemory query, long bytes) {
-    long grantedBytes = query.getGrantedBytes();
-    return query.leavesLightShare()
-            && grantedBytes + bytes >= largeQueryBytes
-            && queryBytes + cacheBytes - grantedBytes > computeShare(DEFERRABLE_LIMIT)
-        ? Math.min(computeShare(LIGHT_SHARE), MAX_LIGHT_SHARE_BYTES)
-        : 0;
-  }
-
-  /**
-   * Large queries can exceed the limit with what they require, which must not shut out the small
-   * ones.
-   */
-  @GuardedBy("this")
-  private long computeDeferrableLimit(QueryMemory query, long bytes) {
-    long limitBytes = computeQueryShare(DEFERRABLE_LIMIT);
-    long smallBytes = computeQueryShare(SMALL_QUERIES_SHARE);
-    if (queryBytes + bytes <= limitBytes || query.getGrantedBytes() + bytes >= smallBytes) {
-      return limitBytes;
+  private long computeQueryLimit(QueryMemory query, long bytes, ReservationKind kind) {
+    if (kind != ReservationKind.SPILLABLE) {
+      return kind == ReservationKind.DEFERRABLE ? computeQueryShare(DEFERRABLE_LIMIT) : capacityBytes;
     }
-    long largeBytes =
-        largeQueries.stream()
-            .mapToLong(QueryMemory::getGrantedBytes)
-            .filter(grantedBytes -> grantedBytes >= smallBytes)
-            .sum();
-    return Math.min(largeBytes, computeQueryShare(LARGE_VALUE_LIMIT)) + smallBytes;
+    long targetBytes = query.getGrantedBytes() + bytes;
+    long thresholdBytes = computeQueryShare(SPILL_THRESHOLD);
+    return isSmall(targetBytes)
+        ? capacityBytes
+        : targetBytes <= thresholdBytes / Math.max(1, largeQueries.size())
+            ? computeQueryShare(DEFERRABLE_LIMIT)
+            : thresholdBytes;
+  }
+
+  /** Returns how much of the reserve would be in use with another {@code bytes}, if positive. */
+  @GuardedBy("this")
+  private long computeOverdraft(long bytes) {
+    return queryBytes + cacheBytes + bytes - (capacityBytes - reserveBytes);
+  }
+
+  /** A large reservation of an attempt leaves half of the reserve to the steps of the others. */
+  private long computeMaxOverdraft(QueryMemory query, long bytes, ReservationKind kind) {
+    return switch (kind) {
+      case SPILLABLE, DEFERRABLE, QUEUED -> 0;
+      case OLDEST -> reserveBytes / 2;
+      case REQUIRED -> query.isAttempt() && bytes > reserveBytes / 2 ? reserveBytes / 2 : reserveBytes;
+    };
   }
 
   boolean evictCaches(long bytes, boolean mayEvictProtected) {
@@ -372,11 +333,8 @@ public final class MemoryPool {
     }
   }
 
-  /**
-   * Returns a share of what queries can use, so that pinned memory does not take their headroom.
-   */
-  @GuardedBy("this")
-  private long computeQueryShare(double fraction) {
+  /** Returns a share of the capacity that {@link PinnedMemory} leaves to queries. */
+ synchronized long computeQueryShare(double fraction) {
     return (long) ((double) (capacityBytes - pinnedBytes) * fraction);
   }
 

@@ -1,5 +1,6 @@
 package io.sluice.runtime.memory;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
@@ -37,10 +38,11 @@ public final class QueryMemory {
           .thenComparingLong(account -> -account.getGrantedBytes());
 
   private final MemoryPool pool;
-  private final boolean hasMinimum;
+  private final MemoryOwner owner;
   private final long limitBytes;
   private final @Nullable MemoryQuota quota;
   private final AtomicLong pinnedBytes = new AtomicLong();
+ private final AtomicInteger openGrantCount = new AtomicInteger();
 
   @GuardedBy("this")
   private long minimumBytes;
@@ -62,15 +64,34 @@ public final class QueryMemory {
   private final List<Object> sharedKeys = new ArrayList<>();
 
   private volatile long grantedBytes;
-  private volatile boolean leavesLightShare;
+  private volatile boolean isOverdrawn;
+  private volatile boolean isClosed;
 
-  QueryMemory(MemoryPool pool, long minimumBytes, long limitBytes, @Nullable MemoryQuota quota) {
+  QueryMemory(MemoryPool pool, MemoryOwner owner, long limitBytes, @Nullable MemoryQuota quota) {
     this.quota = quota;
     this.pool = pool;
-    this.minimumBytes = minimumBytes;
-    this.hasMinimum = minimumBytes > 0;
-    this.grantedBytes = minimumBytes;
+    this.owner = owner;
     this.limitBytes = limitBytes;
+  }
+
+  /** Admits the attempt with {@code minimumBytes} that only it can use, if that needs no wait. */
+  public boolean tryAdmit(long minimumBytes) {
+    return pool.getArbitrator().tryGrant(new MemoryRequest.Admission(this, minimumBytes));
+  }
+
+  /** Like {@link #tryAdmit}, but waits. {@link #close} withdraws the request. */
+  public CompletableFuture<QueryMemory> requestAdmission(long minimumBytes) {
+    return pool.getArbitrator().submitRequest(new MemoryRequest.Admission(this, minimumBytes));
+  }
+
+  /** Returns whether a step has taken from the pool's reserve since the last continuation. */
+  public boolean isOverdrawn() {
+    return isOverdrawn;
+  }
+
+  /** Waits until an overdrawn attempt may read further input, or has ended. */
+  public CompletableFuture<QueryMemory> requestContinuation() {
+    return pool.getArbitrator().submitRequest(new MemoryRequest.Continuation(this));
   }
 
   public MemoryAccount createAccount() {
@@ -84,15 +105,15 @@ public final class QueryMemory {
    * <p>The result fails with SQLSTATE 53200 if no wait can help, and with 57014 if the query ends.
    */
   public CompletableFuture<MemoryGrant> requestGrant(long bytes) {
-    return pool.getArbitrator().requestGrant(this, bytes);
+    return pool.getArbitrator().submitRequest(new MemoryRequest.Grant(this, bytes));
   }
 
   /** Obtains {@code bytes} for optional work such as read-ahead, unless memory is short. */
   public @Nullable MemoryGrant tryGrant(long bytes) {
     MemoryAccount account = createAccount();
-    return !pool.getArbitrator().hasRequests()
+    return !pool.getArbitrator().isExhausted(owner.getPriority())
             && account.tryGrow(bytes, ReservationKind.DEFERRABLE) == null
-        ? new MemoryGrant(account)
+        ? new MemoryGrant(this, account)
         : null;
   }
 
@@ -100,7 +121,7 @@ public final class QueryMemory {
   public void addPinnedBytes(long bytes) {
     pinnedBytes.addAndGet(bytes);
     if (bytes < 0) {
-      pool.getArbitrator().grantRequests();
+      pool.getArbitrator().scheduleRound();
     }
   }
 
@@ -158,35 +179,37 @@ public final class QueryMemory {
    * Idempotent.
    */
   public void close() {
-    pool.getArbitrator().cancelRequests(this);
+    isClosed = true;
     List<Object> keys;
     synchronized (this) {
       keys = List.copyOf(sharedKeys);
       sharedKeys.clear();
     }
     keys.forEach(pool.getSharedReservations()::removeReference);
-    reduceMinimum(0);
+    releaseMinimum();
+ if (isAttempt()) { pool.getArbitrator().removeAttempt(this); }
+ pool.getArbitrator().scheduleRound();
   }
 
-  /** Returns the part of the admission minimum above {@code maxBytes} to the pool. */
-  public void reduceMinimum(long maxBytes) {
+  /** Returns the unused part of the admission minimum to the pool. */
+ private void releaseMinimum() {
     long surplusBytes;
     synchronized (this) {
-      minimumBytes = Math.min(minimumBytes, maxBytes);
+      minimumBytes = 0;
       surplusBytes = removeSurplus();
     }
     pool.releaseQuery(this, surplusBytes);
   }
 
   /**
-   * Asks a query whose consumer has stopped to spill its state, if the pool is short of memory.
-   * Otherwise the queries that still run would spill, and the cache would shrink.
+   * Frees what a query does not need while its consumer has stopped: its unused minimum, the
+   * buffers of its scans, and its spillable state. Returns the bytes that it will spill.
    */
-  public void requestIdleSpill() {
-    if (pool.isAboveIdleSpillThreshold()) {
-      requestSpill(sumSpillableBytes());
-      listIdleListeners().forEach(Runnable::run);
-    }
+  public long requestIdleSpill() {
+    releaseMinimum();
+    listIdleListeners().forEach(Runnable::run);
+    long spillableBytes = sumSpillableBytes();
+    return pool.isSmall(spillableBytes) ? 0 : requestSpill(spillableBytes);
   }
 
   /**
@@ -229,7 +252,7 @@ public final class QueryMemory {
   }
 
   /** Leaves out the accounts that spill only as a last resort. */
-  private synchronized long sumSpillableBytes() {
+  synchronized long sumSpillableBytes() {
     return spillableAccounts == null
         ? 0
         : spillableAccounts.stream()
@@ -238,18 +261,48 @@ public final class QueryMemory {
             .sum();
   }
 
-  /** Sets whether the query must leave the last share of a crowded pool to light queries. */
-  public void setLeavesLightShare(boolean leavesLightShare) {
-    this.leavesLightShare = leavesLightShare;
+  MemoryOwner getOwner() {
+    return owner;
   }
 
-  boolean leavesLightShare() {
-    return leavesLightShare;
+  boolean isAttempt() {
+    return owner != ServiceOwner.INSTANCE;
   }
 
-  /** Returns false for a node's services, which are not admitted. */
-  boolean hasMinimum() {
-    return hasMinimum;
+  boolean isClosed() {
+    return isClosed;
+  }
+
+  void setOverdrawn(boolean isOverdrawn) {
+    this.isOverdrawn = isOverdrawn && isAttempt();
+  }
+
+  void addOpenGrants(int count) {
+    openGrantCount.addAndGet(count);
+  }
+
+  /** Returns whether the query holds memory that it can free without running to its end. */
+  boolean canReleaseMemory() {
+    return openGrantCount.get() > 0 || hasSpillableState();
+  }
+
+  /** Reserves the admission minimum. A query that has been closed meanwhile returns it at once. */
+  boolean tryReserveMinimum(long bytes, ReservationKind kind) {
+    if (!pool.tryReserveQuery(this, bytes, kind)) {
+      return false;
+    }
+    synchronized (this) {
+      long heldBytes = grantedBytes + bytes;
+      grantedBytes = heldBytes;
+      minimumBytes = bytes;
+    }
+    if (isAttempt()) {
+      pool.getArbitrator().addAttempt(this);
+    }
+    if (isClosed) {
+      releaseMinimum();
+    }
+    return true;
   }
 
   long getGrantedBytes() {
@@ -274,7 +327,7 @@ public final class QueryMemory {
       long requestBytes = missingBytes + Math.max(GRANULE_BYTES, slackBytes);
       if (!pool.tryReserveQuery(this, requestBytes, kind)) {
         requestBytes = missingBytes;
-        if (kind != ReservationKind.REQUIRED || !pool.tryReserveQuery(this, requestBytes, kind)) {
+        if (kind.isOptional() || !pool.tryReserveQuery(this, requestBytes, kind)) {
           return Limit.NODE;
         }
       }
@@ -401,7 +454,7 @@ public final class QueryMemory {
 
   /** The last quarter of a limit is for required memory, such as the buffers of a spill. */
   private static long computeLimit(long limitBytes, ReservationKind kind) {
-    return kind == ReservationKind.REQUIRED ? limitBytes : limitBytes - limitBytes / 4;
+    return kind.isOptional() ? limitBytes - limitBytes / 4 : limitBytes;
   }
 
   @GuardedBy("this")

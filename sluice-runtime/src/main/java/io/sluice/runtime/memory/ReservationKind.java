@@ -4,8 +4,17 @@ package io.sluice.runtime.memory;
 enum ReservationKind {
   /** State that its owner can spill instead. */
   SPILLABLE,
-  /** Work that can be deferred: admission, read-ahead and additional buffers. */
+  /** Read-ahead, and the admission of an attempt that is not light. They leave room to grow. */
   DEFERRABLE,
-  /** Memory without which a running query fails. */
-  REQUIRED
+  /** A request that waits if it is refused. It leaves the pool's reserve free. */
+  QUEUED,
+  /** A request of the oldest attempt, or of the oldest light one. It may take half the reserve. */
+  OLDEST,
+  /** Memory without which a query fails. It may take the reserve. */
+  REQUIRED;
+
+  /** Returns whether the query can continue after a refusal. */
+  boolean isOptional() {
+    return this == SPILLABLE || this == DEFERRABLE;
+  }
 }

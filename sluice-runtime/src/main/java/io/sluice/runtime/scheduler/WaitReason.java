@@ -10,10 +10,11 @@ public enum WaitReason {
   JOIN_BUILD,
   SPOOL,
   IDLE_THREAD,
-  PARTIAL_RESULT;
+  PARTIAL_RESULT,
+ MEMORY;
 
   /** Returns whether further queries on this node would prolong the wait. */
   public boolean isLocalResource() {
-    return this == STORAGE_READ || this == SPILL;
+    return this == STORAGE_READ || this == SPILL || this == MEMORY;
   }
 }

@@ -29,41 +29,7 @@ class MemoryPoolTest {
   }
 
   @Test
-  void leavesTheLightShareBesideOtherQueriesAndCacheEntriesInUse() {
-    assertThat(pool.registerCache((_, _) -> 0).tryReserve(20 * MEBIBYTE)).isTrue();
-    QueryMemory heavy = pool.tryAdmitQuery(MEBIBYTE, Long.MAX_VALUE);
-    heavy.setLeavesLightShare(true);
-    pool.createQueryMemory().createAccount().reserve(70 * MEBIBYTE);
-    MemoryAccount buffers = heavy.createAccount();
-    buffers.reserve(3 * MEBIBYTE);
-
-    assertThatThrownBy(() -> buffers.reserve(MEBIBYTE)).isInstanceOf(QueryException.class);
-    pool.createQueryMemory().createAccount().reserve(6 * MEBIBYTE);
-  }
-
-  @Test
-  void grantsTheLightShareToAQueryThatHoldsMuchOfThePool() {
-    QueryMemory heavy = pool.tryAdmitQuery(MEBIBYTE, Long.MAX_VALUE);
-    heavy.setLeavesLightShare(true);
-    pool.createQueryMemory().createAccount().reserve(70 * MEBIBYTE);
-    MemoryAccount buffers = heavy.createAccount();
-    IntStream.range(0, 28).forEach(_ -> buffers.reserve(MEBIBYTE));
-
-    assertThat(pool.getQueryBytes()).isGreaterThanOrEqualTo(98 * MEBIBYTE);
-  }
-
-  @Test
-  void largeValuesLeaveRoomToAdmitSmallQueries() {
-    MemoryAccount values = pool.tryAdmitQuery(MEBIBYTE, Long.MAX_VALUE).createAccount();
-    values.reserve(93 * MEBIBYTE);
-
-    assertThatThrownBy(() -> values.reserve(4 * MEBIBYTE)).isInstanceOf(QueryException.class);
-    assertThat(pool.tryAdmitQuery(2 * MEBIBYTE, Long.MAX_VALUE)).isNull();
-    assertThat(pool.tryAdmitQuery(MEBIBYTE / 2, Long.MAX_VALUE)).isNotNull();
-  }
-
-  @Test
-  void spillableStateLeavesAQuarterOfTheQueryLimit() {
+ void spillableStateLeavesAQuarterOfTheQueryLimit() {
     long limitBytes = 40 << 20;
     QueryMemory query = new MemoryPool(1 << 30).tryAdmitQuery(0, limitBytes);
     MemoryAccount state = query.createAccount();
@@ -135,21 +101,6 @@ class MemoryPoolTest {
     assertThatThrownBy(() -> query.createAccount().reserve(4 * MEBIBYTE))
         .hasMessageContaining("max_query_memory_bytes");
     assertThat(spilling.getReservedBytes()).isZero();
-  }
-
-  @Test
-  void releaseWakesAWaiterOnce() {
-    MemoryAccount holder = pool.createQueryMemory().createAccount();
-    holder.reserve(75 * MEBIBYTE);
-    AtomicInteger wakeCount = new AtomicInteger();
-    assertThat(pool.tryAdmitQuery(10 * MEBIBYTE, Long.MAX_VALUE)).isNull();
-    pool.addWaiter(wakeCount::incrementAndGet);
-    holder.releaseAll();
-    assertThat(wakeCount).hasValue(1);
-    assertThat(pool.tryAdmitQuery(10 * MEBIBYTE, Long.MAX_VALUE)).isNotNull();
-    holder.reserve(10 * MEBIBYTE);
-    holder.releaseAll();
-    assertThat(wakeCount).hasValue(1);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.sluice.cluster.protocol;
 
+import io.sluice.runtime.memory.MemoryOwner;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
@@ -92,7 +93,7 @@ class StartCodecTest {
             new Assignment(
                 attempt,
                 1,
-                new ResourceDemand(4096, CostClass.SHORT, 1, false),
+                new ResourceDemand(4096, CostClass.SHORT, 1, 5, new MemoryOwner.Arrival(6, 7)),
                 List.of(splits),
                 null),
             false)

@@ -24,10 +24,7 @@ class FairSemaphoreTest {
       return arrivalNanos;
     }
 
-    @Override
-    boolean tryAcquireResource() {
-      return true;
-    }
+    
 
     @Override
     void handleGrant() {

@@ -1,0 +1,101 @@
+package io.sluice.cluster.coordinator;
+
+import java.util.function.Consumer;
+import io.sluice.cluster.protocol.EndMessage;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import io.sluice.cluster.placement.PlanForm;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.execution.result.ResultChunk;
+import io.sluice.cluster.protocol.ResultTotals;
+/**
+ * Passes the result of one query to its client, across attempts. Confined to the query's mailbox.
+ *
+ * <p>Invariant: the client receives chunks only from the <em>committed</em> attempt, which is then
+ * the only live one. A later attempt first verifies that it reproduces {@code deliveredTotals}.
+ */
+final class ResultDelivery {
+  private record Commitment(Attempt attempt, ClientMonitor monitor, Consumer<QueryException> failureHandler) {}
+
+  private final CoordinatorContext context;
+  private final QueryExecution execution;
+  private @Nullable Commitment commitment;
+  private ResultTotals deliveredTotals = ResultTotals.EMPTY;
+  private @Nullable PlanForm deliveredForm;
+
+  ResultDelivery(CoordinatorContext context, QueryExecution execution) {
+    this.context = context;
+    this.execution = execution;
+  }
+
+  boolean isCommitted() {
+    return commitment != null;
+  }
+
+  ResultTotals getDeliveredTotals() {
+    return deliveredTotals;
+  }
+
+  /** Returns the form that has produced the delivered rows, or null while there are none. */
+  @Nullable PlanForm getDeliveredForm() {
+    return deliveredForm;
+  }
+
+  boolean hasDeliveredRows() {
+    return deliveredForm != null;
+  }
+
+  /** Returns whether a further attempt can continue the result. */
+  boolean canResume() {
+    return deliveredForm == null || deliveredForm.isRepeatable();
+  }
+
+  /** Commits to {@code attempt}, whose spool reports a failure to {@code failureHandler}. */
+  void commitAttempt(Attempt attempt, Consumer<QueryException> failureHandler) {
+    ClientMonitor monitor = new ClientMonitor(context.runtime().clock(), execution, attempt::reportDelivery);
+    commitment = new Commitment(attempt, monitor, failureHandler);
+    attempt.reportDelivery(false);
+  }
+
+  /** Ends the commitment, if there is one, because its attempt stops. */
+  void releaseAttempt() {
+    if (commitment != null) {
+      commitment.monitor().stopMonitor();
+      commitment = null;
+    }
+  }
+
+  /** Lets the committed attempt run ahead of its client, so that it ends and frees its memory. */
+  void startSpooling() {
+    Objects.requireNonNull(commitment).attempt().getResult().startSpooling(context.spoolSpace(), execution.getMailbox());
+    deliverResult();
+  }
+
+  /** Passes buffered chunks to the client while it has demand, and then the end of the result. */
+  void deliverResult() {
+    if (!(commitment instanceof Commitment(var attempt, var monitor, var failureHandler))) {
+      return;
+    }
+    ResultBuffer result = attempt.getResult();
+    Consumer<ResultChunk> receiver =
+        chunk -> {
+          deliveredTotals = deliveredTotals.addChunk(chunk);
+          deliveredForm = attempt.getPlacement().form();
+          execution.deliverChunk(chunk);
+        };
+    while (execution.hasDemand() && result.transferChunk(receiver)) {
+      // Each iteration delivers one chunk.
+    }
+    if (execution.hasFullDemand()) {
+      result.returnDeferredCredit();
+    }
+    EndMessage.Completed completion = result.findCompletion();
+    if (completion != null) {
+      result.transferBytes(completion.lastChunk(), () -> execution.completeQuery(attempt, completion));
+      return;
+    }
+    attempt.sendResultCredit();
+    monitor.recordState(result.hasChunks() || !execution.hasFullDemand());
+    result.advanceSpool(execution.hasDemand(), this::deliverResult, failureHandler);
+  }
+}

@@ -1,0 +1,190 @@
+package io.sluice.cluster.worker;
+
+import io.sluice.runtime.io.Clock;
+import io.sluice.runtime.memory.MemoryOwner;
+import io.sluice.runtime.memory.MemoryPriority;
+import io.sluice.runtime.memory.MemoryQuota;
+import io.sluice.cluster.config.NodeRuntime;
+import org.jspecify.annotations.Nullable;
+import io.sluice.runtime.scheduler.PriorityLevels;
+import io.sluice.runtime.memory.QueryMemory;
+import io.sluice.cluster.protocol.ResourceDemand;
+/**
+ * One attempt's claim on a worker, and its priority for memory. Thread-safe.
+ *
+ * <p>It acquires an execution slot, then room within its tenant's memory limit if there is one, and
+ * then its minimum of memory. The backlog therefore holds no memory.
+ */
+final class AttemptReservation implements Reservation, MemoryOwner {
+  /** A tenant's limit reduces a minimum to no less than this. */
+  private static final long MIN_REDUCED_BYTES = 1 << 20;
+
+  /** What the claim draws on. */
+  record Resources(
+      NodeRuntime runtime,
+      ExecutionSlots slots,
+      FairSemaphore tenantMinimums,
+      @Nullable MemoryQuota quota,
+      long queryLimitBytes) {}
+
+  /** Receives the events that the attempt's coordinator must learn of. */
+  interface Listener {
+    void handleGrant();
+
+    void handleRevocation();
+  }
+
+  private final String tenant;
+  private final ResourceDemand demand;
+  private final Listener listener;
+  private final Clock clock;
+  private final long startNanos;
+  private final long minimumBytes;
+  private final ExecutionSlots.Slot slot;
+  private final @Nullable MemoryQuota quota;
+  private final FairSemaphore.@Nullable Request quotaRequest;
+  private final QueryMemory memory;
+
+  /** Null until the attempt starts. */
+  private volatile @Nullable WorkerAttempt attempt;
+
+  private volatile boolean isDelivering;
+  private volatile boolean isClientBlocked;
+
+  AttemptReservation(Resources resources, String tenant, ResourceDemand demand, long waitedNanos, Listener listener) {
+    this.tenant = tenant;
+    this.demand = demand;
+    this.listener = listener;
+    this.clock = resources.runtime().clock();
+    this.startNanos = clock.getNanos() - waitedNanos;
+    this.quota = resources.quota();
+    this.memory = resources.runtime().pool().createAttemptMemory(this, resources.queryLimitBytes(), quota);
+    // A retry raises the minimum, but the attempt cannot use more than its limits.
+    this.minimumBytes = Math.min(demand.minimumBytes(), memory.getMaxBytes());
+    this.quotaRequest =
+        quota == null
+            ? null
+            : new FairSemaphore.Request(resources.tenantMinimums(), tenant, minimumBytes) {
+              @Override
+              void handleGrant() {
+                requestMemory();
+              }
+            };
+    this.slot = resources.slots().new Slot(tenant, demand, waitedNanos, quotaRequest == null ? this::requestMemory : quotaRequest::enqueueRequest);
+  }
+
+  /** Acquires all resources if that needs no wait. Otherwise it holds nothing, for good. */
+  boolean tryAcquire() {
+    if (slot.tryAcquire()
+        && (quotaRequest == null || quotaRequest.tryAcquire())
+        && memory.tryAdmit(computeAdmissionBytes())) {
+      slot.markAdmitted();
+      return true;
+    }
+    releaseResources();
+    return false;
+  }
+
+  @Override
+  public void enqueueRequest() {
+    slot.enqueueRequest();
+  }
+
+  @Override
+  public void releaseResources() {
+    memory.close();
+    if (quotaRequest != null) {
+      quotaRequest.releaseResources();
+    }
+    slot.releaseSlot();
+    // Buffers and cache entries may refer to the memory, and so to its owner, after the attempt.
+    attempt = null;
+  }
+
+  QueryMemory getMemory() {
+    return memory;
+  }
+
+  boolean hasBacklog() {
+    return slot.hasBacklog();
+  }
+
+  void setAttempt(WorkerAttempt attempt) {
+    this.attempt = attempt;
+  }
+
+  void trackProgress(ExecutionSlots.Progress progress) {
+    slot.trackProgress(progress);
+  }
+
+  /** Applies a {@link DeliveryMessage}. */
+  void recordDelivery(boolean isClientBlocked) {
+    this.isDelivering = true;
+    this.isClientBlocked = isClientBlocked;
+    if (isClientBlocked && quotaRequest != null) {
+      // Its bytes still count in the quota, but no admission may wait for its client.
+      quotaRequest.releaseResources();
+    }
+  }
+
+  @Override
+  public String getTenant() {
+    return tenant;
+  }
+
+  @Override
+  public Arrival getArrival() {
+    return demand.arrival();
+  }
+
+  @Override
+  public MemoryPriority getPriority() {
+    long cpuNanos = attempt instanceof WorkerAttempt started ? started.getTotalCpuNanos() : 0;
+    if (isClientBlocked) {
+      return MemoryPriority.CLIENT_BLOCKED;
+    } else if (cpuNanos < PriorityLevels.MAX_LIGHT_CPU_NANOS && clock.getNanos() - startNanos < demand.lightNanos()) {
+      return MemoryPriority.LIGHT;
+    }
+    return switch (demand.costClass().raiseToCover(cpuNanos)) {
+      case SHORT -> MemoryPriority.SHORT;
+      case MEDIUM -> MemoryPriority.MEDIUM;
+      case LONG -> MemoryPriority.LONG;
+      case UNBOUNDED -> MemoryPriority.UNBOUNDED;
+    };
+  }
+
+  @Override
+  public boolean isDelivering() {
+    return isDelivering;
+  }
+
+  @Override
+  public boolean isIdle() {
+    return attempt instanceof WorkerAttempt started && started.isIdle();
+  }
+
+  @Override
+  public void requestRevocation() {
+    listener.handleRevocation();
+  }
+
+  @Override
+  public void abortAttempt() {
+    if (attempt instanceof WorkerAttempt started) {
+      started.abortAttempt();
+    }
+  }
+
+  private void requestMemory() {
+    var _ =
+        memory.requestAdmission(computeAdmissionBytes()).thenRun(() -> {
+          slot.markAdmitted();
+          listener.handleGrant();
+        });
+  }
+
+  /** A raised minimum would otherwise add to a limit that the tenant's other attempts fill. */
+  private long computeAdmissionBytes() {
+    return quota == null ? minimumBytes : Math.min(minimumBytes, Math.max(quota.getFreeBytes(), MIN_REDUCED_BYTES));
+  }
+}

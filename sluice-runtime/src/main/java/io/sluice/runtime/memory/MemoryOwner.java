@@ -1,0 +1,31 @@
+package io.sluice.runtime.memory;
+
+/** An attempt as the {@link MemoryArbitrator} sees it. Thread-safe; no method blocks. */
+public interface MemoryOwner {
+  /** Orders queries by age. It is the same on all nodes, and in all attempts of a query. */
+  record Arrival(long epochMicros, long queryId) implements Comparable<Arrival> {
+    @Override
+    public int compareTo(Arrival other) {
+      int order = Long.compare(epochMicros, other.epochMicros);
+      return order != 0 ? order : Long.compare(queryId, other.queryId);
+    }
+  }
+
+  String getTenant();
+
+  Arrival getArrival();
+
+  MemoryPriority getPriority();
+
+  /** Returns whether rows have left for its client, so that it cannot restart unnoticed. */
+  boolean isDelivering();
+
+  /** Returns whether it has long been waiting for its client or for a consumer on another node. */
+  boolean isIdle();
+
+  /** Asks its coordinator to queue it again, or to spool its result if it is delivering. */
+  void requestRevocation();
+
+  /** Ends it without waiting for its coordinator or its client. */
+  void abortAttempt();
+}

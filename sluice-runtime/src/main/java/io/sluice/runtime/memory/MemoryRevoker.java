@@ -1,0 +1,182 @@
+package io.sluice.runtime.memory;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.concurrent.TimeUnit;
+import io.sluice.runtime.memory.UsageSnapshot.Holder;
+
+/**
+ * Takes memory back from attempts, by the cheapest means that has not had its time yet: a spill,
+ * then a revocation through the attempt's coordinator, and last an abort. Confined to the rounds of
+ * the {@link MemoryArbitrator}.
+ */
+final class MemoryRevoker {
+  /** The time for which a request waits for spills and ends of queries before it revokes. */
+  static final long REVOCATION_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  /** The time that a spill or a revocation may take before a costlier means replaces it. */
+  static final long REVOCATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private final MemoryPool pool;
+
+  /** The latest revocation of each attempt that has yet to end. */
+  private final Map<QueryMemory, Long> revocationNanos = new IdentityHashMap<>();
+
+  MemoryRevoker(MemoryPool pool) {
+    this.pool = pool;
+  }
+
+  /** Returns whether {@code memory} has been revoked, so that its attempt frees it by finishing. */
+  boolean isRevoked(QueryMemory memory) {
+    return revocationNanos.containsKey(memory);
+  }
+
+  void removeEndedAttempts() {
+    revocationNanos.keySet().removeIf(QueryMemory::isClosed);
+  }
+
+  /** Spools the results of the largest client-blocked attempts that exceed {@code limitBytes}. */
+  void spoolResults(UsageSnapshot usage, long limitBytes, long nanos) {
+    List<Holder> victims = listVictims(usage, MemoryRevoker::isClientBlocked);
+    revokeBytes(victims, sumBytes(victims) - limitBytes, nanos);
+  }
+
+  static long sumClientBlockedBytes(UsageSnapshot usage) {
+    return sumBytes(usage.getHolders().stream().filter(MemoryRevoker::isClientBlocked).toList());
+  }
+
+  /** Returns whether the attempts that {@code request} may ever preempt hold {@code bytes}. */
+  boolean canRevokeBytes(
+      UsageSnapshot usage, MemoryRequest<?> request, MemoryPriority priority, long bytes) {
+    long revocableBytes = 0;
+    for (Holder holder : usage.getHolders()) {
+      revocableBytes +=
+          mayPreempt(usage, request, priority, holder, true)
+              ? holder.bytes()
+              : holder.memory() == request.query ? 0 : holder.memory().sumSpillableBytes();
+    }
+    return revocableBytes >= bytes;
+  }
+
+  /**
+   * Frees {@code missingBytes} for {@code request}, which has been refused for {@code waitedNanos}.
+   * Returns false if no spill or revocation that is within its timeout will free them.
+   */
+  boolean revokeForRequest(
+      UsageSnapshot usage,
+      MemoryRequest<?> request,
+      MemoryPriority priority,
+      long missingBytes,
+      long waitedNanos,
+      long nanos) {
+    boolean isOverdue = waitedNanos >= REVOCATION_TIMEOUT_NANOS;
+    long spillingBytes = requestSpills(usage, missingBytes, waitedNanos, nanos);
+    if (waitedNanos < REVOCATION_DELAY_NANOS) {
+      return true;
+    }
+    long remainingBytes = isOverdue ? missingBytes : missingBytes - spillingBytes;
+    List<Holder> victims =
+        listVictims(usage, holder -> mayPreempt(usage, request, priority, holder, isOverdue));
+    if (sumBytes(victims) < remainingBytes) {
+      return !isOverdue;
+    }
+    long unrevokedBytes = revokeBytes(victims, remainingBytes, nanos);
+    // Each timeout would otherwise only select the next victims, of which there may be any number.
+    long abortedBytes =
+        waitedNanos >= REVOCATION_DELAY_NANOS + REVOCATION_TIMEOUT_NANOS
+            ? remainingBytes
+            : isOverdue ? unrevokedBytes : 0;
+    for (Holder victim : victims) {
+      if (abortedBytes > 0 && hasTimedOut(victim, nanos)) {
+        abortedBytes -= victim.bytes();
+        victim.owner().abortAttempt();
+      }
+    }
+    return true;
+  }
+
+  /** Returns the bytes that the requested spills will free. Light attempts get time to finish. */
+  private long requestSpills(UsageSnapshot usage, long bytes, long waitedNanos, long nanos) {
+    List<Holder> holders = new ArrayList<>(usage.getHolders());
+    holders.sort(Comparator.comparing(Holder::priority).thenComparingLong(Holder::bytes).reversed());
+    long spillingBytes = 0;
+    for (Holder holder : holders) {
+      boolean isSpooling = isRevoked(holder.memory()) && !hasTimedOut(holder, nanos);
+      if (holder.owner().isIdle() || (isClientBlocked(holder) && !isSpooling)) {
+        spillingBytes += holder.memory().requestIdleSpill();
+      } else if (spillingBytes < bytes
+          && (holder.priority() != MemoryPriority.LIGHT || waitedNanos >= REVOCATION_DELAY_NANOS)
+          && !pool.isSmall(holder.bytes())) {
+        spillingBytes += holder.memory().requestSpill(bytes - spillingBytes);
+      }
+    }
+    return spillingBytes;
+  }
+
+  /** Revokes the first {@code victims} that hold {@code bytes}; returns what they lack of that. */
+  private long revokeBytes(List<Holder> victims, long bytes, long nanos) {
+    long remainingBytes = bytes;
+    for (Holder victim : victims) {
+      if (isRevoked(victim.memory()) && !hasTimedOut(victim, nanos)) {
+        remainingBytes -= victim.bytes();
+      }
+    }
+    for (Holder victim : victims) {
+      if (remainingBytes > 0 && revocationNanos.putIfAbsent(victim.memory(), nanos) == null) {
+        remainingBytes -= victim.bytes();
+        victim.owner().requestRevocation();
+      }
+    }
+    return remainingBytes;
+  }
+
+  private boolean hasTimedOut(Holder holder, long nanos) {
+    return nanos - revocationNanos.getOrDefault(holder.memory(), nanos) >= REVOCATION_TIMEOUT_NANOS;
+  }
+
+  /**
+   * Interactive attempts preempt those of a lower priority. An overdue request of a running attempt
+   * also preempts younger ones, which breaks every cycle of waits among the nodes.
+   */
+  private static boolean mayPreempt(
+      UsageSnapshot usage,
+      MemoryRequest<?> request,
+      MemoryPriority priority,
+      Holder victim,
+      boolean isOverdue) {
+    if (victim.memory() == request.query || usage.isOldest(victim.owner())) {
+      return false;
+    } else if (isClientBlocked(victim)
+        || (priority.isHigherThan(MemoryPriority.MEDIUM) && priority.isHigherThan(victim.priority()))) {
+      return true;
+    }
+    MemoryOwner owner = request.query.getOwner();
+    return isOverdue
+        && !(request instanceof MemoryRequest.Admission)
+        && owner.getArrival().compareTo(victim.owner().getArrival()) < 0
+        && (usage.isOldest(owner) || !victim.priority().isHigherThan(priority));
+  }
+
+  /** Returns the attempts that {@code filter} accepts, those whose loss costs least first. */
+  private static List<Holder> listVictims(UsageSnapshot usage, Predicate<Holder> filter) {
+    Comparator<Holder> cheapestLast =
+        Comparator.comparingLong((Holder holder) -> isClientBlocked(holder) ? holder.bytes() : -1)
+            .thenComparing(holder -> holder.priority() != MemoryPriority.LIGHT)
+            .thenComparing(holder -> !holder.isDelivering())
+            .thenComparingLong(holder -> usage.getTenantBytes(holder.priority(), holder.owner().getTenant()))
+            .thenComparing(holder -> holder.owner().getArrival());
+    return usage.getHolders().stream().filter(filter).sorted(cheapestLast.reversed()).toList();
+  }
+
+  private static boolean isClientBlocked(Holder holder) {
+    return holder.priority() == MemoryPriority.CLIENT_BLOCKED;
+  }
+
+  private static long sumBytes(List<Holder> holders) {
+    return holders.stream().mapToLong(Holder::bytes).sum();
+  }
+}
