@@ -1,10 +1,7 @@
-"""Promises B12 and M13: a few idle cursors make another tenant's light queries many times slower.
+"""A few idle cursors do not slow down another tenant's light queries (B12, M13).
 
 Trigger: 16 tenants each leave one cursor open over a window of a text column with 20,000 distinct values.
 Expected: tenant 0's light queries stay within 3 times their idle latency. The cursors use no CPU time.
-Actual: the best of 20 runs takes 6 to 12 times as long, until the cursors close. Half of the pool is free.
-Cause: SharedReservations gives its sixteenth of the pool to the first attempts until they end, without a tenant's share,
-and also counts dictionaries that the cache has reserved. InputDictionaries then decodes each row of all other tenants.
 CONTROL=1 opens all cursors on one tenant, so that they share one dictionary.
 """
 

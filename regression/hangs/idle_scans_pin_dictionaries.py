@@ -1,6 +1,6 @@
 """Idle cursors in the middle of a scan of cached text leave room for the queries of further tenants.
 
-An open scan pins its segment and that segment's dictionary. These count as cache, which no limit on idle attempts covers.
+An open scan pins its segment and that segment's dictionary. These must count toward the attempt, so that they can be revoked.
 CONTROL=1 closes each cursor before it opens the next.
 """
 

@@ -1,6 +1,6 @@
-"""A light statement's first execution completes while idle cursors hold 81 to 83% of the pool.
+"""A light statement's first execution completes while idle cursors need twice the pool.
 
-A run can miss that range. CONTROL=1 opens 10 cursors.
+CONTROL=1 opens 10 cursors.
 """
 
 import contextlib
@@ -13,7 +13,6 @@ from harness import IS_CONTROL, Cluster, create_temp_directory, run_check
 TENANT_COUNT = 30
 TENANT_ROW_COUNT = 40_000
 CURSOR_COUNT = 10 if IS_CONTROL else 60
-MAX_CLUSTER_COUNT = 6
 POOL_PERCENT_SQL = "SELECT max(query_memory_bytes::float8 * 100 / memory_limit_bytes) FROM system.nodes"
 
 
@@ -47,15 +46,12 @@ def find_violations() -> list[str]:
             (data / table).mkdir()
             duckdb.execute(f"""SET enable_progress_bar = false; COPY (SELECT {tenant} AS tenant_id, {format_columns(column_count)}
                 FROM range({row_count}) r(i)) TO '{data}/{table}/a.parquet'""")
-        for _ in range(MAX_CLUSTER_COUNT):
-            with Cluster(data, "--workers", "1", "--memory", "256MB") as cluster, contextlib.ExitStack() as stack:
-                open_cursors(cluster, stack)
-                pool_percent = cluster.run_query(POOL_PERCENT_SQL)[0][0]
-                print(f"{pool_percent=:.1f}")
-                if IS_CONTROL or 81 <= pool_percent <= 83:
-                    return run_light_query(cluster)
-        print(f"pool_percent was outside 81 to 83 in {MAX_CLUSTER_COUNT} clusters")
-        return []
+        # Without room for spooled results, the cursors keep their memory until they are aborted.
+        options = ["--workers", "1", "--memory", "256MB", "--max-spill-size", "1MB"]
+        with Cluster(data, *options) as cluster, contextlib.ExitStack() as stack:
+            open_cursors(cluster, stack)
+            print(f"pool_percent={cluster.run_query(POOL_PERCENT_SQL)[0][0]:.1f}")
+            return run_light_query(cluster)
 
 
 run_check(find_violations)

@@ -1,5 +1,6 @@
 package io.sluice.columnar;
 
+import org.jspecify.annotations.Nullable;
 /**
  * An immutable list of values that {@link DictionaryVector}s index, shared between batches, threads
  * and queries. NULL is an ordinary entry. Operators cache results per code for as long as they see
@@ -8,7 +9,17 @@ package io.sluice.columnar;
 public final class Dictionary {
   public static final long NO_DOMAIN = 0;
 
+  /** The cache that has reserved the memory of a dictionary. */
+  @FunctionalInterface
+  public interface Owner {
+    Owner NONE = _ -> null;
+
+    /** Keeps the memory reserved until the returned action runs. Returns null if it no longer is. */
+    @Nullable Runnable tryPin(Dictionary dictionary);
+  }
+
   private final FlatVector values;
+  private final Owner owner;
   private final long domainId;
   private final boolean distinct;
 
@@ -29,6 +40,12 @@ public final class Dictionary {
    * value.
    */
   public Dictionary(FlatVector values, boolean distinct, long domainId) {
+    this(values, distinct, domainId, Owner.NONE);
+  }
+
+  /** Creates such a version in the memory of {@code owner}. */
+  public Dictionary(FlatVector values, boolean distinct, long domainId, Owner owner) {
+    this.owner = owner;
     this.domainId = domainId;
     this.values = values;
     this.distinct = distinct;
@@ -58,7 +75,12 @@ public final class Dictionary {
     return maxLength;
   }
 
-  public long getDomainId() {
+  /** See {@link Owner#tryPin}. */
+ public @Nullable Runnable tryPin() {
+ return owner.tryPin(this);
+}
+
+public long getDomainId() {
     return domainId;
   }
 

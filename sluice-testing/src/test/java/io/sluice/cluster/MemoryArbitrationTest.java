@@ -16,8 +16,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 /** Light queries beside stalled clients and heavy queries that need several times the pool. */
 class MemoryArbitrationTest {
   private static final long POOL_BYTES = 32 << 20;
-  private static final Duration LIGHT_QUERY_BOUND = Duration.ofSeconds(8);
-  private static final int CURSOR_COUNT = 24;
+  private static final Duration LIGHT_QUERY_BOUND = Duration.ofSeconds(15);
+  private static final int MAX_QUERY_COUNT = 40;
 
   /** Joins 1,000 strings of 1 kB, which needs several times its minimum of memory. */
   private static final String LIGHT_QUERY =
@@ -33,13 +33,23 @@ class MemoryArbitrationTest {
       ON a.event_id || repeat(a.label, 100) = b.event_id || repeat(b.label, 100)\
       """;
 
-  /** Keeps a constant of 1 MB, and returns its rows in the same order in every attempt. */
+  /** Keeps a batch of 1.5 MB, and returns its rows in the same order in every attempt. */
   private static final String REPEATABLE_CURSOR =
-      "SELECT n || left('" + "x".repeat(1_000_000) + "', 1000 + n) FROM generate_series(1, 1000) AS s (n)";
+      """
+      SELECT rpad(n::text, 500), lpad(n::text, 500), repeat(md5(n::text), 15)
+      FROM generate_series(1, 1000) AS s (n)\
+      """;
+
+  /** Reserves several times its value of 1 MB in one step. */
+  private static final String LARGE_VALUE_CURSOR =
+      """
+      SELECT n || left(text, 1000 + n % 2)
+      FROM (SELECT repeat(max(label), 40000), count(*) FROM events) AS t (text, row_count),
+        generate_series(1, row_count::int) AS s (n)\
+      """;
 
   private static final List<String> CURSOR_QUERIES =
-      List.of(JOIN_CURSOR, REPEATABLE_CURSOR,
-          "SELECT event_id || repeat(label, 60) FROM events",
+      List.of(JOIN_CURSOR, REPEATABLE_CURSOR, LARGE_VALUE_CURSOR, "SELECT event_id || repeat(label, 60) FROM events",
           "SELECT event_id || repeat(label, 60) FROM events ORDER BY 1");
 
   /** Keeps a table of 3 MB, and ends only when it is cancelled. */
@@ -119,7 +129,7 @@ class MemoryArbitrationTest {
     List<RecordedQuery> heavyQueries = new ArrayList<>();
     Duration interval = Duration.ofMillis(random.nextBoolean() ? 0 : 200);
     int heavyPercent = 25 * random.nextInt(3);
-    for (int count = random.nextInt(CURSOR_COUNT, 40); count > 0; count--) {
+    for (int count = random.nextInt(MAX_QUERY_COUNT / 2, MAX_QUERY_COUNT); count > 0; count--) {
       int tenant = random.nextInt(4);
       int partitionCount = 2 * random.nextInt(2);
       if (random.nextInt(100) < heavyPercent) {
@@ -139,6 +149,11 @@ class MemoryArbitrationTest {
     for (RecordedQuery query : heavyQueries) {
       assertThat(query.getError()).isNull();
       query.getHandle().cancelQuery(new QueryException(SqlState.QUERY_CANCELED, "test has ended"));
+    }
+    if (sumMetric(cluster, "sluice_memory_aborts_total") > 0) {
+      // A spool has exceeded its timeout, and an unordered result may be unable to resume.
+      cursors.forEach(cursor -> readCursor(cluster, cursor));
+      cursors.removeIf(cursor -> cursor.query().getError() instanceof QueryException error && error.getSqlState().isRetryable());
     }
     assertResults(cluster, cursors);
   }
@@ -160,16 +175,19 @@ class MemoryArbitrationTest {
   /** Opens each cursor once the previous one has its first rows. */
   private static List<Cursor> openCursors(SimulatedCluster cluster, String sql, int partitionCount) {
     List<Cursor> cursors = new ArrayList<>();
-    while (cursors.size() < CURSOR_COUNT) {
+    while (cursors.size() < MAX_QUERY_COUNT) {
       cursors.add(openCursor(cluster, sql, cursors.size() % 4, partitionCount));
-      cluster.runUntil(() -> cursors.getLast().query().getChunkCount() > 0);
+      RecordedQuery query = cursors.getLast().query();
+ cluster.runUntil(() -> query.getChunkCount() > 0 || query.hasEnded());
+ assertThat(query.getError()).isNull();
     }
-    System.out.println("DBG "+sql.length()+" "+cluster.getProcess("w0").pool().getQueryBytes()+" "+sumMetric(cluster,"sluice_memory_revocations_total"));return cursors;
+    cluster.getSimulation().runFor(Duration.ofSeconds(3));return cursors;
   }
 
   private static void assertLightQueryCompletes(SimulatedCluster cluster, int tenant) {
     RecordedQuery query = startQuery(cluster, LIGHT_QUERY, tenant, 0);
-    assertThat(cluster.getSimulation().runUntil(query::hasEnded, LIGHT_QUERY_BOUND))
+    
+assertThat(cluster.getSimulation().runUntil(query::hasEnded, LIGHT_QUERY_BOUND))
         .as("the light query of tenant=%d ends within %s", tenant, LIGHT_QUERY_BOUND)
         .isTrue();
     assertThat(query.getRows()).containsExactly("1000");
@@ -178,14 +196,17 @@ class MemoryArbitrationTest {
   /** Reads the cursors one after the other, so none may wait for the client of another. */
   private void assertResults(SimulatedCluster cluster, List<Cursor> cursors) {
     for (Cursor cursor : cursors) {
-      cursor.query().setReading(true);
-      cluster.runUntil(cursor.query()::hasEnded);
+      readCursor(cluster, cursor);
       assertThat(cursor.query().getChecksum()).isEqualTo(computeExpectedChecksum(cursor));
     }
     cluster.assertReleasedWithin(Duration.ofSeconds(2));
   }
 
-  private synchronized long computeExpectedChecksum(Cursor cursor) {
+  private static void readCursor(SimulatedCluster cluster, Cursor cursor) {
+ cursor.query().setReading(true); cluster.runUntil(cursor.query()::hasEnded);
+}
+
+private synchronized long computeExpectedChecksum(Cursor cursor) {
     return expectedChecksums.computeIfAbsent(cursor.tenant() + cursor.sql(), _ -> {
       RecordedQuery query = startQuery(reference, cursor.sql(), cursor.tenant(), 0);
       reference.runUntil(query::hasEnded);

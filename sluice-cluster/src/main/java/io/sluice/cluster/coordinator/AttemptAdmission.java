@@ -67,16 +67,13 @@ final class AttemptAdmission {
 
   ResourceDemand computeDemand(Placement placement, int workerIndex) {
     CostClass costClass = predictCostClass(placement);
+    long minimumBytes = placement.computeMinimumBytes(workerIndex, execution.getRetryPolicy().getMemoryFailureCount());
     long lightNanos =
         isPredictedLight(placement)
             ? Long.MAX_VALUE
             : costClass == CostClass.SHORT ? UNPROVEN_LIGHT_NANOS - execution.getAgeNanos() : 0;
-    return new ResourceDemand(
-        placement.computeMinimumBytes(workerIndex, execution.getRetryPolicy().getMemoryFailureCount()),
-        costClass,
-        Math.ceilDiv(placement.partitionCount(), placement.shares().size()),
-        lightNanos,
-        execution.getArrival());
+    return new ResourceDemand(minimumBytes, costClass, Math.ceilDiv(placement.partitionCount(), placement.shares().size()),
+        minimumBytes > placement.computeMaxSharedMinimum(workerIndex) ? 0 : lightNanos, execution.getArrival());
   }
 
   Backlogs.Key getQueueKey(Placement placement) {

@@ -103,7 +103,7 @@ public record Placement(
     long stateBytes =
         Math.min(
             BYTES_PER_ROW * Math.max(0, share.estimatedRowCount - BASE_ROW_COUNT), maxStateBytes);
-    long sharedLimitBytes = poolBytes / MINIMUM_POOL_DIVISOR;
+    long sharedLimitBytes = computeMaxSharedMinimum(workerIndex);
     long minimumBytes = Math.min(fixedBytes + stateBytes, sharedLimitBytes);
     for (int failure = 0; failure < failureCount; failure++) {
       if (minimumBytes == sharedLimitBytes) {
@@ -112,6 +112,11 @@ public record Placement(
       minimumBytes = Math.min(minimumBytes * MINIMUM_GROWTH_FACTOR, sharedLimitBytes);
     }
     return minimumBytes;
+  }
+
+  /** Returns the largest minimum, except for that of a query's last retry. */
+  public long computeMaxSharedMinimum(int workerIndex) {
+    return shares.get(workerIndex).worker.getDescription().poolBytes() / MINIMUM_POOL_DIVISOR;
   }
 
   /** Returns whether one more failure raises a minimum that is still below {@code limitBytes}. */

@@ -129,7 +129,7 @@ final class ResultSender {
   private QueryException createResumeError() {
     return new QueryException(
         SqlState.SERIALIZATION_FAILURE,
-        "a worker failed after row_count=%d rows were delivered, and the retry returned other rows"
+        "an attempt was lost after row_count=%d rows were delivered, and the retry returned other rows"
             .formatted(result.deliveredPrefix().rowCount()));
   }
 }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reserves the dictionaries of one input of an operator, which may retain them after their producer
  * has closed or the cache has evicted them. Of each column, stored codes retain the first
- * dictionary, and scratch vectors and caches the latest, so those two are reserved until the
+ * dictionary, and scratch vectors and caches the latest, so those two are pinned or reserved until the
  * attempt ends. A column whose reservation is refused is decoded instead.
  */
 public final class InputDictionaries {
@@ -28,7 +28,7 @@ public final class InputDictionaries {
 
   private final QueryMemory memory;
 
-  // The keys of the shared reservations, by column index.
+  // The keys of the retained objects, by column index.
   private @Nullable Object[] firstKeys = NO_KEYS;
   private @Nullable Object[] latestKeys = NO_KEYS;
 
@@ -84,7 +84,7 @@ public final class InputDictionaries {
     if (key.equals(firstKeys[columnIndex]) || key.equals(previousKey)) {
       return true;
     }
-    if (!memory.tryReserveShared(key, bytes)) {
+    if (!memory.getRetainedObjects().tryAddReference(key, bytes, dictionary::tryPin)) {
       return false;
     }
     if (firstKeys[columnIndex] == null) {
@@ -93,7 +93,7 @@ public final class InputDictionaries {
       latestKeys[columnIndex] = key;
     }
     if (previousKey != null) {
-      memory.releaseShared(previousKey);
+      memory.getRetainedObjects().removeReference(previousKey);
     }
     return true;
   }

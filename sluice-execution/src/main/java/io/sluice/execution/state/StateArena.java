@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * Allocates and reserves the state of one operator. One thread uses it at a time.
  *
  * <p>An allocation succeeds even when the pool has no room for spillable state: it then draws on
- * the pool's headroom and marks the arena {@linkplain #isExhausted exhausted}. Structures therefore
+ * the pool's reserve and marks the arena {@linkplain #isExhausted exhausted}. Structures therefore
  * never stop in the middle of a batch, and the operator spills between batches.
  */
 public final class StateArena {

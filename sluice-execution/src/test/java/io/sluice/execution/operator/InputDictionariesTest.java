@@ -1,5 +1,6 @@
 package io.sluice.execution.operator;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.columnar.Batch;
@@ -22,20 +23,33 @@ class InputDictionariesTest {
   private final InputDictionaries input = new InputDictionaries(memory);
 
   @Test
-  void reservesVersionsOfDomainOnceUntilLastQueryCloses() {
-    QueryMemory otherMemory = pool.createQueryMemory();
-    Batch batch = createBatch(new Dictionary(entries, true, 1));
-    Batch otherBatch = createBatch(new Dictionary(entries.shareRows(), true, 1));
+  void pinsCachedDictionaryOfAnySizeOnceUntilItsQueryCloses() {
+    BytesVector largeEntries = createEntries(2000);
+    AtomicInteger pinCount = new AtomicInteger();
+    Dictionary.Owner cache = _ -> {
+      pinCount.incrementAndGet();
+      return pinCount::decrementAndGet;
+    };
+    Batch batch = createBatch(new Dictionary(largeEntries, true, 1, cache));
+    Batch otherBatch = createBatch(new Dictionary(largeEntries.shareRows(), true, 1, cache));
 
     assertThat(input.reserveOrDecodeColumns(batch)).isSameAs(batch);
-    assertThat(new InputDictionaries(otherMemory).reserveOrDecodeColumns(otherBatch))
-        .isSameAs(otherBatch);
+    assertThat(new InputDictionaries(memory).reserveOrDecodeColumns(otherBatch)).isSameAs(otherBatch);
 
-    assertThat(pool.getUsedBytes()).isEqualTo(dictionaryBytes);
-    memory.close();
-    assertThat(pool.getUsedBytes()).isEqualTo(dictionaryBytes);
-    otherMemory.close();
+    assertThat(pinCount).hasValue(1);
     assertThat(pool.getUsedBytes()).isZero();
+    assertThat(memory.getPinnedBytes()).isEqualTo(largeEntries.getRetainedBytes());
+    memory.close();
+    assertThat(pinCount).hasValue(0);
+    assertThat(memory.getPinnedBytes()).isZero();
+  }
+
+  @Test
+  void dictionariesOfOtherQueriesDoNotForceDecoding() {
+    for (int index = 0; index < 50; index++) {
+      Batch batch = createBatch(new Dictionary(entries, false));
+      assertThat(new InputDictionaries(pool.createQueryMemory()).reserveOrDecodeColumns(batch)).isSameAs(batch);
+    }
   }
 
   @Test

@@ -13,7 +13,7 @@ public final class MemoryAccount {
    */
   private static final int SLACK_SHIFT = 3;
 
-  /** A required reservation may come from the headroom, which its slack must not use up. */
+  /** A required reservation may come from the pool's reserve, which its slack must not use up. */
   private static final long MAX_REQUIRED_SLACK_BYTES = 32 << 10;
 
   private final QueryMemory query;
@@ -36,7 +36,7 @@ public final class MemoryAccount {
   }
 
   /**
-   * Reserves {@code bytes} that the query cannot run without, using the pool's headroom.
+   * Reserves {@code bytes} that the query cannot run without, using the pool's reserve.
    *
    * @throws QueryException with SQLSTATE 53200 at the node's cap or the query's limit
    */

@@ -33,8 +33,7 @@ public final class MemoryArbitrator {
   /** Priorities change and caches unpin entries without notice, so rounds repeat this often. */
   private static final long ROUND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
-  /** A request that no revocation can satisfy fails after this time. */
-  private static final long FAILURE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+  
 
   /** Client-blocked attempts have this time to spill before their results are spooled. */
   private static final long SPOOL_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -210,34 +209,29 @@ public final class MemoryArbitrator {
     MemoryRequest<?> request = candidate.request();
     MemoryPriority priority = candidate.priority();
     boolean isOldest = usage.isOldest(request.query.getOwner());
-    boolean usesReserve = mayUseReserve(request.query.getOwner(), priority, usage);
-    ReservationKind kind = usesReserve ? ReservationKind.OLDEST : selectKind(request, priority);
+    
+    ReservationKind kind = candidate.isUrgent() || isOldestOfPriority(request.query.getOwner(), priority, usage) ? ReservationKind.URGENT : selectKind(request, priority);
     QueryMemory.Limit exceeded = tryComplete(request, kind, usage);
     if (exceeded == null) {
       return null;
     }
     long nanos = clock.getNanos();
-    long waitedNanos = priority == MemoryPriority.CLIENT_BLOCKED ? 0 : request.recordRefusal(nanos);
+    boolean waitsForClient = priority == MemoryPriority.CLIENT_BLOCKED && !revoker.isRevoked(request.query);
+ long waitedNanos = waitsForClient ? 0 : request.recordRefusal(nanos);
     if (exceeded != QueryMemory.Limit.NODE || request.bytes > request.query.getMaxBytes()) {
       handleOwnLimit(request, exceeded, waitedNanos);
       return null;
-    } else if (!priority.isRunning()) {
+    } else if (waitsForClient || priority == MemoryPriority.SERVICE) {
       return priority;
     }
     long missingBytes = pool.computeMissingBytes(request.query, request.bytes, kind);
     revoker.spoolResults(usage, pool.computeQueryShare(PRIORITY_SHARE), nanos);
-    boolean isRevoking =
-        revoker.revokeForRequest(usage, request, priority, missingBytes, waitedNanos, nanos);
-    if (usesReserve
-        && !(isRevoking && revoker.canRevokeBytes(usage, request, priority, missingBytes))
-        && tryComplete(request, ReservationKind.REQUIRED, usage) == null) {
-      return null;
-    } else if (isRevoking) {
+    if (revoker.revokeForRequest(usage, request, priority, missingBytes, waitedNanos, nanos)) {
       // What the oldest attempt preempts must not go to others, or it would preempt them forever.
       return isOldest && waitedNanos >= MemoryRevoker.REVOCATION_TIMEOUT_NANOS
           ? MemoryPriority.LIGHT
           : priority;
-    } else if (isOldest && waitedNanos >= FAILURE_TIMEOUT_NANOS) {
+    } else if (isOldest && waitedNanos >= MemoryRevoker.MAX_WAIT_NANOS) {
       failRequest(request, exceeded);
     }
     return null;
@@ -257,7 +251,7 @@ public final class MemoryArbitrator {
       MemoryRequest<?> request, QueryMemory.Limit exceeded, long waitedNanos) {
     QueryMemory query = request.query;
     if (request.bytes > query.getMaxBytes()
-        || waitedNanos >= FAILURE_TIMEOUT_NANOS
+        || waitedNanos >= MemoryRevoker.MAX_WAIT_NANOS
         || (waitedNanos >= MemoryRevoker.REVOCATION_TIMEOUT_NANOS && !query.canReleaseMemory())) {
       failRequest(request, exceeded);
     } else if (waitedNanos >= MemoryRevoker.REVOCATION_DELAY_NANOS) {
@@ -288,7 +282,7 @@ public final class MemoryArbitrator {
       MemoryPriority priority = owner.getPriority();
       boolean isUrgent =
           !(request instanceof MemoryRequest.Admission)
-              && (mayUseReserve(owner, priority, usage) || revoker.isRevoked(request.query));
+              && (isOldestOfPriority(owner, priority, usage) || revoker.isRevoked(request.query));
       candidates.add(new Candidate(request, priority, isUrgent, usage.getTenantBytes(priority, owner.getTenant())));
     }
     candidates.sort(GRANT_ORDER);
@@ -303,7 +297,8 @@ public final class MemoryArbitrator {
     return new UsageSnapshot(admittedAttempts, pool.computeQueryShare(PRIORITY_SHARE));
   }
 
-  private static boolean mayUseReserve(MemoryOwner owner, MemoryPriority priority, UsageSnapshot usage) {
+  /** Returns whether {@code owner} is the oldest of all running attempts, or of the light ones. */
+ private static boolean isOldestOfPriority(MemoryOwner owner, MemoryPriority priority, UsageSnapshot usage) {
     return usage.isOldest(owner) || (priority == MemoryPriority.LIGHT && usage.isOldestLight(owner));
   }
 

@@ -33,14 +33,16 @@ public final class MemoryPool {
   /** A query that holds at least this share counts when the fair share is computed. */
   private static final double LARGE_QUERY_SHARE = 1.0 / 128;
 
-  /** The size of the reserve, as long as that is between a twentieth and a tenth of the pool. */
+  /** A light query that holds more than this share spills like a heavy one. */
+ private static final double LIGHT_STATE_LIMIT = 1.0 / 8;
+
+/** The size of the reserve, as long as that is between a twentieth and a tenth of the pool. */
   private static final long RESERVE_BYTES = 64 << 20;
 
   /** The most that {@link PinnedMemory} may hold. */
   private static final double PINNED_LIMIT = 0.5;
 
-  /** The most that {@link SharedReservations} may hold. */
-  private static final double SHARED_LIMIT = 1.0 / 16;
+  
 
   private static final EventLoop CALLER_THREAD =
       new EventLoop() {
@@ -61,7 +63,7 @@ public final class MemoryPool {
   private final List<EvictableCache> caches = new CopyOnWriteArrayList<>();
   private final PagePool pagePool;
   private final MemoryArbitrator arbitrator;
-  private final SharedReservations sharedReservations;
+  
 
   @GuardedBy("this")
   private final Set<QueryMemory> largeQueries = new LinkedHashSet<>();
@@ -92,8 +94,7 @@ public final class MemoryPool {
     this.reserveBytes = Math.clamp(RESERVE_BYTES, capacityBytes / 20, capacityBytes / 10);
  this.arbitrator = new MemoryArbitrator(this, clock, eventLoop);
     this.pagePool = new PagePool(new CacheMemory(this), capacityBytes / 8);
-    this.sharedReservations =
-        new SharedReservations(new CacheMemory(this), computeShare(SHARED_LIMIT));
+    
     caches.add(pagePool::evictPages);
   }
 
@@ -152,11 +153,14 @@ public final class MemoryPool {
     return arbitrator;
   }
 
-  SharedReservations getSharedReservations() {
-    return sharedReservations;
+  
+
+  /** A spill would multiply the cost of a small or light query, and free little of the pool. */
+  boolean isWorthSpilling(QueryMemory query, long bytes) {
+    return !isSmall(bytes)
+        && (bytes > computeShare(LIGHT_STATE_LIMIT) || query.getOwner().getPriority() != MemoryPriority.LIGHT);
   }
 
-  /** Returns whether a query of {@code bytes} is too small to be worth a spill. */
   boolean isSmall(long bytes) {
     return bytes < largeQueryBytes;
   }
@@ -165,8 +169,7 @@ public final class MemoryPool {
   boolean tryReserveQuery(QueryMemory query, long bytes, ReservationKind kind) {
     boolean isHeavyState =
         kind == ReservationKind.SPILLABLE
-            && !isSmall(query.getGrantedBytes() + bytes)
-            && query.getOwner().getPriority() != MemoryPriority.LIGHT;
+            && isWorthSpilling(query, query.getGrantedBytes() + bytes);
     boolean canEvict = true;
     while (true) {
       long overdraftBytes;
@@ -180,7 +183,7 @@ public final class MemoryPool {
         excessBytes = targetBytes - computeQueryShare(SPILL_THRESHOLD);
         mayEvictProtected = !isHeavyState || targetBytes <= computeQueryShare(GUARANTEED_QUERY_SHARE);
         overdraftBytes = computeOverdraft(bytes);
-        isReserved = withinLimit && overdraftBytes <= (canEvict ? 0 : computeMaxOverdraft(query, bytes, kind));
+        isReserved = withinLimit && overdraftBytes <= (canEvict ? 0 : computeMaxOverdraft(query, kind));
         if (isReserved) {
           recordReservation(query, bytes);
         }
@@ -206,7 +209,7 @@ public final class MemoryPool {
     long evictableBytes = excessBytes > 0 ? cacheBytes - pinnedBytes : 0;
     return Math.max(
         excessBytes,
-        computeOverdraft(bytes) - evictableBytes - computeMaxOverdraft(query, bytes, kind));
+        computeOverdraft(bytes) - evictableBytes - computeMaxOverdraft(query, kind));
   }
 
   void releaseQuery(QueryMemory query, long bytes) {
@@ -284,7 +287,7 @@ public final class MemoryPool {
     }
     long targetBytes = query.getGrantedBytes() + bytes;
     long thresholdBytes = computeQueryShare(SPILL_THRESHOLD);
-    return isSmall(targetBytes)
+    return !isWorthSpilling(query, targetBytes)
         ? capacityBytes
         : targetBytes <= thresholdBytes / Math.max(1, largeQueries.size())
             ? computeQueryShare(DEFERRABLE_LIMIT)
@@ -297,12 +300,12 @@ public final class MemoryPool {
     return queryBytes + cacheBytes + bytes - (capacityBytes - reserveBytes);
   }
 
-  /** A large reservation of an attempt leaves half of the reserve to the steps of the others. */
-  private long computeMaxOverdraft(QueryMemory query, long bytes, ReservationKind kind) {
+  /** An attempt that can be retried unnoticed leaves half of the reserve to those that cannot. */
+  private long computeMaxOverdraft(QueryMemory query, ReservationKind kind) {
     return switch (kind) {
       case SPILLABLE, DEFERRABLE, QUEUED -> 0;
-      case OLDEST -> reserveBytes / 2;
-      case REQUIRED -> query.isAttempt() && bytes > reserveBytes / 2 ? reserveBytes / 2 : reserveBytes;
+      case URGENT -> reserveBytes / 2;
+      case REQUIRED -> query.isAttempt() && !query.getOwner().isDelivering() ? reserveBytes / 2 : reserveBytes;
     };
   }
 
@@ -326,7 +329,8 @@ public final class MemoryPool {
     synchronized (this) {
       largeQueries.forEach(query -> candidates.add(new Candidate(query, query.getGrantedBytes())));
     }
-    candidates.sort(Comparator.comparingLong(Candidate::grantedBytes).reversed());
+    candidates.removeIf(candidate -> !isWorthSpilling(candidate.query(), candidate.grantedBytes()));
+candidates.sort(Comparator.comparingLong(Candidate::grantedBytes).reversed());
     long remainingBytes = bytes;
     for (int index = 0; index < candidates.size() && remainingBytes > 0; index++) {
       remainingBytes -= candidates.get(index).query().requestSpill(remainingBytes);

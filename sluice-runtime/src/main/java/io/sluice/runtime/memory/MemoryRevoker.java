@@ -21,7 +21,10 @@ final class MemoryRevoker {
   /** The time that a spill or a revocation may take before a costlier means replaces it. */
   static final long REVOCATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-  private final MemoryPool pool;
+  /** The longest wait for a spool that makes progress, or for memory that cannot be revoked. */
+ static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+private final MemoryPool pool;
 
   /** The latest revocation of each attempt that has yet to end. */
   private final Map<QueryMemory, Long> revocationNanos = new IdentityHashMap<>();
@@ -49,18 +52,7 @@ final class MemoryRevoker {
     return sumBytes(usage.getHolders().stream().filter(MemoryRevoker::isClientBlocked).toList());
   }
 
-  /** Returns whether the attempts that {@code request} may ever preempt hold {@code bytes}. */
-  boolean canRevokeBytes(
-      UsageSnapshot usage, MemoryRequest<?> request, MemoryPriority priority, long bytes) {
-    long revocableBytes = 0;
-    for (Holder holder : usage.getHolders()) {
-      revocableBytes +=
-          mayPreempt(usage, request, priority, holder, true)
-              ? holder.bytes()
-              : holder.memory() == request.query ? 0 : holder.memory().sumSpillableBytes();
-    }
-    return revocableBytes >= bytes;
-  }
+  
 
   /**
    * Frees {@code missingBytes} for {@code request}, which has been refused for {@code waitedNanos}.
@@ -85,15 +77,21 @@ final class MemoryRevoker {
       return !isOverdue;
     }
     long unrevokedBytes = revokeBytes(victims, remainingBytes, nanos);
-    // Each timeout would otherwise only select the next victims, of which there may be any number.
+    if (waitedNanos >= 2 * REVOCATION_DELAY_NANOS) {
+      // A spool takes as long as the rest of its query, whereas a restart frees memory at once.
+      revokeBytes(victims.stream().filter(victim -> !victim.isDelivering()).toList(), remainingBytes, nanos);
+    }
+    boolean canWait = priority != MemoryPriority.LIGHT && waitedNanos < MAX_WAIT_NANOS;
+// Each timeout would otherwise only select the next victims, of which there may be any number.
     long abortedBytes =
         waitedNanos >= REVOCATION_DELAY_NANOS + REVOCATION_TIMEOUT_NANOS
             ? remainingBytes
             : isOverdue ? unrevokedBytes : 0;
     for (Holder victim : victims) {
-      if (abortedBytes > 0 && hasTimedOut(victim, nanos)) {
+      if (abortedBytes > 0 && hasTimedOut(victim, nanos) && (!canWait || victim.owner().isIdle())) {
         abortedBytes -= victim.bytes();
-        victim.owner().abortAttempt();
+        
+victim.owner().abortAttempt();
       }
     }
     return true;
@@ -109,8 +107,7 @@ final class MemoryRevoker {
       if (holder.owner().isIdle() || (isClientBlocked(holder) && !isSpooling)) {
         spillingBytes += holder.memory().requestIdleSpill();
       } else if (spillingBytes < bytes
-          && (holder.priority() != MemoryPriority.LIGHT || waitedNanos >= REVOCATION_DELAY_NANOS)
-          && !pool.isSmall(holder.bytes())) {
+          && (pool.isWorthSpilling(holder.memory(), holder.bytes()) || waitedNanos >= REVOCATION_TIMEOUT_NANOS)) {
         spillingBytes += holder.memory().requestSpill(bytes - spillingBytes);
       }
     }
@@ -150,6 +147,9 @@ final class MemoryRevoker {
       boolean isOverdue) {
     if (victim.memory() == request.query || usage.isOldest(victim.owner())) {
       return false;
+    } else if (priority == MemoryPriority.CLIENT_BLOCKED) {
+      // It is spooling, and its abort would cost more than a restart that no client notices.
+      return !victim.isDelivering();
     } else if (isClientBlocked(victim)
         || (priority.isHigherThan(MemoryPriority.MEDIUM) && priority.isHigherThan(victim.priority()))) {
       return true;

@@ -42,7 +42,8 @@ public final class QueryMemory {
   private final long limitBytes;
   private final @Nullable MemoryQuota quota;
   private final AtomicLong pinnedBytes = new AtomicLong();
- private final AtomicInteger openGrantCount = new AtomicInteger();
+ private final RetainedObjects retainedObjects = new RetainedObjects(this);
+private final AtomicInteger openGrantCount = new AtomicInteger();
 
   @GuardedBy("this")
   private long minimumBytes;
@@ -59,9 +60,7 @@ public final class QueryMemory {
   @GuardedBy("this")
   private @Nullable Set<Runnable> idleListeners;
 
-  /** One element for each reference to a shared reservation. */
-  @GuardedBy("this")
-  private final List<Object> sharedKeys = new ArrayList<>();
+  
 
   private volatile long grantedBytes;
   private volatile boolean isOverdrawn;
@@ -148,44 +147,18 @@ public final class QueryMemory {
     return peakBytes;
   }
 
-  /**
-   * Reserves the {@code bytes} of an immutable object until {@link #releaseShared} or {@link
-   * #close}, or returns false. Equal keys of all queries count once in the pool, and toward no
-   * query's limit.
-   */
-  public boolean tryReserveShared(Object key, long bytes) {
-    if (!pool.getSharedReservations().tryAddReference(key, bytes)) {
-      return false;
-    }
-    synchronized (this) {
-      sharedKeys.add(key);
-    }
-    return true;
-  }
-
-  /** Reverts one successful {@link #tryReserveShared} of {@code key}. */
-  public void releaseShared(Object key) {
-    synchronized (this) {
-      if (!sharedKeys.remove(key)) {
-        return;
-      }
-    }
-    pool.getSharedReservations().removeReference(key);
-  }
+  public RetainedObjects getRetainedObjects() {
+ return retainedObjects;
+}
 
   /**
-   * Returns the admission minimum and the shared reservations to the pool. Bytes that accounts
+   * Returns the admission minimum and the retained objects to the pool. Bytes that accounts
    * still hold, such as the buffer of a read in progress, return when those accounts release them.
    * Idempotent.
    */
   public void close() {
     isClosed = true;
-    List<Object> keys;
-    synchronized (this) {
-      keys = List.copyOf(sharedKeys);
-      sharedKeys.clear();
-    }
-    keys.forEach(pool.getSharedReservations()::removeReference);
+    retainedObjects.releaseAll();
     releaseMinimum();
  if (isAttempt()) { pool.getArbitrator().removeAttempt(this); }
  pool.getArbitrator().scheduleRound();

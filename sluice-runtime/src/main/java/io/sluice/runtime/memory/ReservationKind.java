@@ -8,8 +8,8 @@ enum ReservationKind {
   DEFERRABLE,
   /** A request that waits if it is refused. It leaves the pool's reserve free. */
   QUEUED,
-  /** A request of the oldest attempt, or of the oldest light one. It may take half the reserve. */
-  OLDEST,
+  /** A request of an attempt that others wait for. It may take half of the reserve. */
+ URGENT,
   /** Memory without which a query fails. It may take the reserve. */
   REQUIRED;
 

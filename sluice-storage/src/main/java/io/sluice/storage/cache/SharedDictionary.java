@@ -1,5 +1,6 @@
 package io.sluice.storage.cache;
 
+import io.sluice.columnar.Dictionary;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.VectorHasher;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * is evicted with the last of them. Thread-safe.
  */
 final class SharedDictionary extends CacheItem {
-  private static final int OVERHEAD_BYTES = 640;
+  private static final int OVERHEAD_BYTES = 768;
 
   /**
    * A scan reads about this many stored columns for each time that it would restore their
@@ -32,6 +33,7 @@ final class SharedDictionary extends CacheItem {
   private final Key key;
   private final DictionaryDomain domain;
   private final DictionaryChain chain;
+ private final DictionaryPins pins;
 
   /** Whether an adoption has kept the hash table since the last sweep. */
   @GuardedBy("this")
@@ -44,7 +46,8 @@ final class SharedDictionary extends CacheItem {
       ColumnFamily family, Key key, FlatVector entries, DictionaryChain chain) {
     this.family = family;
     this.key = key;
-    this.domain = new DictionaryDomain(entries);
+    this.pins = new DictionaryPins(this, family.getResources().queue());
+ this.domain = new DictionaryDomain(entries, pins);
     this.chain = chain;
   }
 
@@ -100,7 +103,8 @@ final class SharedDictionary extends CacheItem {
     if (domain.getDictionary().getEntryCount() > DictionaryDomain.MAX_ENTRY_COUNT) {
       return column;
     }
-    long previousBytes = domain.getRetainedBytes();
+    Dictionary previousVersion = domain.getDictionary();
+long previousBytes = domain.getRetainedBytes();
     try (ScratchBudget scratch = new ScratchBudget(budget)) {
       return domain.adoptColumn(column, rowCount, scratch);
     } finally {
@@ -109,6 +113,7 @@ final class SharedDictionary extends CacheItem {
         domain.dropIndex();
       }
       budget.reserveForItem(domain.getRetainedBytes() - previousBytes, this);
+ pins.reserveReplacedArrays(previousVersion, budget);
     }
   }
 

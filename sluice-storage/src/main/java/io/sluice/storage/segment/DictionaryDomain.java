@@ -27,7 +27,8 @@ public final class DictionaryDomain {
   private static final AtomicLong LAST_ID = new AtomicLong(Dictionary.NO_DOMAIN);
 
   private final long id = LAST_ID.incrementAndGet();
-  private volatile Dictionary dictionary;
+  private final Dictionary.Owner owner;
+private volatile Dictionary dictionary;
 
   @GuardedBy("this")
   private FlatVector entries;
@@ -39,11 +40,12 @@ public final class DictionaryDomain {
   @GuardedBy("this")
   private @Nullable EntryIndex index;
 
-  /** Creates a domain that owns the distinct {@code entries}. */
-  public DictionaryDomain(FlatVector entries) {
+  /** Creates a domain of the distinct {@code entries}, whose memory {@code owner} reserves. */
+ public DictionaryDomain(FlatVector entries, Dictionary.Owner owner) {
+ this.owner = owner;
     this.entries = entries;
     this.capacity = entries.getRowCount();
-    this.dictionary = new Dictionary(entries.shareRows(), true, id);
+    this.dictionary = new Dictionary(entries.shareRows(), true, id, owner);
   }
 
   /** Returns the number of distinct values of a newly built column if it can be adopted, else 0. */
@@ -112,7 +114,7 @@ public final class DictionaryDomain {
     if (newCount > 0) {
       ensureCapacity(values, newValues, newCount, scratch);
       entries.appendRows(values, newValues, 0, newCount);
-      dictionary = new Dictionary(entries.shareRows(), true, id);
+      dictionary = new Dictionary(entries.shareRows(), true, id, owner);
     }
     // Values that are all new keep their order, so their codes only gain an offset.
     if (newCount == valueCount) {

@@ -33,6 +33,6 @@ class DictionaryVersionsTest {
   }
 
   private static DictionaryDomain createDomain() {
-    return new DictionaryDomain(new Int64Vector(new long[] {10}));
+    return new DictionaryDomain(new Int64Vector(new long[] {10}), Dictionary.Owner.NONE);
   }
 }

@@ -15,7 +15,7 @@ public final class ElementLists {
   private static final int ARRAY_HEADER_BYTES = 16;
   private static final int INITIAL_LENGTH = 4;
 
-  /** A list of this length may not fit in the pool's headroom when it doubles. */
+  /** A list of this length may not fit in the pool's reserve when it doubles. */
   private static final int LARGE_LENGTH = 1 << 17;
 
   private static final int MAX_LENGTH = 1 << 28;

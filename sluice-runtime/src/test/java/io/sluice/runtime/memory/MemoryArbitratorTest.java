@@ -1,0 +1,227 @@
+package io.sluice.runtime.memory;
+
+import java.util.ArrayList;
+import io.sluice.runtime.io.Clock;
+import java.util.concurrent.CompletableFuture;
+import io.sluice.runtime.io.EventLoop;
+import java.util.List;
+import io.sluice.runtime.error.QueryException;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import java.util.concurrent.TimeUnit;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+/** The pool has 100 MiB, of which 10 are its reserve. */
+class MemoryArbitratorTest {
+  private static final long MEBIBYTE = 1 << 20;
+
+  private final ManualLoop loop = new ManualLoop();
+  private final MemoryPool pool = new MemoryPool(100 * MEBIBYTE, loop, loop);
+  private int attemptCount;
+
+  /** Runs each scheduled action at the next advance of its clock. */
+  private static final class ManualLoop implements EventLoop, Clock {
+    private final List<Runnable> scheduledActions = new ArrayList<>();
+    private long nanos;
+
+    @Override
+    public void execute(Runnable action) {
+      action.run();
+    }
+
+    @Override
+    public Timeout scheduleAction(long delayNanos, Runnable action) {
+      scheduledActions.add(action);
+      return () -> scheduledActions.remove(action);
+    }
+
+    @Override
+    public long getNanos() {
+      return nanos;
+    }
+
+    @Override
+    public long getEpochMicros() {
+      return nanos / 1000;
+    }
+
+    void advanceMillis(int millis) {
+      for (int elapsedMillis = 0; elapsedMillis < millis; elapsedMillis += 20) {
+        nanos += TimeUnit.MILLISECONDS.toNanos(20);
+        List<Runnable> actions = List.copyOf(scheduledActions);
+        scheduledActions.clear();
+        actions.forEach(Runnable::run);
+      }
+    }
+  }
+
+  /** An admitted attempt, which is younger than all earlier ones. */
+  private final class TestAttempt implements MemoryOwner {
+    private final Arrival arrival = new Arrival(attemptCount++, 0);
+    private final QueryMemory memory = pool.createAttemptMemory(this, Long.MAX_VALUE, null);
+    private final MemoryAccount account = memory.createAccount();
+    private final String tenant;
+    private MemoryPriority priority = MemoryPriority.LIGHT;
+    private boolean isRevoked;
+    private boolean isAborted;
+
+    TestAttempt(MemoryPriority priority, long mebibyteCount) {
+      this("tenant", priority, mebibyteCount);
+    }
+
+    TestAttempt(String tenant, MemoryPriority priority, long mebibyteCount) {
+      this.tenant = tenant;
+      assertThat(memory.tryAdmit(0)).isTrue();
+      this.priority = priority;
+      account.reserve(mebibyteCount * MEBIBYTE);
+    }
+
+    CompletableFuture<MemoryGrant> requestGrant(long mebibyteCount) {
+      return memory.requestGrant(mebibyteCount * MEBIBYTE);
+    }
+
+    void endAttempt() {
+      account.releaseAll();
+      memory.close();
+    }
+
+    @Override
+    public String getTenant() {
+      return tenant;
+    }
+
+    @Override
+    public Arrival getArrival() {
+      return arrival;
+    }
+
+    @Override
+    public MemoryPriority getPriority() {
+      return priority;
+    }
+
+    @Override
+    public boolean isDelivering() {
+      return priority == MemoryPriority.CLIENT_BLOCKED;
+    }
+
+    @Override
+    public boolean isIdle() {
+      return isDelivering();
+    }
+
+    @Override
+    public void requestRevocation() {
+      isRevoked = true;
+    }
+
+    @Override
+    public void abortAttempt() {
+      isAborted = true;
+    }
+  }
+
+  @Test
+  void lightRequestPreemptsTheYoungestHeavyAttempt() {
+    List<TestAttempt> heavy = Stream.generate(() -> new TestAttempt(MemoryPriority.LONG, 29)).limit(3).toList();
+    CompletableFuture<MemoryGrant> grant = new TestAttempt(MemoryPriority.LIGHT, 0).requestGrant(12);
+    assertThat(heavy).noneMatch(attempt -> attempt.isRevoked);
+
+    loop.advanceMillis(1000);
+    assertThat(heavy).extracting(attempt -> attempt.isRevoked).containsExactly(false, false, true);
+    heavy.getLast().endAttempt();
+    assertThat(grant).isCompleted();
+  }
+
+  @Test
+  void spillPrecedesPreemption() {
+    TestAttempt oldest = new TestAttempt(MemoryPriority.LONG, 44);
+    TestAttempt younger = new TestAttempt(MemoryPriority.LONG, 44);
+    oldest.account.markSpillable(() -> {});
+    CompletableFuture<MemoryGrant> grant = new TestAttempt(MemoryPriority.LIGHT, 0).requestGrant(12);
+    loop.advanceMillis(1000);
+
+    assertThat(oldest.account.isSpillRequested()).isTrue();
+    assertThat(younger.isRevoked).isFalse();
+    oldest.account.releaseAll();
+    assertThat(grant).isCompleted();
+  }
+
+  @Test
+  void lightQueryRunsBesideAnOldestAttemptThatFillsThePool() {
+    TestAttempt oldest = new TestAttempt(MemoryPriority.LONG, 0);
+    TestAttempt light = new TestAttempt(MemoryPriority.LIGHT, 0);
+    oldest.account.reserve(93 * MEBIBYTE);
+
+    assertThatThrownBy(() -> oldest.account.reserve(4 * MEBIBYTE)).isInstanceOf(QueryException.class);
+    assertThat(light.memory.requestAdmission(MEBIBYTE / 2)).isCompleted();
+    assertThat(light.requestGrant(20)).isNotDone();
+    loop.advanceMillis(20_000);
+    assertThat(oldest.isRevoked).isFalse();
+  }
+
+  @Test
+  void clientBlockedAttemptIsAbortedIfItCannotSpool() {
+    TestAttempt cursor = new TestAttempt(MemoryPriority.CLIENT_BLOCKED, 80);
+    assertThat(new TestAttempt(MemoryPriority.LONG, 0).requestGrant(30)).isNotDone();
+    loop.advanceMillis(1000);
+    assertThat(cursor.isRevoked).isTrue();
+    assertThat(cursor.isAborted).isFalse();
+
+    loop.advanceMillis(1200);
+    assertThat(cursor.isAborted).isTrue();
+  }
+
+  @Test
+  void olderOfTwoWaitingAttemptsPreemptsTheOther() {
+    TestAttempt older = new TestAttempt(MemoryPriority.UNBOUNDED, 44);
+    TestAttempt younger = new TestAttempt(MemoryPriority.MEDIUM, 44);
+    CompletableFuture<MemoryGrant> youngerGrant = younger.requestGrant(20);
+    CompletableFuture<MemoryGrant> olderGrant = older.requestGrant(20);
+    loop.advanceMillis(2200);
+
+    assertThat(List.of(older.isRevoked, younger.isRevoked)).containsExactly(false, true);
+    younger.endAttempt();
+    assertThat(olderGrant).isCompleted();
+    assertThat(youngerGrant).isDone();
+  }
+
+  @Test
+  void overdrawnHeavyAttemptWaitsWhileALightOneContinues() {
+    assertThat(pool.registerCache((_, _) -> 0).tryReserve(20 * MEBIBYTE)).isTrue();
+    TestAttempt oldest = new TestAttempt(MemoryPriority.LONG, 68);
+    TestAttempt light = new TestAttempt(MemoryPriority.LIGHT, 0);
+    TestAttempt heavy = new TestAttempt(MemoryPriority.LONG, 3);
+
+    assertThat(heavy.memory.isOverdrawn()).isTrue();
+    CompletableFuture<?> continuation = heavy.memory.requestContinuation();
+    assertThat(continuation).isNotDone();
+    assertThat(light.requestGrant(3)).isCompleted();
+    oldest.endAttempt();
+    assertThat(continuation).isCompleted();
+    assertThat(heavy.memory.isOverdrawn()).isFalse();
+  }
+
+  @Test
+  void tenantWithLessMemoryIsFirst() {
+    TestAttempt oldest = new TestAttempt("large", MemoryPriority.LONG, 85);
+    TestAttempt sameTenant = new TestAttempt("large", MemoryPriority.LONG, 0);
+    TestAttempt otherTenant = new TestAttempt("small", MemoryPriority.LONG, 0);
+    CompletableFuture<MemoryGrant> earlierGrant = sameTenant.requestGrant(30);
+    CompletableFuture<MemoryGrant> laterGrant = otherTenant.requestGrant(30);
+    oldest.account.release(45 * MEBIBYTE);
+
+    assertThat(laterGrant).isCompleted();
+    assertThat(earlierGrant).isNotDone();
+  }
+
+  @Test
+  void oldestRequestFailsIfNothingCanBeRevoked() {
+    pool.createQueryMemory().createAccount().reserve(60 * MEBIBYTE);
+    CompletableFuture<MemoryGrant> grant = new TestAttempt(MemoryPriority.LONG, 0).requestGrant(50);
+    loop.advanceMillis(11_000);
+
+    assertThat(grant.exceptionNow()).hasMessageContaining("memory_limit_bytes");
+  }
+}
