@@ -3,5 +3,5 @@
 - **Found by.** A model that reviewed the admission fixes independently, as a lead.
 - **Symptom.** On nodes of 256 MB, 24 idle cursors held 82% of the worker's pool, and 42 more had unread results of 330 kB. A further query with such a result timed out. Without those 42 it answered.
 - **Cause.** On a full worker the query starts in the headroom, so its result must be [held back](large-light-result-waits-behind-heavy.md) beyond the window of 256 kB. Complete results keep their part of `HoldBackBudget` until their clients read them. The query then queues for the streaming share, which is closed while idle attempts hold half of the pool.
-- **Open.** No fix was built. The results are really in the coordinator's memory, so a larger budget or a share for each tenant only raises the number of cursors; these had 40 tenants. An open streaming share takes two more cursors and is then full too. A fix must move unread results to disk, and a coordinator has no spill files.
-- **Test.** `regression/hangs/idle_cursors_fill_hold_back_budget.py`, which is expected to fail.
+- **Fix.** The share is gone. Idle cursors spool their results, or are aborted, when others need their memory. See [the arbitrator](../memory-arbitrator.md).
+- **Test.** `regression/hangs/idle_cursors_fill_hold_back_budget.py`.

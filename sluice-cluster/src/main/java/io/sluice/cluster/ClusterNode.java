@@ -1,7 +1,5 @@
 package io.sluice.cluster;
 
-import io.sluice.cluster.coordinator.CoordinatorRuntime;
-import io.sluice.cluster.coordinator.SpoolSpace;
 import com.sun.management.OperatingSystemMXBean;
 import io.sluice.cluster.api.NodeMonitor;
 import io.sluice.cluster.api.QueryService;
@@ -15,7 +13,9 @@ import io.sluice.cluster.config.NodeRuntime;
 import io.sluice.cluster.config.ProcessUsage;
 import io.sluice.cluster.config.TenantPolicy;
 import io.sluice.cluster.config.WorkerRuntime;
+import io.sluice.cluster.coordinator.CoordinatorRuntime;
 import io.sluice.cluster.coordinator.PlanningScheduler;
+import io.sluice.cluster.coordinator.SpoolSpace;
 import io.sluice.execution.exchange.ExchangeService;
 import io.sluice.execution.reuse.StateCache;
 import io.sluice.execution.spill.SpillSpace;
@@ -73,7 +73,7 @@ public final class ClusterNode implements AutoCloseable {
       throws IOException {
     this.config = config;
     this.closeActions = closeActions;
-    
+
     int threadCount = config.threadCount();
     eventLoops =
         new EventLoops(
@@ -86,7 +86,7 @@ public final class ClusterNode implements AutoCloseable {
     closeActions.push(transport::close);
 
     EventLoop eventLoop = eventLoops.chooseEventLoop();
- pool = new MemoryPool(config.poolBytes(), Clock.SYSTEM, eventLoop);
+    pool = new MemoryPool(config.poolBytes(), Clock.SYSTEM, eventLoop);
     Storage storage = new Storage(config.storage(), pool, Clock.SYSTEM, ioExecutor, eventLoop);
     closeActions.push(storage::close);
     Executor backgroundExecutor = action -> ioExecutor.execute(null, action);
@@ -114,10 +114,15 @@ public final class ClusterNode implements AutoCloseable {
     if (config.role().isWorker()) {
       startCacheAgent(runtime, storage.getSegmentCache());
     }
-    DiskTemporaryStorage spillStorage = new DiskTemporaryStorage(config.stateDirectory().resolve("spill"));
+    DiskTemporaryStorage spillStorage =
+        new DiskTemporaryStorage(config.stateDirectory().resolve("spill"));
     spillStorage.deleteAbandonedFiles();
     SpillSpace spillSpace = new SpillSpace(spillStorage, ioExecutor, config.spillLimitBytes());
-    node = new Node(config.settings(), runtime, catalog == null ? null : startCoordinatorRuntime(catalog, spillSpace),
+    node =
+        new Node(
+            config.settings(),
+            runtime,
+            catalog == null ? null : startCoordinatorRuntime(catalog, spillSpace),
             config.role().isWorker() ? startWorkerRuntime(storage, spillSpace, eventLoop) : null);
     closeActions.push(node::stopNode);
     PlacementMapFile mapFile =
@@ -286,23 +291,26 @@ public final class ClusterNode implements AutoCloseable {
 
   private CoordinatorRuntime startCoordinatorRuntime(Catalog catalog, SpillSpace spillSpace) {
     // The I/O threads may all be waiting for the memory that a spool frees.
-    Executor spoolExecutor = startThreads(Thread.ofPlatform().name("sluice-spool").daemon().factory(), 1);
+    Executor spoolExecutor =
+        startThreads(Thread.ofPlatform().name("sluice-spool").daemon().factory(), 1);
     return new CoordinatorRuntime(catalog, new SpoolSpace(spillSpace, spoolExecutor));
   }
 
-  private WorkerRuntime startWorkerRuntime(Storage storage, SpillSpace spillSpace, Timer timer) throws IOException {
+  private WorkerRuntime startWorkerRuntime(Storage storage, SpillSpace spillSpace, Timer timer)
+      throws IOException {
     ThreadPoolScheduler scheduler = new ThreadPoolScheduler(config.threadCount());
     closeActions.push(scheduler::close);
     storage
         .getSegmentCache()
         .setQueryLoadProbe(() -> 2 * scheduler.countIdleThreads() < config.threadCount());
-    
+
     return new WorkerRuntime(
         scheduler,
         ioExecutor,
         new ExchangeService(new StreamService(transport, timer, pool), pool, config.threadCount()),
         spillSpace,
-        new DiskProbe(spillSpace.getStorage(),
+        new DiskProbe(
+            spillSpace.getStorage(),
             startThreads(Thread.ofPlatform().name("sluice-disk-probe").daemon().factory(), 1)),
         storage.getSegmentCache(),
         new StateCache(pool, StateCache.DEFAULT_MIN_SPAN_ROW_COUNT));

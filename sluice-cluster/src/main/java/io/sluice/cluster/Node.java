@@ -1,6 +1,5 @@
 package io.sluice.cluster;
 
-import io.sluice.cluster.coordinator.CoordinatorRuntime;
 import io.sluice.cluster.api.InstanceWait;
 import io.sluice.cluster.api.NodeMonitor;
 import io.sluice.cluster.api.NodeMonitor.Metric;
@@ -11,6 +10,7 @@ import io.sluice.cluster.config.NodeSettings;
 import io.sluice.cluster.config.TenantPolicy;
 import io.sluice.cluster.config.WorkerRuntime;
 import io.sluice.cluster.coordinator.Coordinator;
+import io.sluice.cluster.coordinator.CoordinatorRuntime;
 import io.sluice.cluster.membership.ClusterView;
 import io.sluice.cluster.protocol.NodeDescription;
 import io.sluice.cluster.protocol.NodeUsage;
@@ -19,7 +19,6 @@ import io.sluice.cluster.protocol.RemoteCalls;
 import io.sluice.cluster.worker.SessionManager;
 import io.sluice.cluster.worker.Worker;
 import io.sluice.cluster.worker.WorkerProcedures;
-import io.sluice.storage.catalog.Catalog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

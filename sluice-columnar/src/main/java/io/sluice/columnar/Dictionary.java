@@ -1,6 +1,7 @@
 package io.sluice.columnar;
 
 import org.jspecify.annotations.Nullable;
+
 /**
  * An immutable list of values that {@link DictionaryVector}s index, shared between batches, threads
  * and queries. NULL is an ordinary entry. Operators cache results per code for as long as they see
@@ -14,7 +15,9 @@ public final class Dictionary {
   public interface Owner {
     Owner NONE = _ -> null;
 
-    /** Keeps the memory reserved until the returned action runs. Returns null if it no longer is. */
+    /**
+     * Keeps the memory reserved until the returned action runs. Returns null if it no longer is.
+     */
     @Nullable Runnable tryPin(Dictionary dictionary);
   }
 
@@ -76,11 +79,11 @@ public final class Dictionary {
   }
 
   /** See {@link Owner#tryPin}. */
- public @Nullable Runnable tryPin() {
- return owner.tryPin(this);
-}
+  public @Nullable Runnable tryPin() {
+    return owner.tryPin(this);
+  }
 
-public long getDomainId() {
+  public long getDomainId() {
     return domainId;
   }
 

@@ -100,6 +100,7 @@ public final class SimulatedStage {
         .as("all instances end")
         .isTrue();
     simulation.runFor(Duration.ofSeconds(10));
+    query.getMemory().close();
     assertThat(pool.getQueryBytes()).as("reserved bytes").isZero();
     assertThat(spillSpace.getUsedBytes()).as("spill bytes").isZero();
     if (failure != null) {

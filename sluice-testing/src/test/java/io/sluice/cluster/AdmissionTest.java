@@ -286,14 +286,13 @@ class AdmissionTest {
 
     assertThat(queries).allMatch(RecordedQuery::hasEnded);
     queries.forEach(query -> assertThat(query.getRows()).containsExactly("1000"));
-    
+
     accounts.forEach(MemoryAccount::releaseAll);
     cursors.forEach(query -> query.setReading(true));
     cursors.forEach(query -> cluster.runUntil(query::hasEnded));
     cluster.assertReleasedWithin(Duration.ofSeconds(2));
   }
 
-  
   @ParameterizedTest
   @ValueSource(ints = {100, 500})
   void returnsLargeResultsOfLightQueriesWhileThePoolIsFull(int repetitionCount) {
@@ -309,7 +308,7 @@ class AdmissionTest {
   @Test
   void returnsALargeResultBesideTheCursorsOfManyTenants() {
     startWorkerWithFullPool(256 << 20);
-    
+
     for (int tenant = 2; tenant < SimulatedCluster.TENANT_COUNT; tenant++) {
       startStalledQuery("c0", Integer.toString(tenant));
     }
@@ -319,7 +318,6 @@ class AdmissionTest {
     cluster.getSimulation().runFor(Duration.ofSeconds(2));
 
     assertThat(query.getRows()).hasSize(1_000);
-    
   }
 
   @Test

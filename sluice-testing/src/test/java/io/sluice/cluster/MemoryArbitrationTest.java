@@ -1,17 +1,18 @@
 package io.sluice.cluster;
 
-import java.util.ArrayList;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sluice.cluster.api.NodeMonitor;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
+import io.sluice.simulation.SeedSweep;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import io.sluice.cluster.api.NodeMonitor;
-import io.sluice.runtime.error.QueryException;
-import io.sluice.simulation.SeedSweep;
 import java.util.SplittableRandom;
-import io.sluice.runtime.error.SqlState;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Light queries beside stalled clients and heavy queries that need several times the pool. */
 class MemoryArbitrationTest {
@@ -49,7 +50,11 @@ class MemoryArbitrationTest {
       """;
 
   private static final List<String> CURSOR_QUERIES =
-      List.of(JOIN_CURSOR, REPEATABLE_CURSOR, LARGE_VALUE_CURSOR, "SELECT event_id || repeat(label, 60) FROM events",
+      List.of(
+          JOIN_CURSOR,
+          REPEATABLE_CURSOR,
+          LARGE_VALUE_CURSOR,
+          "SELECT event_id || repeat(label, 60) FROM events",
           "SELECT event_id || repeat(label, 60) FROM events ORDER BY 1");
 
   /** Keeps a table of 3 MB, and ends only when it is cancelled. */
@@ -57,7 +62,8 @@ class MemoryArbitrationTest {
       """
       SELECT count(*) FROM (%s) AS j (id, label), generate_series(1, 1000000000 + id) AS s (n)
       WHERE n %% 4 = id\
-      """.formatted(JOIN_CURSOR);
+      """
+          .formatted(JOIN_CURSOR);
 
   private record Cursor(String sql, int tenant, RecordedQuery query) {}
 
@@ -109,7 +115,8 @@ class MemoryArbitrationTest {
     assertThat(cursors)
         .filteredOn(cursor -> cursor.query().hasEnded())
         .isNotEmpty()
-        .allMatch(cursor -> cursor.query().getError().getSqlState() == SqlState.INSUFFICIENT_RESOURCES);
+        .allMatch(
+            cursor -> cursor.query().getError().getSqlState() == SqlState.INSUFFICIENT_RESOURCES);
   }
 
   @Test
@@ -153,41 +160,50 @@ class MemoryArbitrationTest {
     if (sumMetric(cluster, "sluice_memory_aborts_total") > 0) {
       // A spool has exceeded its timeout, and an unordered result may be unable to resume.
       cursors.forEach(cursor -> readCursor(cluster, cursor));
-      cursors.removeIf(cursor -> cursor.query().getError() instanceof QueryException error && error.getSqlState().isRetryable());
+      cursors.removeIf(cursor ->
+          cursor.query().getError() instanceof QueryException error
+              && error.getSqlState().isRetryable());
     }
     assertResults(cluster, cursors);
   }
 
   private static SimulatedCluster startCluster(long seed, int workerCount) {
-    return new SimulatedCluster(seed).setResources(POOL_BYTES, 1, 8 << 10).startNodes(1, workerCount);
+    return new SimulatedCluster(seed)
+        .setResources(POOL_BYTES, 1, 8 << 10)
+        .startNodes(1, workerCount);
   }
 
-  private static RecordedQuery startQuery(SimulatedCluster cluster, String sql, int tenant, int partitionCount) {
-    return cluster.startQuery("c0", SimulatedCluster.createSession(Integer.toString(tenant), partitionCount, 0), sql);
+  private static RecordedQuery startQuery(
+      SimulatedCluster cluster, String sql, int tenant, int partitionCount) {
+    return cluster.startQuery(
+        "c0", SimulatedCluster.createSession(Integer.toString(tenant), partitionCount, 0), sql);
   }
 
-  private static Cursor openCursor(SimulatedCluster cluster, String sql, int tenant, int partitionCount) {
+  private static Cursor openCursor(
+      SimulatedCluster cluster, String sql, int tenant, int partitionCount) {
     RecordedQuery query = startQuery(cluster, sql, tenant, partitionCount);
     query.setReading(false);
     return new Cursor(sql, tenant, query);
   }
 
   /** Opens each cursor once the previous one has its first rows. */
-  private static List<Cursor> openCursors(SimulatedCluster cluster, String sql, int partitionCount) {
+  private static List<Cursor> openCursors(
+      SimulatedCluster cluster, String sql, int partitionCount) {
     List<Cursor> cursors = new ArrayList<>();
     while (cursors.size() < MAX_QUERY_COUNT) {
       cursors.add(openCursor(cluster, sql, cursors.size() % 4, partitionCount));
       RecordedQuery query = cursors.getLast().query();
- cluster.runUntil(() -> query.getChunkCount() > 0 || query.hasEnded());
- assertThat(query.getError()).isNull();
+      cluster.runUntil(() -> query.getChunkCount() > 0 || query.hasEnded());
+      assertThat(query.getError()).isNull();
     }
-    cluster.getSimulation().runFor(Duration.ofSeconds(3));return cursors;
+    cluster.getSimulation().runFor(Duration.ofSeconds(3));
+    return cursors;
   }
 
   private static void assertLightQueryCompletes(SimulatedCluster cluster, int tenant) {
     RecordedQuery query = startQuery(cluster, LIGHT_QUERY, tenant, 0);
-    
-assertThat(cluster.getSimulation().runUntil(query::hasEnded, LIGHT_QUERY_BOUND))
+
+    assertThat(cluster.getSimulation().runUntil(query::hasEnded, LIGHT_QUERY_BOUND))
         .as("the light query of tenant=%d ends within %s", tenant, LIGHT_QUERY_BOUND)
         .isTrue();
     assertThat(query.getRows()).containsExactly("1000");
@@ -203,15 +219,18 @@ assertThat(cluster.getSimulation().runUntil(query::hasEnded, LIGHT_QUERY_BOUND))
   }
 
   private static void readCursor(SimulatedCluster cluster, Cursor cursor) {
- cursor.query().setReading(true); cluster.runUntil(cursor.query()::hasEnded);
-}
+    cursor.query().setReading(true);
+    cluster.runUntil(cursor.query()::hasEnded);
+  }
 
-private synchronized long computeExpectedChecksum(Cursor cursor) {
-    return expectedChecksums.computeIfAbsent(cursor.tenant() + cursor.sql(), _ -> {
-      RecordedQuery query = startQuery(reference, cursor.sql(), cursor.tenant(), 0);
-      reference.runUntil(query::hasEnded);
-      return query.getChecksum();
-    });
+  private synchronized long computeExpectedChecksum(Cursor cursor) {
+    return expectedChecksums.computeIfAbsent(
+        cursor.tenant() + cursor.sql(),
+        _ -> {
+          RecordedQuery query = startQuery(reference, cursor.sql(), cursor.tenant(), 0);
+          reference.runUntil(query::hasEnded);
+          return query.getChecksum();
+        });
   }
 
   private static double sumMetric(SimulatedCluster cluster, String name) {

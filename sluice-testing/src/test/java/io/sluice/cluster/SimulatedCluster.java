@@ -1,7 +1,5 @@
 package io.sluice.cluster;
 
-import io.sluice.cluster.coordinator.CoordinatorRuntime;
-import io.sluice.cluster.coordinator.SpoolSpace;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.cluster.api.ClientMemory;
@@ -15,6 +13,8 @@ import io.sluice.cluster.config.ProcessUsage;
 import io.sluice.cluster.config.QueryLimits;
 import io.sluice.cluster.config.TenantPolicy;
 import io.sluice.cluster.config.WorkerRuntime;
+import io.sluice.cluster.coordinator.CoordinatorRuntime;
+import io.sluice.cluster.coordinator.SpoolSpace;
 import io.sluice.cluster.protocol.NodeUsage;
 import io.sluice.columnar.Column;
 import io.sluice.columnar.DataType;
@@ -63,8 +63,8 @@ public final class SimulatedCluster {
   private QueryLimits limits = QueryLimits.DEFAULT;
   private TenantPolicy tenants = TenantPolicy.DEFAULT;
   private long poolBytes = 256 << 20;
-  
-private int threadCount = 2;
+
+  private int threadCount = 2;
   private int exchangeBufferBytes = 64 << 10;
 
   /** One incarnation of a node. */
@@ -104,9 +104,7 @@ private int threadCount = 2;
     return this;
   }
 
-  
-
-public SimulatedCluster setResources(long poolBytes, int threadCount, int exchangeBufferBytes) {
+  public SimulatedCluster setResources(long poolBytes, int threadCount, int exchangeBufferBytes) {
     this.poolBytes = poolBytes;
     this.threadCount = threadCount;
     this.exchangeBufferBytes = exchangeBufferBytes;
@@ -151,8 +149,9 @@ public SimulatedCluster setResources(long poolBytes, int threadCount, int exchan
     NodeSettings settings =
         new NodeSettings(nodeId, CatalogSettings.DEFAULT, limits, tenants, ROW_GROUP_SIZE);
     SpillSpace spillSpace = new SpillSpace(host.getDisk(), host.getIoExecutor(), 1L << 30);
- SpoolSpace spoolSpace = new SpoolSpace(spillSpace, action -> host.getIoExecutor().execute(null, action));
-Node node =
+    SpoolSpace spoolSpace =
+        new SpoolSpace(spillSpace, action -> host.getIoExecutor().execute(null, action));
+    Node node =
         new Node(
             settings,
             runtime,
@@ -224,7 +223,8 @@ Node node =
         && process.host.getDisk().getOpenFileCount() == 0;
   }
 
-  private WorkerRuntime createWorkerRuntime(SimulatedNode host, MemoryPool pool, SpillSpace spillSpace) {
+  private WorkerRuntime createWorkerRuntime(
+      SimulatedNode host, MemoryPool pool, SpillSpace spillSpace) {
     IoExecutor ioExecutor = host.getIoExecutor();
     return new WorkerRuntime(
         host.getScheduler(),

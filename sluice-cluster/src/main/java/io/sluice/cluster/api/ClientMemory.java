@@ -116,8 +116,6 @@ public final class ClientMemory {
       return getReservedBytes() + bytes <= limitBytes / 4;
     }
 
-    
-
     private void chargeBytes(long targetBytes) {
       long addedBytes = targetBytes - chargedBytes;
       if (addedBytes != 0) {

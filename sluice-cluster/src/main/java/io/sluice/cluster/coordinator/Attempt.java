@@ -1,6 +1,5 @@
 package io.sluice.cluster.coordinator;
 
-import io.sluice.cluster.protocol.DeliveryMessage;
 import io.sluice.cluster.membership.Member;
 import io.sluice.cluster.placement.Placement;
 import io.sluice.cluster.placement.PrunedQuery;
@@ -8,8 +7,8 @@ import io.sluice.cluster.protocol.AttemptControlMessage;
 import io.sluice.cluster.protocol.AttemptDefinition;
 import io.sluice.cluster.protocol.AttemptUsage;
 import io.sluice.cluster.protocol.ChunkMessage;
+import io.sluice.cluster.protocol.DeliveryMessage;
 import io.sluice.cluster.protocol.EndMessage;
-import io.sluice.cluster.protocol.GrantMessage;
 import io.sluice.cluster.protocol.ResultTotals;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
@@ -51,7 +50,7 @@ final class Attempt {
   private final QueryRecord record;
   private final Placement placement;
   private final long attemptId;
-  
+
   private final ResultBuffer result;
   private final StallTracker stalls = new StallTracker();
 
@@ -68,7 +67,6 @@ final class Attempt {
   private long cpuNanos;
   private long scannedRowCount;
   private boolean isProfiled;
-  
 
   /** What the attempt adds to the interactive load of each worker, or null if nothing. */
   private long @Nullable [] interactiveWork;
@@ -83,20 +81,16 @@ final class Attempt {
       CoordinatorContext context,
       AttemptSupervisor supervisor,
       Placement placement,
-      
       ResultTotals deliveredPrefix) {
     this.context = context;
     this.supervisor = supervisor;
     this.record = supervisor.getRecord();
     this.placement = placement;
-    
+
     this.attemptId = context.allocateId();
     this.result =
-        new ResultBuffer(
-            context.runtime().pool(),
-            
-            supervisor.getResultMemory(),
-            deliveredPrefix);
+        new ResultBuffer(context.runtime().pool(), supervisor.getResultMemory(), deliveredPrefix);
+
     this.usages = new AttemptUsage[placement.shares().size()];
     this.interactiveWork =
         placement.isInteractive() ? supervisor.getCostModel().predictWork(placement) : null;
@@ -131,8 +125,6 @@ final class Attempt {
   boolean isRunning() {
     return state == State.RUNNING;
   }
-
-  
 
   boolean isQueued() {
     return state == State.RESERVING;
@@ -205,7 +197,6 @@ final class Attempt {
         getWorker(usage.workerIndex()).reportRemoteCpu(attemptId, cpuNanos - usage.cpuNanos());
       }
       supervisor.checkLimits(scannedRowCount, cpuNanos);
-      
     }
   }
 
@@ -348,7 +339,7 @@ final class Attempt {
           new QueryException(
               SqlState.CONNECTION_FAILURE, "a worker began to drain while the query was queued"),
           true);
-    
+
     } else {
       startWorkers();
     }

@@ -1,12 +1,13 @@
 package io.sluice.cluster.coordinator;
 
-import io.sluice.cluster.protocol.CostClass;
 import io.sluice.cluster.placement.CostModel;
-import org.jspecify.annotations.Nullable;
 import io.sluice.cluster.placement.Placement;
-import io.sluice.runtime.scheduler.PriorityLevels;
+import io.sluice.cluster.protocol.CostClass;
 import io.sluice.cluster.protocol.ResourceDemand;
+import io.sluice.runtime.scheduler.PriorityLevels;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Decides what the attempts of one query demand of their workers, and whether they queue before
  * they start. Confined to the query's mailbox.
@@ -16,7 +17,7 @@ final class AttemptAdmission {
    * A short query whose statement has never completed counts as light up to this age. Its CPU time
    * cannot tell, while it shares a thread with many such queries.
    */
-  private static final long UNPROVEN_LIGHT_NANOS = TimeUnit.SECONDS.toNanos(3);
+  private static final long UNPROVEN_LIGHT_MILLIS = 3_000;
 
   private final CoordinatorContext context;
   private final QueryExecution execution;
@@ -44,7 +45,10 @@ final class AttemptAdmission {
     Placement placement = attempt.getPlacement();
     return mustQueue || context.backlogs().hasBacklog(getQueueKey(placement))
         ? new ReservationSequence(
-            context.runtime().clock(), attempt.getAttemptId(), query.tenant(), placement,
+            context.runtime().clock(),
+            attempt.getAttemptId(),
+            query.tenant(),
+            placement,
             index -> computeDemand(placement, index))
         : null;
   }
@@ -67,17 +71,31 @@ final class AttemptAdmission {
 
   ResourceDemand computeDemand(Placement placement, int workerIndex) {
     CostClass costClass = predictCostClass(placement);
-    long minimumBytes = placement.computeMinimumBytes(workerIndex, execution.getRetryPolicy().getMemoryFailureCount());
-    long lightNanos =
-        isPredictedLight(placement)
-            ? Long.MAX_VALUE
-            : costClass == CostClass.SHORT ? UNPROVEN_LIGHT_NANOS - execution.getAgeNanos() : 0;
-    return new ResourceDemand(minimumBytes, costClass, Math.ceilDiv(placement.partitionCount(), placement.shares().size()),
-        minimumBytes > placement.computeMaxSharedMinimum(workerIndex) ? 0 : lightNanos, execution.getArrival());
+    long minimumBytes =
+        placement.computeMinimumBytes(
+            workerIndex, execution.getRetryPolicy().getMemoryFailureCount());
+
+    return new ResourceDemand(
+        minimumBytes,
+        costClass,
+        Math.ceilDiv(placement.partitionCount(), placement.shares().size()),
+        minimumBytes > placement.computeMaxSharedMinimum(workerIndex)
+            ? 0
+            : computeLightMillis(placement, costClass),
+        execution.getArrivalOrder());
   }
 
   Backlogs.Key getQueueKey(Placement placement) {
     return new Backlogs.Key(query.tenant(), predictCostClass(placement), placement.scansManyRows());
+  }
+
+  private short computeLightMillis(Placement placement, CostClass costClass) {
+    if (isPredictedLight(placement)) {
+      return ResourceDemand.UNLIMITED_MILLIS;
+    }
+    long remainingMillis =
+        UNPROVEN_LIGHT_MILLIS - TimeUnit.NANOSECONDS.toMillis(execution.getAgeNanos());
+    return costClass == CostClass.SHORT ? (short) Math.max(0, remainingMillis) : 0;
   }
 
   private CostClass predictCostClass(Placement placement) {

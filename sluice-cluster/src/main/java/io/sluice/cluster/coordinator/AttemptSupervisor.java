@@ -6,18 +6,12 @@ import io.sluice.cluster.membership.ClusterView;
 import io.sluice.cluster.membership.Member;
 import io.sluice.cluster.placement.CostModel;
 import io.sluice.cluster.placement.Placement;
-import io.sluice.cluster.placement.PlanForm;
 import io.sluice.cluster.placement.PrunedQuery;
 import io.sluice.cluster.placement.QueryPlacer;
 import io.sluice.cluster.protocol.Assignment;
 import io.sluice.cluster.protocol.AttemptDefinition;
-import io.sluice.cluster.protocol.CostClass;
-import io.sluice.cluster.protocol.EndMessage;
-import io.sluice.cluster.protocol.ResourceDemand;
 import io.sluice.cluster.protocol.ResultDefinition;
-import io.sluice.cluster.protocol.ResultTotals;
 import io.sluice.columnar.VectorHasher;
-import io.sluice.execution.result.ResultChunk;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.runtime.transport.NodeAddress;
@@ -26,7 +20,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,9 +40,9 @@ final class AttemptSupervisor {
     ATTEMPTING,
     /** {@code backoffTimer} runs. */
     BACKING_OFF,
- /** A delivering attempt has been aborted, and the next begins at the client's demand. */
- SUSPENDED,
- STOPPED;
+    /** A delivering attempt has been aborted, and the next begins at the client's demand. */
+    SUSPENDED,
+    STOPPED;
 
     @Override
     public boolean hasTransitionTo(State next) {
@@ -79,8 +72,8 @@ final class AttemptSupervisor {
   private final MailboxTimer linkTimer;
   private final List<Attempt> liveAttempts = new ArrayList<>(1);
   private final AttemptAdmission admission;
- private final ResultDelivery delivery;
- private State state = State.IDLE;
+  private final ResultDelivery delivery;
+  private State state = State.IDLE;
 
   AttemptSupervisor(CoordinatorContext context, QueryExecution execution, PreparedQuery query) {
     this.context = context;
@@ -93,8 +86,8 @@ final class AttemptSupervisor {
     retryPolicy.getMissingFiles().recordSnapshot(query.pruned().splits());
     this.hedgePolicy = execution.getHedgePolicy();
     this.admission = new AttemptAdmission(context, execution, query);
- this.delivery = new ResultDelivery(context, execution);
-this.admissionWait = execution.getAdmissionWait();
+    this.delivery = new ResultDelivery(context, execution);
+    this.admissionWait = execution.getAdmissionWait();
     this.workerTimer = execution.createTimer(() -> execution.failQuery(createNoWorkerError()));
     this.rejoinTimer = execution.createTimer(this::failAfterWorkerLosses);
     this.backoffTimer = execution.createTimer(this::resumeAttempts);
@@ -150,7 +143,7 @@ this.admissionWait = execution.getAdmissionWait();
     if (state != State.STOPPED) {
       changeState(State.STOPPED);
       delivery.releaseAttempt();
-stopAttemptsExcept(null);
+      stopAttemptsExcept(null);
     }
   }
 
@@ -209,7 +202,8 @@ stopAttemptsExcept(null);
         admission.computeDemand(placement, workerIndex),
         placement.shares().get(workerIndex).splits(),
         workerIndex == 0
-            ? new ResultDefinition(query.request().format(), delivery.getDeliveredTotals(), query.virtualRows())
+            ? new ResultDefinition(
+                query.request().format(), delivery.getDeliveredTotals(), query.virtualRows())
             : null);
   }
 
@@ -254,7 +248,7 @@ stopAttemptsExcept(null);
       resumeAttempts();
     } else {
       changeState(State.IDLE);
-changeState(State.SUSPENDED);
+      changeState(State.SUSPENDED);
     }
   }
 
@@ -282,7 +276,8 @@ changeState(State.SUSPENDED);
       execution.retryWithoutShards();
       return;
     }
-    long delayNanos = delivery.canResume()
+    long delayNanos =
+        delivery.canResume()
             ? retryPolicy.computeRetryDelay(error, attempt.getPlacement(), isPlanned)
             : RetryPolicy.NO_RETRY;
     if (delayNanos == RetryPolicy.NO_RETRY) {
@@ -469,8 +464,6 @@ changeState(State.SUSPENDED);
       admissionWait.beginWait(admission.getQueueKey(liveAttempts.getLast().getPlacement()));
     }
   }
-
-  
 
   private void removeAttempt(Attempt attempt) {
     liveAttempts.remove(attempt);

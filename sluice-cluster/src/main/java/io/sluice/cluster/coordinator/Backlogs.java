@@ -24,7 +24,8 @@ final class Backlogs {
    * Identifies an admission queue.
    *
    * @param costClass null for the queue of the tenant's concurrency slots
-   * @param scansManyRows whether the query's minimum includes operator state, so that it may wait longer
+   * @param scansManyRows whether the query's minimum includes operator state, so that it may wait
+   *     longer
    */
   record Key(String tenant, @Nullable CostClass costClass, boolean scansManyRows) {}
 

@@ -1,8 +1,9 @@
 package io.sluice.cluster.coordinator;
 
 import io.sluice.runtime.io.Clock;
-import java.util.function.Consumer;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
 /**
  * Decides whether an attempt is client-blocked. Confined to the query's mailbox.
  *

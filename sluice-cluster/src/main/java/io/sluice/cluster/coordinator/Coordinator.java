@@ -1,7 +1,5 @@
 package io.sluice.cluster.coordinator;
 
-import java.util.function.Consumer;
-import io.sluice.cluster.protocol.RevokeMessage;
 import io.sluice.cluster.api.AccessScope;
 import io.sluice.cluster.api.Backend;
 import io.sluice.cluster.api.ClusterReport;
@@ -33,6 +31,7 @@ import io.sluice.cluster.protocol.EndMessage;
 import io.sluice.cluster.protocol.GrantMessage;
 import io.sluice.cluster.protocol.NodeUsage;
 import io.sluice.cluster.protocol.RemoteCalls;
+import io.sluice.cluster.protocol.RevokeMessage;
 import io.sluice.cluster.protocol.Signal;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.VectorHasher;
@@ -52,7 +51,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -76,10 +75,11 @@ public final class Coordinator implements QueryService {
   public Coordinator(
       NodeSettings settings,
       NodeRuntime runtime,
-      CoordinatorRuntime services, RemoteCalls calls,
+      CoordinatorRuntime services,
+      RemoteCalls calls,
       Supplier<NodeUsage> localUsage) {
     Catalog catalog = services.catalog();
-long poolBytes = runtime.pool().getCapacityBytes();
+    long poolBytes = runtime.pool().getCapacityBytes();
     long planCacheBytes = Math.min(poolBytes / PLAN_CACHE_DIVISOR, MAX_PLAN_CACHE_BYTES);
     if (!new PinnedMemory(runtime.pool()).tryResize(planCacheBytes)) {
       throw new QueryException(
@@ -106,7 +106,7 @@ long poolBytes = runtime.pool().getCapacityBytes();
             new RetryBudget(),
             new TenantSlots(runtime.eventLoop(), settings.tenants()),
             new Backlogs(runtime.clock()),
-             services.spoolSpace(),
+            services.spoolSpace(),
             new CoordinatorContext.Counters(new LongAdder(), new LongAdder()),
             attempts,
             new ConcurrentHashMap<>(),
@@ -131,7 +131,9 @@ long poolBytes = runtime.pool().getCapacityBytes();
         ChunkMessage.TYPE,
         (_, chunk) -> routeToAttempt(chunk.attemptId(), attempt -> attempt.handleChunk(chunk)));
     transport.registerHandler(GrantMessage.TYPE, (_, grant) -> handleGrant(grant));
- transport.registerHandler(RevokeMessage.TYPE, (_, revoke) -> routeToAttempt(revoke.attemptId(), Attempt::handleRevocation));
+    transport.registerHandler(
+        RevokeMessage.TYPE,
+        (_, revoke) -> routeToAttempt(revoke.attemptId(), Attempt::handleRevocation));
     signals.registerProcedures();
     inspector.registerProcedures();
     context.membership().startProbing();
@@ -194,7 +196,10 @@ long poolBytes = runtime.pool().getCapacityBytes();
             "sluice_unfinished_queries",
             "Queries that run or wait.",
             context.queries().getExecutions().size()),
- new NodeMonitor.Metric("sluice_spooled_result_bytes", "Bytes of unread results on disk.", (double) context.spoolSpace().getUsedBytes()),
+        new NodeMonitor.Metric(
+            "sluice_spooled_result_bytes",
+            "Bytes of unread results on disk.",
+            (double) context.spoolSpace().getUsedBytes()),
         new NodeMonitor.Metric(
             "sluice_retries_total",
             "Attempts started after a failure.",

@@ -1,6 +1,5 @@
 package io.sluice.cluster.coordinator;
 
-import io.sluice.runtime.memory.MemoryOwner;
 import io.sluice.cluster.api.QueryHandle;
 import io.sluice.cluster.api.QueryListener;
 import io.sluice.cluster.api.QueryRequest;
@@ -179,17 +178,16 @@ final class QueryExecution implements QueryHandle {
   /** Returns the time until the statement timeout, or {@link Long#MAX_VALUE} if there is none. */
   long getRemainingStatementNanos() {
     long timeoutNanos = TimeUnit.MILLISECONDS.toNanos(request.session().statementTimeoutMillis());
-    return timeoutNanos > 0
-        ? timeoutNanos - getAgeNanos()
-        : Long.MAX_VALUE;
+    return timeoutNanos > 0 ? timeoutNanos - getAgeNanos() : Long.MAX_VALUE;
   }
 
   long getAgeNanos() {
     return context.runtime().clock().getNanos() - startNanos;
   }
 
-  MemoryOwner.Arrival getArrival() {
-    return new MemoryOwner.Arrival(startEpochMicros, record.getSequenceId());
+  /** Orders queries by their start, and those of the same microsecond by their even ids. */
+  long getArrivalOrder() {
+    return startEpochMicros << 10 | (record.getSequenceId() >>> 1 & 1023);
   }
 
   MailboxTimer createTimer(Runnable action) {

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * begun does not run out of memory. Larger chunks are reserved one by one, and the next is sent
  * only when the client has begun to take the previous one. Until the window has filled or the
  * result has ended, the buffer holds its chunks back, and the attempt can be replaced without the
- * client's notice. 
+ * client's notice.
  *
  * <p>Once it is spooling, the oldest chunks move to a {@link ResultSpool} and return their credit.
  */
@@ -42,7 +42,7 @@ final class ResultBuffer {
   private static final int MAX_SMALL_RESULT_BYTES = 2 << 20;
 
   private final MemoryPool pool;
-  
+
   private final ClientMemory.Account memory;
   private final ArrayDeque<ResultChunk> chunks = new ArrayDeque<>(0);
   private ResultTotals totals;
@@ -66,8 +66,6 @@ final class ResultBuffer {
   /** The cost of the chunks that are held back outside the window. */
   private long extensionCost;
 
-  
-
   /**
    * The cost of the large chunk that waits in the client's connection, which is not yet returned as
    * credit.
@@ -77,12 +75,8 @@ final class ResultBuffer {
   private long grantedChunkCount = AttemptControlMessage.INITIAL_CREDIT;
   private EndMessage.@Nullable Completed completion;
 
-  ResultBuffer(
-      MemoryPool pool,
-      
-      ClientMemory.Account memory,
-      ResultTotals deliveredPrefix) {
-    
+  ResultBuffer(MemoryPool pool, ClientMemory.Account memory, ResultTotals deliveredPrefix) {
+
     this.pool = pool;
     this.memory = memory;
     this.totals = deliveredPrefix;
@@ -139,7 +133,9 @@ final class ResultBuffer {
    * window for the large chunks of a small result.
    */
   boolean tryHoldBack() {
-    if (completion != null || chunks.size() >= windowChunkCount || heldBytes > MAX_SMALL_RESULT_BYTES) {
+    if (completion != null
+        || chunks.size() >= windowChunkCount
+        || heldBytes > MAX_SMALL_RESULT_BYTES) {
       return false;
     } else if (receivedCost - extensionCost < windowChunkCount) {
       return true;
@@ -158,10 +154,12 @@ final class ResultBuffer {
   }
 
   /**
-   * Reads the next spooled chunk if the client {@code hasDemand}, and otherwise spools a chunk of an
-   * incomplete result. Runs {@code progressAction} or {@code failureHandler} when that has ended.
+   * Reads the next spooled chunk if the client {@code hasDemand}, and otherwise spools a chunk of
+   * an incomplete result. Runs {@code progressAction} or {@code failureHandler} when that has
+   * ended.
    */
-  void advanceSpool(boolean hasDemand, Runnable progressAction, Consumer<QueryException> failureHandler) {
+  void advanceSpool(
+      boolean hasDemand, Runnable progressAction, Consumer<QueryException> failureHandler) {
     if (spool == null) {
       return;
     }
@@ -214,7 +212,7 @@ final class ResultBuffer {
   /** Passes the reservation of {@code chunk} to {@code receiver}. */
   void transferBytes(ResultChunk chunk, Runnable receiver) {
     heldBytes -= chunk.measureHeapBytes();
-    
+
     memory.transferBytes(chunk.measureHeapBytes(), receiver);
   }
 
@@ -243,10 +241,10 @@ final class ResultBuffer {
     unfinishedChunk = null;
     completion = null;
     restoredChunk = null;
- if (spool != null) {
- spool.closeSpool();
- spool = null;
-}
+    if (spool != null) {
+      spool.closeSpool();
+      spool = null;
+    }
     if (heldBytes + windowBytes > 0) {
       memory.addBytes(-heldBytes);
       memory.addMinimumBytes(-windowBytes);
@@ -254,8 +252,6 @@ final class ResultBuffer {
       windowBytes = 0;
     }
   }
-
-  
 
   private void reserveBytes(long byteCount) {
     memory.addBytes(byteCount);
@@ -266,7 +262,7 @@ final class ResultBuffer {
     long fullBytes = chunkBytes * (FULL_WINDOW_CHUNKS + CONNECTION_CHUNK_COUNT);
     boolean isMemoryPressureLow =
         pool.getQueryBytes() < pool.getCapacityBytes() / 4 && memory.hasSpareBytes(fullBytes);
-    windowChunkCount = isMemoryPressureLow  ? FULL_WINDOW_CHUNKS : 1;
+    windowChunkCount = isMemoryPressureLow ? FULL_WINDOW_CHUNKS : 1;
     long byteCount =
         Math.min(chunkBytes, MAX_ORDINARY_CHUNK_BYTES)
             * (windowChunkCount + CONNECTION_CHUNK_COUNT);

@@ -1,13 +1,14 @@
 package io.sluice.cluster.coordinator;
 
-import java.util.function.Consumer;
-import io.sluice.cluster.protocol.EndMessage;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import io.sluice.cluster.placement.PlanForm;
-import io.sluice.runtime.error.QueryException;
-import io.sluice.execution.result.ResultChunk;
+import io.sluice.cluster.protocol.EndMessage;
 import io.sluice.cluster.protocol.ResultTotals;
+import io.sluice.execution.result.ResultChunk;
+import io.sluice.runtime.error.QueryException;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Passes the result of one query to its client, across attempts. Confined to the query's mailbox.
  *
@@ -15,7 +16,8 @@ import io.sluice.cluster.protocol.ResultTotals;
  * the only live one. A later attempt first verifies that it reproduces {@code deliveredTotals}.
  */
 final class ResultDelivery {
-  private record Commitment(Attempt attempt, ClientMonitor monitor, Consumer<QueryException> failureHandler) {}
+  private record Commitment(
+      Attempt attempt, ClientMonitor monitor, Consumer<QueryException> failureHandler) {}
 
   private final CoordinatorContext context;
   private final QueryExecution execution;
@@ -52,7 +54,8 @@ final class ResultDelivery {
 
   /** Commits to {@code attempt}, whose spool reports a failure to {@code failureHandler}. */
   void commitAttempt(Attempt attempt, Consumer<QueryException> failureHandler) {
-    ClientMonitor monitor = new ClientMonitor(context.runtime().clock(), execution, attempt::reportDelivery);
+    ClientMonitor monitor =
+        new ClientMonitor(context.runtime().clock(), execution, attempt::reportDelivery);
     commitment = new Commitment(attempt, monitor, failureHandler);
     attempt.reportDelivery(false);
   }
@@ -67,7 +70,10 @@ final class ResultDelivery {
 
   /** Lets the committed attempt run ahead of its client, so that it ends and frees its memory. */
   void startSpooling() {
-    Objects.requireNonNull(commitment).attempt().getResult().startSpooling(context.spoolSpace(), execution.getMailbox());
+    Objects.requireNonNull(commitment)
+        .attempt()
+        .getResult()
+        .startSpooling(context.spoolSpace(), execution.getMailbox());
     deliverResult();
   }
 
@@ -91,7 +97,8 @@ final class ResultDelivery {
     }
     EndMessage.Completed completion = result.findCompletion();
     if (completion != null) {
-      result.transferBytes(completion.lastChunk(), () -> execution.completeQuery(attempt, completion));
+      result.transferBytes(
+          completion.lastChunk(), () -> execution.completeQuery(attempt, completion));
       return;
     }
     attempt.sendResultCredit();

@@ -1,18 +1,18 @@
 package io.sluice.cluster.coordinator;
 
-import java.util.ArrayDeque;
-import java.util.zip.CRC32C;
-import java.util.function.Consumer;
-import java.io.IOException;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import io.sluice.runtime.error.QueryException;
 import io.sluice.execution.result.ResultChunk;
+import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.runtime.io.TemporaryStorage.TemporaryFile;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A queue of result chunks in a temporary file, which lets an attempt finish before its client has
@@ -80,10 +80,12 @@ final class ResultSpool {
     runOperation(
         () -> readChunk(entry),
         receiver,
-        failure -> failureHandler.accept(
-            failure instanceof IOException
-                ? new QueryException(SqlState.IO_ERROR, "could not read a spooled result: " + failure, failure)
-                : QueryException.wrapFailure(failure)));
+        failure ->
+            failureHandler.accept(
+                failure instanceof IOException
+                    ? new QueryException(
+                        SqlState.IO_ERROR, "could not read a spooled result: " + failure, failure)
+                    : QueryException.wrapFailure(failure)));
   }
 
   /** Deletes the file, after a running operation has ended. */
@@ -94,18 +96,21 @@ final class ResultSpool {
     }
   }
 
-  private <T> void runOperation(Callable<T> operation, Consumer<T> receiver, Consumer<Throwable> failureHandler) {
+  private <T> void runOperation(
+      Callable<T> operation, Consumer<T> receiver, Consumer<Throwable> failureHandler) {
     isBusy = true;
-    space.getIoExecutor().execute(() -> {
-      T value;
-      try {
-        value = operation.call();
-      } catch (Throwable failure) {
-        endOperation(() -> failureHandler.accept(failure));
-        return;
-      }
-      endOperation(() -> receiver.accept(value));
-    });
+    space
+        .getIoExecutor()
+        .execute(() -> {
+          T value;
+          try {
+            value = operation.call();
+          } catch (Throwable failure) {
+            endOperation(() -> failureHandler.accept(failure));
+            return;
+          }
+          endOperation(() -> receiver.accept(value));
+        });
   }
 
   private void endOperation(Runnable callback) {
@@ -126,34 +131,40 @@ final class ResultSpool {
       file = openFile;
     }
     // The next chunk overwrites the unused end of the array, which saves a copy.
- openFile.writeBytes(position, chunk.data());
-    return new Entry(position, chunk.length(), chunk.rowCount(), chunk.checksum(), computeCrc(chunk));
+    openFile.writeBytes(position, chunk.data());
+    return new Entry(
+        position, chunk.length(), chunk.rowCount(), chunk.checksum(), computeCrc(chunk));
   }
 
   private ResultChunk readChunk(Entry entry) throws IOException {
-    ResultChunk chunk = new ResultChunk(new byte[entry.length()], entry.length(), entry.rowCount(), entry.rowChecksum());
+    ResultChunk chunk =
+        new ResultChunk(
+            new byte[entry.length()], entry.length(), entry.rowCount(), entry.rowChecksum());
     Objects.requireNonNull(file).readBytes(entry.position(), chunk.data());
     long crc = computeCrc(chunk);
     if (crc != entry.crc()) {
       throw new QueryException(
           SqlState.DATA_CORRUPTED,
-          "spooled result at position=%d has checksum=%08x, expected_checksum=%08x".formatted(entry.position(), crc, entry.crc()));
+          "spooled result at position=%d has checksum=%08x, expected_checksum=%08x"
+              .formatted(entry.position(), crc, entry.crc()));
     }
     return chunk;
   }
 
   private void deleteFile() {
     long byteCount = fileBytes;
-    space.getIoExecutor().execute(() -> {
-      try {
-        if (file instanceof TemporaryFile openFile) {
-          openFile.close();
-        }
-      } catch (IOException failure) {
-        LOGGER.warn("Could not delete a spool file", failure);
-      }
-      space.releaseBytes(byteCount);
-    });
+    space
+        .getIoExecutor()
+        .execute(() -> {
+          try {
+            if (file instanceof TemporaryFile openFile) {
+              openFile.close();
+            }
+          } catch (IOException failure) {
+            LOGGER.warn("Could not delete a spool file", failure);
+          }
+          space.releaseBytes(byteCount);
+        });
   }
 
   private static long computeCrc(ResultChunk chunk) {

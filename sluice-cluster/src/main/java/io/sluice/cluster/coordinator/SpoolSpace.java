@@ -1,10 +1,11 @@
 package io.sluice.cluster.coordinator;
 
-import java.util.concurrent.Executor;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import io.sluice.runtime.error.QueryException;
 import io.sluice.execution.spill.SpillSpace;
+import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.io.TemporaryStorage;
+import java.util.concurrent.Executor;
+
 /** The part of a coordinator's spill space that holds unread results. Thread-safe. */
 public final class SpoolSpace {
   /** Clients decide for how long results stay, so most of the space remains for running queries. */

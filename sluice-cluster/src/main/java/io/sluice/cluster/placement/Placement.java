@@ -1,8 +1,6 @@
 package io.sluice.cluster.placement;
 
 import io.sluice.cluster.membership.Member;
-import io.sluice.cluster.protocol.CostClass;
-import io.sluice.cluster.protocol.ResourceDemand;
 import io.sluice.execution.exchange.ScanPlacement;
 import io.sluice.runtime.scheduler.PriorityLevels;
 import io.sluice.storage.catalog.Split;
@@ -79,8 +77,6 @@ public record Placement(
     }
     return false;
   }
-
-  
 
   /**
    * Returns the memory with which a worker admits its share: fixed buffers, and some operator state

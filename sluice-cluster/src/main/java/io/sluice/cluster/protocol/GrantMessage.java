@@ -7,8 +7,7 @@ import io.sluice.runtime.transport.MessageType;
 /** Reports that a worker has granted a {@link ReserveMessage} or a {@link TenantSlotMessage}. */
 public record GrantMessage(long reservationId) implements Message {
   public static final MessageType<GrantMessage> TYPE =
-      new MessageType<>(
-          MessageCodes.GRANT, input -> new GrantMessage(input.readLong()));
+      new MessageType<>(MessageCodes.GRANT, input -> new GrantMessage(input.readLong()));
 
   @Override
   public MessageType<?> getType() {

@@ -16,8 +16,8 @@ final class MessageCodes {
   static final int CALL_REPLY = 27;
 
   static final int DELIVERY = 37;
- static final int REVOKE = 38;
-static final int TENANT_SLOT = 39;
+  static final int REVOKE = 38;
+  static final int TENANT_SLOT = 39;
   static final int CACHE_ADVICE = 40;
   static final int HOT_COLUMNS = 41;
   static final int EXTRACT_REQUEST = 42;

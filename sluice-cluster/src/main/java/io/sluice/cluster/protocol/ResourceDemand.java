@@ -1,24 +1,37 @@
 package io.sluice.cluster.protocol;
 
-import io.sluice.runtime.memory.MemoryOwner;
 import io.netty.buffer.ByteBuf;
+import java.util.concurrent.TimeUnit;
 
 /**
  * What a worker must grant before it starts its part of an attempt.
  *
  * @param minimumBytes the memory with which the attempt starts
  * @param partitionCount the partitions of each parallel stage on this worker
- * @param lightNanos the time for which the attempt may still count as light
- * @param arrival that of the query, which a preempted attempt keeps
+ * @param lightMillis the time for which the attempt may still count as light
+ * @param arrivalOrder lower for older queries; a preempted query keeps it
  */
 public record ResourceDemand(
-    long minimumBytes, CostClass costClass, int partitionCount, long lightNanos, MemoryOwner.Arrival arrival) {
+    long minimumBytes,
+    CostClass costClass,
+    int partitionCount,
+    short lightMillis,
+    long arrivalOrder) {
+  /** The {@code lightMillis} of an attempt that counts as light at any age. */
+  public static final short UNLIMITED_MILLIS = Short.MAX_VALUE;
+
+  public boolean isLightAfter(long elapsedNanos) {
+    return lightMillis == UNLIMITED_MILLIS
+        || TimeUnit.NANOSECONDS.toMillis(elapsedNanos) < lightMillis;
+  }
+
   static ResourceDemand decode(ByteBuf input) {
     return new ResourceDemand(
         input.readLong(),
         CostClass.values()[input.readByte()],
         input.readInt(),
-        input.readLong(), new MemoryOwner.Arrival(input.readLong(), input.readLong()));
+        input.readShort(),
+        input.readLong());
   }
 
   void encode(ByteBuf output) {
@@ -26,6 +39,7 @@ public record ResourceDemand(
         .writeLong(minimumBytes)
         .writeByte(costClass.ordinal())
         .writeInt(partitionCount)
-        .writeLong(lightNanos).writeLong(arrival.epochMicros()).writeLong(arrival.queryId());
+        .writeShort(lightMillis)
+        .writeLong(arrivalOrder);
   }
 }

@@ -3,9 +3,10 @@ package io.sluice.cluster.protocol;
 import io.netty.buffer.ByteBuf;
 import io.sluice.runtime.transport.Message;
 import io.sluice.runtime.transport.MessageType;
+
 /**
- * Reports that a worker needs the memory of an attempt. Only the coordinator knows whether rows have
- * left, so it chooses between queueing the attempt again and spooling its result.
+ * Reports that a worker needs the memory of an attempt. Only the coordinator knows whether rows
+ * have left, so it chooses between queueing the attempt again and spooling its result.
  */
 public record RevokeMessage(long attemptId) implements Message {
   public static final MessageType<RevokeMessage> TYPE =

@@ -1,13 +1,13 @@
 package io.sluice.cluster.worker;
 
-import io.sluice.runtime.memory.MemoryQuota;
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import io.sluice.cluster.config.NodeRuntime;
 import io.sluice.cluster.config.NodeSettings;
 import io.sluice.cluster.config.QueryLimits;
-import io.sluice.cluster.protocol.ResourceDemand;
 import io.sluice.cluster.config.TenantPolicy;
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
+import io.sluice.cluster.protocol.ResourceDemand;
+import io.sluice.runtime.memory.MemoryQuota;
 
 /** Creates the claims of all coordinators on one worker's slots and memory. Thread-safe. */
 final class AdmissionControl {
@@ -29,7 +29,9 @@ final class AdmissionControl {
     this.runtime = runtime;
     tenants = settings.tenants();
     queryLimitBytes = settings.limits().maxMemoryBytes();
-    tenantMinimums = new FairSemaphore(Long.MAX_VALUE, tenant -> tenants.getMemoryLimit(tenant) / TENANT_LIMIT_DIVISOR);
+    tenantMinimums =
+        new FairSemaphore(
+            Long.MAX_VALUE, tenant -> tenants.getMemoryLimit(tenant) / TENANT_LIMIT_DIVISOR);
     tenantSlots = new FairSemaphore(Long.MAX_VALUE, tenant -> tenants.getConcurrencyLimit(tenant));
     executionSlots =
         new ExecutionSlots(
@@ -45,13 +47,22 @@ final class AdmissionControl {
   }
 
   AttemptReservation createAttemptReservation(
-      String tenant, ResourceDemand demand, long waitedNanos, AttemptReservation.Listener listener) {
+      String tenant,
+      ResourceDemand demand,
+      long waitedNanos,
+      AttemptReservation.Listener listener) {
     long tenantLimitBytes = tenants.getMemoryLimit(tenant);
     MemoryQuota quota =
-        tenantLimitBytes == QueryLimits.NO_LIMIT ? null : quotas.get(tenant, _ -> new MemoryQuota(tenantLimitBytes));
+        tenantLimitBytes == QueryLimits.NO_LIMIT
+            ? null
+            : quotas.get(tenant, _ -> new MemoryQuota(tenantLimitBytes));
     return new AttemptReservation(
-        new AttemptReservation.Resources(runtime, executionSlots, tenantMinimums, quota, queryLimitBytes),
-        tenant, demand, waitedNanos, listener);
+        new AttemptReservation.Resources(
+            runtime, executionSlots, tenantMinimums, quota, queryLimitBytes),
+        tenant,
+        demand,
+        waitedNanos,
+        listener);
   }
 
   /** Creates a claim on a tenant's concurrency slot, which counts at once if {@code isHeld}. */

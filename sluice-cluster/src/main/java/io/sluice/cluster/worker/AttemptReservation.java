@@ -1,14 +1,15 @@
 package io.sluice.cluster.worker;
 
+import io.sluice.cluster.config.NodeRuntime;
+import io.sluice.cluster.protocol.ResourceDemand;
 import io.sluice.runtime.io.Clock;
 import io.sluice.runtime.memory.MemoryOwner;
 import io.sluice.runtime.memory.MemoryPriority;
 import io.sluice.runtime.memory.MemoryQuota;
-import io.sluice.cluster.config.NodeRuntime;
-import org.jspecify.annotations.Nullable;
-import io.sluice.runtime.scheduler.PriorityLevels;
 import io.sluice.runtime.memory.QueryMemory;
-import io.sluice.cluster.protocol.ResourceDemand;
+import io.sluice.runtime.scheduler.PriorityLevels;
+import org.jspecify.annotations.Nullable;
+
 /**
  * One attempt's claim on a worker, and its priority for memory. Thread-safe.
  *
@@ -51,14 +52,20 @@ final class AttemptReservation implements Reservation, MemoryOwner {
   private volatile boolean isDelivering;
   private volatile boolean isClientBlocked;
 
-  AttemptReservation(Resources resources, String tenant, ResourceDemand demand, long waitedNanos, Listener listener) {
+  AttemptReservation(
+      Resources resources,
+      String tenant,
+      ResourceDemand demand,
+      long waitedNanos,
+      Listener listener) {
     this.tenant = tenant;
     this.demand = demand;
     this.listener = listener;
     this.clock = resources.runtime().clock();
     this.startNanos = clock.getNanos() - waitedNanos;
     this.quota = resources.quota();
-    this.memory = resources.runtime().pool().createAttemptMemory(this, resources.queryLimitBytes(), quota);
+    this.memory =
+        resources.runtime().pool().createAttemptMemory(this, resources.queryLimitBytes(), quota);
     // A retry raises the minimum, but the attempt cannot use more than its limits.
     this.minimumBytes = Math.min(demand.minimumBytes(), memory.getMaxBytes());
     this.quotaRequest =
@@ -70,7 +77,13 @@ final class AttemptReservation implements Reservation, MemoryOwner {
                 requestMemory();
               }
             };
-    this.slot = resources.slots().new Slot(tenant, demand, waitedNanos, quotaRequest == null ? this::requestMemory : quotaRequest::enqueueRequest);
+    this.slot =
+        resources.slots()
+        .new Slot(
+            tenant,
+            demand,
+            waitedNanos,
+            quotaRequest == null ? this::requestMemory : quotaRequest::enqueueRequest);
   }
 
   /** Acquires all resources if that needs no wait. Otherwise it holds nothing, for good. */
@@ -133,8 +146,8 @@ final class AttemptReservation implements Reservation, MemoryOwner {
   }
 
   @Override
-  public Arrival getArrival() {
-    return demand.arrival();
+  public long getArrivalOrder() {
+    return demand.arrivalOrder();
   }
 
   @Override
@@ -142,7 +155,8 @@ final class AttemptReservation implements Reservation, MemoryOwner {
     long cpuNanos = attempt instanceof WorkerAttempt started ? started.getTotalCpuNanos() : 0;
     if (isClientBlocked) {
       return MemoryPriority.CLIENT_BLOCKED;
-    } else if (cpuNanos < PriorityLevels.MAX_LIGHT_CPU_NANOS && clock.getNanos() - startNanos < demand.lightNanos()) {
+    } else if (cpuNanos < PriorityLevels.MAX_LIGHT_CPU_NANOS
+        && demand.isLightAfter(clock.getNanos() - startNanos)) {
       return MemoryPriority.LIGHT;
     }
     return switch (demand.costClass().raiseToCover(cpuNanos)) {
@@ -177,14 +191,18 @@ final class AttemptReservation implements Reservation, MemoryOwner {
 
   private void requestMemory() {
     var _ =
-        memory.requestAdmission(computeAdmissionBytes()).thenRun(() -> {
-          slot.markAdmitted();
-          listener.handleGrant();
-        });
+        memory
+            .requestAdmission(computeAdmissionBytes())
+            .thenRun(() -> {
+              slot.markAdmitted();
+              listener.handleGrant();
+            });
   }
 
   /** A raised minimum would otherwise add to a limit that the tenant's other attempts fill. */
   private long computeAdmissionBytes() {
-    return quota == null ? minimumBytes : Math.min(minimumBytes, Math.max(quota.getFreeBytes(), MIN_REDUCED_BYTES));
+    return quota == null
+        ? minimumBytes
+        : Math.min(minimumBytes, Math.max(quota.getFreeBytes(), MIN_REDUCED_BYTES));
   }
 }

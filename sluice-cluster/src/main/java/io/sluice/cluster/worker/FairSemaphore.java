@@ -45,8 +45,6 @@ final class FairSemaphore {
       semaphore.recordGrant(this);
     }
 
-    
-
     /** Does nothing if the request is already granted or released. */
     @Override
     public final void enqueueRequest() {
@@ -57,8 +55,6 @@ final class FairSemaphore {
     public final void releaseResources() {
       semaphore.releaseRequest(this);
     }
-
-    
 
     /** Orders a tenant's requests. Equal values keep the order in which they were queued. */
     long getArrivalNanos() {
@@ -137,8 +133,6 @@ final class FairSemaphore {
     grantWaitingRequests();
   }
 
-  
-
   void grantWaitingRequests() {
     for (Request request = grantNextRequest(); request != null; request = grantNextRequest()) {
       request.handleGrant();
@@ -206,7 +200,7 @@ final class FairSemaphore {
 
   @GuardedBy("this")
   private boolean tryGrant(Request request) {
-    if (!fitsCapacity(request.amount) ) {
+    if (!fitsCapacity(request.amount)) {
       return false;
     }
     recordGrant(request);

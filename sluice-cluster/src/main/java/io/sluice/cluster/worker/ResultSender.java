@@ -32,8 +32,6 @@ final class ResultSender {
   private final ResultDefinition result;
   private final TaskGroup taskGroup;
 
-  
-
   /**
    * Holds the chunks until the transport has written them, which may be after the attempt's end.
    */
@@ -52,7 +50,7 @@ final class ResultSender {
       ResultDefinition result,
       TaskGroup taskGroup,
       MemoryAccount queueMemory) {
-    
+
     this.queueMemory = queueMemory;
     this.session = session;
     this.attempt = attempt;
@@ -81,7 +79,7 @@ final class ResultSender {
 
   void sendChunk(ResultChunk chunk) {
     long sequence = totals.chunkCount();
-    
+
     totals = totals.addChunk(chunk);
     if (sequence >= result.deliveredPrefix().chunkCount()) {
       reserveChunk(chunk);

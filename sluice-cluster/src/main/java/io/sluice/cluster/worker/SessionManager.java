@@ -250,7 +250,7 @@ public final class SessionManager {
       sessions.values().forEach(CoordinatorSession::sendDrainBarrier);
     }
     runtime.pool().getArbitrator().revokeIdleMemory();
-if (diskWatchdog instanceof DiskWatchdog watchdog) {
+    if (diskWatchdog instanceof DiskWatchdog watchdog) {
       watchdog.handleTick(sessions.values());
     }
     if (description.role().isCoordinator()) {

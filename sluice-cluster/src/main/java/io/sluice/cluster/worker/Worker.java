@@ -1,7 +1,5 @@
 package io.sluice.cluster.worker;
 
-import io.sluice.cluster.protocol.DeliveryMessage;
-import io.sluice.cluster.protocol.RevokeMessage;
 import io.sluice.cluster.api.NodeMonitor;
 import io.sluice.cluster.config.NodeRuntime;
 import io.sluice.cluster.config.NodeSettings;
@@ -10,9 +8,11 @@ import io.sluice.cluster.config.WorkerRuntime;
 import io.sluice.cluster.protocol.Assignment;
 import io.sluice.cluster.protocol.AttemptControlMessage;
 import io.sluice.cluster.protocol.AttemptUsage;
+import io.sluice.cluster.protocol.DeliveryMessage;
 import io.sluice.cluster.protocol.EndMessage;
 import io.sluice.cluster.protocol.GrantMessage;
 import io.sluice.cluster.protocol.ReserveMessage;
+import io.sluice.cluster.protocol.RevokeMessage;
 import io.sluice.cluster.protocol.StartMessage;
 import io.sluice.cluster.protocol.TenantSlotMessage;
 import io.sluice.runtime.io.Clock;
@@ -20,7 +20,6 @@ import io.sluice.runtime.transport.NodeAddress;
 import io.sluice.runtime.transport.Transport;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Handles the coordinators' requests to reserve, start and stop attempts. Thread-safe. */
@@ -77,7 +76,7 @@ public final class Worker {
     runtime.transport().registerHandler(ReserveMessage.TYPE, this::handleReserve);
     runtime.transport().registerHandler(TenantSlotMessage.TYPE, this::handleTenantSlot);
     runtime.transport().registerHandler(AttemptControlMessage.TYPE, this::handleControl);
- runtime.transport().registerHandler(DeliveryMessage.TYPE, this::handleDelivery);
+    runtime.transport().registerHandler(DeliveryMessage.TYPE, this::handleDelivery);
   }
 
   public List<NodeMonitor.Metric> collectMetrics() {
@@ -94,8 +93,14 @@ public final class Worker {
             "sluice_admission_queue_length",
             "Reservations that wait here.",
             admission.getWaitingCount()),
- new NodeMonitor.Metric("sluice_memory_revocations_total", "Attempts that were asked to queue again or to spool their results.", revocationCount.doubleValue()),
- new NodeMonitor.Metric("sluice_memory_aborts_total", "Attempts that were aborted because a revocation timed out.", abortCount.doubleValue()),
+        new NodeMonitor.Metric(
+            "sluice_memory_revocations_total",
+            "Attempts that were asked to queue again or to spool their results.",
+            revocationCount.doubleValue()),
+        new NodeMonitor.Metric(
+            "sluice_memory_aborts_total",
+            "Attempts that were aborted because a revocation timed out.",
+            abortCount.doubleValue()),
         new NodeMonitor.Metric(
             "sluice_storage_read_bytes_total",
             "Bytes read from the tables' files.",
@@ -144,10 +149,10 @@ public final class Worker {
   }
 
   void recordAbort() {
- abortCount.increment();
-}
+    abortCount.increment();
+  }
 
-void recordInstanceEnd() {
+  void recordInstanceEnd() {
     sessions.addLiveInstances(-1);
   }
 
@@ -187,26 +192,31 @@ void recordInstanceEnd() {
     }
     AttemptReservation reservation =
         admission.createAttemptReservation(
-            assignment.attempt().tenant(), assignment.demand(), 0, new ReservationEvents(session, assignment.attempt().attemptId()));
+            assignment.attempt().tenant(),
+            assignment.demand(),
+            0,
+            new ReservationEvents(session, assignment.attempt().attemptId()));
     return reservation.tryAcquire() ? reservation : null;
   }
 
   private void handleReserve(NodeAddress coordinator, ReserveMessage message) {
     CoordinatorSession session = findSession(coordinator, message.sessionId());
     if (session != null) {
-      
+
       session.addReservation(
           message.attemptId(),
           admission.createAttemptReservation(
-              message.tenant(), message.demand(), message.waitedNanos(), new ReservationEvents(session, message.attemptId())));
+              message.tenant(),
+              message.demand(),
+              message.waitedNanos(),
+              new ReservationEvents(session, message.attemptId())));
     }
   }
 
   private void handleTenantSlot(NodeAddress coordinator, TenantSlotMessage message) {
     CoordinatorSession session = findSession(coordinator, message.sessionId());
     if (session != null) {
-      Runnable grantAction =
-          () -> sendGrant(session, new GrantMessage(message.reservationId()));
+      Runnable grantAction = () -> sendGrant(session, new GrantMessage(message.reservationId()));
       session.addReservation(
           message.reservationId(),
           admission.createTenantSlot(message.tenant(), message.isHeld(), grantAction));

@@ -55,7 +55,6 @@ final class WorkerAttempt implements InstanceListener {
   private static final long PROFILING_THRESHOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private static final long IDLE_DELAY_NANOS = 500_000_000;
-  
 
   /** A network thread sets up at most this many instances, or streams, itself. */
   private static final int MAX_INLINE_SETUP_SIZE = 128;
@@ -109,7 +108,7 @@ final class WorkerAttempt implements InstanceListener {
     this.planMemory = memory.createAccount();
     this.taskGroup = worker.getServices().scheduler().createGroup(attempt.tenant());
     taskGroup.setInitialCpuNanos(attempt.initialCpuNanos());
-    
+
     if (attempt.isLight()) {
       taskGroup.markLight();
     }
@@ -124,14 +123,13 @@ final class WorkerAttempt implements InstanceListener {
     this.resultSender =
         result == null
             ? null
-            : new ResultSender(
-                session, attempt, result, taskGroup, memory.createAccount());
+            : new ResultSender(session, attempt, result, taskGroup, memory.createAccount());
   }
 
   /** Creates the instances: at once if there are few, and otherwise on a compute thread. */
   void startInstances() {
     reservation.setAttempt(this);
-reservation.trackProgress(stallDetector);
+    reservation.trackProgress(stallDetector);
     if (reservation.hasBacklog()) {
       taskGroup.markBacklogged();
     }
@@ -270,8 +268,6 @@ reservation.trackProgress(stallDetector);
     }
     releaseOpenCount();
   }
-
-  
 
   private boolean mayWaitForExtracts() {
     return worker.getServices().segmentCache().getLoader().waitsForPeers()

@@ -1,6 +1,5 @@
 package io.sluice.execution.operator;
 
-import java.util.concurrent.CompletableFuture;
 import io.sluice.columnar.Batch;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.io.Clock;
@@ -13,6 +12,7 @@ import io.sluice.runtime.scheduler.Waker;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,9 +49,9 @@ public final class Driver implements Task, OperatorContext {
   private @Nullable InputDictionaries @Nullable [] inputDictionaries;
 
   /** The permission to advance a source of an overdrawn attempt once; null if none is requested. */
- private @Nullable CompletableFuture<?> continuation;
+  private @Nullable CompletableFuture<?> continuation;
 
-private boolean opened;
+  private boolean opened;
   private int remainingLongRunCount;
   private long outputRowCount;
   private long expectedRowCount;
@@ -210,7 +210,10 @@ private boolean opened;
     while (!cancelled) {
       Operator operator = getOperator(position);
       WideBatchSplitter splitter = splitters == null ? null : splitters[position];
-      OperatorStatus status = splitter != null ? OperatorStatus.HAS_OUTPUT : waitsForMemory(position) ? blockOn(WaitReason.MEMORY) : operator.advance();
+      OperatorStatus status =
+          splitter != null
+              ? OperatorStatus.HAS_OUTPUT
+              : waitsForMemory(position) ? blockOn(WaitReason.MEMORY) : operator.advance();
       if (profile != null) {
         profile.recordTime(position);
       }

@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reserves the dictionaries of one input of an operator, which may retain them after their producer
  * has closed or the cache has evicted them. Of each column, stored codes retain the first
- * dictionary, and scratch vectors and caches the latest, so those two are pinned or reserved until the
- * attempt ends. A column whose reservation is refused is decoded instead.
+ * dictionary, and scratch vectors and caches the latest, so those two are pinned or reserved until
+ * the attempt ends. A column whose reservation is refused is decoded instead.
  */
 public final class InputDictionaries {
   /** A dictionary that is no larger than the codes of one batch needs no reservation. */

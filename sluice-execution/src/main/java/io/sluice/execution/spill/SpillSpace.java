@@ -53,10 +53,10 @@ public final class SpillSpace {
   }
 
   public long getCapacityBytes() {
- return capacityBytes;
-}
+    return capacityBytes;
+  }
 
-public TemporaryStorage getStorage() {
+  public TemporaryStorage getStorage() {
     return storage;
   }
 
@@ -65,7 +65,7 @@ public TemporaryStorage getStorage() {
   }
 
   /** Counts {@code bytes} of a file, or throws 53100. */
- public void reserveBytes(long bytes) {
+  public void reserveBytes(long bytes) {
     long totalBytes = usedBytes.addAndGet(bytes);
     if (totalBytes > capacityBytes) {
       capacityBytes = Math.max(capacityBytes, capacityFunction.applyAsLong(totalBytes - bytes));

@@ -1,6 +1,5 @@
 package io.sluice.execution.operator;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.columnar.Batch;
@@ -11,6 +10,7 @@ import io.sluice.columnar.DictionaryVector;
 import io.sluice.runtime.memory.MemoryPool;
 import io.sluice.runtime.memory.QueryMemory;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class InputDictionariesTest {
@@ -26,15 +26,17 @@ class InputDictionariesTest {
   void pinsCachedDictionaryOfAnySizeOnceUntilItsQueryCloses() {
     BytesVector largeEntries = createEntries(2000);
     AtomicInteger pinCount = new AtomicInteger();
-    Dictionary.Owner cache = _ -> {
-      pinCount.incrementAndGet();
-      return pinCount::decrementAndGet;
-    };
+    Dictionary.Owner cache =
+        _ -> {
+          pinCount.incrementAndGet();
+          return pinCount::decrementAndGet;
+        };
     Batch batch = createBatch(new Dictionary(largeEntries, true, 1, cache));
     Batch otherBatch = createBatch(new Dictionary(largeEntries.shareRows(), true, 1, cache));
 
     assertThat(input.reserveOrDecodeColumns(batch)).isSameAs(batch);
-    assertThat(new InputDictionaries(memory).reserveOrDecodeColumns(otherBatch)).isSameAs(otherBatch);
+    assertThat(new InputDictionaries(memory).reserveOrDecodeColumns(otherBatch))
+        .isSameAs(otherBatch);
 
     assertThat(pinCount).hasValue(1);
     assertThat(pool.getUsedBytes()).isZero();
@@ -48,7 +50,8 @@ class InputDictionariesTest {
   void dictionariesOfOtherQueriesDoNotForceDecoding() {
     for (int index = 0; index < 50; index++) {
       Batch batch = createBatch(new Dictionary(entries, false));
-      assertThat(new InputDictionaries(pool.createQueryMemory()).reserveOrDecodeColumns(batch)).isSameAs(batch);
+      assertThat(new InputDictionaries(pool.createQueryMemory()).reserveOrDecodeColumns(batch))
+          .isSameAs(batch);
     }
   }
 

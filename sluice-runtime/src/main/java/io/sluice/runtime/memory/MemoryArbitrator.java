@@ -1,21 +1,22 @@
 package io.sluice.runtime.memory;
 
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
-import io.sluice.runtime.io.Clock;
-import java.util.Comparator;
-import java.util.concurrent.CompletableFuture;
-import io.sluice.runtime.io.EventLoop;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
+import io.sluice.runtime.io.Clock;
+import io.sluice.runtime.io.EventLoop;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import io.sluice.runtime.error.QueryException;
 import java.util.Set;
-import io.sluice.runtime.error.SqlState;
-import java.util.function.Supplier;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Decides who gets memory when a pool has too little; see docs/memory.md. Thread-safe.
  *
@@ -33,8 +34,6 @@ public final class MemoryArbitrator {
   /** Priorities change and caches unpin entries without notice, so rounds repeat this often. */
   private static final long ROUND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
-  
-
   /** Client-blocked attempts have this time to spill before their results are spooled. */
   private static final long SPOOL_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -51,7 +50,7 @@ public final class MemoryArbitrator {
           .thenComparing(Candidate::priority)
           .thenComparing(candidate -> candidate.request() instanceof MemoryRequest.Admission)
           .thenComparingLong(Candidate::tenantBytes)
-          .thenComparing(candidate -> candidate.request().query.getOwner().getArrival());
+          .thenComparingLong(candidate -> candidate.request().query.getOwner().getArrivalOrder());
 
   private final MemoryPool pool;
   private final Clock clock;
@@ -145,10 +144,8 @@ public final class MemoryArbitrator {
   }
 
   synchronized void removeAttempt(QueryMemory query) {
- attempts.remove(query);
-}
-
-  
+    attempts.remove(query);
+  }
 
   private void removeRequest(MemoryRequest<?> request) {
     synchronized (this) {
@@ -162,7 +159,8 @@ public final class MemoryArbitrator {
 
   /** Runs a round soon if a request waits, for example because memory has been released. */
   void scheduleRound() {
-    if ((requestCount > 0 || exhaustedPriority != null) && pendingCallCount.getAndIncrement() == 0) {
+    if ((requestCount > 0 || exhaustedPriority != null)
+        && pendingCallCount.getAndIncrement() == 0) {
       eventLoop.execute(this::runRound);
     }
   }
@@ -209,15 +207,19 @@ public final class MemoryArbitrator {
     MemoryRequest<?> request = candidate.request();
     MemoryPriority priority = candidate.priority();
     boolean isOldest = usage.isOldest(request.query.getOwner());
-    
-    ReservationKind kind = candidate.isUrgent() || isOldestOfPriority(request.query.getOwner(), priority, usage) ? ReservationKind.URGENT : selectKind(request, priority);
+
+    ReservationKind kind =
+        candidate.isUrgent() || isOldestOfPriority(request.query.getOwner(), priority, usage)
+            ? ReservationKind.URGENT
+            : selectKind(request, priority);
     QueryMemory.Limit exceeded = tryComplete(request, kind, usage);
     if (exceeded == null) {
       return null;
     }
     long nanos = clock.getNanos();
-    boolean waitsForClient = priority == MemoryPriority.CLIENT_BLOCKED && !revoker.isRevoked(request.query);
- long waitedNanos = waitsForClient ? 0 : request.recordRefusal(nanos);
+    boolean waitsForClient =
+        priority == MemoryPriority.CLIENT_BLOCKED && !revoker.isRevoked(request.query);
+    long waitedNanos = waitsForClient ? 0 : request.recordRefusal(nanos);
     if (exceeded != QueryMemory.Limit.NODE || request.bytes > request.query.getMaxBytes()) {
       handleOwnLimit(request, exceeded, waitedNanos);
       return null;
@@ -260,7 +262,8 @@ public final class MemoryArbitrator {
   }
 
   private static void failRequest(MemoryRequest<?> request, QueryMemory.Limit exceeded) {
-    request.result.completeExceptionally(request.query.createOutOfMemoryError(exceeded, request.bytes));
+    request.result.completeExceptionally(
+        request.query.createOutOfMemoryError(exceeded, request.bytes));
   }
 
   /** Execution slots bound the light attempts with small minimums, which end too soon to add up. */
@@ -268,7 +271,9 @@ public final class MemoryArbitrator {
       MemoryRequest<?> request, MemoryPriority priority, Supplier<UsageSnapshot> usage) {
     return request instanceof MemoryRequest.Admission
         && !(priority == MemoryPriority.LIGHT && pool.isSmall(request.bytes))
-        && !usage.get().allowsAdmission(priority, request.query.getOwner().getTenant(), request.bytes);
+        && !usage
+            .get()
+            .allowsAdmission(priority, request.query.getOwner().getTenant(), request.bytes);
   }
 
   private List<Candidate> listCandidates(UsageSnapshot usage) {
@@ -283,7 +288,9 @@ public final class MemoryArbitrator {
       boolean isUrgent =
           !(request instanceof MemoryRequest.Admission)
               && (isOldestOfPriority(owner, priority, usage) || revoker.isRevoked(request.query));
-      candidates.add(new Candidate(request, priority, isUrgent, usage.getTenantBytes(priority, owner.getTenant())));
+      candidates.add(
+          new Candidate(
+              request, priority, isUrgent, usage.getTenantBytes(priority, owner.getTenant())));
     }
     candidates.sort(GRANT_ORDER);
     return candidates;
@@ -298,8 +305,10 @@ public final class MemoryArbitrator {
   }
 
   /** Returns whether {@code owner} is the oldest of all running attempts, or of the light ones. */
- private static boolean isOldestOfPriority(MemoryOwner owner, MemoryPriority priority, UsageSnapshot usage) {
-    return usage.isOldest(owner) || (priority == MemoryPriority.LIGHT && usage.isOldestLight(owner));
+  private static boolean isOldestOfPriority(
+      MemoryOwner owner, MemoryPriority priority, UsageSnapshot usage) {
+    return usage.isOldest(owner)
+        || (priority == MemoryPriority.LIGHT && usage.isOldestLight(owner));
   }
 
   private static ReservationKind selectKind(MemoryRequest<?> request, MemoryPriority priority) {

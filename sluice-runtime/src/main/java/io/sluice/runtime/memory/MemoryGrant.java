@@ -11,7 +11,7 @@ import io.sluice.runtime.error.SqlState;
 public final class MemoryGrant implements AutoCloseable {
   private final QueryMemory query;
 
-/** Holds the granted bytes, or the used ones while those are more. */
+  /** Holds the granted bytes, or the used ones while those are more. */
   @GuardedBy("this")
   private final MemoryAccount account;
 
@@ -29,8 +29,8 @@ public final class MemoryGrant implements AutoCloseable {
 
   /** Takes over the reservation of {@code account}. */
   MemoryGrant(QueryMemory query, MemoryAccount account) {
- this.query = query;
- query.addOpenGrants(1);
+    this.query = query;
+    query.addOpenGrants(1);
     this.account = account;
     this.grantedBytes = account.getReservedBytes();
   }
@@ -77,11 +77,11 @@ public final class MemoryGrant implements AutoCloseable {
   @Override
   public synchronized void close() {
     if (!isClosed) {
-isClosed = true;
-    usedBytes = 0;
-    account.releaseAll();
- query.addOpenGrants(-1);
-}
+      isClosed = true;
+      usedBytes = 0;
+      account.releaseAll();
+      query.addOpenGrants(-1);
+    }
   }
 
   @GuardedBy("this")

@@ -2,18 +2,14 @@ package io.sluice.runtime.memory;
 
 /** An attempt as the {@link MemoryArbitrator} sees it. Thread-safe; no method blocks. */
 public interface MemoryOwner {
-  /** Orders queries by age. It is the same on all nodes, and in all attempts of a query. */
-  record Arrival(long epochMicros, long queryId) implements Comparable<Arrival> {
-    @Override
-    public int compareTo(Arrival other) {
-      int order = Long.compare(epochMicros, other.epochMicros);
-      return order != 0 ? order : Long.compare(queryId, other.queryId);
-    }
-  }
 
   String getTenant();
 
-  Arrival getArrival();
+  /**
+   * Returns a number that is lower for older queries, and the same on all nodes and in all
+   * attempts.
+   */
+  long getArrivalOrder();
 
   MemoryPriority getPriority();
 

@@ -1,9 +1,8 @@
 package io.sluice.runtime.memory;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.runtime.io.Clock;
 import io.sluice.runtime.io.EventLoop;
-import com.google.errorprone.annotations.concurrent.GuardedBy;
-import io.sluice.runtime.scheduler.Waker;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -34,15 +33,13 @@ public final class MemoryPool {
   private static final double LARGE_QUERY_SHARE = 1.0 / 128;
 
   /** A light query that holds more than this share spills like a heavy one. */
- private static final double LIGHT_STATE_LIMIT = 1.0 / 8;
+  private static final double LIGHT_STATE_LIMIT = 1.0 / 8;
 
-/** The size of the reserve, as long as that is between a twentieth and a tenth of the pool. */
+  /** The size of the reserve, as long as that is between a twentieth and a tenth of the pool. */
   private static final long RESERVE_BYTES = 64 << 20;
 
   /** The most that {@link PinnedMemory} may hold. */
   private static final double PINNED_LIMIT = 0.5;
-
-  
 
   private static final EventLoop CALLER_THREAD =
       new EventLoop() {
@@ -63,12 +60,9 @@ public final class MemoryPool {
   private final List<EvictableCache> caches = new CopyOnWriteArrayList<>();
   private final PagePool pagePool;
   private final MemoryArbitrator arbitrator;
-  
 
   @GuardedBy("this")
   private final Set<QueryMemory> largeQueries = new LinkedHashSet<>();
-
-  
 
   @GuardedBy("this")
   private long queryBytes;
@@ -83,7 +77,9 @@ public final class MemoryPool {
   @GuardedBy("this")
   private long peakBytes;
 
-  /** Creates a pool for a tool or test. Its requests are retried by releases, and never time out. */
+  /**
+   * Creates a pool for a tool or test. Its requests are retried by releases, and never time out.
+   */
   public MemoryPool(long capacityBytes) {
     this(capacityBytes, Clock.SYSTEM, CALLER_THREAD);
   }
@@ -92,9 +88,9 @@ public final class MemoryPool {
     this.capacityBytes = capacityBytes;
     this.largeQueryBytes = computeShare(LARGE_QUERY_SHARE);
     this.reserveBytes = Math.clamp(RESERVE_BYTES, capacityBytes / 20, capacityBytes / 10);
- this.arbitrator = new MemoryArbitrator(this, clock, eventLoop);
+    this.arbitrator = new MemoryArbitrator(this, clock, eventLoop);
     this.pagePool = new PagePool(new CacheMemory(this), capacityBytes / 8);
-    
+
     caches.add(pagePool::evictPages);
   }
 
@@ -104,7 +100,8 @@ public final class MemoryPool {
    * @param limitBytes the most that the attempt may reserve on this node
    * @param quota what its reservations count toward as well
    */
-  public QueryMemory createAttemptMemory(MemoryOwner owner, long limitBytes, @Nullable MemoryQuota quota) {
+  public QueryMemory createAttemptMemory(
+      MemoryOwner owner, long limitBytes, @Nullable MemoryQuota quota) {
     return new QueryMemory(this, owner, limitBytes, quota);
   }
 
@@ -124,8 +121,6 @@ public final class MemoryPool {
     caches.add(cache);
     return new CacheMemory(this);
   }
-
-  
 
   public PagePool getPagePool() {
     return pagePool;
@@ -153,12 +148,11 @@ public final class MemoryPool {
     return arbitrator;
   }
 
-  
-
   /** A spill would multiply the cost of a small or light query, and free little of the pool. */
   boolean isWorthSpilling(QueryMemory query, long bytes) {
     return !isSmall(bytes)
-        && (bytes > computeShare(LIGHT_STATE_LIMIT) || query.getOwner().getPriority() != MemoryPriority.LIGHT);
+        && (bytes > computeShare(LIGHT_STATE_LIMIT)
+            || query.getOwner().getPriority() != MemoryPriority.LIGHT);
   }
 
   boolean isSmall(long bytes) {
@@ -181,9 +175,11 @@ public final class MemoryPool {
         long targetBytes = queryBytes + bytes;
         withinLimit = targetBytes <= computeQueryLimit(query, bytes, kind);
         excessBytes = targetBytes - computeQueryShare(SPILL_THRESHOLD);
-        mayEvictProtected = !isHeavyState || targetBytes <= computeQueryShare(GUARANTEED_QUERY_SHARE);
+        mayEvictProtected =
+            !isHeavyState || targetBytes <= computeQueryShare(GUARANTEED_QUERY_SHARE);
         overdraftBytes = computeOverdraft(bytes);
-        isReserved = withinLimit && overdraftBytes <= (canEvict ? 0 : computeMaxOverdraft(query, kind));
+        isReserved =
+            withinLimit && overdraftBytes <= (canEvict ? 0 : computeMaxOverdraft(query, kind));
         if (isReserved) {
           recordReservation(query, bytes);
         }
@@ -208,8 +204,7 @@ public final class MemoryPool {
     // Above the limit for queries, the caches have not been asked to evict.
     long evictableBytes = excessBytes > 0 ? cacheBytes - pinnedBytes : 0;
     return Math.max(
-        excessBytes,
-        computeOverdraft(bytes) - evictableBytes - computeMaxOverdraft(query, kind));
+        excessBytes, computeOverdraft(bytes) - evictableBytes - computeMaxOverdraft(query, kind));
   }
 
   void releaseQuery(QueryMemory query, long bytes) {
@@ -283,7 +278,9 @@ public final class MemoryPool {
   @GuardedBy("this")
   private long computeQueryLimit(QueryMemory query, long bytes, ReservationKind kind) {
     if (kind != ReservationKind.SPILLABLE) {
-      return kind == ReservationKind.DEFERRABLE ? computeQueryShare(DEFERRABLE_LIMIT) : capacityBytes;
+      return kind == ReservationKind.DEFERRABLE
+          ? computeQueryShare(DEFERRABLE_LIMIT)
+          : capacityBytes;
     }
     long targetBytes = query.getGrantedBytes() + bytes;
     long thresholdBytes = computeQueryShare(SPILL_THRESHOLD);
@@ -305,7 +302,8 @@ public final class MemoryPool {
     return switch (kind) {
       case SPILLABLE, DEFERRABLE, QUEUED -> 0;
       case URGENT -> reserveBytes / 2;
-      case REQUIRED -> query.isAttempt() && !query.getOwner().isDelivering() ? reserveBytes / 2 : reserveBytes;
+      case REQUIRED ->
+          query.isAttempt() && !query.getOwner().isDelivering() ? reserveBytes / 2 : reserveBytes;
     };
   }
 
@@ -330,7 +328,7 @@ public final class MemoryPool {
       largeQueries.forEach(query -> candidates.add(new Candidate(query, query.getGrantedBytes())));
     }
     candidates.removeIf(candidate -> !isWorthSpilling(candidate.query(), candidate.grantedBytes()));
-candidates.sort(Comparator.comparingLong(Candidate::grantedBytes).reversed());
+    candidates.sort(Comparator.comparingLong(Candidate::grantedBytes).reversed());
     long remainingBytes = bytes;
     for (int index = 0; index < candidates.size() && remainingBytes > 0; index++) {
       remainingBytes -= candidates.get(index).query().requestSpill(remainingBytes);
@@ -338,7 +336,7 @@ candidates.sort(Comparator.comparingLong(Candidate::grantedBytes).reversed());
   }
 
   /** Returns a share of the capacity that {@link PinnedMemory} leaves to queries. */
- synchronized long computeQueryShare(double fraction) {
+  synchronized long computeQueryShare(double fraction) {
     return (long) ((double) (capacityBytes - pinnedBytes) * fraction);
   }
 

@@ -2,6 +2,7 @@ package io.sluice.runtime.memory;
 
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+
 /** A reservation that may wait in the {@link MemoryArbitrator}. One thread uses it at a time. */
 abstract sealed class MemoryRequest<T> {
   final QueryMemory query;

@@ -1,13 +1,13 @@
 package io.sluice.runtime.memory;
 
+import io.sluice.runtime.memory.UsageSnapshot.Holder;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.IdentityHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 import java.util.concurrent.TimeUnit;
-import io.sluice.runtime.memory.UsageSnapshot.Holder;
+import java.util.function.Predicate;
 
 /**
  * Takes memory back from attempts, by the cheapest means that has not had its time yet: a spill,
@@ -22,12 +22,12 @@ final class MemoryRevoker {
   static final long REVOCATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   /** The longest wait for a spool that makes progress, or for memory that cannot be revoked. */
- static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(10);
+  static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-private final MemoryPool pool;
+  private final MemoryPool pool;
 
   /** The latest revocation of each attempt that has yet to end. */
-  private final Map<QueryMemory, Long> revocationNanos = new IdentityHashMap<>();
+  private final Map<QueryMemory, Long> revocationNanos = new HashMap<>();
 
   MemoryRevoker(MemoryPool pool) {
     this.pool = pool;
@@ -51,8 +51,6 @@ private final MemoryPool pool;
   static long sumClientBlockedBytes(UsageSnapshot usage) {
     return sumBytes(usage.getHolders().stream().filter(MemoryRevoker::isClientBlocked).toList());
   }
-
-  
 
   /**
    * Frees {@code missingBytes} for {@code request}, which has been refused for {@code waitedNanos}.
@@ -79,10 +77,13 @@ private final MemoryPool pool;
     long unrevokedBytes = revokeBytes(victims, remainingBytes, nanos);
     if (waitedNanos >= 2 * REVOCATION_DELAY_NANOS) {
       // A spool takes as long as the rest of its query, whereas a restart frees memory at once.
-      revokeBytes(victims.stream().filter(victim -> !victim.isDelivering()).toList(), remainingBytes, nanos);
+      revokeBytes(
+          victims.stream().filter(victim -> !victim.isDelivering()).toList(),
+          remainingBytes,
+          nanos);
     }
     boolean canWait = priority != MemoryPriority.LIGHT && waitedNanos < MAX_WAIT_NANOS;
-// Each timeout would otherwise only select the next victims, of which there may be any number.
+    // Each timeout would otherwise only select the next victims, of which there may be any number.
     long abortedBytes =
         waitedNanos >= REVOCATION_DELAY_NANOS + REVOCATION_TIMEOUT_NANOS
             ? remainingBytes
@@ -90,8 +91,8 @@ private final MemoryPool pool;
     for (Holder victim : victims) {
       if (abortedBytes > 0 && hasTimedOut(victim, nanos) && (!canWait || victim.owner().isIdle())) {
         abortedBytes -= victim.bytes();
-        
-victim.owner().abortAttempt();
+
+        victim.owner().abortAttempt();
       }
     }
     return true;
@@ -100,14 +101,16 @@ victim.owner().abortAttempt();
   /** Returns the bytes that the requested spills will free. Light attempts get time to finish. */
   private long requestSpills(UsageSnapshot usage, long bytes, long waitedNanos, long nanos) {
     List<Holder> holders = new ArrayList<>(usage.getHolders());
-    holders.sort(Comparator.comparing(Holder::priority).thenComparingLong(Holder::bytes).reversed());
+    holders.sort(
+        Comparator.comparing(Holder::priority).thenComparingLong(Holder::bytes).reversed());
     long spillingBytes = 0;
     for (Holder holder : holders) {
       boolean isSpooling = isRevoked(holder.memory()) && !hasTimedOut(holder, nanos);
       if (holder.owner().isIdle() || (isClientBlocked(holder) && !isSpooling)) {
         spillingBytes += holder.memory().requestIdleSpill();
       } else if (spillingBytes < bytes
-          && (pool.isWorthSpilling(holder.memory(), holder.bytes()) || waitedNanos >= REVOCATION_TIMEOUT_NANOS)) {
+          && (pool.isWorthSpilling(holder.memory(), holder.bytes())
+              || waitedNanos >= REVOCATION_TIMEOUT_NANOS)) {
         spillingBytes += holder.memory().requestSpill(bytes - spillingBytes);
       }
     }
@@ -151,13 +154,14 @@ victim.owner().abortAttempt();
       // It is spooling, and its abort would cost more than a restart that no client notices.
       return !victim.isDelivering();
     } else if (isClientBlocked(victim)
-        || (priority.isHigherThan(MemoryPriority.MEDIUM) && priority.isHigherThan(victim.priority()))) {
+        || (priority.isHigherThan(MemoryPriority.MEDIUM)
+            && priority.isHigherThan(victim.priority()))) {
       return true;
     }
     MemoryOwner owner = request.query.getOwner();
     return isOverdue
         && !(request instanceof MemoryRequest.Admission)
-        && owner.getArrival().compareTo(victim.owner().getArrival()) < 0
+        && owner.getArrivalOrder() < victim.owner().getArrivalOrder()
         && (usage.isOldest(owner) || !victim.priority().isHigherThan(priority));
   }
 
@@ -167,8 +171,9 @@ victim.owner().abortAttempt();
         Comparator.comparingLong((Holder holder) -> isClientBlocked(holder) ? holder.bytes() : -1)
             .thenComparing(holder -> holder.priority() != MemoryPriority.LIGHT)
             .thenComparing(holder -> !holder.isDelivering())
-            .thenComparingLong(holder -> usage.getTenantBytes(holder.priority(), holder.owner().getTenant()))
-            .thenComparing(holder -> holder.owner().getArrival());
+            .thenComparingLong(
+                holder -> usage.getTenantBytes(holder.priority(), holder.owner().getTenant()))
+            .thenComparingLong(holder -> holder.owner().getArrivalOrder());
     return usage.getHolders().stream().filter(filter).sorted(cheapestLast.reversed()).toList();
   }
 

@@ -1,6 +1,5 @@
 package io.sluice.runtime.memory;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
@@ -11,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -42,8 +42,8 @@ public final class QueryMemory {
   private final long limitBytes;
   private final @Nullable MemoryQuota quota;
   private final AtomicLong pinnedBytes = new AtomicLong();
- private final RetainedObjects retainedObjects = new RetainedObjects(this);
-private final AtomicInteger openGrantCount = new AtomicInteger();
+  private final RetainedObjects retainedObjects = new RetainedObjects(this);
+  private final AtomicInteger openGrantCount = new AtomicInteger();
 
   @GuardedBy("this")
   private long minimumBytes;
@@ -59,8 +59,6 @@ private final AtomicInteger openGrantCount = new AtomicInteger();
 
   @GuardedBy("this")
   private @Nullable Set<Runnable> idleListeners;
-
-  
 
   private volatile long grantedBytes;
   private volatile boolean isOverdrawn;
@@ -148,24 +146,26 @@ private final AtomicInteger openGrantCount = new AtomicInteger();
   }
 
   public RetainedObjects getRetainedObjects() {
- return retainedObjects;
-}
+    return retainedObjects;
+  }
 
   /**
-   * Returns the admission minimum and the retained objects to the pool. Bytes that accounts
-   * still hold, such as the buffer of a read in progress, return when those accounts release them.
+   * Returns the admission minimum and the retained objects to the pool. Bytes that accounts still
+   * hold, such as the buffer of a read in progress, return when those accounts release them.
    * Idempotent.
    */
   public void close() {
     isClosed = true;
     retainedObjects.releaseAll();
     releaseMinimum();
- if (isAttempt()) { pool.getArbitrator().removeAttempt(this); }
- pool.getArbitrator().scheduleRound();
+    if (isAttempt()) {
+      pool.getArbitrator().removeAttempt(this);
+    }
+    pool.getArbitrator().scheduleRound();
   }
 
   /** Returns the unused part of the admission minimum to the pool. */
- private void releaseMinimum() {
+  private void releaseMinimum() {
     long surplusBytes;
     synchronized (this) {
       minimumBytes = 0;

@@ -9,7 +9,7 @@ enum ReservationKind {
   /** A request that waits if it is refused. It leaves the pool's reserve free. */
   QUEUED,
   /** A request of an attempt that others wait for. It may take half of the reserve. */
- URGENT,
+  URGENT,
   /** Memory without which a query fails. It may take the reserve. */
   REQUIRED;
 

@@ -1,11 +1,12 @@
 package io.sluice.runtime.memory;
 
-import java.util.concurrent.atomic.AtomicLong;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.util.HashMap;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The immutable objects, such as dictionaries, that one query's operators keep after their producer
  * has released them. Each counts once for the query, until its last reference or the query ends.
@@ -34,7 +35,9 @@ public final class RetainedObjects {
     this.memory = memory;
   }
 
-  /** Adds a reference to {@code key}. Returns false if it is new and neither pinned nor reserved. */
+  /**
+   * Adds a reference to {@code key}. Returns false if it is new and neither pinned nor reserved.
+   */
   public synchronized boolean tryAddReference(Object key, long bytes, Pinner pinner) {
     Entry entry = entries.get(key);
     Runnable releaseAction = entry != null ? entry.releaseAction() : tryPinOrReserve(bytes, pinner);

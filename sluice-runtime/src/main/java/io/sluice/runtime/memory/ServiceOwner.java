@@ -4,16 +4,14 @@ package io.sluice.runtime.memory;
 enum ServiceOwner implements MemoryOwner {
   INSTANCE;
 
-  private static final Arrival ARRIVAL = new Arrival(0, 0);
-
   @Override
   public String getTenant() {
     return "";
   }
 
   @Override
-  public Arrival getArrival() {
-    return ARRIVAL;
+  public long getArrivalOrder() {
+    return 0;
   }
 
   @Override

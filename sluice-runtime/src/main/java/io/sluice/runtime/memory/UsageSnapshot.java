@@ -1,11 +1,11 @@
 package io.sluice.runtime.memory;
 
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import java.util.EnumMap;
 
 /** The priorities and the memory of a pool's attempts at one time, on which decisions are based. */
 final class UsageSnapshot {
@@ -17,7 +17,12 @@ final class UsageSnapshot {
    *
    * @param bytes what it has reserved or pinned
    */
-  record Holder(QueryMemory memory, MemoryOwner owner, MemoryPriority priority, boolean isDelivering, long bytes) {}
+  record Holder(
+      QueryMemory memory,
+      MemoryOwner owner,
+      MemoryPriority priority,
+      boolean isDelivering,
+      long bytes) {}
 
   private final List<Holder> holders = new ArrayList<>();
   private final long admissionLimitBytes;
@@ -37,7 +42,13 @@ final class UsageSnapshot {
 
   void addAttempt(QueryMemory memory) {
     MemoryOwner owner = memory.getOwner();
-    Holder holder = new Holder(memory, owner, owner.getPriority(), owner.isDelivering(), memory.getGrantedBytes() + memory.getPinnedBytes());
+    Holder holder =
+        new Holder(
+            memory,
+            owner,
+            owner.getPriority(),
+            owner.isDelivering(),
+            memory.getGrantedBytes() + memory.getPinnedBytes());
     holders.add(holder);
     long chargedBytes = computeCharge(memory.getGrantedBytes());
     priorityBytes[holder.priority().ordinal()] += chargedBytes;
@@ -78,7 +89,8 @@ final class UsageSnapshot {
     long chargedBytes = computeCharge(minimumBytes);
     int tenantCount = tenantBytes.getOrDefault(priority, Map.of()).size();
     return priorityBytes[priority.ordinal()] + chargedBytes <= admissionLimitBytes
-        || getTenantBytes(priority, tenant) + chargedBytes <= admissionLimitBytes / (tenantCount + 1);
+        || getTenantBytes(priority, tenant) + chargedBytes
+            <= admissionLimitBytes / (tenantCount + 1);
   }
 
   private long computeCharge(long bytes) {
@@ -86,6 +98,6 @@ final class UsageSnapshot {
   }
 
   private static boolean isNoYounger(MemoryOwner owner, @Nullable MemoryOwner other) {
-    return other == null || owner.getArrival().compareTo(other.getArrival()) <= 0;
+    return other == null || owner.getArrivalOrder() <= other.getArrivalOrder();
   }
 }

@@ -11,7 +11,7 @@ public enum WaitReason {
   SPOOL,
   IDLE_THREAD,
   PARTIAL_RESULT,
- MEMORY;
+  MEMORY;
 
   /** Returns whether further queries on this node would prolong the wait. */
   public boolean isLocalResource() {

@@ -1,16 +1,17 @@
 package io.sluice.runtime.memory;
 
-import java.util.ArrayList;
-import io.sluice.runtime.io.Clock;
-import java.util.concurrent.CompletableFuture;
-import io.sluice.runtime.io.EventLoop;
-import java.util.List;
-import io.sluice.runtime.error.QueryException;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.io.Clock;
+import io.sluice.runtime.io.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 
 /** The pool has 100 MiB, of which 10 are its reserve. */
 class MemoryArbitratorTest {
@@ -58,7 +59,7 @@ class MemoryArbitratorTest {
 
   /** An admitted attempt, which is younger than all earlier ones. */
   private final class TestAttempt implements MemoryOwner {
-    private final Arrival arrival = new Arrival(attemptCount++, 0);
+    private final long arrivalOrder = attemptCount++;
     private final QueryMemory memory = pool.createAttemptMemory(this, Long.MAX_VALUE, null);
     private final MemoryAccount account = memory.createAccount();
     private final String tenant;
@@ -92,8 +93,8 @@ class MemoryArbitratorTest {
     }
 
     @Override
-    public Arrival getArrival() {
-      return arrival;
+    public long getArrivalOrder() {
+      return arrivalOrder;
     }
 
     @Override
@@ -124,8 +125,10 @@ class MemoryArbitratorTest {
 
   @Test
   void lightRequestPreemptsTheYoungestHeavyAttempt() {
-    List<TestAttempt> heavy = Stream.generate(() -> new TestAttempt(MemoryPriority.LONG, 29)).limit(3).toList();
-    CompletableFuture<MemoryGrant> grant = new TestAttempt(MemoryPriority.LIGHT, 0).requestGrant(12);
+    List<TestAttempt> heavy =
+        Stream.generate(() -> new TestAttempt(MemoryPriority.LONG, 29)).limit(3).toList();
+    CompletableFuture<MemoryGrant> grant =
+        new TestAttempt(MemoryPriority.LIGHT, 0).requestGrant(12);
     assertThat(heavy).noneMatch(attempt -> attempt.isRevoked);
 
     loop.advanceMillis(1000);
@@ -139,7 +142,8 @@ class MemoryArbitratorTest {
     TestAttempt oldest = new TestAttempt(MemoryPriority.LONG, 44);
     TestAttempt younger = new TestAttempt(MemoryPriority.LONG, 44);
     oldest.account.markSpillable(() -> {});
-    CompletableFuture<MemoryGrant> grant = new TestAttempt(MemoryPriority.LIGHT, 0).requestGrant(12);
+    CompletableFuture<MemoryGrant> grant =
+        new TestAttempt(MemoryPriority.LIGHT, 0).requestGrant(12);
     loop.advanceMillis(1000);
 
     assertThat(oldest.account.isSpillRequested()).isTrue();
@@ -154,7 +158,8 @@ class MemoryArbitratorTest {
     TestAttempt light = new TestAttempt(MemoryPriority.LIGHT, 0);
     oldest.account.reserve(93 * MEBIBYTE);
 
-    assertThatThrownBy(() -> oldest.account.reserve(4 * MEBIBYTE)).isInstanceOf(QueryException.class);
+    assertThatThrownBy(() -> oldest.account.reserve(4 * MEBIBYTE))
+        .isInstanceOf(QueryException.class);
     assertThat(light.memory.requestAdmission(MEBIBYTE / 2)).isCompleted();
     assertThat(light.requestGrant(20)).isNotDone();
     loop.advanceMillis(20_000);

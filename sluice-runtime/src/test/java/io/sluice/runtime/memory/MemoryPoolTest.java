@@ -29,7 +29,7 @@ class MemoryPoolTest {
   }
 
   @Test
- void spillableStateLeavesAQuarterOfTheQueryLimit() {
+  void spillableStateLeavesAQuarterOfTheQueryLimit() {
     long limitBytes = 40 << 20;
     QueryMemory query = new MemoryPool(1 << 30).tryAdmitQuery(0, limitBytes);
     MemoryAccount state = query.createAccount();

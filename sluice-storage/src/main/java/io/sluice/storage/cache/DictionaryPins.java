@@ -1,16 +1,17 @@
 package io.sluice.storage.cache;
 
-import java.util.ArrayList;
-import io.sluice.columnar.Dictionary;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.sluice.columnar.Dictionary;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+
 /**
  * The pins that operators have on the arrays of one {@link SharedDictionary}. A growing dictionary
- * replaces its arrays with larger ones, so their size identifies them. Replaced arrays stay reserved
- * until their last pin is released. Thread-safe.
+ * replaces its arrays with larger ones, so their size identifies them. Replaced arrays stay
+ * reserved until their last pin is released. Thread-safe.
  */
 final class DictionaryPins implements Dictionary.Owner {
   private final SharedDictionary item;
@@ -36,7 +37,8 @@ final class DictionaryPins implements Dictionary.Owner {
   @Override
   public synchronized @Nullable Runnable tryPin(Dictionary version) {
     long bytes = measureArrays(version);
-    boolean isReserved = bytes == measureArrays(item.getDomain().getDictionary()) || reservedSizes.contains(bytes);
+    boolean isReserved =
+        bytes == measureArrays(item.getDomain().getDictionary()) || reservedSizes.contains(bytes);
     if (!isReserved || !item.tryPin()) {
       return null;
     }

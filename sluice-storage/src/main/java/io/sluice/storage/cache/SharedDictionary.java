@@ -1,7 +1,7 @@
 package io.sluice.storage.cache;
 
-import io.sluice.columnar.Dictionary;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.sluice.columnar.Dictionary;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.VectorHasher;
 import io.sluice.storage.disk.DiskTier;
@@ -33,7 +33,7 @@ final class SharedDictionary extends CacheItem {
   private final Key key;
   private final DictionaryDomain domain;
   private final DictionaryChain chain;
- private final DictionaryPins pins;
+  private final DictionaryPins pins;
 
   /** Whether an adoption has kept the hash table since the last sweep. */
   @GuardedBy("this")
@@ -47,7 +47,7 @@ final class SharedDictionary extends CacheItem {
     this.family = family;
     this.key = key;
     this.pins = new DictionaryPins(this, family.getResources().queue());
- this.domain = new DictionaryDomain(entries, pins);
+    this.domain = new DictionaryDomain(entries, pins);
     this.chain = chain;
   }
 
@@ -104,7 +104,7 @@ final class SharedDictionary extends CacheItem {
       return column;
     }
     Dictionary previousVersion = domain.getDictionary();
-long previousBytes = domain.getRetainedBytes();
+    long previousBytes = domain.getRetainedBytes();
     try (ScratchBudget scratch = new ScratchBudget(budget)) {
       return domain.adoptColumn(column, rowCount, scratch);
     } finally {
@@ -113,7 +113,7 @@ long previousBytes = domain.getRetainedBytes();
         domain.dropIndex();
       }
       budget.reserveForItem(domain.getRetainedBytes() - previousBytes, this);
- pins.reserveReplacedArrays(previousVersion, budget);
+      pins.reserveReplacedArrays(previousVersion, budget);
     }
   }
 

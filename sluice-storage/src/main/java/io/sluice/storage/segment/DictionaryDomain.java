@@ -28,7 +28,7 @@ public final class DictionaryDomain {
 
   private final long id = LAST_ID.incrementAndGet();
   private final Dictionary.Owner owner;
-private volatile Dictionary dictionary;
+  private volatile Dictionary dictionary;
 
   @GuardedBy("this")
   private FlatVector entries;
@@ -41,8 +41,8 @@ private volatile Dictionary dictionary;
   private @Nullable EntryIndex index;
 
   /** Creates a domain of the distinct {@code entries}, whose memory {@code owner} reserves. */
- public DictionaryDomain(FlatVector entries, Dictionary.Owner owner) {
- this.owner = owner;
+  public DictionaryDomain(FlatVector entries, Dictionary.Owner owner) {
+    this.owner = owner;
     this.entries = entries;
     this.capacity = entries.getRowCount();
     this.dictionary = new Dictionary(entries.shareRows(), true, id, owner);

@@ -211,7 +211,12 @@ class TableScanTest {
         .addTargets(table.selectSplits(constraints).getFirst().manifests(), columns);
     worker.runOperations();
     long filledBytes = cache.getReservedBytes();
-    worker.getPool().createQueryMemory().createAccount().reserve((64 << 20) - filledBytes / 2);
+    // Caches leave the pool's reserve free, which is a tenth of it.
+    worker
+        .getPool()
+        .createQueryMemory()
+        .createAccount()
+        .reserve((64 << 20) / 10 * 9 - filledBytes / 2);
     assertThat(cache.getReservedBytes()).isLessThan(filledBytes);
     assertThat(isCached(worker, table, 1)).isTrue();
   }

@@ -1,6 +1,5 @@
 package io.sluice.cluster.protocol;
 
-import io.sluice.runtime.memory.MemoryOwner;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
@@ -93,7 +92,7 @@ class StartCodecTest {
             new Assignment(
                 attempt,
                 1,
-                new ResourceDemand(4096, CostClass.SHORT, 1, 5, new MemoryOwner.Arrival(6, 7)),
+                new ResourceDemand(4096, CostClass.SHORT, 1, (short) 5, 6),
                 List.of(splits),
                 null),
             false)

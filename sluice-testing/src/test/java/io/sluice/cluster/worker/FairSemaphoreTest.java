@@ -24,8 +24,6 @@ class FairSemaphoreTest {
       return arrivalNanos;
     }
 
-    
-
     @Override
     void handleGrant() {
       grants.add(tenant);
