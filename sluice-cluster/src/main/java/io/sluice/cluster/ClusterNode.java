@@ -243,6 +243,18 @@ public final class ClusterNode implements AutoCloseable {
         PlanningScheduler.THREAD_COUNT);
   }
 
+  /** Starts threads that give way to those of queries. */
+  private Executor startBackgroundThreads(String namePrefix, int threadCount) {
+    ThreadFactory factory = Thread.ofPlatform().name(namePrefix, 0).daemon().factory();
+    return startThreads(
+        action ->
+            factory.newThread(() -> {
+              KernelScheduling.lowerPriority();
+              action.run();
+            }),
+        threadCount);
+  }
+
   private Executor startThreads(ThreadFactory factory, int threadCount) {
     ThreadPoolExecutor executor =
         new ThreadPoolExecutor(
@@ -272,17 +284,17 @@ public final class ClusterNode implements AutoCloseable {
         startThreads(
             Thread.ofPlatform().name("sluice-arrival-", 0).daemon().factory(),
             cache.getArrivalThreadCount()));
-    Executor writeExecutor =
-        startThreads(Thread.ofPlatform().name("sluice-cache-writer").daemon().factory(), 1);
-    writeExecutor.execute(KernelScheduling::lowerPriority);
-    cache.setWriteExecutor(writeExecutor);
+    cache.setWriteExecutor(startBackgroundThreads("sluice-cache-writer-", 1));
+    cache.setPreloadExecutor(
+        startBackgroundThreads("sluice-preload-", ioExecutor.getThreadCount()));
     ExtractService extracts =
         new ExtractService(
             runtime,
             cache,
             startThreads(
                 Thread.ofPlatform().name("sluice-extract-", 0).daemon().factory(),
-                2 + config.threadCount() / 2));
+                2 + config.threadCount() / 2),
+            startBackgroundThreads("sluice-export-", ioExecutor.getThreadCount()));
     closeActions.push(extracts::close);
 
     cache.startWarmUp(ManagementFactory.getCompilationMXBean()::getTotalCompilationTime);

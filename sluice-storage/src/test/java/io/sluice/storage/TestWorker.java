@@ -126,6 +126,13 @@ public final class TestWorker implements Clock {
     return count;
   }
 
+  /** Runs the queued operations and their successors, as if no time passed. */
+  public void runOperationsWithoutTimers() {
+    while (!operations.isEmpty()) {
+      operations.remove().run();
+    }
+  }
+
   /** Runs one I/O operation or timer, in any order, if there is any. */
   public void runRandomOperation(Random random) {
     Deque<Runnable> queue = random.nextInt(4) == 0 ? timerActions : operations;

@@ -2,12 +2,14 @@ package io.sluice.cluster.cache;
 
 import io.sluice.cluster.membership.ClusterView;
 import io.sluice.cluster.membership.Member;
+import io.sluice.cluster.membership.WorkerRing;
 import io.sluice.cluster.protocol.CacheAdvice;
 import io.sluice.cluster.protocol.HotColumnsMessage;
+import io.sluice.cluster.protocol.PeerDirectory;
+import io.sluice.cluster.protocol.PlacementMap;
 import io.sluice.columnar.Column;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
-import io.sluice.runtime.transport.NodeAddress;
 import io.sluice.storage.catalog.CatalogSnapshot;
 import io.sluice.storage.catalog.PartInventory;
 import io.sluice.storage.catalog.TableSnapshot;
@@ -29,8 +31,6 @@ import org.jspecify.annotations.Nullable;
  * join later, and from files that arrive later. Not thread-safe.
  */
 final class AdvicePlanner {
-  /** Bounds the links that extracts need. */
-  private static final int MAX_PEER_COUNT = 256;
 
   /** The descriptors of one table's advised files take at most this fraction of a worker's pool. */
   private static final int DESCRIPTOR_CAPACITY_DIVISOR = 64;
@@ -43,7 +43,7 @@ final class AdvicePlanner {
   private final PartInventory inventory = new PartInventory();
   private final Map<String, Set<Column>> hotColumns = new HashMap<>();
   private Map<String, CacheAdvice.Target> targets = Map.of();
-  private List<NodeAddress> peers = List.of();
+  private PeerDirectory peers = PeerDirectory.EMPTY;
   private boolean areAllPartsKnown;
 
   /** Records a worker's report, unless the table's definition has changed since. */
@@ -62,9 +62,9 @@ final class AdvicePlanner {
     inventory.updateSnapshot(snapshot, nanos);
     areAllPartsKnown = snapshot.listTables().stream().noneMatch(AdvicePlanner::mayRecover);
     List<Member> workers = view.workers().listWorkers();
-    List<NodeAddress> previousPeers = peers;
+    PeerDirectory previousPeers = peers;
     Map<String, CacheAdvice.Target> previousTargets = targets;
-    peers = workers.stream().limit(MAX_PEER_COUNT).map(Member::getAddress).toList();
+    peers = describePeers(view.workers());
     targets = selectTargets(snapshot, workers);
     Set<Long> removedKeys = collectKeys(previousTargets);
     removedKeys.removeAll(collectKeys(targets));
@@ -92,6 +92,18 @@ final class AdvicePlanner {
   /** Returns whether {@link #describeState} lets a worker delete the parts that have left. */
   boolean areAllPartsKnown() {
     return areAllPartsKnown;
+  }
+
+  private static PeerDirectory describePeers(WorkerRing ring) {
+    Map<Long, List<Integer>> ownerIndexes = new LinkedHashMap<>();
+    if (ring.getWorkerCount() > 0) {
+      for (PlacementMap.Entry entry : ring.getMap().getEntries()) {
+        WorkerRing.Owners owners = ring.findOwners(entry.unit().getKey());
+        ownerIndexes.put(owners.key(), List.of(owners.firstIndex(), owners.secondIndex()));
+      }
+    }
+    return new PeerDirectory(
+        ring.listWorkers().stream().map(Member::getAddress).toList(), ownerIndexes);
   }
 
   /** An empty list means that the parts are unknown, so a catalog without parts lists one id. */

@@ -6,6 +6,7 @@ import io.sluice.cluster.protocol.AdviceLoadedMessage;
 import io.sluice.cluster.protocol.CacheAdvice;
 import io.sluice.cluster.protocol.CacheAdviceMessage;
 import io.sluice.cluster.protocol.HotColumnsMessage;
+import io.sluice.cluster.protocol.PeerDirectory;
 import io.sluice.runtime.io.Timer;
 import io.sluice.runtime.transport.NodeAddress;
 import io.sluice.runtime.transport.Transport;
@@ -211,7 +212,7 @@ public final class CacheAgent {
 
   /** Returns the future of the advice's arrivals. */
   private CompletableFuture<Void> applyAdvice(CacheAdvice advice) {
-    List<NodeAddress> peers = advice.peers();
+    PeerDirectory peers = advice.peers();
     if (peers != null) {
       extracts.setPeers(peers);
     }

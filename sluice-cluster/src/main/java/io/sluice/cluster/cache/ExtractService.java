@@ -6,15 +6,21 @@ import io.netty.buffer.Unpooled;
 import io.sluice.cluster.config.NodeRuntime;
 import io.sluice.cluster.protocol.ExtractReplyMessage;
 import io.sluice.cluster.protocol.ExtractRequestMessage;
+import io.sluice.cluster.protocol.PeerDirectory;
 import io.sluice.columnar.VectorHasher;
 import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
 import io.sluice.runtime.io.Timer;
+import io.sluice.runtime.scheduler.PriorityLevels;
 import io.sluice.runtime.transport.NodeAddress;
 import io.sluice.runtime.transport.Transport;
 import io.sluice.storage.cache.ExtractServer;
 import io.sluice.storage.cache.SegmentCache;
+import io.sluice.storage.segment.CopyRequest;
 import io.sluice.storage.segment.DeleteRequest;
+import io.sluice.storage.segment.PeerReplies;
 import io.sluice.storage.segment.PeerRequest;
+import io.sluice.storage.segment.RequestPriority;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -36,13 +42,17 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Rendezvous hashing assigns each chunk to one of the peers. When a link fails, a worker leaves
  * the peers or a timeout passes, a request goes to the next peer once, and then ends without a
- * extract. Requests are answered on an executor that never waits for an extract.
+ * extract. A request for a copy goes to each other owner of its unit in turn. Requests are answered
+ * on executors that never wait for another worker.
  */
 public final class ExtractService implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ExtractService.class);
 
   /** Extracts precede the exchanges of long queries. */
   private static final int PRIORITY = 1;
+
+  /** Bounds the links that extracts need. */
+  private static final int MAX_DECODER_COUNT = 256;
 
   /** A worker that has failed to answer gets no requests for this long. */
   private static final Duration BACKOFF_TIME = Duration.ofSeconds(30);
@@ -56,7 +66,7 @@ public final class ExtractService implements AutoCloseable {
   private record PendingRequest(
       NodeAddress peer,
       PeerRequest request,
-      Duration timeout,
+      RequestPriority priority,
       boolean isRetry,
       ByteBuf receivedBytes,
       CompletableFuture<Optional<byte[]>> content) {}
@@ -65,18 +75,24 @@ public final class ExtractService implements AutoCloseable {
   private final Timer timer;
   private final SegmentCache cache;
   private final Executor serverExecutor;
+  private final Executor backgroundExecutor;
   private final AtomicLong lastRequestId;
   private volatile boolean hasSentRequest;
 
   private final Map<Long, PendingRequest> pendingRequests = new ConcurrentHashMap<>();
   private final Set<NodeAddress> failedPeers = ConcurrentHashMap.newKeySet();
-  private volatile List<NodeAddress> peers = List.of();
+  private volatile PeerDirectory peers = PeerDirectory.EMPTY;
 
   @GuardedBy("this")
   private int recentFailureCount;
 
   /** Creates the service, which registers its handlers and becomes the peers of {@code cache}. */
-  public ExtractService(NodeRuntime runtime, SegmentCache cache, Executor serverExecutor) {
+  public ExtractService(
+      NodeRuntime runtime,
+      SegmentCache cache,
+      Executor serverExecutor,
+      Executor backgroundExecutor) {
+    this.backgroundExecutor = backgroundExecutor;
     this.transport = runtime.transport();
     this.timer = runtime.eventLoop();
     this.cache = cache;
@@ -90,23 +106,26 @@ public final class ExtractService implements AutoCloseable {
 
   @Override
   public void close() {
-    setPeers(List.of());
+    setPeers(PeerDirectory.EMPTY);
   }
 
-  void setPeers(List<NodeAddress> current) {
-    if (!current.isEmpty() && !current.containsAll(peers)) {
+  void setPeers(PeerDirectory directory) {
+    List<NodeAddress> current = directory.workers();
+    if (!current.isEmpty() && !current.containsAll(peers.workers())) {
       recordFailure();
     }
-    peers = current;
+    peers = directory;
+    // A worker that is still loading is not among the peers.
+    int peerCount = current.size() + (current.contains(transport.getLocalAddress()) ? 0 : 1);
     cache
         .getLoader()
-        .setPeers((request, timeout) -> sendRequest(request, timeout, false), current.size());
+        .setPeers((request, priority) -> sendRequest(request, priority, null), peerCount);
     endRequests(peer -> !current.contains(peer));
   }
 
   private CompletableFuture<Optional<byte[]>> sendRequest(
-      PeerRequest request, Duration timeout, boolean isRetry) {
-    NodeAddress peer = chooseDecoder(request.computeReadId());
+      PeerRequest request, RequestPriority priority, @Nullable NodeAddress previousPeer) {
+    NodeAddress peer = choosePeer(request, previousPeer);
     Runnable releaseAction =
         peer == null ? null : cache.getExtractServer().tryReserveRequest(request);
     if (peer == null || releaseAction == null) {
@@ -116,17 +135,25 @@ public final class ExtractService implements AutoCloseable {
     long requestId = lastRequestId.incrementAndGet();
     PendingRequest pending =
         new PendingRequest(
-            peer, request, timeout, isRetry, Unpooled.buffer(0), new CompletableFuture<>());
+            peer,
+            request,
+            priority,
+            previousPeer != null,
+            Unpooled.buffer(0),
+            new CompletableFuture<>());
     pendingRequests.put(requestId, pending);
     Timer.Timeout expiry =
         timer.scheduleAction(
-            timeout.toNanos(),
+            priority.getPeerTimeout().toNanos(),
             () -> {
               if (pendingRequests.containsKey(requestId)) {
                 abandonPeer(peer);
               }
             });
-    transport.send(peer, PRIORITY, new ExtractRequestMessage(requestId, request));
+    transport.send(
+        peer,
+        PRIORITY,
+        new ExtractRequestMessage(requestId, priority == RequestPriority.BACKGROUND, request));
     return pending
         .content()
         .whenComplete((_, _) -> {
@@ -135,24 +162,41 @@ public final class ExtractService implements AutoCloseable {
         });
   }
 
-  private @Nullable NodeAddress chooseDecoder(long chunkId) {
-    return peers.stream()
-        .filter(peer -> !failedPeers.contains(peer))
-        .max(Comparator.comparingLong(peer -> VectorHasher.hashLong(chunkId ^ peer.hashCode())))
+  private @Nullable NodeAddress choosePeer(
+      PeerRequest request, @Nullable NodeAddress previousPeer) {
+    long readId = request.computeReadId();
+    Predicate<NodeAddress> isAvailable =
+        peer -> !failedPeers.contains(peer) && !peer.equals(previousPeer);
+    if (request instanceof CopyRequest) {
+      return peers
+          .streamOwners(readId)
+          .filter(isAvailable)
+          .filter(peer -> !peer.equals(transport.getLocalAddress()))
+          .findFirst()
+          .orElse(null);
+    }
+    return peers.workers().stream()
+        .limit(MAX_DECODER_COUNT)
+        .filter(isAvailable)
+        .max(Comparator.comparingLong(peer -> VectorHasher.hashLong(readId ^ peer.hashCode())))
         .orElse(null);
   }
 
   private void handleRequest(NodeAddress sender, ExtractRequestMessage message) {
     Consumer<ExtractReplyMessage> replySender =
-        fragment -> transport.send(sender, PRIORITY, fragment);
+        fragment ->
+            transport.send(
+                sender, message.isBackground() ? PriorityLevels.LOWEST : PRIORITY, fragment);
     Runnable releaseAction = cache.getExtractServer().tryReserveRequest(message.request());
     if (releaseAction == null) {
-      createRefusal(message).forEach(replySender);
+      createRefusal(message, true).forEach(replySender);
       return;
     }
     // Finding deleted rows mostly waits for storage, and must not delay extracts.
     Executor executor =
-        message.request() instanceof DeleteRequest ? Thread::startVirtualThread : serverExecutor;
+        message.request() instanceof DeleteRequest
+            ? Thread::startVirtualThread
+            : message.isBackground() ? backgroundExecutor : serverExecutor;
     executor.execute(() -> {
       try {
         createReply(message).forEach(replySender);
@@ -169,13 +213,17 @@ public final class ExtractService implements AutoCloseable {
           message.requestId(), extract.content(), extract.releaseAction());
     } catch (QueryException failure) {
       LOGGER.debug("cannot supply an extract: {}", failure.getMessage());
-      return createRefusal(message);
+      return createRefusal(message, failure.getSqlState() == SqlState.OUT_OF_MEMORY);
     }
   }
 
   /** The requesting worker reads the files itself, and reports their errors to its query. */
-  private static List<ExtractReplyMessage> createRefusal(ExtractRequestMessage message) {
-    return ExtractReplyMessage.divideExtract(message.requestId(), new byte[0], () -> {});
+  private static List<ExtractReplyMessage> createRefusal(
+      ExtractRequestMessage message, boolean isTemporary) {
+    return ExtractReplyMessage.divideExtract(
+        message.requestId(),
+        isTemporary && message.isBackground() ? PeerReplies.createBusy() : new byte[0],
+        () -> {});
   }
 
   private void handleReply(ExtractReplyMessage reply) {
@@ -196,13 +244,18 @@ public final class ExtractService implements AutoCloseable {
         return;
       }
     }
-    if (pendingRequests.remove(reply.requestId()) != null) {
+    if (pendingRequests.remove(reply.requestId()) == null) {
+      return;
+    }
+    if (!isInSequence && pending.request() instanceof CopyRequest) {
+      retryRequest(pending);
+    } else {
       pending.content().complete(isInSequence ? Optional.of(received.array()) : Optional.empty());
     }
   }
 
   private void abandonPeer(NodeAddress peer) {
-    if (peers.contains(peer) && failedPeers.add(peer)) {
+    if (peers.workers().contains(peer) && failedPeers.add(peer)) {
       recordFailure();
       timer.scheduleAction(BACKOFF_TIME.toNanos(), () -> failedPeers.remove(peer));
     }
@@ -226,16 +279,19 @@ public final class ExtractService implements AutoCloseable {
 
   private void endRequests(Predicate<NodeAddress> peerFilter) {
     pendingRequests.forEach((requestId, pending) -> {
-      if (!peerFilter.test(pending.peer()) || pendingRequests.remove(requestId) == null) {
-        return;
-      }
-      if (pending.isRetry()) {
-        pending.content().complete(Optional.empty());
-      } else {
-        var _ =
-            sendRequest(pending.request(), pending.timeout(), true)
-                .thenAccept(pending.content()::complete);
+      if (peerFilter.test(pending.peer()) && pendingRequests.remove(requestId) != null) {
+        retryRequest(pending);
       }
     });
+  }
+
+  private void retryRequest(PendingRequest pending) {
+    if (pending.isRetry()) {
+      pending.content().complete(Optional.empty());
+    } else {
+      var _ =
+          sendRequest(pending.request(), pending.priority(), pending.peer())
+              .thenAccept(pending.content()::complete);
+    }
   }
 }

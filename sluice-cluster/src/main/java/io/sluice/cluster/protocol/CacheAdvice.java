@@ -4,7 +4,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.sluice.columnar.wire.WirePrimitives;
-import io.sluice.runtime.transport.NodeAddress;
 import io.sluice.storage.source.Manifest;
 import io.sluice.storage.source.ManifestCodec;
 import java.util.Arrays;
@@ -15,13 +14,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * Tells a worker what to load ahead and what to delete. No answer of a query depends on it.
  *
- * @param peers the workers that decode chunks for each other, or null if unchanged
+ * @param peers null if unchanged
  * @param partIds sorted. In the complete advice, all file parts of the catalog, or none if some are
  *     unknown. In any other, those that have left it
  * @param removedKeys the manifests that are no longer worth loading ahead
  */
 public record CacheAdvice(
-    @Nullable List<NodeAddress> peers, long[] partIds, long[] removedKeys, List<Target> targets) {
+    @Nullable PeerDirectory peers, long[] partIds, long[] removedKeys, List<Target> targets) {
   /**
    * Manifests of one table, the newest first, and the columns that tenant queries read from it.
    *
@@ -41,7 +40,7 @@ public record CacheAdvice(
     ByteBuf output = Unpooled.buffer();
     output.writeBoolean(peers != null);
     if (peers != null) {
-      WirePrimitives.writeList(output, peers, peer -> peer.encode(output));
+      peers.encode(output);
     }
     writeIds(output, partIds);
     writeIds(output, removedKeys);
@@ -62,9 +61,7 @@ public record CacheAdvice(
     ByteBuf input = Unpooled.wrappedBuffer(content);
     CacheAdvice advice =
         new CacheAdvice(
-            input.readBoolean()
-                ? WirePrimitives.readList(input, () -> NodeAddress.decode(input))
-                : null,
+            input.readBoolean() ? PeerDirectory.decode(input) : null,
             readIds(input),
             readIds(input),
             WirePrimitives.readList(

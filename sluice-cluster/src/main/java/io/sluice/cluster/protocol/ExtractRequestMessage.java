@@ -5,12 +5,15 @@ import io.sluice.runtime.transport.Message;
 import io.sluice.runtime.transport.MessageType;
 import io.sluice.storage.segment.PeerRequest;
 
-/** Asks another worker for an extract, or for deleted rows. */
-public record ExtractRequestMessage(long requestId, PeerRequest request) implements Message {
+/** Asks another worker for an extract, a copy, or deleted rows. */
+public record ExtractRequestMessage(long requestId, boolean isBackground, PeerRequest request)
+    implements Message {
   public static final MessageType<ExtractRequestMessage> TYPE =
       new MessageType<>(
           MessageCodes.EXTRACT_REQUEST,
-          input -> new ExtractRequestMessage(input.readLong(), PeerRequest.decodeTagged(input)));
+          input ->
+              new ExtractRequestMessage(
+                  input.readLong(), input.readBoolean(), PeerRequest.decodeTagged(input)));
 
   @Override
   public MessageType<?> getType() {
@@ -19,6 +22,6 @@ public record ExtractRequestMessage(long requestId, PeerRequest request) impleme
 
   @Override
   public void encode(ByteBuf output) {
-    request.encodeTagged(output.writeLong(requestId));
+    request.encodeTagged(output.writeLong(requestId).writeBoolean(isBackground));
   }
 }

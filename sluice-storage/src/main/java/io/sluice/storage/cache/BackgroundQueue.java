@@ -6,6 +6,7 @@ import io.sluice.runtime.error.SqlState;
 import io.sluice.runtime.io.Clock;
 import io.sluice.runtime.io.IoExecutor;
 import io.sluice.runtime.io.Timer;
+import io.sluice.storage.segment.CopyPendingException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -46,6 +47,8 @@ final class BackgroundQueue {
    */
   private static final int MAX_BUSY_PAUSE_COUNT = 4;
 
+  private static final Duration COPY_RETRY_DELAY = Duration.ofMillis(500);
+
   /** The kinds of steps, from the most urgent. */
   enum LoadPriority {
     /** Loads new files, whose snapshot a coordinator is holding back. */
@@ -59,11 +62,13 @@ final class BackgroundQueue {
     REQUESTED,
     /** Loads the tenants whose queries this worker gets. */
     OWNED,
-    /** Loads the tenants whose queries it gets if another worker fails. */
-    STANDBY,
     /** Writes the owned tenants to the disk tier, also those that do not fit in memory. */
     OVERFLOW,
-    /** Does the same for the standby tenants. */
+
+    /** Loads the tenants whose queries it gets if another worker fails. */
+    STANDBY,
+
+    /** Writes the standby tenants to the disk tier. */
     STANDBY_OVERFLOW;
 
     boolean isStandby() {
@@ -87,6 +92,8 @@ final class BackgroundQueue {
   private final BooleanSupplier hasAmpleMemory;
   private volatile Executor arrivalExecutor;
   private volatile Executor writeExecutor;
+  private volatile Executor preloadExecutor;
+  private volatile boolean hasPeers;
   private volatile BooleanSupplier isBusyWithQueries = () -> false;
   private final Timer timer;
   private final Clock clock;
@@ -111,6 +118,7 @@ final class BackgroundQueue {
   private static final class Lane {
     final Deque<Step> steps = new ArrayDeque<>();
     int runningCount;
+    int delayedCount;
   }
 
   /**
@@ -123,6 +131,7 @@ final class BackgroundQueue {
     this.clock = clock;
     this.arrivalExecutor = action -> ioExecutor.execute(null, action);
     this.writeExecutor = arrivalExecutor;
+    this.preloadExecutor = arrivalExecutor;
   }
 
   IoExecutor getIoExecutor() {
@@ -145,6 +154,17 @@ final class BackgroundQueue {
     writeExecutor = executor;
   }
 
+  void setPreloadExecutor(Executor executor) {
+    preloadExecutor = executor;
+  }
+
+  /**
+   * Sets whether loads wait for other workers. They then overlap, and leave the I/O threads free.
+   */
+  void setHasPeers(boolean hasPeers) {
+    this.hasPeers = hasPeers;
+  }
+
   static CompletableFuture<Void> joinFutures(Stream<CompletableFuture<Void>> futures) {
     return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new));
   }
@@ -156,6 +176,24 @@ final class BackgroundQueue {
       getLane(priority).steps.add(step);
     }
     startSteps();
+    return step.end();
+  }
+
+  /** Like {@link #submitLast}, after {@code delay}. */
+  CompletableFuture<Void> submitLater(LoadPriority priority, Duration delay, Action action) {
+    Step step = new Step(priority, action, new CompletableFuture<>());
+    synchronized (this) {
+      getLane(priority).delayedCount++;
+    }
+    timer.scheduleAction(
+        delay.toNanos(),
+        () -> {
+          synchronized (this) {
+            getLane(priority).delayedCount--;
+            getLane(priority).steps.add(step);
+          }
+          startSteps();
+        });
     return step.end();
   }
 
@@ -178,16 +216,16 @@ final class BackgroundQueue {
     this.isUnrestricted = isUnrestricted;
   }
 
-  /** Returns whether steps of that priority are queued or running. */
+  /** Returns whether steps of that priority are delayed, queued or running. */
   synchronized boolean isBusy(LoadPriority priority) {
-    return getLane(priority).runningCount + countSteps(priority) > 0;
+    Lane lane = getLane(priority);
+    return lane.runningCount + lane.delayedCount + lane.steps.size() > 0;
   }
 
   /** Starts no standby step for about {@code duration}, unless the queue is unrestricted. */
   synchronized void pauseStandby(Duration duration) {
     if (!isUnrestricted) {
-      pauseCount++;
-      timer.scheduleAction(duration.toNanos(), this::endPause);
+      startPause(duration);
     }
   }
 
@@ -229,7 +267,13 @@ final class BackgroundQueue {
       switch (step.priority()) {
         case ARRIVAL, LARGE_ARRIVAL -> arrivalExecutor.execute(action);
         case WRITE -> writeExecutor.execute(action);
-        default -> ioExecutor.execute(null, action);
+        default -> {
+          if (hasPeers && step.priority() != LoadPriority.MERGE) {
+            preloadExecutor.execute(action);
+          } else {
+            ioExecutor.execute(null, action);
+          }
+        }
       }
     }
   }
@@ -248,10 +292,12 @@ final class BackgroundQueue {
 
   @GuardedBy("this")
   private boolean mayStart(LoadPriority priority) {
+    int minLoadLimit =
+        hasPeers ? 1 + ioExecutor.getThreadCount() / 2 : burstTimeout == null ? 1 : 0;
     int loadLimit =
         isUnrestricted
             ? ioExecutor.getThreadCount()
-            : Math.max(coldScanCount / COLD_SCANS_PER_THREAD, burstTimeout == null ? 1 : 0);
+            : Math.max(coldScanCount / COLD_SCANS_PER_THREAD, minLoadLimit);
     return switch (priority) {
       case ARRIVAL ->
           getLane(priority).runningCount < Math.max(MIN_ARRIVAL_LIMIT, getHalfThreadCount());
@@ -280,6 +326,10 @@ final class BackgroundQueue {
     CompletableFuture<Void> successors = DONE;
     try {
       successors = step.action().runStep();
+    } catch (CopyPendingException _) {
+      // Most other standby steps wait for the same workers.
+      startPause(COPY_RETRY_DELAY);
+      successors = submitLater(step.priority(), COPY_RETRY_DELAY, step.action());
     } catch (QueryException failure) {
       // A query that needs the same data reports the failure to its client. Compaction deletes
       // files.
@@ -297,6 +347,11 @@ final class BackgroundQueue {
       var _ = successors.whenComplete((_, _) -> step.end().complete(null));
       startSteps();
     }
+  }
+
+  private synchronized void startPause(Duration duration) {
+    pauseCount++;
+    timer.scheduleAction(duration.toNanos(), this::endPause);
   }
 
   private void pauseStandbyWhileBusy(Duration interval, int maxCount) {

@@ -1,10 +1,8 @@
 package io.sluice.storage.cache;
 
 import io.sluice.storage.source.FilePart;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 
 /** The decisions of the cache, as pure functions. */
 public final class CachePolicy {
@@ -19,17 +17,8 @@ public final class CachePolicy {
    */
   private static final int MISSES_BETWEEN_PASSES = 256;
 
-  /** Fewer workers each decode everything, which costs less than shipping (journal/extracts.md). */
-  private static final int MIN_PEER_COUNT = 5;
-
-  /** The same while workers are failing, so that each request may wait for a timeout. */
+  /** While workers are failing, fewer than this many each decode an arriving small file. */
   private static final int MIN_UNRELIABLE_PEER_COUNT = 17;
-
-  /** Coordinators publish a snapshot after as long, and queries then wait for its loads. */
-  private static final Duration SHORT_PEER_TIMEOUT = Duration.ofSeconds(1);
-
-  /** On a cold cluster, every worker has a queue of chunks to decode. */
-  static final Duration LONG_PEER_TIMEOUT = Duration.ofSeconds(10);
 
   /** A group is merged with the smaller ones once it has at most this many times their rows. */
   private static final int MERGE_RATIO = 1;
@@ -100,23 +89,9 @@ public final class CachePolicy {
    *
    * @param avoidsPeers whether workers have been failing, and the files are quick to read
    */
-  static boolean usesPeers(
-      int peerCount,
-      boolean isArrival,
-      boolean avoidsPeers,
-      boolean isSmall,
-      BooleanSupplier isClustered) {
-    if (avoidsPeers && peerCount < MIN_UNRELIABLE_PEER_COUNT) {
-      return false;
-    } else if (isArrival && (isSmall || !avoidsPeers)) {
-      return peerCount > 1;
-    }
-    return peerCount >= MIN_PEER_COUNT && !isSmall && !isClustered.getAsBoolean();
-  }
-
-  /** Returns how long a load of a group waits for a worker before it asks another one. */
-  static Duration getPeerTimeout(boolean isArrival, boolean isRemote) {
-    return (isArrival && !isRemote) ? SHORT_PEER_TIMEOUT : LONG_PEER_TIMEOUT;
+  static boolean usesPeers(int peerCount, boolean isArrival, boolean avoidsPeers, boolean isSmall) {
+    return peerCount > 1
+        && (!isSmall || (isArrival && (!avoidsPeers || peerCount >= MIN_UNRELIABLE_PEER_COUNT)));
   }
 
   /**

@@ -335,6 +335,10 @@ public final class CachedTable {
     return findGroups(parts.stream().filter(this::isObsolete).toList());
   }
 
+  @Nullable FileGroup findGroup(long partId) {
+    return groupsByPart.get(partId);
+  }
+
   List<FileGroup> findGroups(List<FilePart> parts) {
     return parts.stream()
         .flatMap(part -> Stream.ofNullable(groupsByPart.get(part.id())))

@@ -1,18 +1,26 @@
 package io.sluice.storage.cache;
 
+import io.sluice.storage.disk.DiskTier;
+import io.sluice.storage.segment.ChunkReader;
+import io.sluice.storage.segment.CopyRequest;
 import io.sluice.storage.segment.DeleteRequest;
 import io.sluice.storage.segment.ExtractRequest;
 import io.sluice.storage.segment.PeerRequest;
+import io.sluice.storage.segment.SourceChunk;
+import io.sluice.storage.source.FilePart;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Answers requests for extracts, decoding each column of a chunk once, and those for deleted rows.
- * It never waits for another worker or for a load, so workers that request from each other cannot
- * deadlock. Thread-safe.
+ * Answers requests for extracts, decoding each column of a chunk once, and those for copies and
+ * deleted rows. It never waits for another worker or for a load, so workers that request from each
+ * other cannot deadlock. Thread-safe.
  */
 public final class ExtractServer {
   /** Decoding for one request may take at most one part in this many of the pool. */
@@ -26,6 +34,14 @@ public final class ExtractServer {
 
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(4);
 
+  /** Smaller files mostly arrive alone, and all workers request them at the same time. */
+  private static final int MIN_SPOOLED_ROW_COUNT = SourceChunk.MAX_ROW_COUNT / 4;
+
+  /** A spooled chunk pins between 3 and 40 KB for the positions of its blocks. */
+  private static final int POOL_BYTES_PER_SPOOLED_CHUNK = 256 << 10;
+
+  private final SegmentCache cache;
+  private final @Nullable ChunkSpool spool;
   private final CacheResources resources;
   private final EvictionQueue queue;
   private final Map<Long, CachedChunk> chunks = new ConcurrentHashMap<>();
@@ -34,27 +50,30 @@ public final class ExtractServer {
   /** An encoded extract, whose memory stays reserved until {@code releaseAction} runs. */
   public record Extract(byte[] content, Runnable releaseAction) {}
 
-  ExtractServer(CacheResources resources) {
+  ExtractServer(SegmentCache cache, CacheResources resources) {
+    this.cache = cache;
+    this.spool =
+        resources.diskTier() instanceof DiskTier diskTier ? new ChunkSpool(diskTier) : null;
     this.resources = resources;
     this.queue = resources.queue();
   }
 
   /** Returns the requested extract, or fails if it does not fit or cannot be read. Blocks. */
   public Extract createExtract(PeerRequest request) {
-    CachedChunk chunk = pinChunk(request.computeReadId());
     try (LoadBudget budget = new LoadBudget(queue, true, CAPACITY_DIVISOR)) {
       byte[] content =
           switch (request) {
-            case ExtractRequest extract ->
-                chunk.encodeExtract(extract, resources.footers(), budget);
-            case DeleteRequest deletes -> chunk.encodeDeletes(deletes, resources.footers(), budget);
+            case ExtractRequest extract -> encodeExtract(extract, budget);
+            case CopyRequest copy -> SegmentExporter.exportSegments(cache, copy, budget);
+            case DeleteRequest deletes ->
+                readChunk(
+                    deletes.computeReadId(),
+                    List.of(),
+                    chunk -> chunk.encodeDeletes(deletes, resources.footers(), budget));
           };
       budget.reserve(content.length);
       budget.detachBytes(content.length);
       return new Extract(content, () -> queue.release(content.length));
-    } finally {
-      chunk.lastUseNanos = resources.clock().getNanos();
-      chunk.releasePin();
     }
   }
 
@@ -76,27 +95,66 @@ public final class ExtractServer {
     };
   }
 
-  private CachedChunk pinChunk(long chunkId) {
-    CachedChunk created = new CachedChunk(evicted -> chunks.remove(chunkId, evicted));
-    CachedChunk pinned =
-        chunks.compute(chunkId, (_, known) -> known != null && known.tryPin() ? known : created);
-    if (pinned == created) {
-      queue.addItem(created);
-      scheduleExpiry(chunkId, created.lastUseNanos);
-    }
-    return pinned;
+  /** Lets the chunks with rows of {@code partIds} expire at their next idle timeout. */
+  void deleteParts(LongPredicate partIds) {
+    chunks.values().forEach(chunk -> chunk.markObsolete(partIds));
   }
 
-  private void scheduleExpiry(long chunkId, long lastUseNanos) {
+  private byte[] encodeExtract(ExtractRequest request, LoadBudget budget) {
+    return readChunk(
+        request.computePartitioningId(),
+        request.parts(),
+        chunk -> chunk.encodeExtract(request, () -> openChunk(request.chunk(), budget), budget));
+  }
+
+  /** The chunks of a large file share the footer that this worker's file group keeps open. */
+  private ChunkReader openChunk(SourceChunk chunk, LoadBudget budget) {
+    Function<ExtractRequest, byte[]> extractor = request -> encodeExtract(request, budget);
+    long partId = chunk.parts().getFirst().id();
+    if (SourceChunk.needsIndex(chunk.parts())
+        && cache.getTable(chunk.table().selectShard(null)).findGroup(partId)
+            instanceof FileGroup group
+        && (group.getParts().size() == 1 || group.findIndex() != null)) {
+      int partIndex = group.getParts().stream().map(FilePart::id).toList().indexOf(partId);
+      return new ChunkReader(chunk, group.openData(), group.getFirstRow(partIndex), extractor);
+    }
+    return new ChunkReader(
+        chunk, chunk.table().openParts(chunk.parts(), resources.footers()), 0, extractor);
+  }
+
+  private byte[] readChunk(
+      long chunkId, List<FilePart> parts, Function<CachedChunk, byte[]> reader) {
+    boolean isSpooled =
+        parts.stream().mapToLong(FilePart::rowCount).sum() >= MIN_SPOOLED_ROW_COUNT
+            && chunks.size() < queue.getCapacityBytes() / POOL_BYTES_PER_SPOOLED_CHUNK;
+    CachedChunk created =
+        new CachedChunk(
+            parts, isSpooled ? spool : null, evicted -> chunks.remove(chunkId, evicted));
+    CachedChunk chunk =
+        chunks.compute(chunkId, (_, known) -> known != null && known.tryPin() ? known : created);
+    if (chunk == created) {
+      queue.addItem(chunk);
+      scheduleExpiry(chunk, 1);
+    }
+    try {
+      return reader.apply(chunk);
+    } finally {
+      chunk.lastUseNanos = resources.clock().getNanos();
+      chunk.releasePin();
+    }
+  }
+
+  private void scheduleExpiry(CachedChunk chunk, int idleTimeoutCount) {
+    long lastUseNanos = chunk.lastUseNanos;
     resources
         .timer()
         .scheduleAction(
             IDLE_TIMEOUT.toNanos(),
             () -> {
-              CachedChunk chunk = chunks.get(chunkId);
-              if (chunk != null
-                  && (chunk.lastUseNanos != lastUseNanos || !queue.evictItem(chunk))) {
-                scheduleExpiry(chunkId, chunk.lastUseNanos);
+              if (chunk.lastUseNanos != lastUseNanos) {
+                scheduleExpiry(chunk, 1);
+              } else if (!chunk.tryExpire(IDLE_TIMEOUT.multipliedBy(idleTimeoutCount), queue)) {
+                scheduleExpiry(chunk, idleTimeoutCount + 1);
               }
             });
   }

@@ -9,6 +9,7 @@ import io.sluice.storage.disk.DiskTier;
 import io.sluice.storage.disk.RecordKey;
 import io.sluice.storage.segment.BucketDirectory;
 import io.sluice.storage.segment.SegmentKey;
+import io.sluice.storage.segment.SegmentMerger;
 import io.sluice.storage.segment.SourceChunk;
 import io.sluice.storage.segment.SourceRows;
 import io.sluice.storage.source.FilePart;
@@ -261,10 +262,24 @@ public final class FileGroup extends CacheItem {
     return firstRows[partIndex];
   }
 
-  /** Returns the index of the part that holds {@code row}. */
-  int findPart(int row) {
-    int index = Arrays.binarySearch(firstRows, row);
-    return index >= 0 ? index : -index - 2;
+  /**
+   * Returns the numbers that {@code sourceRows} have in another group.
+   *
+   * @param otherFirstRows for each part, its first row there, or {@link SegmentMerger#OMITTED_ROW}
+   */
+  int[] renumberRows(SourceRows sourceRows, int[] otherFirstRows) {
+    int[] rows = sourceRows.listRows();
+    for (int index = 0, part = 0; index < rows.length; index++) {
+      if (rows[index] < firstRows[part] || rows[index] >= firstRows[part + 1]) {
+        int found = Arrays.binarySearch(firstRows, rows[index]);
+        part = found >= 0 ? found : -found - 2;
+      }
+      rows[index] =
+          otherFirstRows[part] == SegmentMerger.OMITTED_ROW
+              ? SegmentMerger.OMITTED_ROW
+              : otherFirstRows[part] + rows[index] - firstRows[part];
+    }
+    return rows;
   }
 
   /** Returns the tier that stores the segments. Small groups are merged before they repay that. */

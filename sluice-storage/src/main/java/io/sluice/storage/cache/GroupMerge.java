@@ -46,7 +46,7 @@ final class GroupMerge {
    *
    * @param mergedFirstRows for each part, its first row in the merged group, or -1 if it is omitted
    */
-  private record Input(FileGroup group, int[] mergedFirstRows, boolean omitsParts) {}
+  private record Input(FileGroup group, int[] mergedFirstRows) {}
 
   /**
    * The rows that one input segment contributes.
@@ -65,7 +65,7 @@ final class GroupMerge {
     int rowCount = 0;
     for (FileGroup group : groups) {
       int[] firstRows = new int[group.getParts().size()];
-      int expectedPartCount = parts.size() + firstRows.length;
+
       for (int index = 0; index < firstRows.length; index++) {
         FilePart part = group.getParts().get(index);
         firstRows[index] = table.isObsolete(part) ? -1 : rowCount;
@@ -74,7 +74,7 @@ final class GroupMerge {
           rowCount += part.rowCount();
         }
       }
-      inputs.add(new Input(group, firstRows, parts.size() < expectedPartCount));
+      inputs.add(new Input(group, firstRows));
     }
     this.merged = new FileGroup(table, parts, largestInput.getManifestKey());
     merged.isPreloaded = true;
@@ -166,24 +166,14 @@ final class GroupMerge {
         }
         pinned.add(segment);
         budget.reserve(2L * Integer.BYTES * segment.getRowCount());
-        sources.add(new Source(segment, renumberRows(input, segment), listTenants(segment)));
+        sources.add(
+            new Source(
+                segment,
+                input.group().renumberRows(segment.getSourceRows(), input.mergedFirstRows()),
+                listTenants(segment)));
       }
     }
     return sources;
-  }
-
-  private static int[] renumberRows(Input input, Segment segment) {
-    int[] rows = new int[segment.getRowCount()];
-    segment.getSourceRows().expandInto(rows, 0);
-    for (int index = 0; index < rows.length; index++) {
-      int part = input.omitsParts() ? input.group().findPart(rows[index]) : 0;
-      int firstRow = input.mergedFirstRows()[part];
-      rows[index] =
-          firstRow < 0
-              ? SegmentMerger.OMITTED_ROW
-              : firstRow + rows[index] - input.group().getFirstRow(part);
-    }
-    return rows;
   }
 
   private List<SegmentKey> listTenants(Segment segment) {

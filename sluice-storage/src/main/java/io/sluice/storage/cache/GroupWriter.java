@@ -214,6 +214,7 @@ final class GroupWriter implements AutoCloseable {
       builder
           .get()
           .buildColumns(
+              lacking.stream().map(Segment::getKey).toList(),
               lacking.stream().map(Segment::getSourceRows).toList(),
               column.getIndex(),
               new ColumnStore(column, lacking, budget));

@@ -35,7 +35,10 @@ final class LoadBudget implements MemoryBudget, AutoCloseable {
   public synchronized void reserve(long bytes) {
     if (usedBytes + bytes > grantedBytes) {
       long missingBytes = Math.max(STEP_BYTES, usedBytes + bytes - grantedBytes);
-      if (usedBytes + bytes > limitBytes || !queue.tryReserve(missingBytes, mayEvict)) {
+      if (usedBytes + bytes > limitBytes) {
+        throw new QueryException(
+            SqlState.PROGRAM_LIMIT_EXCEEDED, "a load exceeds limit_bytes=" + limitBytes);
+      } else if (!queue.tryReserve(missingBytes, mayEvict)) {
         throw new QueryException(
             SqlState.OUT_OF_MEMORY, "segment cache cannot reserve byte_count=" + missingBytes);
       }

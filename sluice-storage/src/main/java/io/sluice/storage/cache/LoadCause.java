@@ -9,9 +9,19 @@ public enum LoadCause {
   /** The segments are loaded for the disk tier. They are evicted first, so they displace little. */
   OVERFLOW,
   /** The segments may be of use, and take only free memory. */
-  SPECULATION;
+  SPECULATION,
+
+  /** The same, and no query waits for them. */
+  PRELOAD,
+
+  /** Another worker copies the segments. The load is refused unless the disk tier has them. */
+  EXPORT;
 
   boolean mayEvict() {
-    return this != SPECULATION;
+    return this != SPECULATION && this != PRELOAD;
+  }
+
+  boolean isBackground() {
+    return this == OVERFLOW || this == PRELOAD;
   }
 }

@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A load claims its keys only once it runs, never while it is queued. So a deferred load waits
  * for work in progress, and not for work that has a lower priority in the I/O queue. Smaller loads
- * could then pass a large one without end, so one that has often been deferred may use twice the
- * bound.
+ * could then pass a large one without end, so one that has often been deferred may exceed the
+ * bound, unless another one does.
  */
 final class LoadClaims {
   private record Key(FileGroup group, SegmentKey segmentKey) {}
@@ -105,7 +105,7 @@ final class LoadClaims {
     if (Math.min(claimedScratchBytes, scratchBytes) > 0
         && claimedScratchBytes + scratchBytes > maxScratchBytes
         && (deferralCounts.merge(load, 1, Integer::sum) <= MAX_DEFERRAL_COUNT
-            || claimedScratchBytes + scratchBytes > 2 * maxScratchBytes)) {
+            || claimedScratchBytes > maxScratchBytes)) {
       return scratchClaims.getFirst().release();
     }
     keys.forEach(key -> futures.put(key, end));

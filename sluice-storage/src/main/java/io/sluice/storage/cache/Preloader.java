@@ -4,11 +4,14 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.storage.cache.BackgroundQueue.LoadPriority;
 import io.sluice.storage.source.FilePart;
 import io.sluice.storage.source.Manifest;
+import io.sluice.storage.source.ShardFilter;
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -30,6 +33,9 @@ public final class Preloader {
   private static final int MAX_TARGET_COUNT = 4096;
 
   private static final int MAX_REQUESTED_STEP_COUNT = 256;
+
+  /** A pass for the disk tier is repeated until this many in a row have stored nothing more. */
+  private static final int MAX_STALLED_PASS_COUNT = 4;
 
   /** A larger group takes too long for a snapshot to wait for it, so a pass loads it. */
   private static final int MAX_ARRIVAL_ROW_COUNT = 8 << 20;
@@ -163,6 +169,22 @@ public final class Preloader {
     requestPass(updateTarget(manifest, columns, false));
   }
 
+  /** Gives all parts of a target their groups in {@code table}, whose manifest has that key. */
+  void restoreGroups(CachedTable table, long manifestKey) {
+    ShardFilter filter = table.getDefinition().getLayout().shardFilter();
+    long tableId = table.getDefinition().selectShard(null).getId();
+    Optional<Manifest> manifest;
+    synchronized (this) {
+      manifest =
+          targets.values().stream()
+              .filter(target -> target.manifest.table().getId() == tableId)
+              .map(target -> target.manifest.selectShard(filter))
+              .filter(shard -> shard.key() == manifestKey)
+              .findAny();
+    }
+    manifest.ifPresent(table::findCover);
+  }
+
   /** Starts a pass over all targets. */
   void repeatPasses() {
     List<Target> current;
@@ -190,26 +212,28 @@ public final class Preloader {
       List<SegmentLoad> loads,
       LoadCause cause,
       Predicate<SegmentLoad> filter) {
-    return steps.submitFirst(
-        priority,
-        loads,
-        load -> {
-          LoadOutcome outcome =
-              filter.test(load) ? loader.loadSegments(load, cause) : new LoadOutcome.Refused();
-          if (outcome instanceof LoadOutcome.Deferred(var end)) {
-            return end.thenCompose(_ -> submitLoads(priority, List.of(load), cause, filter));
-          } else if (outcome instanceof LoadOutcome.Loaded(var segments)) {
-            for (Segment segment : segments) {
-              segment.isProtected |=
-                  priority == LoadPriority.ARRIVAL
-                      || priority == LoadPriority.LARGE_ARRIVAL
-                      || priority == LoadPriority.MERGE
-                      || (cause == LoadCause.DEMAND && segments.size() == 1);
-              segment.releasePin();
-            }
-          }
-          return BackgroundQueue.DONE;
-        });
+    return steps.submitFirst(priority, loads, load -> runLoad(priority, load, cause, filter));
+  }
+
+  private CompletableFuture<Void> runLoad(
+      LoadPriority priority, SegmentLoad load, LoadCause cause, Predicate<SegmentLoad> filter) {
+    if (!filter.test(load)) {
+      return BackgroundQueue.DONE;
+    }
+    LoadOutcome outcome = loader.loadSegments(load, cause);
+    if (outcome instanceof LoadOutcome.Deferred(var end)) {
+      return end.thenCompose(_ -> submitLoads(priority, List.of(load), cause, filter));
+    } else if (outcome instanceof LoadOutcome.Loaded(var segments)) {
+      for (Segment segment : segments) {
+        segment.isProtected |=
+            priority == LoadPriority.ARRIVAL
+                || priority == LoadPriority.LARGE_ARRIVAL
+                || priority == LoadPriority.MERGE
+                || (cause == LoadCause.DEMAND && segments.size() == 1);
+        segment.releasePin();
+      }
+    }
+    return BackgroundQueue.DONE;
   }
 
   private CompletableFuture<Void> loadArrival(
@@ -265,7 +289,9 @@ public final class Preloader {
       target.passEnd = passEnd;
     }
     Function<LoadPriority, CompletableFuture<Void>> submitter =
-        priority -> steps.submitLast(priority, () -> planPass(target, passNumber, priority));
+        priority ->
+            steps.submitLast(
+                priority, () -> planPass(target, passNumber, priority, Long.MAX_VALUE, 0));
     var _ =
         CompletableFuture.allOf(
                 submitter.apply(LoadPriority.OWNED), submitter.apply(LoadPriority.OVERFLOW))
@@ -277,7 +303,18 @@ public final class Preloader {
     var _ = submitter.apply(LoadPriority.STANDBY_OVERFLOW);
   }
 
-  private CompletableFuture<Void> planPass(Target target, int passNumber, LoadPriority priority) {
+  /**
+   * Queues the loads of a pass. Loads may get no memory, and groups may be evicted meanwhile, so a
+   * pass for the disk tier ends only when planning finds nothing missing.
+   *
+   * @param previousBytes what was missing when the pass was last planned
+   */
+  private CompletableFuture<Void> planPass(
+      Target target,
+      int passNumber,
+      LoadPriority priority,
+      long previousBytes,
+      int stalledPassCount) {
     Manifest manifest;
     BitSet columnIndexes;
     synchronized (this) {
@@ -288,21 +325,33 @@ public final class Preloader {
     if (manifest.table().getLayout().tenantColumnIndex() < 0 || !mayLoad.test(0)) {
       return BackgroundQueue.DONE;
     }
-    LoadCause cause = priority.isOverflow() ? LoadCause.OVERFLOW : LoadCause.SPECULATION;
+    LoadCause cause = priority.isOverflow() ? LoadCause.OVERFLOW : LoadCause.PRELOAD;
     List<SegmentLoad> loads =
         cache.listActiveShards(manifest).stream()
             .flatMap(shard -> planShardLoads(shard, columnIndexes, priority))
             // Large tenants share few row groups with others, and their streams cost the most.
             .sorted(Comparator.comparingInt(load -> load.keys().size()))
             .toList();
-    return submitLoads(
-        priority,
-        loads,
-        cause,
-        load ->
-            !load.group().isRetired()
-                && mayLoad.test(
-                    load.estimateScratchBytes() + SegmentLoad.estimateResultBytes(List.of(load))));
+    long missingBytes = SegmentLoad.estimateResultBytes(loads);
+    int nextStalledCount = missingBytes < previousBytes ? 0 : stalledPassCount + 1;
+    CompletableFuture<Void> end =
+        submitLoads(
+            priority,
+            loads,
+            cause,
+            load ->
+                !load.group().isRetired()
+                    && mayLoad.test(
+                        load.estimateScratchBytes()
+                            + SegmentLoad.estimateResultBytes(List.of(load))));
+    if (!priority.isOverflow() || loads.isEmpty() || nextStalledCount == MAX_STALLED_PASS_COUNT) {
+      return end;
+    }
+    return end.thenCompose(_ ->
+        steps.submitLater(
+            priority,
+            Duration.ofSeconds(nextStalledCount),
+            () -> planPass(target, passNumber, priority, missingBytes, nextStalledCount)));
   }
 
   private Stream<SegmentLoad> planShardLoads(
@@ -318,7 +367,7 @@ public final class Preloader {
         .flatMap(group ->
             (priority.isOverflow()
                     ? loader.planUnstoredLoads(group, buckets, columns)
-                    : loader.planMissingLoads(group, buckets, columns, LoadCause.SPECULATION))
+                    : loader.planMissingLoads(group, buckets, columns, LoadCause.PRELOAD))
                 .stream());
   }
 

@@ -81,13 +81,14 @@ public final class SegmentCache {
             queue, diskTier, new StoredGroups(diskTier, queue), footers, clock, blockingTimer);
     this.streamQueue = new StreamQueue(pool, blockingTimer);
     this.ownership = new Ownership(queue);
-    this.extractServer = new ExtractServer(resources);
+    this.extractServer = new ExtractServer(this, resources);
 
     this.steps =
         new BackgroundQueue(
             ioExecutor, timer, clock, () -> queue.getUsedShare(0) < DEFERRED_WRITE_MEMORY_LIMIT);
     this.loader =
-        new SegmentLoader(queue, extractServer, steps, getStallMonitor(), this::hasDictionary);
+        new SegmentLoader(
+            queue, extractServer, steps, ownership, getStallMonitor(), this::hasDictionary);
     this.warmUp = new WarmUp(steps, clock);
     this.preloader = new Preloader(this, loader, steps, ownership);
     this.replacer = new GroupReplacer(this, resources, steps, ownership);
@@ -115,6 +116,11 @@ public final class SegmentCache {
    */
   public void setWriteExecutor(Executor executor) {
     steps.setWriteExecutor(executor);
+  }
+
+  /** Loads ahead on {@code executor} while there are other workers, for which those loads wait. */
+  public void setPreloadExecutor(Executor executor) {
+    steps.setPreloadExecutor(executor);
   }
 
   /** Slows the loads of standby rows while {@code isBusy} returns true. */
@@ -213,6 +219,7 @@ public final class SegmentCache {
 
   /** Starts deleting the stored groups that have any of {@code partIds}, unless they are in use. */
   public void deleteStoredParts(LongPredicate partIds) {
+    extractServer.deleteParts(partIds);
     resources
         .timer()
         .scheduleAction(0, () -> deleteStoredGroups(resources.storedGroups().findGroups(partIds)));

@@ -92,6 +92,22 @@ public record SegmentLoad(
         .sum();
   }
 
+  /**
+   * Divides the columns among loads whose results exceed {@code maxBytes} by at most one column.
+   */
+  List<SegmentLoad> divideColumns(long maxBytes) {
+    List<SegmentLoad> loads = new ArrayList<>();
+    for (int start = 0, end = 1; end <= columns.size(); end++) {
+      SegmentLoad load =
+          new SegmentLoad(group, keys, buckets, columns.subList(start, end), rowCount);
+      if (end == columns.size() || estimateResultBytes(List.of(load)) >= maxBytes) {
+        loads.add(load);
+        start = end;
+      }
+    }
+    return loads;
+  }
+
   /** Returns the keys, as far as the directories are known. */
   public List<SegmentKey> listKeys() {
     return keys.isEmpty()

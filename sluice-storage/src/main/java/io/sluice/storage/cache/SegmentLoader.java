@@ -1,16 +1,11 @@
 package io.sluice.storage.cache;
 
-import io.sluice.runtime.error.QueryException;
 import io.sluice.storage.disk.DiskTier;
 import io.sluice.storage.segment.BucketDirectory;
-import io.sluice.storage.segment.ExtractRequest;
-import io.sluice.storage.segment.ExtractRowSource;
 import io.sluice.storage.segment.ExtractSource;
-import io.sluice.storage.segment.FileRowSource;
 import io.sluice.storage.segment.RowSource;
 import io.sluice.storage.segment.SegmentBuilder;
 import io.sluice.storage.segment.SegmentKey;
-import io.sluice.storage.segment.SourceChunk;
 import io.sluice.storage.source.FooterCache;
 import io.sluice.storage.source.TableLayout;
 import io.sluice.storage.store.StallMonitor;
@@ -33,11 +28,16 @@ public final class SegmentLoader {
   /** Loads run at the same time while their scratch memory is below this fraction of the pool. */
   private static final int SCRATCH_CAPACITY_DIVISOR = 4;
 
+  /** A load fetches columns together up to this fraction of the pool. */
+  private static final int SLICE_CAPACITY_DIVISOR = 24;
+
   private final EvictionQueue queue;
   private final ExtractServer extractServer;
   private final BackgroundQueue steps;
+  private final Ownership ownership;
   private final BiPredicate<TableLayout, SegmentKey> hasDictionary;
   private final long maxScratchBytes;
+  private final long maxSliceBytes;
   private final LoadClaims claims;
   private final SegmentWriter segmentWriter;
   private final AtomicInteger peerRequestCount = new AtomicInteger();
@@ -50,13 +50,16 @@ public final class SegmentLoader {
       EvictionQueue queue,
       ExtractServer extractServer,
       BackgroundQueue steps,
+      Ownership ownership,
       @Nullable StallMonitor stalls,
       BiPredicate<TableLayout, SegmentKey> hasDictionary) {
     this.steps = steps;
+    this.ownership = ownership;
     this.queue = queue;
     this.extractServer = extractServer;
     this.hasDictionary = hasDictionary;
     this.maxScratchBytes = queue.getCapacityBytes() / SCRATCH_CAPACITY_DIVISOR;
+    this.maxSliceBytes = queue.getCapacityBytes() / SLICE_CAPACITY_DIVISOR;
     this.claims = new LoadClaims(maxScratchBytes, stalls);
     this.segmentWriter = new SegmentWriter(queue, steps);
   }
@@ -64,12 +67,13 @@ public final class SegmentLoader {
   /** Sets the {@code peerCount} workers, this one included, that decode chunks for each other. */
   public void setPeers(ExtractSource peers, int peerCount) {
     this.peers =
-        (request, timeout) -> {
-          CompletableFuture<Optional<byte[]>> reply = peers.sendRequest(request, timeout);
+        (request, priority) -> {
+          CompletableFuture<Optional<byte[]>> reply = peers.sendRequest(request, priority);
           peerRequestCount.incrementAndGet();
           return reply.whenComplete((_, _) -> peerRequestCount.decrementAndGet());
         };
     this.peerCount = peerCount;
+    steps.setHasPeers(peerCount > 1);
   }
 
   /** Returns whether any load waits for the reply of another worker. */
@@ -93,14 +97,10 @@ public final class SegmentLoader {
     }
     boolean avoidsPeers = !arePeersReliable && !isRemote(group);
     return CachePolicy.usesPeers(
-        peerCount,
-        cause == LoadCause.ARRIVAL,
-        avoidsPeers,
-        group.isSmall(),
-        () -> group.openData().getIndex().isClustered());
+        peerCount, cause == LoadCause.ARRIVAL, avoidsPeers, group.isSmall());
   }
 
-  private static boolean isRemote(FileGroup group) {
+  static boolean isRemote(FileGroup group) {
     return group.getTable().getDefinition().isRemote(group.getResources().footers());
   }
 
@@ -113,16 +113,21 @@ public final class SegmentLoader {
     }
     BitSet allBuckets = SegmentLoad.forKeys(group, keys, columns, 0).buckets();
     allBuckets.or(buckets);
-    if (!group.findUnknownBuckets(allBuckets).isEmpty()) {
-      GroupWriter.writeGroup(
-          group, LoadCause.DEMAND, (writer, _) -> writer.restoreDirectories(allBuckets));
-    }
+    restoreDirectories(group, allBuckets);
     return group.findUnknownBuckets(buckets).isEmpty()
         && Stream.concat(
                 keys.stream().map(group::locateKey),
                 group.listEntries(buckets).stream().map(BucketDirectory.Entry::key))
             .allMatch(key ->
                 isStored(diskTier, group, key, columns, column -> group.hasColumn(key, column)));
+  }
+
+  /** Reads those directories of {@code buckets} that are only in the disk tier. */
+  static void restoreDirectories(FileGroup group, BitSet buckets) {
+    if (!group.findUnknownBuckets(buckets).isEmpty()) {
+      GroupWriter.writeGroup(
+          group, LoadCause.DEMAND, (writer, _) -> writer.restoreDirectories(buckets));
+    }
   }
 
   /** Prepares {@link #planLoads} for {@code buckets}. Returns false if memory does not suffice. */
@@ -137,7 +142,7 @@ public final class SegmentLoader {
               (writer, budget) -> {
                 try (LazyBuilder builder =
                     new LazyBuilder(
-                        SegmentLoad.forBuckets(group, buckets, List.of()), cause, budget)) {
+                        SegmentLoad.forBuckets(group, buckets, List.of()), cause, null, budget)) {
                   if (readDirectories(writer, buckets, builder)) {
                     segmentWriter.scheduleWrite(group, List.of());
                   }
@@ -168,7 +173,11 @@ public final class SegmentLoader {
                 new BitSet(),
                 columns)
             || usesPeers(group, cause);
-    return SegmentLoad.divideEntries(group, entries, columns, isByBucket, maxScratchBytes);
+    List<SegmentLoad> loads =
+        SegmentLoad.divideEntries(group, entries, columns, isByBucket, maxScratchBytes);
+    return cause.isBackground() && usesPeers(group, cause)
+        ? loads.stream().flatMap(load -> load.divideColumns(maxSliceBytes).stream()).toList()
+        : loads;
   }
 
   /** Plans the loads of those segments of {@code buckets} that lack any of {@code columns}. */
@@ -189,23 +198,45 @@ public final class SegmentLoader {
   /** Plans the loads of those segments of {@code buckets} that the disk tier lacks. */
   List<SegmentLoad> planUnstoredLoads(FileGroup group, BitSet buckets, List<CachedColumn> columns) {
     DiskTier diskTier = group.findDiskTier();
-    return diskTier == null || !loadDirectories(group, buckets, LoadCause.OVERFLOW)
-        ? List.of()
-        : planLoads(
-            group,
-            buckets,
-            key -> !isStored(diskTier, group, key, columns, _ -> false),
-            columns,
-            LoadCause.OVERFLOW);
+    if (diskTier == null) {
+      return List.of();
+    } else if (!loadDirectories(group, buckets, LoadCause.OVERFLOW)) {
+      // Stands for the unknown segments, so that the pass is repeated.
+      return List.of(new SegmentLoad(group, List.of(), new BitSet(), columns, 1));
+    }
+    return planLoads(
+        group,
+        buckets,
+        key -> !isStored(diskTier, group, key, columns, _ -> false),
+        columns,
+        LoadCause.OVERFLOW);
   }
 
   /** Loads what the segments lack, from the disk tier or else from their files. */
   public LoadOutcome loadSegments(SegmentLoad load, LoadCause cause) {
+    if (cause == LoadCause.OVERFLOW && load.group().findDiskTier() instanceof DiskTier diskTier) {
+      // Queries may have loaded some segments since the pass was planned.
+      List<SegmentKey> keys =
+          load.keys().stream()
+              .filter(key -> !isStored(diskTier, load.group(), key, load.columns(), _ -> false))
+              .toList();
+      if (keys.isEmpty()) {
+        return new LoadOutcome.Loaded(List.of());
+      } else if (keys.size() < load.keys().size()) {
+        return loadSegments(
+            SegmentLoad.forKeys(load.group(), keys, load.columns(), load.rowCount()), cause);
+      }
+    }
     long scratchBytes = load.estimateScratchBytes();
     if (scratchBytes > queue.getCapacityBytes() / LOAD_CAPACITY_DIVISOR) {
       return new LoadOutcome.Refused();
     }
-    LoadOutcome outcome = claims.runClaimed(load, scratchBytes, () -> runLoad(load, cause));
+    long sliceBytes =
+        usesPeers(load.group(), cause) ? SegmentLoad.estimateResultBytes(List.of(load)) : 0;
+    LoadOutcome outcome =
+        cause.isBackground() && sliceBytes > 0
+            ? runPrefetchedLoad(load, cause, scratchBytes)
+            : claims.runClaimed(load, scratchBytes + sliceBytes, () -> runLoad(load, cause, null));
     // No query waits for such a load, and its writes limit the rate of the following ones.
     if (cause == LoadCause.OVERFLOW && outcome instanceof LoadOutcome.Loaded) {
       SegmentWriter.writeSegments(load.group(), load.listKeys());
@@ -222,13 +253,35 @@ public final class SegmentLoader {
     return hasDictionary.test(group.getLayout(), key);
   }
 
-  private LoadOutcome runLoad(SegmentLoad load, LoadCause cause) {
+  /**
+   * Fetches the slices before claiming the segments, so that no query waits for that round trip.
+   */
+  private LoadOutcome runPrefetchedLoad(SegmentLoad load, LoadCause cause, long scratchBytes) {
+    LoadOutcome outcome =
+        GroupWriter.writeGroup(
+            load.group(),
+            cause,
+            (_, budget) -> {
+              RowSource source = createSource(load, cause).prefetchSource(budget);
+              while (true) {
+                LoadOutcome attempt =
+                    claims.runClaimed(load, scratchBytes, () -> runLoad(load, cause, source));
+                if (!(attempt instanceof LoadOutcome.Deferred(var end))) {
+                  return attempt;
+                }
+                end.join();
+              }
+            });
+    return outcome == null ? new LoadOutcome.Refused() : outcome;
+  }
+
+  private LoadOutcome runLoad(SegmentLoad load, LoadCause cause, @Nullable RowSource source) {
     List<Segment> segments =
         GroupWriter.writeGroup(
             load.group(),
             cause,
             (writer, budget) -> {
-              try (LazyBuilder builder = new LazyBuilder(load, cause, budget)) {
+              try (LazyBuilder builder = new LazyBuilder(load, cause, source, budget)) {
                 if (load.keys().isEmpty()) {
                   readDirectories(writer, load.buckets(), builder);
                 }
@@ -246,7 +299,7 @@ public final class SegmentLoader {
     return segments == null ? new LoadOutcome.Refused() : new LoadOutcome.Loaded(segments);
   }
 
-  private static boolean isStored(
+  static boolean isStored(
       DiskTier diskTier,
       FileGroup group,
       SegmentKey key,
@@ -258,6 +311,17 @@ public final class SegmentLoader {
                 ColumnStore.findConstant(column, key) != null
                     || isExempt.test(column)
                     || diskTier.hasRecord(group.createRecordKey(key, column)));
+  }
+
+  private LoadSource createSource(SegmentLoad load, LoadCause cause) {
+    return new LoadSource(
+        load,
+        cause,
+        usesPeers(load.group(), cause) ? peers : ExtractSource.NONE,
+        extractServer,
+        ownership,
+        steps.getIoExecutor(),
+        maxSliceBytes);
   }
 
   /** Returns whether the tenant column had to be read. */
@@ -279,10 +343,16 @@ public final class SegmentLoader {
   private final class LazyBuilder implements AutoCloseable {
     private final SegmentLoad load;
     private final LoadCause cause;
+    private final @Nullable RowSource prefetchedSource;
     private final LoadBudget budget;
     private @Nullable SegmentBuilder builder;
 
-    LazyBuilder(SegmentLoad load, LoadCause cause, LoadBudget budget) {
+    LazyBuilder(
+        SegmentLoad load,
+        LoadCause cause,
+        @Nullable RowSource prefetchedSource,
+        LoadBudget budget) {
+      this.prefetchedSource = prefetchedSource;
       this.load = load;
       this.cause = cause;
       this.budget = budget;
@@ -294,7 +364,9 @@ public final class SegmentLoader {
             new SegmentBuilder(
                 load.group().getLayout(),
                 load.group().getRowCount(),
-                openSource(load.group()),
+                prefetchedSource != null
+                    ? prefetchedSource
+                    : createSource(load, cause).openSource(budget),
                 steps.getIoExecutor(),
                 budget);
       }
@@ -305,40 +377,6 @@ public final class SegmentLoader {
     public void close() {
       if (builder != null) {
         builder.close();
-      }
-    }
-
-    /** Extracts of a small group read each of its files once, instead of once for each column. */
-    private RowSource openSource(FileGroup group) {
-      boolean usesPeers = usesPeers(group, cause);
-      if (!usesPeers
-          && (!group.isSmall()
-              || !group.hasTenants()
-              || group.hasOversizedChunk
-              || group.getParts().size() == 1)) {
-        return new FileRowSource(group::openData, steps.getIoExecutor());
-      }
-      return new ExtractRowSource(
-          SourceChunk.divideParts(
-              group.getTable().getDefinition(), group.getParts(), group.getResources().footers()),
-          load.buckets(),
-          CachedColumn.listIndexes(load.findMissingColumns()),
-          usesPeers ? peers : ExtractSource.NONE,
-          CachePolicy.getPeerTimeout(cause == LoadCause.ARRIVAL, isRemote(group)),
-          request -> decodeLocally(group, request),
-          budget);
-    }
-
-    private byte[] decodeLocally(FileGroup group, ExtractRequest request) {
-      try {
-        ExtractServer.Extract extract = extractServer.createExtract(request);
-        extract.releaseAction().run();
-        return extract.content();
-      } catch (QueryException failure) {
-        if (LoadBudget.isRefusal(failure)) {
-          group.hasOversizedChunk = true;
-        }
-        throw failure;
       }
     }
   }

@@ -2,6 +2,7 @@ package io.sluice.storage.cache;
 
 import io.sluice.storage.segment.DeleteRequest;
 import io.sluice.storage.segment.ExtractSource;
+import io.sluice.storage.segment.RequestPriority;
 import io.sluice.storage.source.FilePart;
 import io.sluice.storage.source.FooterCache;
 import io.sluice.storage.source.TableDefinition;
@@ -60,7 +61,7 @@ record SharedDeleteReader(ExtractSource peers, int peerCount, FooterCache footer
     return new PendingRequest(
         request,
         peers
-            .sendRequest(request, CachePolicy.LONG_PEER_TIMEOUT)
+            .sendRequest(request, RequestPriority.DEMAND)
             .copy()
             .completeOnTimeout(Optional.empty(), MAX_WAIT_TIME.toNanos(), TimeUnit.NANOSECONDS));
   }

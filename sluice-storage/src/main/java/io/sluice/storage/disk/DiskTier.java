@@ -52,7 +52,7 @@ public final class DiskTier implements AutoCloseable {
   private static final long TARGET_FILE_BYTES = 64 << 20;
 
   /** The index has one entry, of 24 bytes, for this many bytes of the pool. */
-  private static final int POOL_BYTES_PER_RECORD = 1024;
+  private static final int POOL_BYTES_PER_RECORD = 512;
 
   private static final int MAX_RECORD_COUNT = 1 << 24;
 
@@ -119,6 +119,15 @@ public final class DiskTier implements AutoCloseable {
 
   public long getUsedBytes() {
     return usedBytes.get();
+  }
+
+  public long getFreeBytes() {
+    return capacityBytes - usedBytes.get();
+  }
+
+  /** Returns the path for a file that is no part of the log, and that the next start deletes. */
+  public Path resolveTemporaryFile(String name) {
+    return directory.resolve(name + EXTENSION);
   }
 
   /** Returns whether more records fit without displacing any, with room left for merges. */

@@ -197,7 +197,11 @@ final class MissResolver {
   private @Nullable Plan planTenantLoads(GroupMiss miss, CachePolicy.Miss facts, long rowCount) {
     boolean keepsOnDisk =
         !group.isSmall() && (facts.isClustered() ? cache.hasFreeDiskSpace() : cache.hasDiskTier());
-    if (CachePolicy.includesNeighbors(facts) && (keepsOnDisk || cache.hasFreeBytes(0))) {
+    // The decoder of a chunk keeps the slices of the other buckets.
+    boolean readsOnlyOwnRows = facts.isClustered() && loader.usesPeers(group, LoadCause.DEMAND);
+    if (!readsOnlyOwnRows
+        && CachePolicy.includesNeighbors(facts)
+        && (keepsOnDisk || cache.hasFreeBytes(0))) {
       Plan plan = planNeighborLoads(miss, facts.isClustered());
       if (plan != null
           && (keepsOnDisk || cache.hasFreeBytes(SegmentLoad.estimateResultBytes(plan.loads())))) {

@@ -1,21 +1,18 @@
 package io.sluice.storage.segment;
 
 import io.netty.buffer.ByteBuf;
-import io.sluice.columnar.Batch;
-import io.sluice.columnar.BatchCodec;
-import io.sluice.columnar.DataType;
+import io.sluice.columnar.VectorHasher;
 import io.sluice.columnar.wire.WirePrimitives;
 import io.sluice.storage.source.FilePart;
+import io.sluice.storage.source.Shard;
+import io.sluice.storage.source.ShardFilter;
 import io.sluice.storage.source.TableDefinition;
-import io.sluice.storage.source.TableLayout;
-import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
- * Asks for an <em>extract</em>: a batch of the rows of {@code chunk} whose tenants are in {@code
- * buckets}. It has the given columns, and then each row's number within the chunk.
+ * Asks for an {@linkplain ExtractCodec extract} of the rows of {@code chunk} whose tenants are in
+ * {@code buckets}, and in the shard of its table. The reply numbers the rows within the chunk.
  */
 public record ExtractRequest(SourceChunk chunk, BitSet buckets, List<Integer> columnIndexes)
     implements PeerRequest {
@@ -50,22 +47,24 @@ public record ExtractRequest(SourceChunk chunk, BitSet buckets, List<Integer> co
         output, columnIndexes, index -> chunk.table().getLayout().encodeColumnIndex(output, index));
   }
 
-  /** Returns this request with the column indexes of {@code other}, an equal chunk. */
-  ExtractRequest translateColumns(SourceChunk other) {
-    return new ExtractRequest(
-        other,
-        buckets,
-        columnIndexes.stream()
-            .map(chunk.table().getLayout()::getColumn)
-            .map(other.table().getLayout()::getColumnIndex)
-            .toList());
+  /** Returns a hash that is equal for the requests that one {@link DecodedChunk} answers. */
+  public long computePartitioningId() {
+    TableDefinition table = chunk.table();
+    if (table.getLayout().shardFilter()
+        instanceof ShardFilter(Shard.KeyRange range, int keyColumnIndex)) {
+      table =
+          table.selectShard(
+              new ShardFilter(
+                  new Shard.KeyRange(range.tenant(), 0, range.count()), keyColumnIndex));
+    }
+    return VectorHasher.hashWords(chunk.computeId(), table.getId());
   }
 
-  Batch decodeExtract(byte[] content) {
-    TableLayout layout = chunk.table().getLayout();
-    return BatchCodec.decodeBatch(
-        ByteBuffer.wrap(content),
-        Stream.concat(columnIndexes.stream().map(layout::getType), Stream.of(DataType.BIGINT))
-            .toList());
+  boolean selectsPartition(int partition) {
+    return switch (chunk.table().getLayout().findShard()) {
+      case null -> buckets.get(partition);
+      case Shard.KeyRange range -> partition == range.index();
+      case Shard.OtherTenants _ -> true;
+    };
   }
 }

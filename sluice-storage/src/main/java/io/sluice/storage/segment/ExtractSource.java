@@ -1,6 +1,5 @@
 package io.sluice.storage.segment;
 
-import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -13,8 +12,6 @@ public interface ExtractSource {
   /**
    * Returns the encoded reply, or an empty optional if its worker cannot supply it, for whatever
    * reason. The future completes within a bounded time, and never exceptionally.
-   *
-   * @param timeout after which a worker that has not answered gets no requests for a while
    */
-  CompletableFuture<Optional<byte[]>> sendRequest(PeerRequest request, Duration timeout);
+  CompletableFuture<Optional<byte[]>> sendRequest(PeerRequest request, RequestPriority priority);
 }

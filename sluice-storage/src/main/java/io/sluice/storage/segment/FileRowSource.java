@@ -99,12 +99,7 @@ public final class FileRowSource extends RowSource {
       int columnIndex, boolean hasDictionaries, RowPlacement rows, MemoryBudget budget) {
     SourceData data = opener.get();
     RowGroupIndex index = data.getIndex();
-    boolean isIndexed =
-        hasDictionaries
-            || ColumnEncoder.mayUseDictionary(
-                index.getLayout(),
-                columnIndex,
-                () -> measureRange(index.getSummary(columnIndex).bounds()));
+    boolean isIndexed = hasDictionaries || mayUseDictionary(index, columnIndex);
     BiFunction<RowPlacement, MemoryBudget, StagedColumn> stager =
         (range, rangeBudget) -> {
           try (SourceReader reader = data.createReader(rangeBudget)) {
@@ -122,6 +117,12 @@ public final class FileRowSource extends RowSource {
     return threadCount == 1
         ? stager.apply(rows, budget)
         : new ParallelStager(index, rows, threadCount, executor).stageColumn(stager, budget);
+  }
+
+  /** Returns whether a column is staged as entries, judging by its statistics. */
+  static boolean mayUseDictionary(RowGroupIndex index, int columnIndex) {
+    return ColumnEncoder.mayUseDictionary(
+        index.getLayout(), columnIndex, () -> measureRange(index.getSummary(columnIndex).bounds()));
   }
 
   private static double measureRange(ColumnBounds bounds) {

@@ -6,13 +6,23 @@ import io.sluice.storage.source.TableDefinition;
 import java.util.List;
 
 /** Asks for the result of a read that one worker does for all the others. */
-public sealed interface PeerRequest permits ExtractRequest, DeleteRequest {
+public sealed interface PeerRequest permits ExtractRequest, DeleteRequest, CopyRequest {
   static PeerRequest decodeTagged(ByteBuf input) {
-    return input.readBoolean() ? ExtractRequest.decode(input) : DeleteRequest.decode(input);
+    return switch (input.readByte()) {
+      case 0 -> DeleteRequest.decode(input);
+      case 1 -> ExtractRequest.decode(input);
+      default -> CopyRequest.decode(input);
+    };
   }
 
   default void encodeTagged(ByteBuf output) {
-    encode(output.writeBoolean(this instanceof ExtractRequest));
+    encode(
+        output.writeByte(
+            switch (this) {
+              case DeleteRequest _ -> 0;
+              case ExtractRequest _ -> 1;
+              case CopyRequest _ -> 2;
+            }));
   }
 
   void encode(ByteBuf output);

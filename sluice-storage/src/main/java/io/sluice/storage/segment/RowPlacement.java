@@ -3,6 +3,7 @@ package io.sluice.storage.segment;
 import io.sluice.storage.source.RowGroupIndex;
 import io.sluice.storage.store.MemoryBudget;
 import io.sluice.storage.store.ScopedBudget;
+import io.sluice.storage.store.ScratchBudget;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -116,6 +117,42 @@ record RowPlacement(int[] sourceRows, int[] destinations, int rowCount, boolean 
     return rowGroups;
   }
 
+  /**
+   * Returns, for each destination, the position of its source row among the rows of all {@code
+   * inputs}. Unlike in other methods, the source rows may have any order.
+   */
+  int[] locateRows(List<SourceRows> inputs, MemoryBudget budget) {
+    int[] positions = new int[rowCount];
+    if (rowCount == 0) {
+      return positions;
+    }
+    Interval range = findRange();
+    int wordCount = range.getLength() / Long.SIZE + 1;
+    try (ScratchBudget scratch = new ScratchBudget(budget)) {
+      long[] bitmap = scratch.allocateLongs(wordCount);
+      Arrays.fill(bitmap, 0);
+      setBits(range.start(), bitmap);
+      int[] firstRanks = countFirstRanks(bitmap, wordCount, scratch);
+      int[] positionsByRank = scratch.allocateInts(rowCount);
+      int[] inputRows =
+          scratch.allocateInts(inputs.stream().mapToInt(SourceRows::getRowCount).sum());
+      int inputRowCount = 0;
+      for (SourceRows input : inputs) {
+        input.expandInto(inputRows, inputRowCount);
+        inputRowCount += input.getRowCount();
+      }
+      int foundCount =
+          scatterPositions(
+              inputRows, inputRowCount, range.start(), bitmap, firstRanks, positionsByRank);
+      if (foundCount != rowCount) {
+        throw new IllegalStateException(
+            "slices have row_count=%d of expected=%d".formatted(foundCount, rowCount));
+      }
+      gatherPositions(range.start(), bitmap, firstRanks, positionsByRank, positions);
+    }
+    return positions;
+  }
+
   /** Returns the number of source rows below {@code row}. */
   int findPosition(int row) {
     int found = Arrays.binarySearch(sourceRows, 0, rowCount, row);
@@ -128,30 +165,65 @@ record RowPlacement(int[] sourceRows, int[] destinations, int rowCount, boolean 
    */
   private void orderByRank(int maxRow, MemoryBudget budget) {
     int wordCount = maxRow / Long.SIZE + 1;
-    budget.reserve((long) (Long.BYTES + Integer.BYTES) * wordCount);
-    long[] bitmap = new long[wordCount];
-    setBits(sourceRows, bitmap);
-    int[] firstRanks = new int[wordCount];
-    for (int word = 1; word < wordCount; word++) {
-      firstRanks[word] = firstRanks[word - 1] + Long.bitCount(bitmap[word - 1]);
-    }
-    scatterDestinations(sourceRows, bitmap, firstRanks);
+    long[] bitmap = budget.allocateLongs(wordCount);
+    Arrays.fill(bitmap, 0);
+    setBits(0, bitmap);
+    scatterPositions(
+        sourceRows, rowCount, 0, bitmap, countFirstRanks(bitmap, wordCount, budget), destinations);
     listBits(bitmap);
   }
 
-  private void setBits(int[] rows, long[] bitmap) {
+  private void setBits(int firstRow, long[] bitmap) {
     for (int index = 0; index < rowCount; index++) {
-      int row = rows[index];
+      int row = sourceRows[index] - firstRow;
       bitmap[row >>> 6] |= 1L << row;
     }
   }
 
-  private void scatterDestinations(int[] rowsByDestination, long[] bitmap, int[] firstRanks) {
-    for (int destination = 0; destination < rowCount; destination++) {
-      int row = rowsByDestination[destination];
-      int rank = firstRanks[row >>> 6] + Long.bitCount(bitmap[row >>> 6] & ((1L << row) - 1));
-      destinations[rank] = destination;
+  private static int[] countFirstRanks(long[] bitmap, int wordCount, MemoryBudget budget) {
+    int[] firstRanks = budget.allocateInts(wordCount);
+    for (int word = 0, rank = 0; word < wordCount; rank += Long.bitCount(bitmap[word++])) {
+      firstRanks[word] = rank;
     }
+    return firstRanks;
+  }
+
+  private static int computeRank(int row, long[] bitmap, int[] firstRanks) {
+    return firstRanks[row >>> 6] + Long.bitCount(bitmap[row >>> 6] & ((1L << row) - 1));
+  }
+
+  /**
+   * Stores the position of each of {@code rows} that is in the bitmap at its rank, and counts them.
+   */
+  private static int scatterPositions(
+      int[] rows, int count, int firstRow, long[] bitmap, int[] firstRanks, int[] positionsByRank) {
+    int foundCount = 0;
+    for (int position = 0; position < count; position++) {
+      int row = rows[position] - firstRow;
+      if (row >= 0 && row >>> 6 < bitmap.length && (bitmap[row >>> 6] & (1L << row)) != 0) {
+        positionsByRank[computeRank(row, bitmap, firstRanks)] = position;
+        foundCount++;
+      }
+    }
+    return foundCount;
+  }
+
+  private void gatherPositions(
+      int firstRow, long[] bitmap, int[] firstRanks, int[] positionsByRank, int[] positions) {
+    for (int index = 0; index < rowCount; index++) {
+      positions[destinations[index]] =
+          positionsByRank[computeRank(sourceRows[index] - firstRow, bitmap, firstRanks)];
+    }
+  }
+
+  private Interval findRange() {
+    int minRow = Integer.MAX_VALUE;
+    int maxRow = 0;
+    for (int index = 0; index < rowCount; index++) {
+      minRow = Math.min(minRow, sourceRows[index]);
+      maxRow = Math.max(maxRow, sourceRows[index]);
+    }
+    return new Interval(minRow, maxRow + 1);
   }
 
   private void listBits(long[] bitmap) {

@@ -14,6 +14,21 @@ public abstract sealed class RowSource permits FileRowSource, ExtractRowSource {
   abstract void readTenants(
       @Nullable Collection<SegmentKey> keys, TenantConsumer consumer, MemoryBudget budget);
 
+  /** Announces that the following calls for columns concern only the rows of {@code keys}. */
+  void selectKeys(Collection<SegmentKey> keys) {}
+
+  /** Hints that a column of {@code keys} will be read first. */
+  public void prefetchColumn(Collection<SegmentKey> keys, int columnIndex) {}
+
+  /**
+   * Returns a column of exactly {@code rows} if the source has it in a suitable encoding, or else
+   * null. See {@link ColumnTarget} for the flags.
+   */
+  @Nullable EncodedColumn findEncodedColumn(
+      SourceRows rows, int columnIndex, boolean requiresDictionary, boolean hasDictionaries) {
+    return null;
+  }
+
   /**
    * Stages {@code rows} of a column.
    *

@@ -8,6 +8,7 @@ import io.sluice.storage.source.TableLayout;
 import io.sluice.storage.store.MemoryBudget;
 import io.sluice.storage.store.ScratchBudget;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -118,27 +119,37 @@ public final class SegmentBuilder implements AutoCloseable {
     return segments;
   }
 
-  /** Encodes one column of each of the non-empty {@code segments}. */
-  public void buildColumns(List<SourceRows> segments, int columnIndex, ColumnTarget target) {
-    try (ScratchBudget scratch = new ScratchBudget(budget)) {
-      boolean isTime = columnIndex == layout.timeColumnIndex();
-      StagedColumn staged =
-          isTime && sortedTimes != null && segments.equals(timedSegments)
-              ? sortedTimes
-              : source.stageColumn(
-                  columnIndex, target.hasDictionaries(), placeSegments(segments), scratch);
-      int[] offsets = new int[segments.size() + 1];
-      for (int index = 0; index < segments.size(); index++) {
-        offsets[index + 1] = offsets[index] + segments.get(index).getRowCount();
+  /** Encodes one column of each of the non-empty {@code segments}, which have {@code keys}. */
+  public void buildColumns(
+      List<SegmentKey> keys, List<SourceRows> segments, int columnIndex, ColumnTarget target) {
+    if (columnIndex == layout.timeColumnIndex()
+        && sortedTimes != null
+        && segments.equals(timedSegments)) {
+      encodeColumns(
+          sortedTimes,
+          segments,
+          IntStream.range(0, segments.size()).toArray(),
+          columnIndex,
+          target);
+    } else {
+      source.selectKeys(keys);
+      int[] targetIndexes =
+          IntStream.range(0, segments.size())
+              .filter(index -> !tryCopyColumn(segments.get(index), columnIndex, target, index))
+              .toArray();
+      List<SourceRows> remaining = Arrays.stream(targetIndexes).mapToObj(segments::get).toList();
+      if (!remaining.isEmpty()) {
+        try (ScratchBudget scratch = new ScratchBudget(budget)) {
+          StagedColumn staged =
+              source.stageColumn(
+                  columnIndex, target.hasDictionaries(), placeSegments(remaining), scratch);
+          encodeColumns(staged, remaining, targetIndexes, columnIndex, target);
+        }
       }
-      processSegments(
-          offsets,
-          (start, end) ->
-              encodeSegments(layout.getType(columnIndex), staged, offsets, start, end, target));
-      if (isTime) {
-        sortedTimes = null;
-        timeBudget.close();
-      }
+    }
+    if (columnIndex == layout.timeColumnIndex()) {
+      sortedTimes = null;
+      timeBudget.close();
     }
   }
 
@@ -173,8 +184,42 @@ public final class SegmentBuilder implements AutoCloseable {
         starts.length - 1, range -> action.processRange(starts[range], starts[range + 1]));
   }
 
+  private boolean tryCopyColumn(
+      SourceRows rows, int columnIndex, ColumnTarget target, int targetIndex) {
+    EncodedColumn column =
+        source.findEncodedColumn(
+            rows, columnIndex, target.requiresDictionary(targetIndex), target.hasDictionaries());
+    if (column != null) {
+      target.addColumn(targetIndex, column);
+    }
+    return column != null;
+  }
+
+  private void encodeColumns(
+      StagedColumn staged,
+      List<SourceRows> segments,
+      int[] targetIndexes,
+      int columnIndex,
+      ColumnTarget target) {
+    int[] offsets = new int[segments.size() + 1];
+    for (int index = 0; index < segments.size(); index++) {
+      offsets[index + 1] = offsets[index] + segments.get(index).getRowCount();
+    }
+    processSegments(
+        offsets,
+        (start, end) ->
+            encodeSegments(
+                layout.getType(columnIndex), staged, offsets, start, end, target, targetIndexes));
+  }
+
   private void encodeSegments(
-      DataType type, StagedColumn staged, int[] offsets, int start, int end, ColumnTarget target) {
+      DataType type,
+      StagedColumn staged,
+      int[] offsets,
+      int start,
+      int end,
+      ColumnTarget target,
+      int[] targetIndexes) {
     try (ScratchBudget scratch = new ScratchBudget(budget)) {
       int maxRowCount =
           IntStream.range(start, end)
@@ -190,9 +235,11 @@ public final class SegmentBuilder implements AutoCloseable {
               + (long) Integer.BYTES * maxRowCount);
       for (int index = start; index < end; index++) {
         target.addColumn(
-            index,
+            targetIndexes[index],
             encoder.encodeForCache(
-                offsets[index], offsets[index + 1], target.requiresDictionary(index)));
+                offsets[index],
+                offsets[index + 1],
+                target.requiresDictionary(targetIndexes[index])));
       }
     }
   }
@@ -248,8 +295,13 @@ public final class SegmentBuilder implements AutoCloseable {
           (start, end) -> {
             for (int slot = start; slot < end; slot++) {
               TimeSorter.sortRows(times, rows, offsets[slot], offsets[slot + 1], budget);
+              TimeSorter.sortTies(times, rows, offsets[slot], offsets[slot + 1]);
             }
           });
+    } else {
+      for (int slot = 0; slot < offsets.length - 1; slot++) {
+        Arrays.sort(rows, offsets[slot], offsets[slot + 1]);
+      }
     }
     return rows;
   }

@@ -1,14 +1,16 @@
 package io.sluice.storage.segment;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBuf;
 import io.sluice.columnar.VectorHasher;
 import io.sluice.columnar.wire.WirePrimitives;
 import io.sluice.storage.source.FilePart;
-import io.sluice.storage.source.FooterCache;
 import io.sluice.storage.source.RowGroupIndex;
 import io.sluice.storage.source.TableDefinition;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Rows {@code [firstRow, endRow)} of {@code parts}, which one worker decodes for all the others.
@@ -22,17 +24,24 @@ public record SourceChunk(TableDefinition table, List<FilePart> parts, int first
 
   private static final int MAX_PART_COUNT = 128;
 
-  /** Divides the rows of {@code parts}, in their order. Only parts of several chunks are opened. */
+  /** Returns whether {@link #divideParts} needs the index of {@code parts}. */
+  public static boolean needsIndex(List<FilePart> parts) {
+    return parts.stream().anyMatch(part -> part.rowCount() > MAX_ROW_COUNT);
+  }
+
+  /** Divides the rows of {@code parts}, in their order. */
   public static List<SourceChunk> divideParts(
-      TableDefinition table, List<FilePart> parts, FooterCache footers) {
+      TableDefinition table, List<FilePart> parts, @Nullable RowGroupIndex index) {
     List<SourceChunk> chunks = new ArrayList<>();
+    int offset = 0;
     for (int start = 0, end = 1, rowCount = 0; end <= parts.size(); end++) {
       rowCount += parts.get(end - 1).rowCount();
       if (end == parts.size()
           || end - start == MAX_PART_COUNT
           || parts.get(end).rowCount() > MAX_ROW_COUNT - rowCount) {
         new SourceChunk(table, parts.subList(start, end), 0, rowCount)
-            .divideRowGroups(footers, chunks);
+            .divideRowGroups(index, offset, chunks);
+        offset += rowCount;
         start = end;
         rowCount = 0;
       }
@@ -65,16 +74,19 @@ public record SourceChunk(TableDefinition table, List<FilePart> parts, int first
     return endRow - firstRow;
   }
 
-  private void divideRowGroups(FooterCache footers, List<SourceChunk> chunks) {
+  /** Divides these whole parts, whose first row is row {@code offset} of {@code index}. */
+  private void divideRowGroups(
+      @Nullable RowGroupIndex index, int offset, List<SourceChunk> chunks) {
     if (getRowCount() <= MAX_ROW_COUNT) {
       chunks.add(this);
       return;
     }
-    RowGroupIndex index = table.openParts(parts, footers).getIndex();
-    int count = index.getRowGroupCount();
-    for (int start = 0, end = 1; end <= count; end++) {
+    int count = requireNonNull(index).findRowGroup(offset + endRow - 1) + 1;
+    for (int start = index.findRowGroup(offset), end = start + 1; end <= count; end++) {
       if (end == count || index.getFirstRow(end + 1) - index.getFirstRow(start) > MAX_ROW_COUNT) {
-        chunks.add(new SourceChunk(table, parts, index.getFirstRow(start), index.getFirstRow(end)));
+        chunks.add(
+            new SourceChunk(
+                table, parts, index.getFirstRow(start) - offset, index.getFirstRow(end) - offset));
         start = end;
       }
     }

@@ -2,6 +2,7 @@ package io.sluice.storage.segment;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The source row of each row of a segment, which lets columns be loaded one at a time. Rows from
@@ -60,6 +61,30 @@ public final class SourceRows {
     return (long) Integer.BYTES * entries.length;
   }
 
+  /** Returns these rows with {@code offset} added to each. */
+  SourceRows addOffset(int offset) {
+    int[] moved = entries.clone();
+    for (int index = 0, step = entries.length == rowCount ? 1 : 2;
+        index < moved.length;
+        index += step) {
+      moved[index] += offset;
+    }
+    return new SourceRows(rowCount, moved);
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof SourceRows rows
+        && rowCount == rows.rowCount
+        && Arrays.equals(entries, rows.entries);
+  }
+
+  /** The segments of a group have different first rows. */
+  @Override
+  public int hashCode() {
+    return rowCount == 0 ? 0 : entries[0];
+  }
+
   /** Receives runs of consecutive source rows. */
   @FunctionalInterface
   interface RunVisitor {
@@ -76,6 +101,12 @@ public final class SourceRows {
     for (int index = 0; index < entries.length; index += step) {
       visitor.visitRun(entries[index], step == 1 ? 1 : entries[index + 1]);
     }
+  }
+
+  public int[] listRows() {
+    int[] rows = new int[rowCount];
+    expandInto(rows, 0);
+    return rows;
   }
 
   public void expandInto(int[] target, int offset) {

@@ -29,15 +29,19 @@ record StagedColumn(
       FlatVector values,
       int[] order,
       MemoryBudget budget) {
-    if (hasDictionaries
-        || ColumnEncoder.mayUseDictionary(
-            layout, columnIndex, () -> measureRange((Int64Vector) values))) {
+    if (hasDictionaries || mayUseDictionary(layout, columnIndex, values)) {
       return new StagedColumn(values, order, false);
     }
     budget.reserve((Long.BYTES + 1L) * order.length);
     FlatVector ordered = new Int64Vector();
     ordered.appendRows(values, order, 0, order.length);
     return new StagedColumn(ordered, null, false);
+  }
+
+  /** Returns whether a column is staged as entries, judging by its {@code values}. */
+  static boolean mayUseDictionary(TableLayout layout, int columnIndex, FlatVector values) {
+    return ColumnEncoder.mayUseDictionary(
+        layout, columnIndex, () -> measureRange((Int64Vector) values));
   }
 
   private static double measureRange(Int64Vector integers) {

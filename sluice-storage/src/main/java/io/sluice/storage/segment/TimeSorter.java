@@ -4,6 +4,7 @@ import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.storage.store.MemoryBudget;
 import io.sluice.storage.store.ScratchBudget;
+import java.util.Arrays;
 
 /** Sorts the rows of a segment by time, stably, so that equal times keep their source order. */
 final class TimeSorter {
@@ -62,6 +63,18 @@ final class TimeSorter {
       if (next == end || (times[next] - min) >>> shift != (times[tieStart] - min) >>> shift) {
         if (next - tieStart > 1) {
           sortRows(times, rows, tieStart, next, parentBudget);
+        }
+        tieStart = next;
+      }
+    }
+  }
+
+  /** Sorts the {@code rows} that have equal sorted {@code times}, for a source in any order. */
+  static void sortTies(long[] times, int[] rows, int start, int end) {
+    for (int tieStart = start, next = start + 1; tieStart < end; next++) {
+      if (next == end || times[next] != times[tieStart]) {
+        if (next - tieStart > 1) {
+          Arrays.sort(rows, tieStart, next);
         }
         tieStart = next;
       }

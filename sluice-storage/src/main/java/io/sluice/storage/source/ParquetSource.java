@@ -152,6 +152,7 @@ final class ParquetSource implements SourceData {
     private final Map<Integer, ColumnReader> readers = new HashMap<>();
     private @Nullable BoundFile boundFile;
     private @Nullable ParquetFile file;
+    private boolean retainsReads;
 
     Reader(MemoryBudget budget) {
       this.fileBudget = new ScopedBudget(budget);
@@ -166,9 +167,14 @@ final class ParquetSource implements SourceData {
     }
 
     @Override
+    public void retainAnnouncedReads() {
+      retainsReads = true;
+    }
+
+    @Override
     public ColumnCursor openColumn(int rowGroup, int columnIndex) {
       BoundRowGroup bound = rowGroups.get(rowGroup);
-      readAhead.advanceTo(rowGroup);
+      readAhead.advanceTo(retainsReads ? 0 : rowGroup);
       ParquetFile openFile = openFile(bound.file());
       ColumnReader reader =
           readers.computeIfAbsent(

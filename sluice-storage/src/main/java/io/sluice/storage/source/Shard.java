@@ -15,7 +15,12 @@ public sealed interface Shard {
   record KeyRange(Value tenant, int index, int count) implements Shard {
     /** The hash is mixed again, so that the range is independent of partitions and hash tables. */
     public boolean containsKey(long keyHash) {
-      return Math.unsignedMultiplyHigh(VectorHasher.hashLong(keyHash), count) == index;
+      return computeIndex(keyHash) == index;
+    }
+
+    /** Returns the index of the tenant's range that has {@code keyHash}. */
+    public int computeIndex(long keyHash) {
+      return (int) Math.unsignedMultiplyHigh(VectorHasher.hashLong(keyHash), count);
     }
   }
 

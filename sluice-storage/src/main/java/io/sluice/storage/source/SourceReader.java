@@ -14,6 +14,9 @@ public interface SourceReader extends AutoCloseable {
   /** Hints that these chunks will be read next, in the order of their row groups. */
   default void announceReads(BitSet rowGroups, int... columnIndexes) {}
 
+  /** Hints that row groups will be visited repeatedly, so that no announced chunk is dropped. */
+  default void retainAnnouncedReads() {}
+
   /** Frees the buffers of all cursors, which become invalid. An open file stays open. */
   default void releaseBuffers() {}
 

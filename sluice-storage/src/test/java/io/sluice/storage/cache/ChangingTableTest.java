@@ -17,6 +17,9 @@ import io.sluice.storage.catalog.Split;
 import io.sluice.storage.catalog.TableSnapshot;
 import io.sluice.storage.scan.MorselCursor;
 import io.sluice.storage.scan.TableScan;
+import io.sluice.storage.segment.CopyRequest;
+import io.sluice.storage.segment.PeerReplies;
+import io.sluice.storage.segment.PeerRequest;
 import io.sluice.storage.source.ColumnConstraint;
 import io.sluice.storage.source.FilePart;
 import io.sluice.storage.source.Shard;
@@ -26,14 +29,17 @@ import io.sluice.storage.source.TableDefinition;
 import io.sluice.storage.source.TenantBuckets;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -50,6 +56,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class ChangingTableTest {
   private static final int POOL_BYTES = 6 << 20;
   private static final int TENANT_COUNT = 600;
+  private static final int PEER_COUNT = 3;
   private static final int SHARD_KEY_INDEX = 3;
   private static final Value DIVIDED_TENANT = Value.fromLong(1);
   private static final List<Column> COLUMNS =
@@ -71,10 +78,18 @@ class ChangingTableTest {
   private MemoryCatalog catalog;
   private TableDefinition definition;
   private TestWorker worker;
+  private final Map<Integer, TestWorker> workers = new LinkedHashMap<>();
+  private int workerIndex;
+  private long copiedBytes;
+  private int pendingReplyCount;
   private long rowNumber;
 
   static LongStream listSeeds() {
     return LongStream.range(0, Long.getLong("sluice.cache.seeds", 12));
+  }
+
+  static LongStream listPeerSeeds() {
+    return listSeeds().filter(seed -> seed % 3 == 0);
   }
 
   @ParameterizedTest
@@ -83,39 +98,37 @@ class ChangingTableTest {
     createTable(seed, seed % 4 == 3 ? "none" : "tenant_id");
     restartWorker();
     for (int step = 0; step < 160; step++) {
-      switch (step == 0 ? 0 : random.nextInt(20)) {
-        case 0, 1, 2, 3, 4 -> addFile(random.nextInt(5) == 0 ? 2500 : 1 + random.nextInt(300));
-        case 5 -> removeFile();
-        case 6, 7, 8 -> announceSnapshot(drawColumns());
-        case 9 -> worker.runOperations();
-        case 10 -> {
-          if (random.nextInt(3) == 0) {
-            worker.getStorage().close();
-            restartWorker();
-          }
-        }
-        case 11 ->
-            worker
-                .getCache()
-                .setOwnership(
-                    new OwnedRows(
-                        drawUnits(),
-                        drawUnits(),
-                        new ShardKeys(Map.of(definition.getId(), SHARD_KEY_INDEX))));
-        default ->
-            checkScan(
-                snapshots.get(
-                    snapshots.size() - 1 - random.nextInt(Math.min(snapshots.size(), 6))));
-      }
+      runRandomStep(step == 0);
     }
-    worker.runOperations();
-    // A query can take the whole pool only if the cache gives up all of its entries.
-    MemoryAccount account = worker.getPool().createQueryMemory().createAccount();
-    account.reserve(POOL_BYTES);
-    account.release(POOL_BYTES);
-    assertThat(worker.getPool().getUsedBytes()).isZero();
-    assertThat(worker.getCache().getReservedBytes()).isZero();
-    worker.getStorage().close();
+    checkMemoryRelease();
+  }
+
+  /**
+   * The workers group the files differently, restart with old or empty disks, and lose, refuse or
+   * damage each other's extracts and copies.
+   */
+  @ParameterizedTest
+  @MethodSource("listPeerSeeds")
+  void returnsEachRowOnceFromUnreliablePeers(long seed) {
+    createTable(seed, "tenant_id");
+    for (workerIndex = 0; workerIndex < PEER_COUNT; workerIndex++) {
+      restartWorker();
+    }
+    workers.values().forEach(this::connectWorker);
+    for (int step = 0; step < 50; step++) {
+      workerIndex = random.nextInt(PEER_COUNT);
+      worker = workers.get(workerIndex);
+      if (step % 30 == 0) {
+        addFile(4000);
+      }
+      runRandomStep(false);
+    }
+    assertThat(copiedBytes).isPositive();
+    workers.values().forEach(TestWorker::runOperations);
+    for (TestWorker each : workers.values()) {
+      worker = each;
+      checkMemoryRelease();
+    }
   }
 
   @Test
@@ -223,10 +236,90 @@ class ChangingTableTest {
     definition = catalog.defineTable(COLUMNS);
   }
 
+  private void runRandomStep(boolean addsFile) {
+    switch (addsFile ? 0 : random.nextInt(20)) {
+      case 0, 1, 2, 3, 4 -> addFile(random.nextInt(5) == 0 ? 2500 : 1 + random.nextInt(300));
+      case 5 -> removeFile();
+      case 6, 7, 8 -> announceSnapshot(drawColumns());
+      case 9 -> worker.runOperations();
+      case 10 -> {
+        if (random.nextInt(3) == 0) {
+          worker.getStorage().close();
+          restartWorker();
+        }
+      }
+      case 11 ->
+          worker
+              .getCache()
+              .setOwnership(
+                  new OwnedRows(
+                      drawUnits(),
+                      drawUnits(),
+                      new ShardKeys(Map.of(definition.getId(), SHARD_KEY_INDEX))));
+      default ->
+          checkScan(
+              snapshots.get(snapshots.size() - 1 - random.nextInt(Math.min(snapshots.size(), 6))));
+    }
+  }
+
+  private void checkMemoryRelease() {
+    worker.runOperations();
+    // A query can take the whole pool only if the cache gives up all of its entries.
+    MemoryAccount account = worker.getPool().createQueryMemory().createAccount();
+    account.reserve(POOL_BYTES);
+    account.release(POOL_BYTES);
+    assertThat(worker.getPool().getUsedBytes()).isZero();
+    assertThat(worker.getCache().getReservedBytes()).isZero();
+    worker.getStorage().close();
+  }
+
   private void restartWorker() {
     long diskBytes = List.of(0, 1 << 19, 1 << 26, 1 << 26).get(random.nextInt(4));
-    worker = new TestWorker(TestWorker.configureDisk("unused", directory, diskBytes), POOL_BYTES);
+    worker =
+        new TestWorker(
+            TestWorker.configureDisk(
+                "unused", directory.resolve("worker-" + workerIndex), diskBytes),
+            POOL_BYTES);
     worker.setScanInterleaving(this::applyRandomChange);
+    workers.put(workerIndex, worker);
+    if (workers.size() > 1) {
+      connectWorker(worker);
+    }
+  }
+
+  private void connectWorker(TestWorker sender) {
+    sender
+        .getCache()
+        .getLoader()
+        .setPeers(
+            (request, _) -> CompletableFuture.completedFuture(answerUnreliably(request, sender)),
+            PEER_COUNT);
+  }
+
+  private Optional<byte[]> answerUnreliably(PeerRequest request, TestWorker sender) {
+    TestWorker peer = workers.get(Math.floorMod(request.computeReadId(), PEER_COUNT));
+    int fault = random.nextInt(40);
+    if (fault < 2 || (peer == sender && request instanceof CopyRequest)) {
+      return Optional.empty();
+    }
+    byte[] reply;
+    try {
+      reply = peer.answerRequest(request).join().orElseThrow();
+    } catch (QueryException failure) {
+      assertThat(LoadBudget.isRefusal(failure)).isTrue();
+      return Optional.of(PeerReplies.createBusy());
+    }
+    if (Arrays.equals(reply, PeerReplies.createPending())) {
+      // The peer loads nothing while the sender runs its operations.
+      return ++pendingReplyCount <= 20 ? Optional.of(reply) : Optional.empty();
+    } else if (fault == 2 && reply.length > 0) {
+      reply[random.nextInt(reply.length)] ^= 1;
+    } else if (fault == 3) {
+      reply = Arrays.copyOf(reply, reply.length / 2);
+    } else if (request instanceof CopyRequest && reply.length > Integer.BYTES) {
+      copiedBytes += reply.length;
+    }
+    return Optional.of(reply);
   }
 
   private void applyRandomChange() {

@@ -75,7 +75,8 @@ class CacheAgentTest {
                 host.getIoExecutor(),
                 host)
             .getSegmentCache();
-    new CacheAgent(runtime, cache, new ExtractService(runtime, cache, host)).registerHandlers();
+    new CacheAgent(runtime, cache, new ExtractService(runtime, cache, host, host))
+        .registerHandlers();
   }
 
   @Test

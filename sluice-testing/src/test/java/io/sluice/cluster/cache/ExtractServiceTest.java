@@ -60,7 +60,7 @@ class ExtractServiceTest {
                 host)
             .getSegmentCache();
     List<Runnable> waitingTasks = new ArrayList<>();
-    var _ = new ExtractService(runtime, cache, waitingTasks::add);
+    var _ = new ExtractService(runtime, cache, waitingTasks::add, waitingTasks::add);
     Transport peer = simulation.startNode(new NodeAddress("peer", 1), 1).getTransport();
     List<Integer> replySizes = new ArrayList<>();
     peer.registerHandler(
@@ -76,7 +76,7 @@ class ExtractServiceTest {
     ExtractRequest request = new ExtractRequest(chunk, buckets, List.of(0));
 
     for (int requestId = 0; requestId < 100; requestId++) {
-      peer.send(WORKER, new ExtractRequestMessage(requestId, request));
+      peer.send(WORKER, new ExtractRequestMessage(requestId, false, request));
     }
     simulation.runFor(Duration.ofSeconds(5));
 

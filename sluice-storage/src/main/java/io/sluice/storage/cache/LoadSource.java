@@ -1,0 +1,168 @@
+package io.sluice.storage.cache;
+
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
+import io.sluice.runtime.io.IoExecutor;
+import io.sluice.storage.disk.DiskTier;
+import io.sluice.storage.segment.ExtractRequest;
+import io.sluice.storage.segment.ExtractRowSource;
+import io.sluice.storage.segment.ExtractSource;
+import io.sluice.storage.segment.FileRowSource;
+import io.sluice.storage.segment.RequestPriority;
+import io.sluice.storage.segment.RowSource;
+import io.sluice.storage.segment.SegmentKey;
+import io.sluice.storage.segment.SliceFetcher;
+import io.sluice.storage.segment.SourceChunk;
+import io.sluice.storage.source.TenantBuckets;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses where one load gets the rows that are neither in memory nor on disk. Calls block. */
+final class LoadSource {
+  private final SegmentLoad load;
+  private final FileGroup group;
+  private final LoadCause cause;
+  private final ExtractSource peers;
+  private final ExtractServer extractServer;
+  private final Ownership ownership;
+  private final IoExecutor executor;
+  private final long maxSliceBytes;
+
+  /**
+   * Creates the source of {@code load}, which fetches columns together up to {@code maxSliceBytes}.
+   */
+  LoadSource(
+      SegmentLoad load,
+      LoadCause cause,
+      ExtractSource peers,
+      ExtractServer extractServer,
+      Ownership ownership,
+      IoExecutor executor,
+      long maxSliceBytes) {
+    this.executor = executor;
+    this.load = load;
+    this.group = load.group();
+    this.cause = cause;
+    this.peers = peers;
+    this.extractServer = extractServer;
+    this.ownership = ownership;
+    this.maxSliceBytes = maxSliceBytes;
+  }
+
+  /** Returns a source that has fetched the first missing columns, or null if none is missing. */
+  @Nullable RowSource prefetchSource(LoadBudget budget) {
+    // The tenant column is missing where the segment's rows have yet to be located.
+    for (CachedColumn column :
+        Stream.concat(
+                Stream.of(group.getTable().listOrderColumns().getFirst()), load.columns().stream())
+            .toList()) {
+      List<SegmentKey> keys = load.keys().stream().filter(key -> !isCached(key, column)).toList();
+      if (!keys.isEmpty()) {
+        RowSource source = openSource(budget);
+        source.prefetchColumn(keys, column.getIndex());
+        return source;
+      }
+    }
+    return null;
+  }
+
+  /** Extracts of a small group read each of its files once, instead of once for each column. */
+  RowSource openSource(LoadBudget budget) {
+    if (cause == LoadCause.EXPORT) {
+      throw new QueryException(SqlState.PROGRAM_LIMIT_EXCEEDED, "an export reads no source files");
+    }
+
+    if (peers == ExtractSource.NONE
+        && (!group.isSmall()
+            || !group.hasTenants()
+            || group.hasOversizedChunk
+            || group.getParts().size() == 1)) {
+      return new FileRowSource(group::openData, executor);
+    }
+    boolean usesIndex =
+        SourceChunk.needsIndex(group.getParts())
+            || (!group.isSmall() && cause != LoadCause.ARRIVAL);
+    return new ExtractRowSource(
+        new SliceFetcher(
+            new SliceFetcher.Selection(
+                group.getTable().getDefinition(),
+                group.getManifestKey(),
+                group.getParts(),
+                usesIndex ? group.openData().getIndex() : null,
+                load.buckets()),
+            peers,
+            choosePriority(),
+            chooseCopyMode(),
+            this::decodeLocally),
+        this::planBatch,
+        budget);
+  }
+
+  private RequestPriority choosePriority() {
+    if (cause.isBackground()) {
+      return RequestPriority.BACKGROUND;
+    }
+    return cause == LoadCause.ARRIVAL && !SegmentLoader.isRemote(group)
+        ? RequestPriority.ARRIVAL
+        : RequestPriority.DEMAND;
+  }
+
+  private SliceFetcher.CopyMode chooseCopyMode() {
+    if (cause == LoadCause.ARRIVAL || group.isSmall()) {
+      return SliceFetcher.CopyMode.NEVER;
+    }
+    return cause.isBackground()
+            && !ownership
+                .listBuckets(group.getTable().getDefinition(), false)
+                .intersects(load.buckets())
+        ? SliceFetcher.CopyMode.AFTER_FIRST_OWNER
+        : SliceFetcher.CopyMode.IF_CACHED;
+  }
+
+  /** Adds the columns that all of {@code keys} lack, as far as their slices fit in memory. */
+  private List<Integer> planBatch(Collection<SegmentKey> keys, int columnIndex) {
+
+    CachedColumn required = group.getTable().getColumn(columnIndex);
+    Set<CachedColumn> batch = new LinkedHashSet<>(List.of(required));
+    if (required.isTenantColumn() && !load.columns().isEmpty()) {
+      batch.addAll(group.getTable().listOrderColumns());
+    }
+    long rowCount =
+        load.keys().isEmpty()
+            ? load.rowCount() * load.buckets().cardinality() / TenantBuckets.COUNT
+            : load.rowCount();
+    for (CachedColumn column : load.columns()) {
+      // A derived column is slow to compute, and a canceled load stops only between batches.
+      if ((cause.isBackground()
+              || (!column.isDerived()
+                  && rowCount * CachedColumn.estimateRowBytes(List.copyOf(batch)) < maxSliceBytes))
+          && keys.stream().noneMatch(key -> isCached(key, column))) {
+        batch.add(column);
+      }
+    }
+    return batch.stream().map(CachedColumn::getIndex).toList();
+  }
+
+  private byte[] decodeLocally(ExtractRequest request) {
+    try {
+      ExtractServer.Extract extract = extractServer.createExtract(request);
+      extract.releaseAction().run();
+      return extract.content();
+    } catch (QueryException failure) {
+      if (failure.getSqlState() == SqlState.PROGRAM_LIMIT_EXCEEDED) {
+        group.hasOversizedChunk = true;
+      }
+      throw failure;
+    }
+  }
+
+  private boolean isCached(SegmentKey key, CachedColumn column) {
+    return group.hasColumn(key, column)
+        || (group.findDiskTier() instanceof DiskTier diskTier
+            && SegmentLoader.isStored(diskTier, group, key, List.of(column), _ -> false));
+  }
+}

@@ -1,0 +1,147 @@
+package io.sluice.storage.segment;
+
+import io.sluice.columnar.BytesVector;
+import io.sluice.columnar.ColumnVector;
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.Dictionary;
+import io.sluice.columnar.DictionaryVector;
+import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.Int64Vector;
+import io.sluice.columnar.Layout;
+import io.sluice.storage.store.MemoryBudget;
+import io.sluice.storage.store.ScopedBudget;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows of several vectors or encoded columns, one after another. Their dictionaries are
+ * concatenated too, so that later steps hash and copy entries instead of rows.
+ */
+final class ColumnConcatenation {
+  private final MemoryBudget budget;
+  private final ScopedBudget growthBudget;
+  private final FlatVector entries;
+  private final long initialEntryBytes;
+  private final int[] entryIndexes;
+  private int rowCount;
+  private boolean hasDictionaryEntries;
+
+  /** The dictionary of the last vector, and the index of its first entry. */
+  private @Nullable Dictionary dictionary;
+
+  private int dictionaryStart;
+
+  ColumnConcatenation(DataType type, int maxRowCount, MemoryBudget budget) {
+    this.budget = budget;
+    this.growthBudget = new ScopedBudget(budget);
+    this.entries = budget.allocateVector(type.getLayout(), maxRowCount, 0);
+    this.initialEntryBytes = entries.getRetainedBytes();
+    this.entryIndexes = budget.allocateInts(maxRowCount);
+    if (entries instanceof BytesVector strings) {
+      strings.setGrowthListener((_, addedBytes) -> reserveEntries(addedBytes));
+    }
+  }
+
+  /** Concatenates the column at {@code position} of all {@code slices}. */
+  static ColumnConcatenation concatenateSlices(
+      DataType type, List<Slice> slices, int position, MemoryBudget budget) {
+    ColumnConcatenation rows =
+        new ColumnConcatenation(type, slices.stream().mapToInt(Slice::getRowCount).sum(), budget);
+    slices.forEach(slice -> rows.appendColumn(slice.columns().get(position), slice.getRowCount()));
+    return rows;
+  }
+
+  void appendVector(ColumnVector vector) {
+    int count = vector.getRowCount();
+    if (vector instanceof DictionaryVector encoded) {
+      if (dictionary != encoded.getDictionary()) {
+        dictionary = encoded.getDictionary();
+        dictionaryStart = appendDictionary(dictionary.getValues());
+      }
+      int[] codes = encoded.getCodes();
+      for (int row = 0; row < count; row++) {
+        entryIndexes[rowCount + row] = dictionaryStart + codes[row];
+      }
+    } else {
+      RowPlacement.fillAscending(entryIndexes, rowCount, entries.getRowCount(), count);
+      entries.appendRange(vector, 0, count);
+    }
+    rowCount += count;
+    reserveEntries(0);
+  }
+
+  FlatVector getEntries() {
+    return entries;
+  }
+
+  /**
+   * Returns the result of {@code function} for the entry of each row. It runs once for each entry.
+   */
+  int[] mapEntries(IntUnaryOperator function) {
+    int[] resultsByEntry = budget.allocateInts(entries.getRowCount());
+    for (int entry = 0; entry < entries.getRowCount(); entry++) {
+      resultsByEntry[entry] = function.applyAsInt(entry);
+    }
+    budget.reserve((long) Integer.BYTES * rowCount);
+    int[] results = Arrays.copyOf(entryIndexes, rowCount);
+    CodeArray.translateCodes(results, rowCount, resultsByEntry);
+    return results;
+  }
+
+  /**
+   * Stages the rows that {@code order} lists.
+   *
+   * @param isIndexed whether to stage entries; required unless the values have 64 bits
+   */
+  StagedColumn stageRows(int[] order, boolean isIndexed) {
+    int[] ordered = budget.allocateInts(order.length);
+    for (int row = 0; row < order.length; row++) {
+      ordered[row] = entryIndexes[order[row]];
+    }
+    if (isIndexed) {
+      return new StagedColumn(entries, ordered, hasDictionaryEntries);
+    }
+    budget.reserve(order.length);
+    Int64Vector values = (Int64Vector) budget.allocateVector(Layout.INT64, order.length, 0);
+    long[] words = ((Int64Vector) entries).getValues();
+    long[] target = values.resetRows(order.length);
+    for (int row = 0; row < order.length; row++) {
+      target[row] = words[ordered[row]];
+    }
+    // The dictionary of an optional column has a NULL entry whether or not any row uses it.
+    for (int row = 0; entries.mayHaveNulls() && row < order.length; row++) {
+      if (entries.isNull(ordered[row])) {
+        values.setNull(row);
+      }
+    }
+    return new StagedColumn(values, null, false);
+  }
+
+  private void appendColumn(EncodedColumn column, int count) {
+    if (column instanceof DictionaryColumn encoded) {
+      encoded
+          .getCodes()
+          .copyCodes(count, appendDictionary(encoded.getEntries()), entryIndexes, rowCount);
+    } else {
+      RowPlacement.fillAscending(entryIndexes, rowCount, entries.getRowCount(), count);
+      column.appendValues(count, entries);
+    }
+    rowCount += count;
+    reserveEntries(0);
+  }
+
+  /** Returns the index of the first of {@code values} among the entries. */
+  private int appendDictionary(FlatVector values) {
+    hasDictionaryEntries = true;
+    entries.appendRange(values, 0, values.getRowCount());
+    return entries.getRowCount() - values.getRowCount();
+  }
+
+  private void reserveEntries(long addedBytes) {
+    // Half as much again covers the old array while the entries grow.
+    growthBudget.reserveAtLeast(
+        (entries.getRetainedBytes() + addedBytes - initialEntryBytes) * 3 / 2);
+  }
+}

@@ -1,0 +1,224 @@
+package io.sluice.storage.segment;
+
+import io.sluice.columnar.DataType;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
+import io.sluice.storage.source.FilePart;
+import io.sluice.storage.source.RowGroupIndex;
+import io.sluice.storage.source.Shard;
+import io.sluice.storage.source.TableDefinition;
+import io.sluice.storage.source.TenantBuckets;
+import io.sluice.storage.store.MemoryBudget;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.ObjIntConsumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gets the slices of one load from the cheapest place that has them: the cache of another owner,
+ * else the workers that decode the chunks, else this worker's own decoder. A reply that is missing
+ * or damaged only selects the next place. Calls block. Not thread-safe.
+ */
+public final class SliceFetcher {
+  /** A load's credit: it has at most this many requests that it has not yet consumed. */
+  private static final int MAX_REQUEST_COUNT = 16;
+
+  /** Whether a load asks other owners for their segments. */
+  public enum CopyMode {
+    NEVER,
+    IF_CACHED,
+
+    /** The load fails with a {@link CopyPendingException} while the first owner is loading. */
+    AFTER_FIRST_OWNER
+  }
+
+  /**
+   * The rows of a load.
+   *
+   * @param index that of {@code parts}; may be null if no part exceeds one chunk
+   */
+  public record Selection(
+      TableDefinition table,
+      long manifestKey,
+      List<FilePart> parts,
+      @Nullable RowGroupIndex index,
+      BitSet buckets) {}
+
+  private final Selection selection;
+  private final RequestPriority priority;
+  private final CopyMode copyMode;
+  private final Function<ExtractRequest, byte[]> localDecoder;
+  private ExtractSource peers;
+
+  public SliceFetcher(
+      Selection selection,
+      ExtractSource peers,
+      RequestPriority priority,
+      CopyMode copyMode,
+      Function<ExtractRequest, byte[]> localDecoder) {
+    this.selection = selection;
+    this.peers = peers;
+    this.priority = priority;
+    this.copyMode = copyMode;
+    this.localDecoder = localDecoder;
+  }
+
+  Selection getSelection() {
+    return selection;
+  }
+
+  /**
+   * Returns slices that have each row of {@code keys} once, and possibly other rows of their
+   * buckets. They stay reserved in {@code budget}.
+   *
+   * @param keys empty for all rows of the selection
+   */
+  List<Slice> fetchSlices(
+      Collection<SegmentKey> keys, List<Integer> columnIndexes, MemoryBudget budget) {
+    List<DataType> types =
+        columnIndexes.stream().map(selection.table().getLayout()::getType).toList();
+    List<Slice> slices = new ArrayList<>();
+    ObjIntConsumer<byte[]> collector =
+        (extract, firstRow) -> {
+          for (Slice slice : ExtractCodec.decodeSlices(extract, types)) {
+            budget.reserve(
+                slice.rows().getRetainedBytes()
+                    + slice.columns().stream().mapToLong(EncodedColumn::getRetainedBytes).sum());
+            slices.add(new Slice(slice.rows().addOffset(firstRow), slice.columns()));
+          }
+        };
+    BitSet buckets = new BitSet();
+    Shard shard = selection.table().getLayout().findShard();
+    (keys.isEmpty() ? selection.buckets().stream() : keys.stream().mapToInt(SegmentKey::getBucket))
+        .filter(bucket -> shard == null || shard.getBucket() == bucket)
+        .forEach(buckets::set);
+    if (copyMode != CopyMode.NEVER) {
+      buckets.andNot(copyBuckets(buckets, keys, columnIndexes, collector));
+    }
+    if (!buckets.isEmpty()) {
+      extractBuckets(buckets, keys, columnIndexes, collector);
+    }
+    return slices;
+  }
+
+  /** Returns those of {@code buckets} that other owners have supplied. */
+  private BitSet copyBuckets(
+      BitSet buckets,
+      Collection<SegmentKey> keys,
+      List<Integer> columnIndexes,
+      ObjIntConsumer<byte[]> collector) {
+    List<Long> partIds = selection.parts().stream().map(FilePart::id).toList();
+    Map<Integer, List<SegmentKey>> keysByBucket =
+        keys.stream().collect(Collectors.groupingBy(SegmentKey::getBucket));
+    // Another worker's remainder may have other tenants.
+    keysByBucket
+        .values()
+        .removeIf(bucketKeys -> !bucketKeys.stream().allMatch(SegmentKey.Tenant.class::isInstance));
+    List<CopyRequest> requests =
+        buckets.stream()
+            .mapToObj(bucket ->
+                new CopyRequest(
+                    selection.table(),
+                    selection.manifestKey(),
+                    partIds,
+                    bucket,
+                    keysByBucket.getOrDefault(bucket, List.of()),
+                    columnIndexes,
+                    copyMode == CopyMode.AFTER_FIRST_OWNER))
+            .toList();
+    BitSet copiedBuckets = new BitSet();
+    exchangeRequests(
+        requests,
+        (reply, index) -> {
+          CopyRequest request = requests.get(index);
+          if (ExtractCodec.isIntact(reply, columnIndexes.size())) {
+            collector.accept(reply, 0);
+            copiedBuckets.set(request.bucket());
+          } else if (request.mayWait() && PeerReplies.isPending(reply)) {
+            throw new CopyPendingException(request.bucket());
+          }
+        });
+    return copiedBuckets;
+  }
+
+  private void extractBuckets(
+      BitSet buckets,
+      Collection<SegmentKey> keys,
+      List<Integer> columnIndexes,
+      ObjIntConsumer<byte[]> collector) {
+    RowGroupIndex index = selection.index();
+    BitSet rowGroups = index == null ? new BitSet() : findRowGroups(index, buckets, keys);
+    List<ExtractRequest> requests = new ArrayList<>();
+    List<Integer> firstRows = new ArrayList<>();
+    int firstRow = 0;
+    for (SourceChunk chunk : SourceChunk.divideParts(selection.table(), selection.parts(), index)) {
+      int endRow = firstRow + chunk.getRowCount();
+      if (index == null
+          || !rowGroups
+              .get(index.findRowGroup(firstRow), index.findRowGroup(endRow - 1) + 1)
+              .isEmpty()) {
+        requests.add(new ExtractRequest(chunk, buckets, columnIndexes));
+        firstRows.add(firstRow);
+      }
+      firstRow = endRow;
+    }
+    exchangeRequests(
+        requests,
+        (reply, position) ->
+            collector.accept(
+                ExtractCodec.isIntact(reply, columnIndexes.size())
+                    ? reply
+                    : localDecoder.apply(requests.get(position)),
+                firstRows.get(position)));
+  }
+
+  private static BitSet findRowGroups(
+      RowGroupIndex index, BitSet buckets, Collection<SegmentKey> keys) {
+    BitSet rowGroups = FileRowSource.findShardRowGroups(index);
+    if (!keys.isEmpty()) {
+      rowGroups.and(
+          FileRowSource.findRowGroups(
+              index, keys.stream().filter(key -> buckets.get(key.getBucket())).toList()));
+    }
+    FileRowSource.pruneRowGroups(
+        index, tenant -> buckets.get(TenantBuckets.getBucket(tenant)), rowGroups);
+    return rowGroups;
+  }
+
+  /** Passes on each reply, which is empty if there was none, with the index of its request. */
+  private void exchangeRequests(
+      List<? extends PeerRequest> requests, ObjIntConsumer<byte[]> consumer) {
+    Deque<CompletableFuture<Optional<byte[]>>> window = new ArrayDeque<>();
+    for (int index = 0; index < requests.size(); index++) {
+      while (window.size() < Math.min(MAX_REQUEST_COUNT, requests.size() - index)) {
+        window.add(peers.sendRequest(requests.get(index + window.size()), priority));
+      }
+      byte[] reply = awaitReply(window.remove());
+      if (priority == RequestPriority.BACKGROUND && PeerReplies.isBusy(reply)) {
+        throw new QueryException(
+            SqlState.OUT_OF_MEMORY, "another worker has no memory for an extract");
+      }
+      consumer.accept(reply, index);
+    }
+  }
+
+  private byte[] awaitReply(CompletableFuture<Optional<byte[]>> reply) {
+    long timeoutNanos = peers == ExtractSource.NONE ? 0 : priority.getLoadTimeout().toNanos();
+    Optional<byte[]> content =
+        reply.copy().completeOnTimeout(Optional.empty(), timeoutNanos, TimeUnit.NANOSECONDS).join();
+    if (!reply.isDone()) {
+      peers = ExtractSource.NONE;
+    }
+    return content.orElse(new byte[0]);
+  }
+}

@@ -1,0 +1,188 @@
+package io.sluice.storage.cache;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sluice.columnar.Value;
+import io.sluice.storage.DuckDbFiles;
+import io.sluice.storage.TestWorker;
+import io.sluice.storage.catalog.Split;
+import io.sluice.storage.catalog.TableSnapshot;
+import io.sluice.storage.segment.CopyRequest;
+import io.sluice.storage.segment.PeerRequest;
+import io.sluice.storage.source.Manifest;
+import io.sluice.storage.source.Shard;
+import io.sluice.storage.source.ShardFilter;
+import io.sluice.storage.source.ShardKeys;
+import io.sluice.storage.source.TenantBuckets;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Workers fill their disk tiers one after another, and lose their memory in between. */
+class ClusterFillTest {
+  private static final int WORKER_COUNT = 3;
+  private static final int POOL_BYTES = 128 << 20;
+  private static final int SHARD_KEY_INDEX = 2;
+  private static final Value DIVIDED_TENANT = Value.fromLong(1);
+  private static final int DIVIDED_BUCKET = TenantBuckets.getBucket(DIVIDED_TENANT);
+  private static final List<Shard> SHARDS =
+      List.of(
+          new Shard.KeyRange(DIVIDED_TENANT, 0, 2),
+          new Shard.KeyRange(DIVIDED_TENANT, 1, 2),
+          new Shard.OtherTenants(DIVIDED_BUCKET, List.of(DIVIDED_TENANT)));
+  private static final OwnedRows.Units NO_UNITS = new OwnedRows.Units(new BitSet());
+
+  @TempDir Path directory;
+  private final List<TestWorker> workers = new ArrayList<>();
+  private TableSnapshot table;
+  private List<List<Value>> expectedRows;
+  private long fileBytes;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"tenant_id, event_time", "event_time"})
+  void readsTheSourceOnceForBothOwners(String sortOrder) throws Exception {
+    startCluster(sortOrder);
+    for (int index = 0; index < WORKER_COUNT; index++) {
+      loadUnits(workers.get(index), selectUnits(index), NO_UNITS);
+      workers.forEach(worker -> worker.evictBytes(POOL_BYTES));
+    }
+    workers.forEach(TestWorker::runOperations);
+    assertThat(listChunkFiles()).isEmpty();
+
+    for (int index = 0; index < WORKER_COUNT; index++) {
+      loadUnits(workers.get(index), selectUnits(index), selectUnits(index + 1));
+    }
+
+    TestWorker.assertSameRows(readUnits(1), expectedRows);
+    assertThat(workers.stream().mapToLong(worker -> worker.getCache().getReadBytes()).sum())
+        .isBetween(fileBytes * 9 / 10, fileBytes * 13 / 10);
+  }
+
+  @Test
+  void decodesDamagedAndMissingChunkFilesAgain() throws Exception {
+    startCluster("event_time");
+    loadUnits(workers.getFirst(), selectUnits(0), NO_UNITS);
+    List<Path> paths = listChunkFiles();
+    Files.delete(paths.getFirst());
+    for (Path path : paths.subList(1, paths.size())) {
+      byte[] content = Files.readAllBytes(path);
+      for (int offset = 100; offset < content.length; offset += 5000) {
+        content[offset] ^= 1;
+      }
+      Files.write(path, content);
+    }
+
+    TestWorker.assertSameRows(readUnits(0), expectedRows);
+  }
+
+  private void startCluster(String sortOrder) throws Exception {
+    String dataDirectory = directory.resolve("data").toString();
+    try (DuckDbFiles files = new DuckDbFiles(directory)) {
+      Path path =
+          files.writeFile(
+              "data/events/a.parquet",
+              """
+              SELECT CASE WHEN i % 97 > 0 THEN greatest(1, hash(i) % 1000 - 599::BIGINT)::BIGINT END AS tenant_id,
+                TIMESTAMP '2026-01-01' + to_seconds(i // 9) AS event_time,
+                nullif(hash(i + 1) % 5000, 7)::BIGINT * 999983 AS user_id,
+                CASE WHEN i % 9 > 0 THEN md5((hash(i + 2) % 90000)::VARCHAR) END AS page
+              FROM range(300000) t(i) ORDER BY
+              """
+                  + sortOrder,
+              "ROW_GROUP_SIZE 40960");
+      fileBytes = Files.size(path);
+      table =
+          new TestWorker(dataDirectory, POOL_BYTES)
+              .getStorage()
+              .openCatalog("tenant_id")
+              .getSnapshot()
+              .findTable("events");
+      expectedRows = files.readRows("'" + path + "'", table.getColumns());
+    }
+    while (workers.size() < WORKER_COUNT) {
+      TestWorker worker =
+          new TestWorker(
+              TestWorker.configureDisk(
+                  dataDirectory, directory.resolve("worker-" + workers.size()), 1 << 30),
+              POOL_BYTES);
+      worker
+          .getCache()
+          .getLoader()
+          .setPeers((request, _) -> sendRequest(worker, request), WORKER_COUNT);
+      worker.getCache().startWarmUp(() -> 0);
+      workers.add(worker);
+    }
+  }
+
+  private CompletableFuture<Optional<byte[]>> sendRequest(TestWorker sender, PeerRequest request) {
+    if (!(request instanceof CopyRequest copy)) {
+      return workers
+          .get(Math.floorMod(request.computeReadId(), WORKER_COUNT))
+          .answerRequest(request);
+    }
+    Shard shard = copy.table().getLayout().findShard();
+    TestWorker owner =
+        workers.get(shard == null ? copy.bucket() % WORKER_COUNT : SHARDS.indexOf(shard));
+    return owner == sender
+        ? CompletableFuture.completedFuture(Optional.empty())
+        : owner.answerRequest(request);
+  }
+
+  /** Returns the units of which the worker at {@code index}, which wraps around, is first owner. */
+  private static OwnedRows.Units selectUnits(int index) {
+    BitSet buckets = new BitSet();
+    for (int bucket = index % WORKER_COUNT; bucket < TenantBuckets.COUNT; bucket += WORKER_COUNT) {
+      buckets.set(bucket, bucket != DIVIDED_BUCKET);
+    }
+    return new OwnedRows.Units(buckets, Set.of(SHARDS.get(index % WORKER_COUNT)));
+  }
+
+  private void loadUnits(TestWorker worker, OwnedRows.Units first, OwnedRows.Units second) {
+    List<Manifest> manifests = TestWorker.listManifests(table);
+    ShardKeys keys = new ShardKeys(Map.of(manifests.getFirst().table().getId(), SHARD_KEY_INDEX));
+    worker.getCache().setOwnership(new OwnedRows(first, second, keys));
+    worker.getCache().getPreloader().addTargets(manifests, BitSet.valueOf(new long[] {0b1111}));
+    worker.runOperationsWithoutTimers();
+  }
+
+  /** Reads on each worker the units of the worker that follows it by {@code ownerOffset}. */
+  private List<List<Value>> readUnits(int ownerOffset) {
+    List<List<Value>> rows = new ArrayList<>();
+    for (int index = 0; index < WORKER_COUNT; index++) {
+      OwnedRows.Units units = selectUnits(index + ownerOffset);
+      ShardFilter filter = new ShardFilter(units.shards().iterator().next(), SHARD_KEY_INDEX);
+      List<Split> splits =
+          table.selectSplits(List.of()).stream()
+              .filter(
+                  split -> split.bucket() == DIVIDED_BUCKET || units.buckets().get(split.bucket()))
+              .map(split ->
+                  split.bucket() == DIVIDED_BUCKET
+                      ? split.selectShard(filter, split.estimatedRowCount())
+                      : split)
+              .toList();
+      rows.addAll(workers.get(index).readRows(splits, table.getColumns(), List.of()));
+    }
+    return rows;
+  }
+
+  private List<Path> listChunkFiles() throws IOException {
+    try (Stream<Path> paths = Files.walk(directory)) {
+      return paths
+          .filter(path -> path.getFileName().toString().startsWith("chunk-"))
+          .sorted()
+          .toList();
+    }
+  }
+}
