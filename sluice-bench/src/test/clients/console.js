@@ -47,14 +47,22 @@ async function checkEditor(page) {
   await runStatement("SELECT '😀',\n  missing FROM events", "42703");
   assert.equal(await page.innerText("#error-location"), "Line 2, column 3:\n  missing FROM events\n  ^");
   assert.equal(await page.$eval("#sql", (input) => input.value.slice(input.selectionStart, input.selectionEnd)), "missing");
+
+  await runStatement("SELECT repeat('x', 20000)", "checksum");
+  assert.ok((await page.innerText("#result td")).length < 1000);
+  await page.locator("#result").getByRole("link").click();
+  assert.equal(await page.innerText("#result td"), "x".repeat(20000));
+  await page.locator("#detail-summary", { hasText: "finished" }).waitFor();
+  await runStatement("SELCT 0", "42601");
+  await page.locator("#detail-summary", { hasNotText: "finished" }).waitFor();
 }
 
 async function checkSearch(page) {
-  await runQuery(1, "5", "SELECT 1 / 0 AS rare_failure");
+  await runQuery(1, "5", "SELECT 1 / 0 AS\n  rare_failure");
   for (let index = 0; index < 300; index++) await runQuery(1, "6", "SELECT 1 / 0 AS frequent_failure");
   await page.getByLabel("State", { exact: true }).selectOption("failed");
   await page.locator("#running-count", { hasText: "only the first 100" }).waitFor();
-  await page.getByLabel("Search").fill("RARE_fail");
+  await page.getByLabel("Search").fill("as RARE_fail");
   await page.locator("#queries tbody tr:only-child", { hasText: "division by zero" }).getByRole("link").click();
   await page.reload();
   await page.locator("#detail", { hasText: /tenant 5, on coordinator-2 · started \d{4}-.*22012.*rare_failure/s }).waitFor();
@@ -89,6 +97,25 @@ async function checkLatencyLabel(page) {
   const appearance = label.waitFor().finally(() => (isWaiting = false));
   while (isWaiting) await runQuery(0, "5", "SELECT 1");
   await appearance;
+}
+
+/** Gives the page the counters from before and after one query, whose exact latency every percentile must approximate. */
+async function checkPercentiles(page) {
+  const fetchStatus = async () => (await fetch(`${coordinatorUrls[0]}/v1/status`)).json();
+  await waitForRefresh(page);
+  const before = await fetchStatus();
+  let json = before;
+  await page.route(/v1\/status/, (route) => route.fulfill({ json }));
+  await page.locator("#latency-value", { hasText: "idle" }).waitFor();
+  const label = page.waitForFunction(() => document.getElementById("latency-value").textContent.match(/p50 .*/)?.[0]);
+  await runQuery(0, "5", "SELECT sum(n % 7) FROM generate_series(1, 1000000) AS n");
+  while (json.totals.finished_count === before.totals.finished_count) json = await fetchStatus();
+  const text = await (await label).jsonValue();
+  await page.unrouteAll({ behavior: "wait" });
+  const expectedSeconds = json.totals.latency_seconds - before.totals.latency_seconds;
+  const percentiles = [...text.matchAll(/p\d\d ([\d.]+) (m?s)/g)].map(([, value, unit]) => (unit === "s" ? Number(value) : value / 1000));
+  assert.equal(percentiles.length, 2);
+  for (const seconds of percentiles) assert.ok(Math.abs(seconds / expectedSeconds - 1) <= 0.1, `${text}, expected ${expectedSeconds} s`);
 }
 
 async function checkRunawayQueries(page) {
@@ -154,6 +181,7 @@ await openConsole(executablePath, `http://127.0.0.1:${balancer.address().port}`,
   await checkEditor(page);
   await checkFailureCounts(page);
   await checkLatencyLabel(page);
+  await checkPercentiles(page);
   await checkSearch(page);
   await checkRunawayQueries(page);
   await checkNewQuery(page);

@@ -3,6 +3,7 @@ import { resolveUrl } from "./api.js";
 import { createElement, createHeader, createRow, formatCount, formatMillis, formatQuantity } from "./elements.js";
 
 const MAX_SHOWN_ROW_COUNT = 1000;
+const MAX_CELL_LENGTH = 300;
 const MAX_CONTEXT_LENGTH = 60;
 const NUMERIC_TYPE = /^(smallint|integer|bigint|real|double precision|numeric\(.*\))$/;
 
@@ -10,7 +11,7 @@ const [input, runButton, stopButton, status, table, errorLocation] = ["sql", "ru
   document.getElementById(id),
 );
 
-/** Calls `onQuery` with the id of each query that the editor starts. */
+/** Calls `onQuery` with "" when a statement is submitted, and with its id once it has one. */
 export function startEditor(onQuery) {
   runButton.addEventListener("click", () => runStatement(onQuery));
   input.addEventListener("keydown", (event) => {
@@ -23,6 +24,7 @@ async function runStatement(onQuery) {
   stopButton.onclick = () => controller.abort();
   [runButton.disabled, stopButton.disabled] = [true, false];
   showStatus("Running…", "muted");
+  onQuery("");
   table.replaceChildren();
   errorLocation.hidden = true;
   try {
@@ -80,9 +82,21 @@ function showRows(columns, rows) {
   const definitions = columns.map((column, index) => ({
     title: column.name,
     className: NUMERIC_TYPE.test(column.type) ? "number" : "",
-    render: (row) => (row[index] === null ? createElement("span", "muted", "NULL") : String(row[index])),
+    render: (row) => (row[index] === null ? createElement("span", "muted", "NULL") : renderValue(String(row[index]))),
   }));
   table.replaceChildren(createHeader(definitions), createElement("tbody", "", ...rows.map((row) => createRow(definitions, row))));
+}
+
+/** Shortens a long value until it is requested, because its layout blocks the page. @type {(text: string) => Node | string} */
+function renderValue(text) {
+  if (text.length <= MAX_CELL_LENGTH) return text;
+  const link = Object.assign(createElement("a", "", "… show all"), { href: "" });
+  const cell = createElement("span", "", text.slice(0, MAX_CELL_LENGTH).replace(/\p{Surrogate}$/u, ""), link);
+  link.onclick = (event) => {
+    event.preventDefault();
+    cell.textContent = text;
+  };
+  return cell;
 }
 
 /** Marks the character at `position`, which counts code points from 1. @type {(sql: string, position: number) => void} */

@@ -90,8 +90,8 @@ export function formatCount(count) {
 }
 
 export function formatMillis(millis) {
-  if (millis >= 1000) return `${(millis / 1000).toFixed(1)} s`;
-  return `${millis >= 100 ? Math.round(millis) : Number(millis.toPrecision(2))} ms`;
+  if (millis >= 1000) return `${(millis / 1000).toFixed(millis < 10_000 ? 2 : 1)} s`;
+  return `${millis >= 100 ? Math.round(millis) : Number(millis.toPrecision(millis < 1 ? 2 : 3))} ms`;
 }
 
 export function formatBytes(bytes) {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -13,7 +14,7 @@ import java.util.stream.Stream;
  *
  * @param queryId selects one query, which is then reported with its stages
  * @param state a state, or {@code active} for queued and running queries
- * @param text a part of the statement, error, query id or user name, in any case
+ * @param text a part of the statement, error, query id or user name, in any case and spacing
  */
 public record QueryFilter(
     String queryId,
@@ -25,6 +26,8 @@ public record QueryFilter(
     int limit) {
   public static final QueryFilter ALL =
       new QueryFilter("", "", "", "", 0, Order.RECENT, Integer.MAX_VALUE);
+
+  private static final Pattern WHITESPACE = Pattern.compile("\\s++");
 
   /** Which queries come first. */
   public enum Order {
@@ -40,8 +43,9 @@ public record QueryFilter(
 
   /** Returns the first {@code limit} matches among {@code queries}. */
   public List<QuerySnapshot> selectQueries(Stream<QuerySnapshot> queries) {
+    String words = WHITESPACE.splitAsStream(text.strip()).map(Pattern::quote).collect(Collectors.joining(WHITESPACE.pattern()));
     Predicate<String> containsText =
-        Pattern.compile(text, Pattern.LITERAL | Pattern.CASE_INSENSITIVE | Pattern.UNICODE_CASE)
+        Pattern.compile(words, Pattern.CASE_INSENSITIVE | Pattern.UNICODE_CASE)
             .asPredicate();
     return queries
         .filter(query -> queryId.isEmpty() || queryId.equalsIgnoreCase(query.queryId()))

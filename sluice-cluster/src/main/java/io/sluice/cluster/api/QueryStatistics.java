@@ -10,11 +10,20 @@ import org.jspecify.annotations.Nullable;
 
 /** Counts the queries that a coordinator's clients completed, by outcome and latency. */
 public final class QueryStatistics {
-  /** The inclusive upper bounds of the latency buckets, in seconds. A last bucket is unbounded. */
-  public static final List<Double> LATENCY_BOUNDS =
+  /** The subset of {@link #LATENCY_BOUNDS} that Prometheus receives. */
+  public static final List<Double> EXPORTED_BOUNDS =
       List.of(
           0.0001, 0.0002, 0.0005, 0.001, 0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.2, 0.5, 1.0, 2.0,
           5.0, 10.0, 30.0, 60.0, 300.0);
+
+  /** Keeps neighboring bounds within 9% of each other, and so the console's percentiles. */
+  private static final int SUBDIVISION_COUNT = 20;
+
+  /** The inclusive upper bounds of the latency buckets, in seconds. A last bucket is unbounded. */
+  public static final List<Double> LATENCY_BOUNDS =
+      IntStream.rangeClosed(0, (EXPORTED_BOUNDS.size() - 1) * SUBDIVISION_COUNT)
+          .mapToObj(QueryStatistics::computeBound)
+          .toList();
 
   private static final long[] BOUND_NANOS =
       LATENCY_BOUNDS.stream().mapToLong(seconds -> Math.round(seconds * 1e9)).toArray();
@@ -47,6 +56,13 @@ public final class QueryStatistics {
   private final LongAdder failedCount = new LongAdder();
   private final LongAdder canceledCount = new LongAdder();
   private final LongAdder rowCount = new LongAdder();
+
+  /** Divides the interval between two exported bounds geometrically. */
+  private static double computeBound(int index) {
+    double lower = EXPORTED_BOUNDS.get(index / SUBDIVISION_COUNT);
+    double upper = EXPORTED_BOUNDS.get(Math.ceilDiv(index, SUBDIVISION_COUNT));
+    return lower * Math.pow(upper / lower, (double) (index % SUBDIVISION_COUNT) / SUBDIVISION_COUNT);
+  }
 
   /** Records one query. Only those without an error count toward the latency. */
   public void recordQuery(long elapsedNanos, long resultRowCount, @Nullable QueryException error) {

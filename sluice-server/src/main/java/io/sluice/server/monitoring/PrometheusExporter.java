@@ -73,11 +73,12 @@ public record PrometheusExporter(
     double cumulativeCount = 0;
     for (int index = 0; index < totals.latencyCounts().size(); index++) {
       cumulativeCount += totals.latencyCounts().get(index);
-      String bound =
-          index < QueryStatistics.LATENCY_BOUNDS.size()
-              ? formatNumber(QueryStatistics.LATENCY_BOUNDS.get(index))
-              : "+Inf";
-      appendSample(text, name + "_bucket{le=\"" + bound + "\"}", cumulativeCount);
+      if (index == QueryStatistics.LATENCY_BOUNDS.size()) {
+        appendSample(text, name + "_bucket{le=\"+Inf\"}", cumulativeCount);
+      } else if (QueryStatistics.EXPORTED_BOUNDS.contains(QueryStatistics.LATENCY_BOUNDS.get(index))) {
+        String bound = formatNumber(QueryStatistics.LATENCY_BOUNDS.get(index));
+        appendSample(text, name + "_bucket{le=\"" + bound + "\"}", cumulativeCount);
+      }
     }
     appendSample(text, name + "_sum", totals.latencySeconds());
     appendSample(text, name + "_count", cumulativeCount);
