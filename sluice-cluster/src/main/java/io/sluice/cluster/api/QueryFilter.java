@@ -43,10 +43,13 @@ public record QueryFilter(
 
   /** Returns the first {@code limit} matches among {@code queries}. */
   public List<QuerySnapshot> selectQueries(Stream<QuerySnapshot> queries) {
-    String words = WHITESPACE.splitAsStream(text.strip()).map(Pattern::quote).collect(Collectors.joining(WHITESPACE.pattern()));
+    String words =
+        WHITESPACE
+            .splitAsStream(text.strip())
+            .map(Pattern::quote)
+            .collect(Collectors.joining(WHITESPACE.pattern()));
     Predicate<String> containsText =
-        Pattern.compile(words, Pattern.CASE_INSENSITIVE | Pattern.UNICODE_CASE)
-            .asPredicate();
+        Pattern.compile(words, Pattern.CASE_INSENSITIVE | Pattern.UNICODE_CASE).asPredicate();
     return queries
         .filter(query -> queryId.isEmpty() || queryId.equalsIgnoreCase(query.queryId()))
         .filter(query ->

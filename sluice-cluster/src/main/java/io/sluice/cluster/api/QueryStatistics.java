@@ -61,7 +61,8 @@ public final class QueryStatistics {
   private static double computeBound(int index) {
     double lower = EXPORTED_BOUNDS.get(index / SUBDIVISION_COUNT);
     double upper = EXPORTED_BOUNDS.get(Math.ceilDiv(index, SUBDIVISION_COUNT));
-    return lower * Math.pow(upper / lower, (double) (index % SUBDIVISION_COUNT) / SUBDIVISION_COUNT);
+    return lower
+        * Math.pow(upper / lower, (double) (index % SUBDIVISION_COUNT) / SUBDIVISION_COUNT);
   }
 
   /** Records one query. Only those without an error count toward the latency. */

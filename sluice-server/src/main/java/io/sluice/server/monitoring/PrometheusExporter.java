@@ -75,7 +75,8 @@ public record PrometheusExporter(
       cumulativeCount += totals.latencyCounts().get(index);
       if (index == QueryStatistics.LATENCY_BOUNDS.size()) {
         appendSample(text, name + "_bucket{le=\"+Inf\"}", cumulativeCount);
-      } else if (QueryStatistics.EXPORTED_BOUNDS.contains(QueryStatistics.LATENCY_BOUNDS.get(index))) {
+      } else if (QueryStatistics.EXPORTED_BOUNDS.contains(
+          QueryStatistics.LATENCY_BOUNDS.get(index))) {
         String bound = formatNumber(QueryStatistics.LATENCY_BOUNDS.get(index));
         appendSample(text, name + "_bucket{le=\"" + bound + "\"}", cumulativeCount);
       }
