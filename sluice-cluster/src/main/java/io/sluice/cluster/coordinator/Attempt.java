@@ -304,10 +304,7 @@ final class Attempt {
       case EndMessage.Stopped _ -> {}
       case EndMessage.Refused _ -> supervisor.handleRefusal(this);
       case EndMessage.Failed(QueryException error) -> {
-        if (error.getSqlState() == SqlState.CONNECTION_FAILURE) {
-          supervisor.recordLinkFailure(this);
-        }
-        supervisor.recordWorkerError(worker, error);
+        supervisor.recordWorkerError(this, worker, error);
         supervisor.handleFailure(this, error, hasDrainingWorker());
       }
       case EndMessage.Completed completion -> {

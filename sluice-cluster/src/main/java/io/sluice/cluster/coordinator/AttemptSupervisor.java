@@ -1,13 +1,11 @@
 package io.sluice.cluster.coordinator;
 
 import io.sluice.cluster.api.ClientMemory;
-import io.sluice.cluster.config.QueryLimits;
 import io.sluice.cluster.membership.ClusterView;
 import io.sluice.cluster.membership.Member;
 import io.sluice.cluster.placement.CostModel;
 import io.sluice.cluster.placement.Placement;
 import io.sluice.cluster.placement.PrunedQuery;
-import io.sluice.cluster.placement.QueryPlacer;
 import io.sluice.cluster.protocol.Assignment;
 import io.sluice.cluster.protocol.AttemptDefinition;
 import io.sluice.cluster.protocol.ResultDefinition;
@@ -15,16 +13,15 @@ import io.sluice.columnar.VectorHasher;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.runtime.transport.NodeAddress;
-import io.sluice.storage.source.StatisticsContradiction;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Places, queues, retries and hedges the attempts of one query on one snapshot. Confined to its
- * mailbox.
+ * Keeps the live attempts of one query on one snapshot, and passes their events to the classes that
+ * admit, retry, hedge and deliver them. Confined to its mailbox.
  */
 final class AttemptSupervisor {
   private enum State implements MachineState<State> {
@@ -63,16 +60,18 @@ final class AttemptSupervisor {
   private final PreparedQuery query;
   private final CostModel costModel;
   private final RetryPolicy retryPolicy;
-  private final HedgePolicy hedgePolicy;
+
   private final AdmissionWait admissionWait;
   private final MailboxTimer workerTimer;
   private final MailboxTimer rejoinTimer;
   private final MailboxTimer backoffTimer;
-  private final MailboxTimer coldHedgeTimer;
-  private final MailboxTimer linkTimer;
+
   private final List<Attempt> liveAttempts = new ArrayList<>(1);
   private final AttemptAdmission admission;
   private final ResultDelivery delivery;
+  private final AttemptRetrier retrier;
+  private final AttemptHedger hedger;
+  private final LinkWatchdog linkWatchdog;
   private State state = State.IDLE;
 
   AttemptSupervisor(CoordinatorContext context, QueryExecution execution, PreparedQuery query) {
@@ -83,16 +82,16 @@ final class AttemptSupervisor {
     query.request().resultMemory().assignOwner(query.tenant());
     this.costModel = query.pruned().statement().getCostModel();
     this.retryPolicy = execution.getRetryPolicy();
-    retryPolicy.getMissingFiles().recordSnapshot(query.pruned().splits());
-    this.hedgePolicy = execution.getHedgePolicy();
+
     this.admission = new AttemptAdmission(context, execution, query);
     this.delivery = new ResultDelivery(context, execution);
     this.admissionWait = execution.getAdmissionWait();
     this.workerTimer = execution.createTimer(() -> execution.failQuery(createNoWorkerError()));
     this.rejoinTimer = execution.createTimer(this::failAfterWorkerLosses);
     this.backoffTimer = execution.createTimer(this::resumeAttempts);
-    this.coldHedgeTimer = execution.createTimer(this::hedgeColdAttempt);
-    this.linkTimer = execution.createTimer(this::checkLinkWait);
+    this.retrier = new AttemptRetrier(context, execution, query.pruned(), delivery);
+    this.hedger = new AttemptHedger(context.membership(), execution, this, delivery);
+    this.linkWatchdog = new LinkWatchdog(context.runtime().clock(), execution, this, delivery);
   }
 
   static QueryException createNoWorkerError() {
@@ -125,6 +124,10 @@ final class AttemptSupervisor {
     return record;
   }
 
+  List<Attempt> getLiveAttempts() {
+    return Collections.unmodifiableList(liveAttempts);
+  }
+
   /** Leaves the idle state: begins an attempt, or waits until one is possible. */
   void beginAttempt() {
     ClusterView view = context.membership().getView();
@@ -134,7 +137,7 @@ final class AttemptSupervisor {
       waitForViewChange(State.AWAITING_REJOIN, rejoinTimer, WorkerLosses.REJOIN_TIMEOUT_NANOS);
     } else {
       changeState(State.ATTEMPTING);
-      addAttempt(placeAttempt(view));
+      addAttempt(view);
     }
   }
 
@@ -173,12 +176,8 @@ final class AttemptSupervisor {
     admissionWait.endWait(true);
     Placement placement = attempt.getPlacement();
     record.recordStart(attempt.getAttemptId(), placement);
-    if (!findColdWorkers(attempt, context.membership().getView()).isEmpty()) {
-      coldHedgeTimer.startTimer(HedgePolicy.COLD_WORKER_DELAY_NANOS);
-    }
-    if (retryPolicy.hasWaitedForLinks() && workers.size() > 1) {
-      linkTimer.startTimer(retryPolicy.computeRemainingLinkWait(placement));
-    }
+    hedger.handleStart(attempt);
+    linkWatchdog.handleStart(placement);
     return new AttemptDefinition(
         attempt.getAttemptId(),
         placement.form().plan(),
@@ -264,27 +263,10 @@ final class AttemptSupervisor {
       handleSuspicion();
       return;
     }
-    if (RetryPolicy.needsNewSnapshot(error) && !delivery.hasDeliveredRows()) {
-      retryPolicy.recordChangedFile(attempt.getPlacement());
-      execution.retryOnNewSnapshot(query.pruned().statement(), error);
-      return;
-    }
-    if (!delivery.hasDeliveredRows()
-        && isUnreadableValue(error)
-        && query.pruned().readsShardKeys()
-        && retryPolicy.tryChargeAttempt()) {
-      execution.retryWithoutShards();
-      return;
-    }
-    long delayNanos =
-        delivery.canResume()
-            ? retryPolicy.computeRetryDelay(error, attempt.getPlacement(), isPlanned)
-            : RetryPolicy.NO_RETRY;
+    long delayNanos = retrier.handleFailure(attempt.getPlacement(), error, isPlanned);
     if (delayNanos == RetryPolicy.NO_RETRY) {
-      execution.failQuery(error);
       return;
     }
-    context.counters().retryCount().increment();
     changeState(State.IDLE);
     if (delayNanos == 0) {
       beginAttempt();
@@ -306,79 +288,23 @@ final class AttemptSupervisor {
     }
   }
 
-  void recordWorkerError(Member worker, QueryException error) {
-    retryPolicy.recordWorkerError(worker, error);
-    if (StatisticsContradiction.parseError(error)
-        instanceof StatisticsContradiction contradiction) {
-      context.catalog().distrustWriter(contradiction);
+  /** Records that {@code worker} has ended {@code attempt} with {@code error}. */
+  void recordWorkerError(Attempt attempt, Member worker, QueryException error) {
+    if (error.getSqlState() == SqlState.CONNECTION_FAILURE) {
+      linkWatchdog.recordLinkFailure(attempt);
     }
-    if (error.getSqlState() == SqlState.UNDEFINED_FILE) {
-      retryPolicy.getMissingFiles().recordMissingFile(worker, query.pruned().splits());
-    }
+    retrier.recordWorkerError(worker, error);
   }
 
-  /** Records that a link between the workers of {@code attempt} has failed. */
-  void recordLinkFailure(Attempt attempt) {
-    // A committed attempt may have been waiting for its client.
-    retryPolicy.recordLinkWait(
-        attempt.getStalls().hasProgressed(),
-        delivery.isCommitted() ? 0 : computeWaitNanos(attempt),
-        attempt.getPlacement());
-  }
-
-  /** Ends an attempt whose wait, after those for failed links, exceeds the limit of their sum. */
-  private void checkLinkWait() {
-    Attempt attempt = liveAttempts.getLast();
-    if (delivery.isCommitted() || !attempt.isRunning() || attempt.getStalls().hasProgressed()) {
-      return;
-    }
-    long remainingNanos =
-        retryPolicy.computeRemainingLinkWait(attempt.getPlacement()) - computeWaitNanos(attempt);
-    if (remainingNanos > 0) {
-      linkTimer.startTimer(remainingNanos);
-      return;
-    }
-    recordLinkFailure(attempt);
-    handleFailure(
-        attempt,
-        new QueryException(
-            SqlState.CONNECTION_FAILURE,
-            "links between workers have failed, and the next attempt has made no progress"),
-        false);
-  }
-
-  private long computeWaitNanos(Attempt attempt) {
-    return attempt.getStalls().computeWaitNanos(context.runtime().clock().getNanos());
-  }
-
-  private static boolean isUnreadableValue(QueryException error) {
-    return switch (error.getSqlState()) {
-      case DATA_CORRUPTED, DATATYPE_MISMATCH, NUMERIC_VALUE_OUT_OF_RANGE, FEATURE_NOT_SUPPORTED ->
-          true;
-      default -> false;
-    };
-  }
-
-  /** Begins a further attempt on other workers if every live one waits for a suspected worker. */
   void handleSuspicion() {
-    ClusterView view = context.membership().getView();
-    if (!delivery.isCommitted()
-        && HedgePolicy.needsHedgeForSuspicion(liveAttempts, view)
-        && hedgePolicy.tryChargeHedge(liveAttempts.getLast())) {
-      addAttempt(placeAttempt(view));
-    }
+    hedger.handleSuspicion();
   }
 
-  /**
-   * Fails the query if one attempt's usage exceeds a limit. Work that a fault has lost does not
-   * count.
-   */
+  /** Fails the query if one attempt's usage exceeds a limit. */
   void checkLimits(long scannedRowCount, long cpuNanos) {
-    QueryLimits limits = context.settings().limits();
-    if (scannedRowCount > limits.maxScannedRowCount()) {
-      failOnLimit("max_query_scanned_rows", limits.maxScannedRowCount(), scannedRowCount);
-    } else if (limits.maxCpuNanos() != QueryLimits.NO_LIMIT && cpuNanos > limits.maxCpuNanos()) {
-      failOnLimit("max_query_cpu_millis", limits.maxCpuNanos() / 1_000_000, cpuNanos / 1_000_000);
+    if (UsageLimits.findViolation(context.settings().limits(), scannedRowCount, cpuNanos)
+        instanceof QueryException error) {
+      execution.failQuery(error);
     }
   }
 
@@ -391,8 +317,8 @@ final class AttemptSupervisor {
         context.workerWaiters().remove(record.getSequenceId());
       }
       case ATTEMPTING -> {
-        coldHedgeTimer.cancelTimer();
-        linkTimer.cancelTimer();
+        hedger.cancelTimer();
+        linkWatchdog.cancelTimer();
         admissionWait.endWait(false);
       }
       case BACKING_OFF -> backoffTimer.cancelTimer();
@@ -415,29 +341,13 @@ final class AttemptSupervisor {
     handleViewChange();
   }
 
-  private void hedgeColdAttempt() {
-    if (liveAttempts.size() == 1 && !delivery.isCommitted()) {
-      ClusterView view = context.membership().getView();
-      Set<Member> coldWorkers = findColdWorkers(liveAttempts.getFirst(), view);
-      if (!coldWorkers.isEmpty() && hedgePolicy.tryChargeHedge(liveAttempts.getFirst())) {
-        addAttempt(placeAttempt(view.excludeWorkers(coldWorkers)));
-      }
-    }
-  }
-
-  /** A resumed result needs the plan form that began it, so it stays where it is. */
-  private Set<Member> findColdWorkers(Attempt attempt, ClusterView view) {
-    return delivery.hasDeliveredRows()
-        ? Set.of()
-        : QueryPlacer.findColdWorkers(attempt.getPlacement(), view);
-  }
-
   private Placement placeAttempt(ClusterView fullView) {
     ClusterView view =
         fullView
             .excludeWorkers(retryPolicy.getAvoidedWorkers())
             .excludeWorkers(retryPolicy.getMissingFiles().getExcludedWorkers());
-    long randomBits = VectorHasher.hashLong(record.getSequenceId() + hedgePolicy.getHedgeCount());
+    long randomBits =
+        VectorHasher.hashLong(record.getSequenceId() + execution.getHedgePolicy().getHedgeCount());
     // Only one instance repeats the order of an unsorted result.
     return delivery.getDeliveredForm() == query.pruned().statement().getSingleStageForm()
             || retryPolicy.avoidsLinks()
@@ -447,6 +357,11 @@ final class AttemptSupervisor {
             .placeQuery(
                 query.pruned(), query.request().session().partitionCount(), view, randomBits)
             .reducePartitions(retryPolicy.getMemoryFailureCount());
+  }
+
+  /** Begins an attempt on workers of {@code view}. */
+  void addAttempt(ClusterView view) {
+    addAttempt(placeAttempt(view));
   }
 
   private void addAttempt(Placement placement) {
@@ -481,12 +396,5 @@ final class AttemptSupervisor {
 
   private void failAfterWorkerLosses() {
     execution.failQuery(retryPolicy.getWorkerLosses().createError());
-  }
-
-  private void failOnLimit(String limitName, long limit, long value) {
-    execution.failQuery(
-        new QueryException(
-            SqlState.CONFIGURATION_LIMIT_EXCEEDED,
-            "query exceeds %s=%d: used=%d".formatted(limitName, limit, value)));
   }
 }

@@ -1,0 +1,78 @@
+package io.sluice.cluster.coordinator;
+
+import io.sluice.cluster.membership.Member;
+import io.sluice.cluster.placement.Placement;
+import io.sluice.cluster.placement.PrunedQuery;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
+import io.sluice.storage.source.StatisticsContradiction;
+
+/**
+ * Chooses how one query continues after its last live attempt has failed. Confined to its mailbox.
+ */
+final class AttemptRetrier {
+  private final CoordinatorContext context;
+  private final QueryExecution execution;
+  private final PrunedQuery query;
+  private final ResultDelivery delivery;
+  private final RetryPolicy policy;
+
+  AttemptRetrier(
+      CoordinatorContext context,
+      QueryExecution execution,
+      PrunedQuery query,
+      ResultDelivery delivery) {
+    this.context = context;
+    this.execution = execution;
+    this.query = query;
+    this.delivery = delivery;
+    this.policy = execution.getRetryPolicy();
+    policy.getMissingFiles().recordSnapshot(query.splits());
+  }
+
+  void recordWorkerError(Member worker, QueryException error) {
+    policy.recordWorkerError(worker, error);
+    if (StatisticsContradiction.parseError(error)
+        instanceof StatisticsContradiction contradiction) {
+      context.catalog().distrustWriter(contradiction);
+    }
+    if (error.getSqlState() == SqlState.UNDEFINED_FILE) {
+      policy.getMissingFiles().recordMissingFile(worker, query.splits());
+    }
+  }
+
+  /**
+   * Returns the delay before the next attempt of the same plan. Returns {@link
+   * RetryPolicy#NO_RETRY} after it has failed the query, or has had it planned again.
+   */
+  long handleFailure(Placement placement, QueryException error, boolean isPlanned) {
+    if (!delivery.hasDeliveredRows()) {
+      if (RetryPolicy.needsNewSnapshot(error)) {
+        policy.recordChangedFile(placement);
+        execution.retryOnNewSnapshot(query.statement(), error);
+        return RetryPolicy.NO_RETRY;
+      } else if (isUnreadableValue(error) && query.readsShardKeys() && policy.tryChargeAttempt()) {
+        execution.retryWithoutShards();
+        return RetryPolicy.NO_RETRY;
+      }
+    }
+    long delayNanos =
+        delivery.canResume()
+            ? policy.computeRetryDelay(error, placement, isPlanned)
+            : RetryPolicy.NO_RETRY;
+    if (delayNanos == RetryPolicy.NO_RETRY) {
+      execution.failQuery(error);
+    } else {
+      context.counters().retryCount().increment();
+    }
+    return delayNanos;
+  }
+
+  private static boolean isUnreadableValue(QueryException error) {
+    return switch (error.getSqlState()) {
+      case DATA_CORRUPTED, DATATYPE_MISMATCH, NUMERIC_VALUE_OUT_OF_RANGE, FEATURE_NOT_SUPPORTED ->
+          true;
+      default -> false;
+    };
+  }
+}
