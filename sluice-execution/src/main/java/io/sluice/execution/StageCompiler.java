@@ -19,17 +19,44 @@ import io.sluice.execution.spool.SpoolWriter;
 import io.sluice.execution.window.WindowFactory;
 import io.sluice.plan.PlanNode;
 import io.sluice.plan.Stage;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.Set;
 
 /** Compiles the plan nodes of a stage into operator factories. */
 public final class StageCompiler {
-  private StageCompiler() {}
+  /** The nodes whose rows an aggregation or a sort consumes in any order. */
+  private final Set<PlanNode> unorderedNodes = Collections.newSetFromMap(new IdentityHashMap<>());
+
+  private StageCompiler(PlanNode root) {
+    collectUnorderedNodes(root, false);
+  }
 
   /** Compiles {@code stage}, whose output goes to the operators that {@code sink} creates. */
   public static OperatorTree compileStage(Stage stage, OperatorFactory sink) {
-    return new OperatorTree(sink, stage.root(), StageCompiler::compileNode);
+    return new OperatorTree(sink, stage.root(), new StageCompiler(stage.root())::createFactory);
   }
 
   public static OperatorFactory compileNode(PlanNode node) {
+    return new StageCompiler(node).createFactory(node);
+  }
+
+  private void collectUnorderedNodes(PlanNode node, boolean isUnordered) {
+    if (isUnordered) {
+      unorderedNodes.add(node);
+    }
+    boolean hasUnorderedInputs =
+        switch (node) {
+          case PlanNode.Aggregate _, PlanNode.Sort _ -> true;
+          case PlanNode.Filter _, PlanNode.Project _, PlanNode.Join _ -> isUnordered;
+          default -> false;
+        };
+    for (PlanNode input : node.getInputs()) {
+      collectUnorderedNodes(input, hasUnorderedInputs);
+    }
+  }
+
+  private OperatorFactory createFactory(PlanNode node) {
     return switch (node) {
       case PlanNode.Scan scan -> new ScanOperatorFactory(scan);
 
@@ -46,15 +73,14 @@ public final class StageCompiler {
       case PlanNode.Union union -> _ -> new UnionOperator(union.inputs().size());
 
       case PlanNode.SpoolWrite write -> SpoolWriter.createFactory(write);
-      case PlanNode.Recursion recursion ->
-          new RecursionFactory(recursion, StageCompiler::compileNode);
+      case PlanNode.Recursion recursion -> new RecursionFactory(recursion, this::createFactory);
       case PlanNode.RecursionRead _ ->
           throw new IllegalStateException("RecursionRead outside the step of a recursion");
       case PlanNode.SpoolRead read -> context -> new SpoolReader(context, read);
       case PlanNode.Aggregate aggregate ->
-          Fragment.compileAggregate(aggregate, StageCompiler::compileNode);
+          Fragment.compileAggregate(aggregate, this::createFactory);
 
-      case PlanNode.Join join -> new JoinFactory(join);
+      case PlanNode.Join join -> new JoinFactory(join, unorderedNodes.contains(join));
       case PlanNode.Sort sort -> new SortFactory(sort);
       case PlanNode.RankFilter filter -> RankFilterOperator.createFactory(filter);
       case PlanNode.Limit limit -> LimitOperator.createFactory(limit);

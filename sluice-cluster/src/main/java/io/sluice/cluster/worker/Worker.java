@@ -122,8 +122,12 @@ public final class Worker {
             "Rows whose cached partial results were merged instead of scanning them.",
             (double) services.stateCache().getReusedRowCount()),
         new NodeMonitor.Metric(
+            "sluice_join_table_hits_total",
+            "Joins that probed a cached table instead of building one.",
+            (double) services.stateCache().getJoinTableHitCount()),
+        new NodeMonitor.Metric(
             "sluice_partial_result_bytes",
-            "Bytes of cached partial results.",
+            "Bytes of cached partial results and join tables.",
             (double) services.stateCache().getReservedBytes()),
         new NodeMonitor.Metric(
             "sluice_spill_bytes",

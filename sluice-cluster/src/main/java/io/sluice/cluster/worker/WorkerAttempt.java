@@ -20,6 +20,7 @@ import io.sluice.execution.operator.InstanceProfile;
 import io.sluice.execution.operator.OperatorTree;
 import io.sluice.execution.operator.QueryContext;
 import io.sluice.execution.operator.VirtualTableRows;
+import io.sluice.execution.reuse.JoinTableLookup;
 import io.sluice.execution.reuse.StateCache;
 import io.sluice.execution.scan.ScanInputs;
 import io.sluice.execution.spill.SpillContext;
@@ -353,6 +354,7 @@ final class WorkerAttempt implements InstanceListener {
             taskGroup,
             services.ioExecutor());
     query.registerService(ScanInputs.class, scanInputs);
+    query.registerService(JoinTableLookup.class, new JoinTableLookup(services.stateCache()));
     if (attempt.reusesPartialResults()) {
       query.registerService(StateCache.class, services.stateCache());
     }

@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * left. Only its record of matched rows remains, for the instance that finishes last.
  */
 final class JoinBuild {
-  private final JoinFactory join;
+
   private final QueryContext query;
   private final boolean shared;
 
@@ -44,6 +44,16 @@ final class JoinBuild {
 
   /** Shared by the instances that are copying rows into the table. A spill waits for them. */
   private final StampedLock copyLock = new StampedLock();
+
+  @GuardedBy("this")
+  private JoinFactory join;
+
+  /** Whether the first instance to start has yet to look for a cached table. */
+  @GuardedBy("this")
+  private boolean needsLookup;
+
+  @GuardedBy("this")
+  private @Nullable TableCaching caching;
 
   @GuardedBy("this")
   private int openInstanceCount;
@@ -89,9 +99,11 @@ final class JoinBuild {
   private volatile boolean isEvicted;
   private volatile @Nullable QueryException failure;
 
-  JoinBuild(JoinFactory join, QueryContext query, int instanceCount) {
+  JoinBuild(JoinFactory join, OperatorContext context, int instanceCount) {
+    // Otherwise the table has only some of the rows that this node scans.
+    this.needsLookup = instanceCount == context.getInstanceId().localCount();
     this.join = join;
-    this.query = query;
+    this.query = context.getQuery();
     this.shared = instanceCount > 1;
     this.openInstanceCount = instanceCount;
     this.probingInstanceCount = instanceCount;
@@ -102,9 +114,25 @@ final class JoinBuild {
     return shared;
   }
 
-  synchronized void addReader(Waker waker) {
-    wakers.add(waker);
+  /** Returns the join that all instances execute, which may have swapped inputs. */
+  synchronized JoinFactory addReader(OperatorContext context) {
+    wakers.add(context.getWaker());
     readerCount += join.scope == TableScope.STAGE ? 0 : 1;
+    if (needsLookup) {
+      needsLookup = false;
+      caching = TableCaching.chooseCaching(join, context);
+      if (caching != null) {
+        join = caching.join();
+        table = caching.cachedTable();
+        complete = table != null;
+      }
+    }
+    return join;
+  }
+
+  /** Returns whether the table came from the cache, so that no instance reads its input. */
+  synchronized boolean isCached() {
+    return caching != null && caching.cachedTable() != null;
   }
 
   synchronized void removeReader() {
@@ -264,6 +292,9 @@ final class JoinBuild {
       return;
     }
     if (table != null) {
+      if (caching != null && hasBeenProbed && partitioner == null) {
+        caching.updateCache(table);
+      }
       table.close();
       table = null;
     }

@@ -6,6 +6,7 @@ import io.sluice.execution.operator.Operator;
 import io.sluice.execution.operator.OperatorContext;
 import io.sluice.execution.operator.OperatorFactory;
 import io.sluice.execution.operator.QueryContext;
+import io.sluice.execution.reuse.JoinTableDefinition;
 import io.sluice.execution.rows.ColumnEncoding;
 import io.sluice.execution.scan.ScanInputs;
 import io.sluice.plan.JoinKey;
@@ -40,16 +41,36 @@ public final class JoinFactory implements OperatorFactory {
   final TableScope scope;
   final List<ColumnEncoding> rightEncodings;
 
+  /** Null unless the table can be cached. */
+  final @Nullable JoinTableDefinition tableDefinition;
+
+  /** Whether the plan's left input fills the table, and its right input probes it. */
+  final boolean isSwapped;
+
+  /** The alternative that probes a cached table of the left rows, if there is one. */
+  final @Nullable JoinFactory swappedJoin;
+
   /** Under a broadcast, the scan from which all left rows derive, if there is one. */
   private final PlanNode.@Nullable Scan leftScan;
 
   private final PlanNode.Join node;
 
-  public JoinFactory(PlanNode.Join node) {
-    this(node, node.right().getOutputTypes());
+  /** {@code mayReorderRows} tells whether no operator above depends on the order of the result. */
+  public JoinFactory(PlanNode.Join node, boolean mayReorderRows) {
+    this(
+        node,
+        node.right().getOutputTypes(),
+        false,
+        mayReorderRows ? compileSwappedJoin(node) : null);
   }
 
-  private JoinFactory(PlanNode.Join node, List<DataType> rightTypes) {
+  private JoinFactory(
+      PlanNode.Join node,
+      List<DataType> rightTypes,
+      boolean isSwapped,
+      @Nullable JoinFactory swappedJoin) {
+    this.isSwapped = isSwapped;
+    this.swappedJoin = swappedJoin;
     this.node = node;
     this.rightTypes = rightTypes;
     leftScan = node.scope() == TableScope.BROADCAST ? findLeftScan(node) : null;
@@ -70,6 +91,7 @@ public final class JoinFactory implements OperatorFactory {
             ? List.of()
             : PeriodMatcher.findPeriodBounds(node.condition(), leftTypes.size());
     alternatives = JoinAlternative.findAlternatives(node);
+    tableDefinition = alternatives.isEmpty() ? JoinTableDefinition.findDefinition(node) : null;
     runtimeFilters = node.runtimeFilters();
     rightOutputIndexes =
         Arrays.stream(outputIndexes)
@@ -92,16 +114,19 @@ public final class JoinFactory implements OperatorFactory {
     int instanceCount = scope == TableScope.INSTANCE ? 1 : context.getInstanceId().localCount();
     JoinBuild build =
         instanceCount == 1
-            ? new JoinBuild(this, query, 1)
+            ? new JoinBuild(this, context, 1)
             : query.getSharedState(
-                this, JoinBuild.class, () -> new JoinBuild(this, query, instanceCount));
+                this, JoinBuild.class, () -> new JoinBuild(this, context, instanceCount));
     return new JoinOperator(this, build, context);
   }
 
   /** Returns this join for right rows that have their number as an additional column. */
   JoinFactory addRowNumberColumn() {
     return new JoinFactory(
-        node, Stream.concat(rightTypes.stream(), Stream.of(DataType.BIGINT)).toList());
+        node,
+        Stream.concat(rightTypes.stream(), Stream.of(DataType.BIGINT)).toList(),
+        isSwapped,
+        null);
   }
 
   /** Returns whether the result has a row for each matching pair. */
@@ -117,6 +142,13 @@ public final class JoinFactory implements OperatorFactory {
   /** Returns whether unmatched left rows are paired with a right row of NULLs. */
   boolean needsNullRow() {
     return type.keepsUnmatchedLeftRows() && type.outputsRightColumns();
+  }
+
+  private static @Nullable JoinFactory compileSwappedJoin(PlanNode.Join node) {
+    PlanNode.Join swapped = TableCaching.swapInputs(node);
+    return swapped == null
+        ? null
+        : new JoinFactory(swapped, swapped.right().getOutputTypes(), true, null);
   }
 
   private static PlanNode.@Nullable Scan findLeftScan(PlanNode node) {

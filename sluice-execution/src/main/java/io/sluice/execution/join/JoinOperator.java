@@ -16,9 +16,9 @@ final class JoinOperator implements Operator {
   private static final int LEFT_INPUT = 0;
   private static final int RIGHT_INPUT = 1;
 
-  private final JoinFactory join;
   private final JoinBuild build;
   private final OperatorContext context;
+  private JoinFactory join;
   private boolean readingRight;
   private boolean rightFinished;
   private @Nullable Batch rightBatch;
@@ -63,7 +63,12 @@ final class JoinOperator implements Operator {
     if (!rightFinished) {
       if (!readingRight) {
         readingRight = true;
-        build.addReader(context.getWaker());
+        join = build.addReader(context);
+        if (build.isCached()) {
+          rightFinished = true;
+          hasRightRows = true;
+          return startProbe();
+        }
       }
       if (rightBatch != null && !build.tryAppendBatch(rightBatch, appendBuffers)) {
         return OperatorStatus.IN_PROGRESS;
@@ -82,7 +87,7 @@ final class JoinOperator implements Operator {
 
   @Override
   public int getRequestedInput() {
-    return rightFinished ? LEFT_INPUT : RIGHT_INPUT;
+    return rightFinished != join.isSwapped ? LEFT_INPUT : RIGHT_INPUT;
   }
 
   @Override

@@ -34,6 +34,9 @@ final class JoinTable {
   /** Each instance needs about this much to join the partitions of an evicted table. */
   private static final long MIN_EVICTION_BYTES = 4 << 20;
 
+  /** The objects of a table besides their arrays. */
+  private static final int CONTENT_OBJECT_BYTES = 2048;
+
   private final JoinFactory join;
   private final boolean concurrent;
   private final QueryContext query;
@@ -49,21 +52,79 @@ final class JoinTable {
   private @Nullable BuildSchedule valueSchedule;
   private @Nullable JoinIndex valueIndex;
 
-  /** One for each runtime filter, once they are complete. */
-  private volatile List<KeyFilter> valueFilters = List.of();
+  private boolean hasScheduledValueIndex;
+
+  /** One for each runtime filter. Null until they and the index of values are complete. */
+  private volatile @Nullable List<KeyFilter> valueFilters;
 
   /** {@code concurrent} tells whether several threads index and probe the table. */
   JoinTable(JoinFactory join, boolean concurrent, QueryContext query) {
+    this(join, concurrent, query, null);
+  }
+
+  private JoinTable(
+      JoinFactory join, boolean concurrent, QueryContext query, @Nullable RowStore cachedRows) {
     this.concurrent = concurrent;
     this.join = join;
     this.query = query;
     this.memory = query.getMemory().createAccount();
     this.arena = new StateArena(memory, query.getMemory().getPool().getPagePool());
-    this.rows = new RowStore(join.rightTypes, join.rightEncodings::get, arena);
+    this.rows =
+        cachedRows != null
+            ? cachedRows
+            : new RowStore(join.rightTypes, join.rightEncodings::get, arena);
     this.matchArena =
         new StateArena(
             query.getMemory().createAccount(), query.getMemory().getPool().getPagePool());
     this.matchedRows = new PagedBits(matchArena, concurrent);
+  }
+
+  /**
+   * Returns an indexed table of cached {@code content}, or null if memory is short. The query
+   * reserves the content as if it had built it, because the cache may evict it at any time.
+   */
+  static @Nullable JoinTable tryOpenContent(
+      JoinFactory join, boolean concurrent, QueryContext query, IndexedRows content) {
+    JoinTable table = new JoinTable(join, concurrent, query, content.rows());
+    if (!table.arena.tryReserveBytes(content.retainedBytes())) {
+      return null;
+    }
+    table.rowCount = content.rowCount();
+    table.codedKey = content.codedKey();
+    table.codeIndex = content.codeIndex();
+    table.codeFilter = content.codeFilter();
+    if (content.valueIndex() != null) {
+      table.valueIndex = content.valueIndex();
+      table.valueFilters = content.valueFilters();
+      table.valueSchedule = new BuildSchedule(() -> {});
+    }
+    return table;
+  }
+
+  /** Takes the rows and the complete indexes out of the query's memory. Only closing may follow. */
+  IndexedRows detachContent() {
+    long retainedBytes = CONTENT_OBJECT_BYTES + arena.getReservedBytes();
+    for (int index = 0; index < join.rightTypes.size(); index++) {
+      if (rows.getColumn(index) instanceof CodedColumn coded) {
+        retainedBytes += coded.getDictionary().getValues().getRetainedBytes();
+      }
+    }
+    arena.detachStructures();
+    List<KeyFilter> filters = valueFilters;
+    return new IndexedRows(
+        rows,
+        rowCount,
+        codedKey,
+        codeIndex,
+        codeFilter,
+        filters == null ? null : valueIndex,
+        filters == null ? List.of() : filters,
+        retainedBytes);
+  }
+
+  /** Returns whether this query has started to build the index of values. */
+  boolean hasScheduledValueIndex() {
+    return hasScheduledValueIndex;
   }
 
   /**
@@ -183,7 +244,7 @@ final class JoinTable {
 
   /** Returns whether {@link #getCodeIndex} and {@link #getCodeFilter} apply to {@code leftKey}. */
   boolean sharesKeyDictionary(ColumnVector leftKey) {
-    return codedKey != null && codedKey.sharesDictionary(leftKey);
+    return codedKey != null && codedKey.hasComparableCodes(leftKey);
   }
 
   @Nullable JoinIndex getCodeIndex() {
@@ -201,7 +262,7 @@ final class JoinTable {
   /** Returns the filter for a position in the join's runtime filters, if it is built. */
   @Nullable KeyFilter getValueFilter(int filterIndex) {
     List<KeyFilter> filters = valueFilters;
-    return filters.isEmpty() ? null : filters.get(filterIndex);
+    return filters == null ? null : filters.get(filterIndex);
   }
 
   /** Returns the arena, which only serial phases of the schedule may use. */
@@ -230,6 +291,7 @@ final class JoinTable {
   }
 
   private void scheduleValueIndex(BuildSchedule schedule) {
+    hasScheduledValueIndex = true;
     ReadableColumn[] keyColumns = getColumns(join.rightKeyIndexes);
     for (ReadableColumn column : keyColumns) {
       if (column instanceof CodedColumn coded) {

@@ -31,8 +31,8 @@ final class KeyFinder implements JoinIndex.Finder {
   private int[] leftRows = {};
   private int[] rightRows = {};
 
-  KeyFinder(JoinFactory join, KeyIndex index, RightColumns rightKeys, StateArena arena) {
-    this.keyIndexes = join.leftKeyIndexes;
+  KeyFinder(int[] keyIndexes, KeyIndex index, RightColumns rightKeys, StateArena arena) {
+    this.keyIndexes = keyIndexes;
     this.index = index;
     this.rightKeys = rightKeys;
     this.arena = arena;

@@ -8,9 +8,11 @@ import io.sluice.columnar.RowKernels;
 import io.sluice.execution.operator.QueryContext;
 import io.sluice.execution.rows.CodedColumn;
 import io.sluice.execution.rows.ReadableColumn;
+import io.sluice.execution.rows.RowStore;
 import io.sluice.execution.state.PagedInts;
 import io.sluice.execution.state.StateArena;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
 
 /** The index of a join with keys: rows with the same word form a chain. */
 final class KeyIndex implements JoinIndex {
@@ -25,8 +27,13 @@ final class KeyIndex implements JoinIndex {
   /** Beyond that, a dense index may have this many words, because it is cheap to clear. */
   private static final int EXTRA_DENSE_WORDS = 1 << 16;
 
-  private final JoinFactory join;
-  private final JoinTable table;
+  // A cached index outlives its query, so it references neither the table nor the plan.
+  private final int[] leftKeyIndexes;
+  private final RowStore storedRows;
+
+  /** Null if the join returns left columns. */
+  private final @Nullable PagedBits matchedRows;
+
   private final ReadableColumn[] keyColumns;
   private final boolean indexesCodes;
   private final PagedInts nextRows;
@@ -55,8 +62,9 @@ final class KeyIndex implements JoinIndex {
       ReadableColumn[] keyColumns,
       boolean indexesCodes,
       BuildSchedule schedule) {
-    this.join = join;
-    this.table = table;
+    this.leftKeyIndexes = join.leftKeyIndexes;
+    this.storedRows = table.getRows();
+    this.matchedRows = join.type.outputsLeftColumns() ? null : table.getMatchedRows();
     this.keyColumns = keyColumns;
     this.indexesCodes = indexesCodes;
     this.nextRows = PagedInts.createUninitialized(table.getArena());
@@ -68,21 +76,22 @@ final class KeyIndex implements JoinIndex {
     InlineWordIndex inline =
         isDense ? InlineWordIndex.tryCreate(join, table, wordCount, schedule) : null;
     if (inline == null) {
-      wordIndex = scheduleRowIndex(wordCount, isDense, schedule);
+      wordIndex = scheduleRowIndex(table, wordCount, isDense, schedule);
       return;
     }
     wordIndex = inline;
-    scheduleWords(schedule, this::insertRows);
+    scheduleWords(table, schedule, this::insertRows);
     schedule.addAction(() -> {
       idleBuffers.clear();
       if (!unique) {
-        wordIndex = scheduleRowIndex(wordCount, true, schedule);
+        wordIndex = scheduleRowIndex(table, wordCount, true, schedule);
       }
     });
   }
 
   /** Returns the best index that leads to the table's own rows. */
-  private WordIndex scheduleRowIndex(long wordCount, boolean isDense, BuildSchedule schedule) {
+  private WordIndex scheduleRowIndex(
+      JoinTable table, long wordCount, boolean isDense, BuildSchedule schedule) {
     int rowCount = table.getRowCount();
     WordIndex index;
     if (hasRows && wordCount <= (long) DIRECT_WORDS_PER_ROW * rowCount + EXTRA_DIRECT_WORDS) {
@@ -93,7 +102,9 @@ final class KeyIndex implements JoinIndex {
       DenseWordIndex dense = new DenseWordIndex(wordCount, table.isConcurrent(), table.getArena());
       dense.scheduleAllocation(schedule);
       scheduleWords(
-          schedule, (buffers, keys, _) -> dense.addWords(buffers.words(), keys.getRowCount()));
+          table,
+          schedule,
+          (buffers, keys, _) -> dense.addWords(buffers.words(), keys.getRowCount()));
       if (hasRows) {
         dense.scheduleRanking(schedule, rowCount);
       }
@@ -107,7 +118,7 @@ final class KeyIndex implements JoinIndex {
     if (hasRows) {
       schedule.addSerialPhase(
           rowCount, WordIndex.ALLOCATION_STEP_SIZE, (_, end) -> nextRows.ensureLength(end));
-      scheduleWords(schedule, this::insertRows);
+      scheduleWords(table, schedule, this::insertRows);
     }
     schedule.addAction(idleBuffers::clear);
     return index;
@@ -117,21 +128,21 @@ final class KeyIndex implements JoinIndex {
   public Finder createFinder(QueryContext query, StateArena arena) {
     return indexesCodes
         ? new CodeFinder(arena)
-        : new KeyFinder(join, this, new RightColumns(keyColumns), arena);
+        : new KeyFinder(leftKeyIndexes, this, new RightColumns(keyColumns), arena);
   }
 
   @Override
   public ReadableColumn getColumn(int rightIndex) {
     return wordIndex instanceof InlineWordIndex inline
         ? inline.getColumn(rightIndex)
-        : table.getRows().getColumn(rightIndex);
+        : storedRows.getColumn(rightIndex);
   }
 
   @Override
   public PairCursor createCursor(Finder finder, StateArena arena) {
-    return unique || join.type.outputsLeftColumns()
+    return unique || matchedRows == null
         ? new ChainCursors(nextRows, unique, arena)
-        : new UnmatchedRowCursor(nextRows, table.getMatchedRows(), arena);
+        : new UnmatchedRowCursor(nextRows, matchedRows, arena);
   }
 
   @Override
@@ -165,7 +176,7 @@ final class KeyIndex implements JoinIndex {
   }
 
   /** Adds a phase that passes the words of all rows to {@code task}. */
-  private void scheduleWords(BuildSchedule schedule, WordTask task) {
+  private void scheduleWords(JoinTable table, BuildSchedule schedule, WordTask task) {
     int stepSize = Math.min(table.getRowCount(), table.getStepRowCount());
     schedule.addParallelPhase(
         table.getRowCount(),
@@ -224,7 +235,7 @@ final class KeyIndex implements JoinIndex {
     public void findFirstRows(Batch left, int[] firstRows) {
       int rowCount = left.getRowCount();
       CodedColumn.convertCodes(
-          (DictionaryVector) left.getColumn(join.leftKeyIndexes[0]), rowCount, codes);
+          (DictionaryVector) left.getColumn(leftKeyIndexes[0]), rowCount, codes);
       keys.setRowCount(rowCount);
       words = arena.ensureBuffer(words, rowCount);
       if (wordIndex instanceof HashedWordIndex) {

@@ -28,8 +28,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A compiled aggregation whose states can be reused. Thread-safe. */
 public final class Fragment implements OperatorFactory {
-  /** Each state retains its fragment's definition. */
-  private static final long MAX_DEFINITION_BYTES = 64 << 10;
 
   private static final int MIN_JOINED_VERSION_REQUEST_COUNT = 8;
 
@@ -100,7 +98,7 @@ public final class Fragment implements OperatorFactory {
       GroupFilter filter = GroupFilter.extractFilter(node);
       FragmentDefinition definition =
           FragmentDefinition.internDefinition(filter == null ? node : filter.unfiltered());
-      if (!definition.isVolatile() && definition.estimateRetainedBytes() <= MAX_DEFINITION_BYTES) {
+      if (definition.isCacheable()) {
         return new Fragment(definition, node, filter, factScan, compiler);
       }
     }
@@ -111,9 +109,11 @@ public final class Fragment implements OperatorFactory {
   public Operator createOperator(OperatorContext context) {
     QueryContext query = context.getQuery();
     StateCache cache = query.findService(StateCache.class);
-    return cache == null || estimateRowCount(query, factScan) < cache.getMinSpanRowCount()
-        ? aggregation.createOperator(context)
-        : new ReusingAggregateOperator(this, cache, context);
+    if (cache == null || estimateRowCount(query, factScan) < cache.getMinSpanRowCount()) {
+      return aggregation.createOperator(context);
+    }
+    query.getService(JoinTableLookup.class).excludeScan(factScan);
+    return new ReusingAggregateOperator(this, cache, context);
   }
 
   ReuseBenefit getBenefit() {
@@ -173,7 +173,7 @@ public final class Fragment implements OperatorFactory {
     }
     List<List<Split.Version>> versions = new ArrayList<>(joinedScans.size());
     for (PlanNode.Scan scan : joinedScans) {
-      versions.add(getSplits(query, scan).stream().map(Split::getVersion).toList());
+      versions.add(listVersions(query, scan));
     }
     return new FragmentKey(
         definition, timePosition, parameters, query.getFormatSettings(), versions);
@@ -223,7 +223,11 @@ public final class Fragment implements OperatorFactory {
     return (ScanOperatorFactory) requireNonNull(factories.get(scan));
   }
 
-  private static long estimateRowCount(QueryContext query, PlanNode.Scan scan) {
+  static List<Split.Version> listVersions(QueryContext query, PlanNode.Scan scan) {
+    return getSplits(query, scan).stream().map(Split::getVersion).toList();
+  }
+
+  static long estimateRowCount(QueryContext query, PlanNode.Scan scan) {
     long rowCount = 0;
     for (Split split : getSplits(query, scan)) {
       rowCount += split.estimatedRowCount();
@@ -231,7 +235,7 @@ public final class Fragment implements OperatorFactory {
     return rowCount;
   }
 
-  private static List<Split> getSplits(QueryContext query, PlanNode.Scan scan) {
+  static List<Split> getSplits(QueryContext query, PlanNode.Scan scan) {
     return query.getService(ScanInputs.class).getSplits(scan.scanId());
   }
 }

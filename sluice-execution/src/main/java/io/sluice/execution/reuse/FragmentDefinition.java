@@ -5,7 +5,7 @@ import io.sluice.columnar.Value;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expressions;
 import io.sluice.plan.PlanNode;
-import io.sluice.plan.ScanPredicate;
+import io.sluice.plan.TableScope;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,6 +19,10 @@ import org.jspecify.annotations.Nullable;
 final class FragmentDefinition {
   private static final Interner<FragmentDefinition> INTERNER = Interner.newWeakInterner();
   private static final int BYTES_PER_COMPONENT = 16;
+
+  /** Each cached result retains its definition. */
+  private static final long MAX_RETAINED_BYTES = 64 << 10;
+
   private static final ClassValue<RecordComponent[]> COMPONENTS =
       new ClassValue<>() {
         @Override
@@ -38,23 +42,41 @@ final class FragmentDefinition {
   private long retainedBytes;
   private boolean isVolatile;
 
-  private FragmentDefinition(PlanNode.Aggregate node) {
-    parts = List.of(node.input(), node.keyIndexes(), node.calls());
+  private FragmentDefinition(List<Object> parts) {
+    this.parts = parts;
     hashCode = parts.hashCode();
     visitComponents(parts, this::recordComponent);
   }
 
   /** Equal definitions are one instance, so that comparing keys does not compare plans. */
   static FragmentDefinition internDefinition(PlanNode.Aggregate node) {
-    return INTERNER.intern(new FragmentDefinition(node));
+    return INTERNER.intern(
+        new FragmentDefinition(List.of(node.input(), node.keyIndexes(), node.calls())));
+  }
+
+  /** Returns the definition of the table of {@code node}, whatever its left input computes. */
+  static FragmentDefinition internDefinition(PlanNode.Join node) {
+    PlanNode left = new PlanNode.ValuesList(node.left().getOutputTypes(), List.of());
+    return INTERNER.intern(
+        new FragmentDefinition(
+            List.of(
+                new PlanNode.Join(
+                    node.type(),
+                    left,
+                    node.right(),
+                    node.keys(),
+                    node.condition(),
+                    node.outputIndexes(),
+                    TableScope.INSTANCE,
+                    node.runtimeFilters()))));
   }
 
   ReuseBenefit getBenefit() {
     return benefit;
   }
 
-  boolean isVolatile() {
-    return isVolatile;
+  boolean isCacheable() {
+    return !isVolatile && retainedBytes <= MAX_RETAINED_BYTES;
   }
 
   long estimateRetainedBytes() {
@@ -62,7 +84,7 @@ final class FragmentDefinition {
   }
 
   /** Returns the parameters that have a use outside {@code predicates} of the fragment. */
-  int[] listParametersOutside(List<ScanPredicate> predicates) {
+  int[] listParametersOutside(List<?> predicates) {
     List<Integer> uses = new ArrayList<>(parameterUses);
     visitComponents(
         predicates,

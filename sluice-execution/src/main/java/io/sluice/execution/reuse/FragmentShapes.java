@@ -11,7 +11,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Recognizes the aggregations that can be computed from states over parts of one scan. */
-final class FragmentShapes {
+public final class FragmentShapes {
   /** A fragment's operators are compiled a second time, for each aggregation above them. */
   private static final int MAX_NODE_COUNT = 32;
 
@@ -21,11 +21,10 @@ final class FragmentShapes {
    * Returns the scan whose rows can be divided into spans, preferably one with a window, or null.
    */
   static PlanNode.@Nullable Scan findFactScan(PlanNode.Aggregate node) {
-    List<PlanNode> parts = OperatorTree.listNodes(node.input());
+
     if ((node.step() != AggregateStep.SINGLE && node.step() != AggregateStep.PARTIAL)
         || !node.calls().stream().allMatch(AggregateCatalog::isDecomposable)
-        || parts.size() > MAX_NODE_COUNT
-        || !parts.stream().allMatch(FragmentShapes::dependsOnlyOnScans)) {
+        || !readsOnlyScans(node.input())) {
       return null;
     }
     List<PlanNode.Scan> scans = new ArrayList<>();
@@ -34,6 +33,13 @@ final class FragmentShapes {
         .filter(scan -> !listRangePredicates(scan).isEmpty())
         .findFirst()
         .orElse(scans.isEmpty() ? null : scans.getFirst());
+  }
+
+  /** Returns whether {@code root} is a small subtree whose rows follow from those of its scans. */
+  public static boolean readsOnlyScans(PlanNode root) {
+    List<PlanNode> parts = OperatorTree.listNodes(root);
+    return parts.size() <= MAX_NODE_COUNT
+        && parts.stream().allMatch(FragmentShapes::dependsOnlyOnScans);
   }
 
   /** Returns the predicates that a scan enforces by binary search if their column is sorted. */

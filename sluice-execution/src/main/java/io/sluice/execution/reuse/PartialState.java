@@ -4,7 +4,7 @@ import io.sluice.storage.segment.CompactVector;
 import java.util.List;
 
 /** The immutable state of a fragment over some rows. */
-final class PartialState {
+final class PartialState implements CachedResult {
   /** The stored form of a {@link io.sluice.execution.aggregate.StateBatch}. */
   record Part(int distinctIndex, int rowCount, List<CompactVector> columns) {}
 
@@ -34,12 +34,13 @@ final class PartialState {
     return parts;
   }
 
-  /** Returns the rows that a scan would visit instead. */
-  long getSourceRowCount() {
+  @Override
+  public long getSourceRowCount() {
     return sourceRowCount;
   }
 
-  long getRetainedBytes() {
+  @Override
+  public long getRetainedBytes() {
     return retainedBytes;
   }
 

@@ -16,7 +16,7 @@ final class RequestCounter {
   /** Records a request, and returns the number of requests including it. */
   int countRequest(int hashCode) {
     long hash = VectorHasher.hashLong(hashCode);
-    int slot = (int) (hash >>> 32) & (SLOT_COUNT - 1);
+    int slot = getSlot(hash);
     int tag = (int) hash & ~COUNT_MASK;
     int entry = slots[slot];
     int count = (entry & ~COUNT_MASK) == tag ? entry & COUNT_MASK : 0;
@@ -24,5 +24,13 @@ final class RequestCounter {
       slots[slot] = tag | ++count;
     }
     return count;
+  }
+
+  void resetRequests(int hashCode) {
+    slots[getSlot(VectorHasher.hashLong(hashCode))] = 0;
+  }
+
+  private static int getSlot(long hash) {
+    return (int) (hash >>> 32) & (SLOT_COUNT - 1);
   }
 }

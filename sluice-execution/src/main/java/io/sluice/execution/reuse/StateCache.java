@@ -6,18 +6,18 @@ import io.sluice.runtime.memory.MemoryPool;
 import io.sluice.runtime.scheduler.TaskGroup;
 import java.util.Comparator;
 import java.util.Map;
-import java.util.PriorityQueue;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A worker's partial states, in its memory pool. Thread-safe.
+ * A worker's partial states and join tables, in its memory pool. Thread-safe.
  *
  * <p>Eviction is GreedyDual-Size-Frequency. An entry's priority is the rows that it has saved for
  * each of its bytes, plus the priority of the last evicted entry at the time of its latest use. A
- * hit only writes to the entry, whose position in the heap is corrected when it reaches the top.
+ * hit only writes to the entry, whose position in the queue is corrected when it becomes the first.
  */
 public final class StateCache {
   /** Scanning fewer rows costs about as much as finding and merging a state. */
@@ -34,18 +34,19 @@ public final class StateCache {
 
   private static final class Entry {
     final StateKey key;
-    final PartialState state;
+    final CachedResult result;
     final long byteCount;
-    double heapPriority;
+    double queuePriority;
+    long sequenceNumber;
 
     // Hints for eviction. A lost update only changes which entry is evicted.
     double priority;
     long useCount;
 
-    Entry(StateKey key, PartialState state) {
+    Entry(StateKey key, CachedResult result) {
       this.key = key;
-      this.state = state;
-      this.byteCount = key.estimateRetainedBytes() + state.getRetainedBytes();
+      this.result = result;
+      this.byteCount = key.estimateRetainedBytes() + result.getRetainedBytes();
     }
   }
 
@@ -56,10 +57,16 @@ public final class StateCache {
   private final Map<StateKey, PendingState> pendingStates = new ConcurrentHashMap<>();
   private final RequestCounter requests = new RequestCounter();
   private final LongAdder reusedRowCount = new LongAdder();
+  private final LongAdder joinTableHitCount = new LongAdder();
 
   @GuardedBy("this")
-  private final PriorityQueue<Entry> heap =
-      new PriorityQueue<>(Comparator.comparingDouble(entry -> entry.heapPriority));
+  private final TreeSet<Entry> evictionQueue =
+      new TreeSet<>(
+          Comparator.<Entry>comparingDouble(entry -> entry.queuePriority)
+              .thenComparingLong(entry -> entry.sequenceNumber));
+
+  @GuardedBy("this")
+  private long lastSequenceNumber;
 
   private volatile double evictedPriority;
 
@@ -79,6 +86,15 @@ public final class StateCache {
     return reusedRowCount.sum();
   }
 
+  /** Returns the joins that probed a cached table instead of building one. */
+  public long getJoinTableHitCount() {
+    return joinTableHitCount.sum();
+  }
+
+  void recordJoinTableHit() {
+    joinTableHitCount.increment();
+  }
+
   int getMinSpanRowCount() {
     return minSpanRowCount;
   }
@@ -96,13 +112,21 @@ public final class StateCache {
     return requests.countRequest(hashCode);
   }
 
+  void resetRequests(int hashCode) {
+    requests.resetRequests(hashCode);
+  }
+
   @Nullable PartialState findState(StateKey key) {
+    return (PartialState) findResult(key);
+  }
+
+  @Nullable CachedResult findResult(StateKey key) {
     Entry entry = entries.get(key);
     if (entry == null) {
       return null;
     }
     recordUse(entry);
-    return entry.state;
+    return entry.result;
   }
 
   /** Returns null if the caller now computes the state, and otherwise the other computation. */
@@ -116,9 +140,9 @@ public final class StateCache {
     claim.completion().complete(null);
   }
 
-  /** Adds {@code state}, unless it exists or no memory can be found for it. */
-  void addState(StateKey key, PartialState state) {
-    Entry entry = new Entry(key, state);
+  /** Adds {@code result}, unless its key exists or no memory can be found for it. */
+  void addResult(StateKey key, CachedResult result) {
+    Entry entry = new Entry(key, result);
     while (getReservedBytes() + entry.byteCount > pool.getCapacityBytes() / MAX_SHARE_DIVISOR
         || !memory.tryReserve(entry.byteCount)) {
       boolean isGuaranteed = getReservedBytes() + entry.byteCount <= getGuaranteedBytes();
@@ -126,21 +150,38 @@ public final class StateCache {
         return;
       }
     }
-    if (entries.putIfAbsent(key, entry) != null) {
-      memory.release(entry.byteCount);
-      return;
-    }
     recordUse(entry);
-    synchronized (this) {
-      entry.heapPriority = entry.priority;
-      heap.add(entry);
+    if (!tryInsertEntry(entry)) {
+      memory.release(entry.byteCount);
     }
+  }
+
+  void removeResult(StateKey key) {
+    Entry entry;
+    synchronized (this) {
+      entry = entries.remove(key);
+      if (entry == null) {
+        return;
+      }
+      evictionQueue.remove(entry);
+    }
+    memory.release(entry.byteCount);
+  }
+
+  private synchronized boolean tryInsertEntry(Entry entry) {
+    if (entries.putIfAbsent(entry.key, entry) != null) {
+      return false;
+    }
+    entry.queuePriority = entry.priority;
+    entry.sequenceNumber = ++lastSequenceNumber;
+    evictionQueue.add(entry);
+    return true;
   }
 
   private void recordUse(Entry entry) {
     entry.priority =
         evictedPriority
-            + (double) ++entry.useCount * entry.state.getSourceRowCount() / entry.byteCount;
+            + (double) ++entry.useCount * entry.result.getSourceRowCount() / entry.byteCount;
   }
 
   private long getGuaranteedBytes() {
@@ -155,13 +196,13 @@ public final class StateCache {
   private long evictEntries(long bytes) {
     long evictedBytes = 0;
     synchronized (this) {
-      while (evictedBytes < bytes && !heap.isEmpty()) {
-        Entry entry = heap.remove();
-        if (entry.priority > entry.heapPriority) {
-          entry.heapPriority = entry.priority;
-          heap.add(entry);
+      while (evictedBytes < bytes && !evictionQueue.isEmpty()) {
+        Entry entry = evictionQueue.removeFirst();
+        if (entry.priority > entry.queuePriority) {
+          entry.queuePriority = entry.priority;
+          evictionQueue.add(entry);
         } else {
-          evictedPriority = entry.heapPriority;
+          evictedPriority = entry.queuePriority;
           entries.remove(entry.key);
           evictedBytes += entry.byteCount;
         }

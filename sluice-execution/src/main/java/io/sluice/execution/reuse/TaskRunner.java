@@ -212,7 +212,7 @@ final class TaskRunner {
     }
     PartialState state = current.computation().getState();
     stateFragment.getBenefit().recordComputation();
-    cache.addState(current.task().key(), state);
+    cache.addResult(current.task().key(), state);
     endRunningTask();
     if (state.isRejected()) {
       skipTask(current.task());

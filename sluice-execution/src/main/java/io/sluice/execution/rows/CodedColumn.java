@@ -22,6 +22,7 @@ public final class CodedColumn implements StoredColumn {
   private int minCode = Integer.MAX_VALUE;
   private int maxCode = -1;
   private IntegerBounds valueBounds = IntegerBounds.ALL;
+  private int boundedRowCount;
 
   CodedColumn(Dictionary dictionary, StateArena arena) {
     this.dictionary = dictionary;
@@ -60,6 +61,16 @@ public final class CodedColumn implements StoredColumn {
     return vector instanceof DictionaryVector encoded && encoded.getDictionary() == dictionary;
   }
 
+  /**
+   * Returns whether a code of {@code vector} equals one of this column exactly if its value does.
+   */
+  public boolean hasComparableCodes(ColumnVector vector) {
+    return sharesDictionary(vector)
+        || (vector instanceof DictionaryVector encoded
+            && dictionary.getDomainId() != Dictionary.NO_DOMAIN
+            && encoded.getDictionary().getDomainId() == dictionary.getDomainId());
+  }
+
   /** Replaces the content of {@code target} with the codes of {@code source}, and keeps NULLs. */
   public static void convertCodes(DictionaryVector source, int count, Int64Vector target) {
     int[] sourceCodes = source.getCodes();
@@ -77,9 +88,10 @@ public final class CodedColumn implements StoredColumn {
 
   /**
    * Includes {@code [startRow, endRow)} in {@link #getBounds}, which is valid after the last row.
+   * Queries that share the column may each pass the same ranges, in ascending order.
    */
-  public void extendBounds(int startRow, int endRow) {
-    if (dictionary.getValues() instanceof Int64Vector values) {
+  public synchronized void extendBounds(int startRow, int endRow) {
+    if (endRow > boundedRowCount && dictionary.getValues() instanceof Int64Vector values) {
       IntegerBounds previous = startRow == 0 ? IntegerBounds.EMPTY : valueBounds;
       long min = previous.min();
       long max = previous.max();
@@ -91,6 +103,7 @@ public final class CodedColumn implements StoredColumn {
         }
       }
       valueBounds = new IntegerBounds(min, max);
+      boundedRowCount = endRow;
     }
   }
 

@@ -1,5 +1,7 @@
 package io.sluice.execution.state;
 
+import static java.util.Objects.requireNonNull;
+
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.DataType;
@@ -23,7 +25,9 @@ import org.jspecify.annotations.Nullable;
 public final class StateArena {
   private static final int POOL_BYTES_PER_ARRAY_BYTE = 512;
 
-  private final MemoryAccount memory;
+  /** Null after {@link #detachStructures}. */
+  private @Nullable MemoryAccount memory;
+
   private final PagePool pagePool;
 
   /** The arrays of longs, ints and bytes that return to the pool. */
@@ -40,9 +44,9 @@ public final class StateArena {
   /** Reserves {@code bytes} for state that the caller allocates, or releases a negative amount. */
   public void reserveBytes(long bytes) {
     if (bytes < 0) {
-      memory.release(-bytes);
-    } else if (!memory.tryReserve(bytes)) {
-      memory.reserve(bytes);
+      getMemory().release(-bytes);
+    } else if (!getMemory().tryReserve(bytes)) {
+      getMemory().reserve(bytes);
       exhausted = true;
     }
     reservedBytes += bytes;
@@ -50,7 +54,7 @@ public final class StateArena {
 
   /** Reserves {@code bytes} for optional state, unless that would exhaust the arena. */
   public boolean tryReserveBytes(long bytes) {
-    boolean reserved = memory.tryReserve(bytes);
+    boolean reserved = getMemory().tryReserve(bytes);
     reservedBytes += reserved ? bytes : 0;
     return reserved;
   }
@@ -122,7 +126,7 @@ public final class StateArena {
    * in one step, and is too small a part of the heap to fragment it.
    */
   public long getMaxArrayBytes() {
-    long bytes = Long.highestOneBit(memory.getPoolCapacityBytes() / POOL_BYTES_PER_ARRAY_BYTE);
+    long bytes = Long.highestOneBit(getMemory().getPoolCapacityBytes() / POOL_BYTES_PER_ARRAY_BYTE);
     return Math.clamp(bytes, PagePool.PAGE_BYTES, PagePool.MAX_ARRAY_BYTES);
   }
 
@@ -173,12 +177,14 @@ public final class StateArena {
 
   /** Returns whether the pool refused an allocation or has requested a spill. */
   public boolean isExhausted() {
-    return exhausted || memory.isSpillRequested();
+    return exhausted || getMemory().isSpillRequested();
   }
 
   /** Invalidates every structure in the arena, which remains usable for new ones. */
   public void releaseAll() {
-    memory.release(reservedBytes);
+    if (memory != null) {
+      memory.release(reservedBytes);
+    }
     reservedBytes = 0;
     exhausted = false;
     for (Object array : pooledArrays) {
@@ -189,6 +195,20 @@ public final class StateArena {
       }
     }
     pooledArrays.clear();
+  }
+
+  /**
+   * Releases the reservation, but leaves the structures valid for reading: their pages never return
+   * to the pool, and they no longer reference the query. No allocation may follow.
+   */
+  public void detachStructures() {
+    pooledArrays.clear();
+    releaseAll();
+    memory = null;
+  }
+
+  private MemoryAccount getMemory() {
+    return requireNonNull(memory, "the arena is detached");
   }
 
   /** Returns the reserved size, which is a pooled one unless it is small, or -1. */

@@ -1,0 +1,9 @@
+package io.sluice.execution.reuse;
+
+/** An immutable value of the {@link StateCache}. */
+sealed interface CachedResult permits PartialState, JoinTableLookup.VersionedTable {
+  /** Returns the rows that a scan would visit instead. */
+  long getSourceRowCount();
+
+  long getRetainedBytes();
+}

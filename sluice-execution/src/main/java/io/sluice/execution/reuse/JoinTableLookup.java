@@ -1,0 +1,132 @@
+package io.sluice.execution.reuse;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.sluice.execution.operator.OperatorContext;
+import io.sluice.execution.operator.QueryContext;
+import io.sluice.execution.operator.ScanFilter;
+import io.sluice.plan.PlanNode;
+import io.sluice.storage.catalog.Split;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One attempt's access to its worker's cached join tables. A query service. Thread-safe. */
+public final class JoinTableLookup {
+  private static final int ESTIMATED_BYTES_PER_ROW = 16;
+  private static final int BYTES_PER_VERSION = 64;
+
+  /** The immutable rows and indexes of a join. */
+  public interface Table {
+    long getRetainedBytes();
+  }
+
+  /**
+   * The table for one version of the scanned rows.
+   *
+   * @param versions each includes its split's tenant
+   * @param table null if it is not worth caching
+   */
+  record VersionedTable(List<Split.Version> versions, @Nullable Table table, long sourceRowCount)
+      implements CachedResult {
+    @Override
+    public long getSourceRowCount() {
+      return sourceRowCount;
+    }
+
+    @Override
+    public long getRetainedBytes() {
+      return (long) BYTES_PER_VERSION * versions.size()
+          + (table == null ? 0 : table.getRetainedBytes());
+    }
+  }
+
+  private final StateCache cache;
+
+  @GuardedBy("this")
+  private final BitSet excludedScanIds = new BitSet();
+
+  public JoinTableLookup(StateCache cache) {
+    this.cache = cache;
+  }
+
+  /**
+   * Returns the entry for a join that reads all of its scan's splits on this worker, or null if the
+   * attempt can neither use nor store its table.
+   */
+  public @Nullable Entry findEntry(JoinTableDefinition definition, OperatorContext context) {
+    QueryContext query = context.getQuery();
+    int scanId = definition.getScan().scanId();
+    long rowCount = Fragment.estimateRowCount(query, definition.getScan());
+    if (isExcluded(scanId)
+        || context.getScanFilter(ScanFilter.getTopRowsId(scanId)) != null
+        || !definition.readsDimension(query)
+        || rowCount > cache.getMaxStateBytes() / ESTIMATED_BYTES_PER_ROW) {
+      return null;
+    }
+    StateKey key = definition.createKey(query);
+    List<Split.Version> versions = Fragment.listVersions(query, definition.getScan());
+    if (cache.findResult(key) instanceof VersionedTable cached
+        && cached.versions().equals(versions)) {
+      return cached.table() == null ? null : new Entry(key, cached);
+    }
+    return new Entry(key, new VersionedTable(versions, null, rowCount));
+  }
+
+  /** Declares that states may replace some rows of {@code scan}, before any join reads it. */
+  synchronized void excludeScan(PlanNode.Scan scan) {
+    excludedScanIds.set(scan.scanId());
+  }
+
+  private synchronized boolean isExcluded(int scanId) {
+    return excludedScanIds.get(scanId);
+  }
+
+  /** The cache's entry for one version of a table, which may be absent. */
+  public final class Entry {
+    private final StateKey key;
+    private final VersionedTable found;
+
+    private Entry(StateKey key, VersionedTable found) {
+      this.key = key;
+      this.found = found;
+    }
+
+    public @Nullable Table getTable() {
+      return found.table();
+    }
+
+    /** Records that the attempt probes the cached table. */
+    public void recordHit() {
+      cache.recordJoinTableHit();
+    }
+
+    /** Records a miss, and returns the recent ones since this version was last stored. */
+    public int countMiss() {
+      return cache.countRequest(hashVersionedKey());
+    }
+
+    /** Caches {@code table} in place of any other version, if there is memory for it. */
+    public void storeTable(Table table) {
+      replaceTable(table.getRetainedBytes() <= cache.getMaxStateBytes() ? table : null);
+    }
+
+    /** Makes later lookups of this version find no entry. */
+    public void rejectVersion() {
+      replaceTable(null);
+    }
+
+    public void removeTable() {
+      cache.removeResult(key);
+    }
+
+    private void replaceTable(@Nullable Table table) {
+      cache.resetRequests(hashVersionedKey());
+      cache.removeResult(key);
+      cache.addResult(key, new VersionedTable(found.versions(), table, found.sourceRowCount()));
+    }
+
+    private int hashVersionedKey() {
+      return 31 * key.hashCode() + found.versions().hashCode();
+    }
+  }
+}
