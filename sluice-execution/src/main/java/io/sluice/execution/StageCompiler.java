@@ -1,10 +1,13 @@
 package io.sluice.execution;
 
+import io.sluice.execution.aggregate.MergingAggregation;
+import io.sluice.execution.aggregate.TopGroupFilter;
 import io.sluice.execution.exchange.ExchangePlan;
 import io.sluice.execution.join.JoinFactory;
 import io.sluice.execution.operator.BatchListSource;
 import io.sluice.execution.operator.OperatorFactory;
 import io.sluice.execution.operator.OperatorTree;
+import io.sluice.execution.operator.ScanFilter;
 import io.sluice.execution.operator.UnionOperator;
 import io.sluice.execution.operator.VirtualTableRows;
 import io.sluice.execution.projection.ExpressionOperators;
@@ -27,6 +30,9 @@ import java.util.Set;
 public final class StageCompiler {
   /** The nodes whose rows an aggregation or a sort consumes in any order. */
   private final Set<PlanNode> unorderedNodes = Collections.newSetFromMap(new IdentityHashMap<>());
+
+  /** A node is compiled before its inputs, so a top-N has assigned the id of its aggregation. */
+  private final IdentityHashMap<PlanNode, Integer> groupFilterIds = new IdentityHashMap<>();
 
   private StageCompiler(PlanNode root) {
     collectUnorderedNodes(root, false);
@@ -56,6 +62,26 @@ public final class StageCompiler {
     }
   }
 
+  private int assignGroupFilterId(PlanNode.Aggregate node) {
+    return groupFilterIds.computeIfAbsent(
+        node, _ -> ScanFilter.getTopGroupsId(groupFilterIds.size()));
+  }
+
+  private OperatorFactory compileAggregate(PlanNode.Aggregate node) {
+    MergingAggregation.Factory factory = Fragment.compileAggregate(node, this::createFactory);
+    Integer filterId = groupFilterIds.get(node);
+    if (filterId == null) {
+      return factory;
+    }
+    return context -> {
+      MergingAggregation aggregation = factory.createOperator(context);
+      if (context.getScanFilter(filterId) instanceof ScanFilter filter) {
+        aggregation.setTopGroupFilter(new TopGroupFilter(filter));
+      }
+      return aggregation;
+    };
+  }
+
   private OperatorFactory createFactory(PlanNode node) {
     return switch (node) {
       case PlanNode.Scan scan -> new ScanOperatorFactory(scan);
@@ -77,11 +103,10 @@ public final class StageCompiler {
       case PlanNode.RecursionRead _ ->
           throw new IllegalStateException("RecursionRead outside the step of a recursion");
       case PlanNode.SpoolRead read -> context -> new SpoolReader(context, read);
-      case PlanNode.Aggregate aggregate ->
-          Fragment.compileAggregate(aggregate, this::createFactory);
+      case PlanNode.Aggregate aggregate -> compileAggregate(aggregate);
 
       case PlanNode.Join join -> new JoinFactory(join, unorderedNodes.contains(join));
-      case PlanNode.Sort sort -> new SortFactory(sort);
+      case PlanNode.Sort sort -> new SortFactory(sort, this::assignGroupFilterId);
       case PlanNode.RankFilter filter -> RankFilterOperator.createFactory(filter);
       case PlanNode.Limit limit -> LimitOperator.createFactory(limit);
       case PlanNode.Window window -> new WindowFactory(window);

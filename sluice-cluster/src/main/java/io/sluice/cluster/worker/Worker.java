@@ -15,9 +15,11 @@ import io.sluice.cluster.protocol.ReserveMessage;
 import io.sluice.cluster.protocol.RevokeMessage;
 import io.sluice.cluster.protocol.StartMessage;
 import io.sluice.cluster.protocol.TenantSlotMessage;
+import io.sluice.execution.operator.PathCounter;
 import io.sluice.runtime.io.Clock;
 import io.sluice.runtime.transport.NodeAddress;
 import io.sluice.runtime.transport.Transport;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
@@ -80,6 +82,16 @@ public final class Worker {
   }
 
   public List<NodeMonitor.Metric> collectMetrics() {
+    List<NodeMonitor.Metric> metrics = new ArrayList<>(collectServiceMetrics());
+    for (PathCounter counter : PathCounter.values()) {
+      metrics.add(
+          new NodeMonitor.Metric(
+              counter.getMetricName(), counter.getDescription(), (double) counter.getCount()));
+    }
+    return metrics;
+  }
+
+  private List<NodeMonitor.Metric> collectServiceMetrics() {
     return List.of(
         new NodeMonitor.Metric(
             "sluice_started_instances_total",
@@ -121,10 +133,6 @@ public final class Worker {
             "sluice_reused_rows_total",
             "Rows whose cached partial results were merged instead of scanning them.",
             (double) services.stateCache().getReusedRowCount()),
-        new NodeMonitor.Metric(
-            "sluice_join_table_hits_total",
-            "Joins that probed a cached table instead of building one.",
-            (double) services.stateCache().getJoinTableHitCount()),
         new NodeMonitor.Metric(
             "sluice_partial_result_bytes",
             "Bytes of cached partial results and join tables.",

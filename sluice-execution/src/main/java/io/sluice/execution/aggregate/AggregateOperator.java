@@ -46,6 +46,7 @@ final class AggregateOperator implements MergingAggregation {
   private @Nullable StateBatch inputState;
   private @Nullable Batch output;
   private @Nullable OutputCopier outputCopier;
+  private @Nullable TopGroupFilter topGroupFilter;
   private boolean hasWholeGroups;
   private boolean spilling;
   private boolean isSpillRequested;
@@ -130,6 +131,11 @@ final class AggregateOperator implements MergingAggregation {
   @Override
   public void addState(StateBatch state) {
     inputState = state;
+  }
+
+  @Override
+  public void setTopGroupFilter(TopGroupFilter filter) {
+    topGroupFilter = filter;
   }
 
   @Override
@@ -281,14 +287,22 @@ final class AggregateOperator implements MergingAggregation {
     if (emittedGroupCount == groups.getGroupCount()) {
       return OperatorStatus.FINISHED;
     }
-    output =
-        plan.writesStates
-            ? groups.readStates(emittedGroupCount, false)
-            : groups.readResults(emittedGroupCount);
+    if (topGroupFilter != null) {
+      int count =
+          groups.prepareResults(
+              emittedGroupCount, topGroupFilter.limitGroupCount(Batch.MAX_ROW_COUNT));
+      output = count == 0 ? null : groups.readTopResults(emittedGroupCount, count, topGroupFilter);
+      emittedGroupCount += count;
+    } else {
+      output =
+          plan.writesStates
+              ? groups.readStates(emittedGroupCount, false)
+              : groups.readResults(emittedGroupCount);
+      emittedGroupCount += output == null ? 0 : output.getRowCount();
+    }
     if (output == null) {
       return OperatorStatus.IN_PROGRESS;
     }
-    emittedGroupCount += output.getRowCount();
     if (outputCopier == null
         && arena.getReservedBytes() >= MIN_SPILL_BYTES
         && emittedGroupCount < groups.getGroupCount()) {

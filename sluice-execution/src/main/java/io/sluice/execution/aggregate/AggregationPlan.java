@@ -6,7 +6,6 @@ import io.sluice.columnar.Layout;
 import io.sluice.execution.aggregate.call.AggregateSpec;
 import io.sluice.execution.aggregate.dense.DensePlan;
 import io.sluice.execution.operator.OperatorContext;
-import io.sluice.execution.operator.OperatorFactory;
 import io.sluice.function.aggregate.AggregateCatalog;
 import io.sluice.function.aggregate.AggregateFunction;
 import io.sluice.plan.AggregateCall;
@@ -25,7 +24,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A compiled {@link PlanNode.Aggregate}. Immutable. */
-public final class AggregationPlan implements OperatorFactory {
+public final class AggregationPlan implements MergingAggregation.Factory {
   /**
    * The columns and the FILTER that some DISTINCT calls share. Those calls are compiled to read a
    * batch of only these columns.

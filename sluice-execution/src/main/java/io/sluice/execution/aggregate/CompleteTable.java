@@ -112,15 +112,48 @@ final class CompleteTable extends AggregationTable {
 
   /** Returns the next results from {@code startGroup} on, or null after preparatory work. */
   @Nullable Batch readResults(int startGroup) {
-    int count = limitGroupCount(startGroup);
+    int count = prepareResults(startGroup, Batch.MAX_ROW_COUNT);
+    return count == 0 ? null : writeResults(startGroup, count);
+  }
+
+  /** Does preparatory work, and returns how many groups from {@code startGroup} on are ready. */
+  int prepareResults(int startGroup, int maxCount) {
+    int count = Math.min(maxCount, limitGroupCount(startGroup));
     for (int call = 0; call < aggregators.length && count > 0; call++) {
       count = aggregators[call].getAccumulator().prepareResults(startGroup, count);
     }
-    if (count == 0) {
+    return count;
+  }
+
+  /** Returns the results of those prepared groups that {@code filter} keeps, or null for none. */
+  @Nullable Batch readTopResults(int startGroup, int count, TopGroupFilter filter) {
+    int column = filter.getColumnIndex();
+    int selectedCount =
+        filter.selectRows(
+            column < keyCount
+                ? readKeys(startGroup, count, keyCount)[column]
+                : readCallResults(column - keyCount, startGroup, count),
+            count);
+    if (selectedCount == 0) {
       return null;
     }
-    return writeResults(
-        startGroup, count, readKeys(startGroup, count, keyCount + aggregators.length));
+    if (selectedCount > count / 2) {
+      return writeResults(startGroup, count);
+    }
+    int[] groups = filter.getRows();
+    for (int index = 0; index < selectedCount; index++) {
+      groups[index] += startGroup;
+    }
+    ColumnVector[] columns = new ColumnVector[keyCount + aggregators.length];
+    grouper.readKeys(groups, selectedCount, columns);
+    for (int call = 0; call < aggregators.length; call++) {
+      FlatVector results = resetResultColumn(call);
+      for (int index = 0; index < selectedCount; index++) {
+        aggregators[call].appendResults(groups[index], 1, results);
+      }
+      columns[keyCount + call] = results;
+    }
+    return createOutput(selectedCount, columns);
   }
 
   /** Returns the results of {@code states}, each of which is a whole group. The table has none. */
@@ -139,7 +172,8 @@ final class CompleteTable extends AggregationTable {
     return createOutput(states.getRowCount(), columns);
   }
 
-  private Batch writeResults(int startGroup, int count, ColumnVector[] columns) {
+  private Batch writeResults(int startGroup, int count) {
+    ColumnVector[] columns = readKeys(startGroup, count, keyCount + aggregators.length);
     for (int call = 0; call < aggregators.length; call++) {
       columns[keyCount + call] = readCallResults(call, startGroup, count);
     }
@@ -147,11 +181,17 @@ final class CompleteTable extends AggregationTable {
   }
 
   private ColumnVector readCallResults(int call, int startGroup, int count) {
+    return aggregators[call]
+        .getAccumulator()
+        .readResults(startGroup, count, resetResultColumn(call));
+  }
+
+  private FlatVector resetResultColumn(int call) {
     if (resultColumns == null) {
       resultColumns = createVectors(plan.resultTypes, arena);
     }
     resultColumns[call].clear();
-    return aggregators[call].getAccumulator().readResults(startGroup, count, resultColumns[call]);
+    return resultColumns[call];
   }
 
   /**

@@ -125,6 +125,11 @@ final class UniqueKeyBypass implements MergingAggregation {
   }
 
   @Override
+  public void setTopGroupFilter(TopGroupFilter filter) {
+    merging.setTopGroupFilter(filter);
+  }
+
+  @Override
   public void finishInput() {
     inputFinished = true;
   }

@@ -2,6 +2,8 @@ package io.sluice.execution.join;
 
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.ColumnVector;
+import io.sluice.columnar.Dictionary;
+import io.sluice.columnar.DictionaryVector;
 import io.sluice.execution.operator.QueryContext;
 import io.sluice.execution.rows.AppendBuffers;
 import io.sluice.execution.rows.CodedColumn;
@@ -53,6 +55,7 @@ final class JoinTable {
   private @Nullable JoinIndex valueIndex;
 
   private boolean hasScheduledValueIndex;
+  private volatile boolean hasSeenOtherDomain;
 
   /** One for each runtime filter. Null until they and the index of values are complete. */
   private volatile @Nullable List<KeyFilter> valueFilters;
@@ -120,6 +123,21 @@ final class JoinTable {
         filters == null ? null : valueIndex,
         filters == null ? List.of() : filters,
         retainedBytes);
+  }
+
+  /** Records that the keys of {@code left} are looked up by value. */
+  void recordValueProbe(Batch left) {
+    if (!hasSeenOtherDomain
+        && join.keys.size() == 1
+        && left.getColumn(join.leftKeyIndexes[0]) instanceof DictionaryVector encoded
+        && encoded.getDictionary().getDomainId() != Dictionary.NO_DOMAIN) {
+      hasSeenOtherDomain = true;
+    }
+  }
+
+  /** Returns whether left keys had codes of a shared dictionary that the table does not index. */
+  boolean hasSeenOtherDomain() {
+    return hasSeenOtherDomain;
   }
 
   /** Returns whether this query has started to build the index of values. */

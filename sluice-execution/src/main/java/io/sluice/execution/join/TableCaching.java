@@ -1,6 +1,7 @@
 package io.sluice.execution.join;
 
 import io.sluice.execution.operator.OperatorContext;
+import io.sluice.execution.operator.PathCounter;
 import io.sluice.execution.reuse.FragmentShapes;
 import io.sluice.execution.reuse.JoinTableLookup;
 import io.sluice.plan.JoinKey;
@@ -24,6 +25,9 @@ record TableCaching(
   /** Indexing the left rows costs about as much as scanning them this many times. */
   private static final int MIN_SWAPPED_MISS_COUNT = 6;
 
+  /** A table of rows that were not cached yet has no codes, and is slower to probe. */
+  private static final int MAX_OTHER_DOMAIN_HIT_COUNT = 15;
+
   /** Returns null if the execution neither probes a cached table nor stores its own. */
   static @Nullable TableCaching chooseCaching(JoinFactory join, OperatorContext context) {
     JoinTableLookup lookup = context.getQuery().findService(JoinTableLookup.class);
@@ -32,6 +36,7 @@ record TableCaching(
     }
     if (join.swappedJoin != null
         && chooseCaching(join.swappedJoin, context) instanceof TableCaching swapped) {
+      PathCounter.SWAPPED_JOINS.addCount(1);
       return swapped;
     }
     JoinTableLookup.Entry entry =
@@ -50,7 +55,7 @@ record TableCaching(
     if (table == null) {
       return null;
     }
-    entry.recordHit();
+    PathCounter.JOIN_TABLE_HITS.addCount(1);
     return new TableCaching(join, entry, table);
   }
 
@@ -100,8 +105,9 @@ record TableCaching(
       } else {
         entry.storeTable(content);
       }
-    } else if (table.hasScheduledValueIndex()) {
-      // The left keys have another dictionary now. A new table shares it, or keeps both indexes.
+    } else if (table.hasScheduledValueIndex()
+        || (table.hasSeenOtherDomain() && entry.countMiss() >= MAX_OTHER_DOMAIN_HIT_COUNT)) {
+      // The left keys have another dictionary. A new table shares it, or keeps both indexes.
       entry.removeTable();
     }
   }

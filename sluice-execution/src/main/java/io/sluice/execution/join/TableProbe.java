@@ -56,6 +56,7 @@ final class TableProbe implements Operator {
     if (codeProber != null && table.sharesKeyDictionary(input.getColumn(join.leftKeyIndexes[0]))) {
       prober = codeProber;
     } else if (valueProber != null) {
+      table.recordValueProbe(input);
       prober = valueProber;
     } else {
       waitingBatch = input;

@@ -20,7 +20,14 @@ public interface ScanFilter {
     return -1 - scanId;
   }
 
-  /** Returns the scan column of a top-N filter. The plan names the column of a runtime filter. */
+  /** Returns the id under which a top-N publishes its filter for an aggregation of its stage. */
+  static int getTopGroupsId(int aggregationIndex) {
+    return Integer.MIN_VALUE + aggregationIndex;
+  }
+
+  /**
+   * Returns the source's column of a top-N filter. The plan names the column of a runtime filter.
+   */
   default int getColumnIndex() {
     return -1;
   }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.sluice.columnar.Value;
 import io.sluice.execution.aggregate.AggregationPlan;
+import io.sluice.execution.aggregate.MergingAggregation;
 import io.sluice.execution.operator.BatchListSource;
 import io.sluice.execution.operator.Operator;
 import io.sluice.execution.operator.OperatorContext;
@@ -27,7 +28,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A compiled aggregation whose states can be reused. Thread-safe. */
-public final class Fragment implements OperatorFactory {
+public final class Fragment implements MergingAggregation.Factory {
 
   private static final int MIN_JOINED_VERSION_REQUEST_COUNT = 8;
 
@@ -91,7 +92,7 @@ public final class Fragment implements OperatorFactory {
   }
 
   /** Compiles {@code node} as a fragment if it is one, and otherwise as a plain aggregation. */
-  public static OperatorFactory compileAggregate(
+  public static MergingAggregation.Factory compileAggregate(
       PlanNode.Aggregate node, Function<PlanNode, OperatorFactory> compiler) {
     PlanNode.Scan factScan = FragmentShapes.findFactScan(node);
     if (factScan != null) {
@@ -106,7 +107,7 @@ public final class Fragment implements OperatorFactory {
   }
 
   @Override
-  public Operator createOperator(OperatorContext context) {
+  public MergingAggregation createOperator(OperatorContext context) {
     QueryContext query = context.getQuery();
     StateCache cache = query.findService(StateCache.class);
     if (cache == null || estimateRowCount(query, factScan) < cache.getMinSpanRowCount()) {

@@ -95,12 +95,10 @@ public final class JoinTableLookup {
       return found.table();
     }
 
-    /** Records that the attempt probes the cached table. */
-    public void recordHit() {
-      cache.recordJoinTableHit();
-    }
-
-    /** Records a miss, and returns the recent ones since this version was last stored. */
+    /**
+     * Records a request that no suitable table served, and returns the recent ones since this
+     * version was last stored.
+     */
     public int countMiss() {
       return cache.countRequest(hashVersionedKey());
     }

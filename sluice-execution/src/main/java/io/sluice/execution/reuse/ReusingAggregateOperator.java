@@ -2,13 +2,14 @@ package io.sluice.execution.reuse;
 
 import io.sluice.columnar.Batch;
 import io.sluice.execution.aggregate.MergingAggregation;
-import io.sluice.execution.operator.Operator;
+import io.sluice.execution.aggregate.StateBatch;
+import io.sluice.execution.aggregate.TopGroupFilter;
 import io.sluice.execution.operator.OperatorContext;
 import io.sluice.execution.operator.OperatorStatus;
 import org.jspecify.annotations.Nullable;
 
 /** An aggregation that merges the states of its scan's spans before it asks for the other rows. */
-final class ReusingAggregateOperator implements Operator {
+final class ReusingAggregateOperator implements MergingAggregation {
   private final Fragment fragment;
   private final StateCache cache;
   private final OperatorContext context;
@@ -42,6 +43,16 @@ final class ReusingAggregateOperator implements Operator {
   @Override
   public void addInput(Batch input) {
     aggregation.addInput(input);
+  }
+
+  @Override
+  public void addState(StateBatch state) {
+    aggregation.addState(state);
+  }
+
+  @Override
+  public void setTopGroupFilter(TopGroupFilter filter) {
+    aggregation.setTopGroupFilter(filter);
   }
 
   @Override

@@ -57,7 +57,6 @@ public final class StateCache {
   private final Map<StateKey, PendingState> pendingStates = new ConcurrentHashMap<>();
   private final RequestCounter requests = new RequestCounter();
   private final LongAdder reusedRowCount = new LongAdder();
-  private final LongAdder joinTableHitCount = new LongAdder();
 
   @GuardedBy("this")
   private final TreeSet<Entry> evictionQueue =
@@ -84,15 +83,6 @@ public final class StateCache {
   /** Returns the rows that queries did not scan because their states were cached. */
   public long getReusedRowCount() {
     return reusedRowCount.sum();
-  }
-
-  /** Returns the joins that probed a cached table instead of building one. */
-  public long getJoinTableHitCount() {
-    return joinTableHitCount.sum();
-  }
-
-  void recordJoinTableHit() {
-    joinTableHitCount.increment();
   }
 
   int getMinSpanRowCount() {

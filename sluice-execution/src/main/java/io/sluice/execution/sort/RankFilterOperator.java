@@ -66,15 +66,12 @@ public final class RankFilterOperator implements Operator {
                 .map(index -> types.get(index).getLayout())
                 .toArray(Layout[]::new));
     CompiledExpression limit = ExpressionCompiler.compile(node.limit());
-    ScanColumn keySource =
-        node.firstKey().descending()
-            ? ScanColumn.findSource(node.input(), node.firstKey().column().index())
-            : null;
+    SourceColumn keySource =
+        SourceColumn.findSource(node.input(), node.firstKey().column().index());
     return context -> {
-      if (keySource != null) {
+      if (node.firstKey().descending() && keySource.node() instanceof PlanNode.Scan scan) {
         context.publishScanFilter(
-            ScanFilter.getTopRowsId(keySource.scanId()),
-            new DescendingHint(keySource.columnIndex()));
+            ScanFilter.getTopRowsId(scan.scanId()), new DescendingHint(keySource.columnIndex()));
       }
       QueryContext query = context.getQuery();
       return new RankFilterOperator(definition, limit.evaluateConstant(query), context);

@@ -1,11 +1,15 @@
 package io.sluice.execution.sort;
 
+import io.sluice.plan.PlanNode.AggregateStep;
 import io.sluice.execution.operator.Operator;
 import io.sluice.execution.operator.OperatorContext;
 import io.sluice.execution.operator.OperatorFactory;
 import io.sluice.execution.operator.ScanFilter;
+import io.sluice.function.aggregate.AggregateCatalog;
 import io.sluice.plan.PlanNode;
+import io.sluice.plan.RuntimeFilter;
 import io.sluice.plan.SortKey;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A compiled sort or top-N. */
@@ -13,16 +17,17 @@ public final class SortFactory implements OperatorFactory {
   private final SortOrder order;
   private final RowLimit rowLimit;
   private final @Nullable SortKey firstKey;
-  private final @Nullable ScanColumn keySource;
+  private final @Nullable RuntimeFilter keyFilter;
 
-  public SortFactory(PlanNode.Sort node) {
+  /** {@code groupFilterIds} returns the id under which an aggregation looks for a filter. */
+  public SortFactory(PlanNode.Sort node, ToIntFunction<PlanNode.Aggregate> groupFilterIds) {
     order = new SortOrder(node.getOutputTypes(), node.keys(), node.partitionKeyCount());
     rowLimit = new RowLimit(node.offset(), node.limit());
     firstKey = node.keys().isEmpty() ? null : node.keys().getFirst();
-    keySource =
-        firstKey != null && TopRowsFilter.canBoundScan(firstKey)
-            ? ScanColumn.findSource(node.input(), firstKey.column().index())
-            : null;
+    keyFilter =
+        firstKey == null || node.limit() == null
+            ? null
+            : linkFilter(node, firstKey, groupFilterIds);
   }
 
   /** Creates a sort without a limit, for an operator that drives it itself. */
@@ -36,12 +41,26 @@ public final class SortFactory implements OperatorFactory {
     TopRowsFilter filter = null;
     if (limit != RowLimit.UNLIMITED && firstKey != null) {
       filter =
-          new TopRowsFilter(
-              order, firstKey, limit, keySource == null ? -1 : keySource.columnIndex());
-      if (keySource != null) {
-        context.publishScanFilter(ScanFilter.getTopRowsId(keySource.scanId()), filter);
+          new TopRowsFilter(order, firstKey, limit, keyFilter == null ? -1 : keyFilter.index());
+      if (keyFilter != null) {
+        context.publishScanFilter(keyFilter.filterId(), filter);
       }
     }
     return new SortOperator(order, limit, filter, context);
+  }
+
+  /** Returns the link to the scan or aggregation that can apply the bound on {@code key}. */
+  private static @Nullable RuntimeFilter linkFilter(
+      PlanNode.Sort node, SortKey key, ToIntFunction<PlanNode.Aggregate> groupFilterIds) {
+    SourceColumn source = SourceColumn.findSource(node.input(), key.column().index());
+    return switch (source.node()) {
+      case PlanNode.Scan scan when TopRowsFilter.canBoundScan(key) ->
+          new RuntimeFilter(ScanFilter.getTopRowsId(scan.scanId()), source.columnIndex());
+      case PlanNode.Aggregate aggregate
+          when (aggregate.step() == AggregateStep.SINGLE || aggregate.step() == AggregateStep.FINAL)
+              && aggregate.calls().stream().allMatch(AggregateCatalog::isDecomposable) ->
+          new RuntimeFilter(groupFilterIds.applyAsInt(aggregate), source.columnIndex());
+      default -> null;
+    };
   }
 }

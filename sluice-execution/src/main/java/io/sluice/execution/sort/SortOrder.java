@@ -144,8 +144,12 @@ public final class SortOrder {
       return;
     }
     SortKey key = keys[keyIndex];
+    computeKeyPrefixes(key, batch.getColumn(key.column().index()), rowCount, prefixes);
+  }
+
+  /** Writes the prefixes of {@code column}, which has the values of {@code key}. */
+  static void computeKeyPrefixes(SortKey key, ColumnVector column, int rowCount, long[] prefixes) {
     DataType type = key.column().type();
-    ColumnVector column = batch.getColumn(key.column().index());
     long inversionMask = key.descending() ? -1 : 0;
     if (column instanceof Int64Vector longs && !longs.mayHaveNulls()) {
       long[] values = longs.getValues();

@@ -2,7 +2,9 @@ package io.sluice.execution.sort;
 
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.BatchBuilder;
+import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.Layout;
+import io.sluice.columnar.RowKernels;
 import io.sluice.execution.operator.BatchSelection;
 import io.sluice.execution.operator.ScanFilter;
 import io.sluice.plan.SortKey;
@@ -26,7 +28,7 @@ final class TopRowsFilter implements ScanFilter {
   private final SortOrder order;
   private final SortKey firstKey;
   private final long limit;
-  private final int scanColumnIndex;
+  private final int sourceColumnIndex;
   private long threshold = Long.MAX_VALUE;
   private long[] heap = NO_LONGS;
   private long[] prefixes = NO_LONGS;
@@ -35,11 +37,11 @@ final class TopRowsFilter implements ScanFilter {
   private @Nullable Batch boundaryRow;
   private long boundaryPrefix;
 
-  TopRowsFilter(SortOrder order, SortKey firstKey, long limit, int scanColumnIndex) {
+  TopRowsFilter(SortOrder order, SortKey firstKey, long limit, int sourceColumnIndex) {
     this.order = order;
     this.firstKey = firstKey;
     this.limit = limit;
-    this.scanColumnIndex = scanColumnIndex;
+    this.sourceColumnIndex = sourceColumnIndex;
   }
 
   /** Returns whether the prefixes of {@code key} are its values, as a scan's bounds need. */
@@ -89,7 +91,7 @@ final class TopRowsFilter implements ScanFilter {
 
   @Override
   public int getColumnIndex() {
-    return scanColumnIndex;
+    return sourceColumnIndex;
   }
 
   @Override
@@ -112,13 +114,34 @@ final class TopRowsFilter implements ScanFilter {
     return firstKey.descending() ? PreferredOrder.DESCENDING : PreferredOrder.ASCENDING;
   }
 
+  /** Tests the groups of an aggregation. A scan applies the bounds instead. */
+  @Override
+  public int selectRows(ColumnVector values, int rowCount, int[] rows) {
+    computePrefixes(values, rowCount);
+    long[] rowPrefixes = prefixes;
+    long maxPrefix = threshold;
+    if (~RowKernels.findGreatest(rowPrefixes, 0, rowCount, -1) > maxPrefix) {
+      return 0;
+    }
+    int selectedCount = 0;
+    for (int row = 0; row < rowCount; row++) {
+      if (rowPrefixes[row] <= maxPrefix) {
+        rows[selectedCount++] = row;
+      }
+    }
+    return selectedCount;
+  }
+
   private void computePrefixes(Batch batch) {
-    if (prefixes.length < batch.getRowCount()) {
-      prefixes =
-          new long[Math.clamp(2L * prefixes.length, batch.getRowCount(), Batch.MAX_ROW_COUNT)];
+    computePrefixes(batch.getColumn(firstKey.column().index()), batch.getRowCount());
+  }
+
+  private void computePrefixes(ColumnVector values, int rowCount) {
+    if (prefixes.length < rowCount) {
+      prefixes = new long[Math.clamp(2L * prefixes.length, rowCount, Batch.MAX_ROW_COUNT)];
       selectedRows = new int[prefixes.length];
     }
-    order.computePrefixes(batch, prefixes);
+    SortOrder.computeKeyPrefixes(firstKey, values, rowCount, prefixes);
   }
 
   private boolean precedesBoundary(Batch batch, int row) {
