@@ -89,6 +89,9 @@ public final class AggregationPlan implements MergingAggregation.Factory {
   /** Whether there are DISTINCT inputs, and only the number of their values matters. */
   final boolean countsDistinctValues;
 
+  /** Whether the last state column of each call is its result. */
+  final boolean[] endsStateWithResult;
+
   private final List<AggregateCall> calls;
   private final boolean isPartial;
   private final @Nullable DensePlan densePlan;
@@ -126,12 +129,15 @@ public final class AggregationPlan implements MergingAggregation.Factory {
     this.partialStateIndexes = new int[calls.size()];
     this.spilledStateIndexes = new int[calls.size() + 1];
     this.holisticCalls = new boolean[calls.size()];
+    this.endsStateWithResult = new boolean[calls.size()];
     int partialStateIndex = keyTypes.size();
     for (int index = 0; index < specs.length; index++) {
       AggregateCall call = calls.get(index);
       partialStateIndexes[index] = partialStateIndex;
       partialStateIndex += AggregateCatalog.getStateTypes(call).size();
       distinctCalls[index] = AggregateCatalog.removesDuplicates(call);
+      endsStateWithResult[index] =
+          !distinctCalls[index] && (returnsOneInput(call) || call.name().equals("count"));
       if (distinctCalls[index]) {
         DistinctKey key = new DistinctKey(listColumns(call), call.filter());
         distinctCallIndexes.computeIfAbsent(key, _ -> new ArrayList<>()).add(index);
@@ -186,11 +192,7 @@ public final class AggregationPlan implements MergingAggregation.Factory {
   /** Returns the input column that is the result of {@code callIndex} for one row, or -1. */
   int findResultColumn(int callIndex) {
     AggregateCall call = calls.get(callIndex);
-    AggregateFunction function = AggregateFunction.getFunction(call.name());
-    if (distinctCalls[callIndex]
-        || (function.getFamily() != AggregateFunction.Family.EXTREMUM
-            && function != AggregateFunction.FIRST_ELEMENT)
-        || !call.type().hasBitwiseEquality()) {
+    if (distinctCalls[callIndex] || !returnsOneInput(call)) {
       return -1;
     }
     if (readsStates) {
@@ -241,6 +243,13 @@ public final class AggregationPlan implements MergingAggregation.Factory {
     }
     return Math.clamp(
         2 * Batch.TARGET_BYTE_COUNT / rowBytes, MIN_OUTPUT_ROW_COUNT, Batch.MAX_ROW_COUNT);
+  }
+
+  private static boolean returnsOneInput(AggregateCall call) {
+    AggregateFunction function = AggregateFunction.getFunction(call.name());
+    return (function.getFamily() == AggregateFunction.Family.EXTREMUM
+            || function == AggregateFunction.FIRST_ELEMENT)
+        && call.type().hasBitwiseEquality();
   }
 
   private static boolean hasCheapResult(AggregateCall call) {

@@ -39,6 +39,7 @@ public final class Fragment implements MergingAggregation.Factory {
 
   private final FragmentDefinition definition;
   private final AggregationPlan aggregation;
+  private final PlanNode.Aggregate node;
   private final PlanNode input;
 
   /** The input without the {@link #groupFilter}. */
@@ -60,6 +61,7 @@ public final class Fragment implements MergingAggregation.Factory {
       Function<PlanNode, OperatorFactory> compiler) {
     this.definition = definition;
     this.aggregation = AggregationPlan.compileAggregate(node);
+    this.node = node;
     this.input = node.input();
     this.factScan = factScan;
     this.stateInput = filter == null ? input : filter.unfiltered().input();
@@ -119,6 +121,10 @@ public final class Fragment implements MergingAggregation.Factory {
 
   ReuseBenefit getBenefit() {
     return definition.getBenefit();
+  }
+
+  PlanNode.Aggregate getNode() {
+    return node;
   }
 
   AggregationPlan getAggregation() {

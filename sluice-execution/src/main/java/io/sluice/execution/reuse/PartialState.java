@@ -9,6 +9,7 @@ final class PartialState implements CachedResult {
   record Part(int distinctIndex, int rowCount, List<CompactVector> columns) {}
 
   private final List<Part> parts;
+  private final long rowCount;
   private final long sourceRowCount;
   private final long retainedBytes;
   private final boolean isRejected;
@@ -20,6 +21,7 @@ final class PartialState implements CachedResult {
   private PartialState(
       List<Part> parts, long sourceRowCount, long retainedBytes, boolean isRejected) {
     this.parts = parts;
+    this.rowCount = parts.stream().mapToLong(Part::rowCount).sum();
     this.sourceRowCount = sourceRowCount;
     this.retainedBytes = retainedBytes;
     this.isRejected = isRejected;
@@ -28,6 +30,10 @@ final class PartialState implements CachedResult {
   /** Creates the marker that keeps queries from computing a state that is not worth caching. */
   static PartialState createRejection(long sourceRowCount) {
     return new PartialState(List.of(), sourceRowCount, 0, true);
+  }
+
+  long getRowCount() {
+    return rowCount;
   }
 
   List<Part> getParts() {

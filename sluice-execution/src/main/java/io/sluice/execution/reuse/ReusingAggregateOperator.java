@@ -13,7 +13,8 @@ final class ReusingAggregateOperator implements MergingAggregation {
   private final Fragment fragment;
   private final StateCache cache;
   private final OperatorContext context;
-  private final MergingAggregation aggregation;
+  private MergingAggregation aggregation;
+  private @Nullable TopGroupFilter topGroupFilter;
 
   private @Nullable TaskRunner runner;
   private boolean hasMergedStates;
@@ -33,6 +34,10 @@ final class ReusingAggregateOperator implements MergingAggregation {
     }
     if (runner == null) {
       runner = new TaskRunner(fragment, cache, context, aggregation);
+      aggregation = runner.planTasks();
+      if (topGroupFilter != null) {
+        aggregation.setTopGroupFilter(topGroupFilter);
+      }
     }
     status = runner.advance();
 
@@ -52,7 +57,7 @@ final class ReusingAggregateOperator implements MergingAggregation {
 
   @Override
   public void setTopGroupFilter(TopGroupFilter filter) {
-    aggregation.setTopGroupFilter(filter);
+    topGroupFilter = filter;
   }
 
   @Override

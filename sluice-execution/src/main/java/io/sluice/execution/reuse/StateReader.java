@@ -3,6 +3,8 @@ package io.sluice.execution.reuse;
 import static java.util.Objects.requireNonNull;
 
 import io.sluice.columnar.Batch;
+import io.sluice.columnar.ColumnVector;
+import io.sluice.columnar.Dictionary;
 import io.sluice.execution.aggregate.StateBatch;
 import io.sluice.execution.operator.Operator;
 import io.sluice.execution.operator.OperatorStatus;
@@ -10,6 +12,7 @@ import io.sluice.storage.segment.ColumnBuffer;
 import io.sluice.storage.segment.CompactVector;
 import io.sluice.storage.segment.DictionaryDomain;
 import io.sluice.storage.segment.DictionaryVersions;
+import io.sluice.storage.segment.RowSelection;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -24,6 +27,7 @@ final class StateReader {
   private final DictionaryVersions versions;
   private final Deque<Iterator<PartialState.Part>> states = new ArrayDeque<>();
   private final List<ColumnBuffer> buffers = new ArrayList<>();
+  private final RowSelection allRows = new RowSelection();
 
   StateReader(Map<Long, DictionaryDomain> domains, DictionaryVersions versions) {
     this.domains = domains;
@@ -32,6 +36,19 @@ final class StateReader {
 
   void addState(PartialState state) {
     states.add(state.getParts().iterator());
+  }
+
+  /** Returns the shared dictionary whose codes all of {@code parts} have in a column, or null. */
+  @Nullable DictionaryDomain findDomain(List<PartialState.Part> parts, int columnIndex) {
+    long domainId = Dictionary.NO_DOMAIN;
+    for (PartialState.Part part : parts) {
+      if (!(part.columns().get(columnIndex) instanceof CompactVector.Codes codes)
+          || (domainId != Dictionary.NO_DOMAIN && codes.domainId() != domainId)) {
+        return null;
+      }
+      domainId = codes.domainId();
+    }
+    return domains.get(domainId);
   }
 
   boolean isEmpty() {
@@ -65,14 +82,25 @@ final class StateReader {
       return null;
     }
     PartialState.Part part = states.element().next();
+    allRows.resetToRange(0, part.rowCount());
+    return readPart(part, allRows);
+  }
+
+  /** Returns some rows of {@code part}, which are valid until the next read. */
+  StateBatch readPart(PartialState.Part part, RowSelection selection) {
     Batch rows = new Batch(part.columns().size());
-    rows.setRowCount(part.rowCount());
+    rows.setRowCount(selection.getRowCount());
     for (int index = 0; index < rows.getColumnCount(); index++) {
-      if (index == buffers.size()) {
-        buffers.add(CompactVector.createBuffer(versions));
-      }
-      rows.setColumn(index, part.columns().get(index).readRows(domains, buffers.get(index)));
+      rows.setColumn(index, readColumn(part, index, selection));
     }
     return new StateBatch(part.distinctIndex(), rows);
+  }
+
+  /** Returns some rows of a column, which are valid until a column with that index is read. */
+  ColumnVector readColumn(PartialState.Part part, int index, RowSelection selection) {
+    while (index >= buffers.size()) {
+      buffers.add(CompactVector.createBuffer(versions));
+    }
+    return part.columns().get(index).readRows(selection, domains, buffers.get(index));
   }
 }

@@ -21,6 +21,9 @@ import io.sluice.runtime.scheduler.WaitReason;
 import io.sluice.storage.scan.MorselCursor;
 import io.sluice.storage.scan.TableScan;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -40,7 +43,7 @@ final class TaskRunner {
   private final StateCache cache;
   private final OperatorContext context;
   private final QueryContext query;
-  private final MergingAggregation aggregation;
+
   private final InputDictionaries rowDictionaries;
 
   /** By {@link StateBatch#distinctIndex}, which determines the columns of a state. */
@@ -55,6 +58,7 @@ final class TaskRunner {
   /** Keeps the scan open, and with it the rows of the tasks. */
   private final MorselCursor cursor;
 
+  private MergingAggregation aggregation;
   private @Nullable StateReader reader;
 
   /** The rows of a span that gets no state. */
@@ -89,24 +93,35 @@ final class TaskRunner {
     this.cursor = scan.openCursor(context.getWaker());
   }
 
-  /** Does a bounded step while the aggregation needs input. Never returns HAS_OUTPUT. */
-  OperatorStatus advance() {
-    if (reader == null) {
-      List<StateTask> ownTasks = queue.planTasks(fragment, query, cache, scan);
-      reader = createReader();
-      stateFragment = queue.getStateFragment();
-      for (StateTask task : ownTasks) {
-        switch (task) {
-          case Cached(PartialState state) -> reuseState(state);
-          case Missing missing -> startTask(missing);
-        }
+  /** Plans the tasks, and returns the aggregation to use from now on, which owns the original. */
+  MergingAggregation planTasks() {
+    List<StateTask> ownTasks = queue.planTasks(fragment, query, cache, scan);
+    reader = createReader();
+    stateFragment = queue.getStateFragment();
+    List<PartialState> states = new ArrayList<>(ownTasks.size());
+    for (StateTask task : ownTasks) {
+      switch (task) {
+        case Cached(PartialState state) -> states.add(state);
+        case Missing missing -> startTask(missing);
       }
     }
+    if (!states.isEmpty()) {
+      PartialState largest =
+          Collections.max(states, Comparator.comparingLong(PartialState::getRowCount));
+      states.remove(largest);
+      reuseLargestState(largest);
+      states.forEach(this::reuseState);
+    }
+    return aggregation;
+  }
+
+  /** Does a bounded step while the aggregation needs input. Never returns HAS_OUTPUT. */
+  OperatorStatus advance() {
     if (stateJoin != null) {
       return passJoinedStates(stateJoin);
     } else if (filter != null && filter.hasInput()) {
       filter.passRows(this::passState);
-    } else if (stateFragment == fragment && reader.readBatch() instanceof StateBatch state) {
+    } else if (stateFragment == fragment && getReader().readBatch() instanceof StateBatch state) {
       if (filter != null) {
         filter.addInput(state);
       } else {
@@ -120,10 +135,10 @@ final class TaskRunner {
       startTask(task);
     } else if (!deferredTasks.isEmpty()) {
       return resumeDeferredTask();
-    } else if (reader.isEmpty()) {
+    } else if (getReader().isEmpty()) {
       return OperatorStatus.FINISHED;
     } else {
-      stateJoin = fragment.joinStates(context, stateFragment, reader.createSource());
+      stateJoin = fragment.joinStates(context, stateFragment, getReader().createSource());
     }
     return OperatorStatus.IN_PROGRESS;
   }
@@ -147,6 +162,18 @@ final class TaskRunner {
     rowDictionaries.releaseDecodedColumns();
     stateDictionaries.values().forEach(InputDictionaries::releaseDecodedColumns);
     scan.closeCursor(cursor);
+  }
+
+  private void reuseLargestState(PartialState state) {
+    recordReuse(state);
+    if (filter == null
+        && stateFragment == fragment
+        && BaseStateAggregation.tryWrapTable(fragment, aggregation, state, createReader(), context)
+            instanceof MergingAggregation wrapper) {
+      aggregation = wrapper;
+    } else {
+      getReader().addState(state);
+    }
   }
 
   /** Starts {@code task}, or defers it and returns the computation of another query. */
@@ -278,6 +305,10 @@ final class TaskRunner {
 
   private void reuseState(PartialState state) {
     getReader().addState(state);
+    recordReuse(state);
+  }
+
+  private void recordReuse(PartialState state) {
     inputs.addReusedRows(state.getSourceRowCount());
     stateFragment.getBenefit().recordReuse();
     cache.addReusedRows(state.getSourceRowCount());

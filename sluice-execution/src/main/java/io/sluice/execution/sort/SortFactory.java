@@ -1,12 +1,12 @@
 package io.sluice.execution.sort;
 
-import io.sluice.plan.PlanNode.AggregateStep;
 import io.sluice.execution.operator.Operator;
 import io.sluice.execution.operator.OperatorContext;
 import io.sluice.execution.operator.OperatorFactory;
 import io.sluice.execution.operator.ScanFilter;
 import io.sluice.function.aggregate.AggregateCatalog;
 import io.sluice.plan.PlanNode;
+import io.sluice.plan.PlanNode.AggregateStep;
 import io.sluice.plan.RuntimeFilter;
 import io.sluice.plan.SortKey;
 import java.util.function.ToIntFunction;

@@ -19,11 +19,12 @@ import java.util.function.LongConsumer;
  */
 public sealed interface CompactVector {
   /**
-   * Decodes the rows. The result is valid until {@code buffer} is used again.
+   * Decodes the rows of {@code selection}. The result is valid until {@code buffer} is used again.
    *
    * @param domains by id; they include the one of the vector's codes, if it has any
    */
-  ColumnVector readRows(Map<Long, DictionaryDomain> domains, ColumnBuffer buffer);
+  ColumnVector readRows(
+      RowSelection selection, Map<Long, DictionaryDomain> domains, ColumnBuffer buffer);
 
   static ColumnBuffer createBuffer(DictionaryVersions versions) {
     return new ColumnBuffer(Layout.INT64, versions);
@@ -41,7 +42,7 @@ public sealed interface CompactVector {
       DictionaryColumn column =
           DictionaryColumn.packCodes(Arrays.copyOf(encoded.getCodes(), rowCount), domain, 0);
       reserver.accept(column.getRetainedBytes());
-      return new Codes(column.getCodes(), column.getFirstCode(), domain.getId(), rowCount);
+      return new Codes(column.getCodes(), column.getFirstCode(), domain.getId());
     }
     FlatVector values = type.createVector();
     values.appendRange(vector, 0, rowCount);
@@ -50,7 +51,7 @@ public sealed interface CompactVector {
         && new NumberPacker(integers, 0, rowCount, new int[rowCount]).packIntegers()
             instanceof PackedColumn column) {
       reserver.accept(column.getRetainedBytes());
-      return new Packed(column, rowCount);
+      return new Packed(column);
     }
     reserver.accept(EncodedColumn.OVERHEAD_BYTES + values.getRetainedBytes());
     return new Plain(values);
@@ -64,38 +65,48 @@ public sealed interface CompactVector {
             new CodeArray(vector.getCodes(), vector.getRowCount(), dictionary.getEntryCount() - 1),
             dictionary);
     reserver.accept(column.getRetainedBytes() - dictionary.getValues().getRetainedBytes());
-    return new Packed(column, vector.getRowCount());
-  }
-
-  private static ColumnVector readColumn(EncodedColumn column, int rowCount, ColumnBuffer buffer) {
-    RowSelection allRows = new RowSelection();
-    allRows.resetToRange(0, rowCount);
-    return column.readRows(allRows, buffer);
+    return new Packed(column);
   }
 
   /** Offsets from {@code firstCode} in a domain. */
-  record Codes(CodeArray codes, int firstCode, long domainId, int rowCount)
-      implements CompactVector {
+  record Codes(CodeArray codes, int firstCode, long domainId) implements CompactVector {
+    /** Returns a bound on the codes in the domain. */
+    public int getMaxCode() {
+      return firstCode + codes.getMaxCode();
+    }
+
     @Override
-    public ColumnVector readRows(Map<Long, DictionaryDomain> domains, ColumnBuffer buffer) {
+    public ColumnVector readRows(
+        RowSelection selection, Map<Long, DictionaryDomain> domains, ColumnBuffer buffer) {
       DictionaryDomain domain = requireNonNull(domains.get(domainId), "domain");
-      return readColumn(new DictionaryColumn(codes, firstCode, domain, 0), rowCount, buffer);
+      return new DictionaryColumn(codes, firstCode, domain, 0).readRows(selection, buffer);
     }
   }
 
   /** Integers of a narrow range, or codes with their own dictionary. */
-  record Packed(EncodedColumn column, int rowCount) implements CompactVector {
+  record Packed(EncodedColumn column) implements CompactVector {
     @Override
-    public ColumnVector readRows(Map<Long, DictionaryDomain> domains, ColumnBuffer buffer) {
-      return readColumn(column, rowCount, buffer);
+    public ColumnVector readRows(
+        RowSelection selection, Map<Long, DictionaryDomain> domains, ColumnBuffer buffer) {
+      return column.readRows(selection, buffer);
     }
   }
 
   /** Any other values. */
   record Plain(FlatVector values) implements CompactVector {
     @Override
-    public ColumnVector readRows(Map<Long, DictionaryDomain> domains, ColumnBuffer buffer) {
-      return values;
+    public ColumnVector readRows(
+        RowSelection selection, Map<Long, DictionaryDomain> domains, ColumnBuffer buffer) {
+      if (selection.getRowCount() == values.getRowCount()) {
+        return values;
+      }
+      FlatVector selected = values.getLayout().createVector();
+      if (selection.isRange()) {
+        selected.appendRange(values, selection.getFirstRow(), selection.getRowCount());
+      } else {
+        selected.appendRows(values, selection.getRows(), 0, selection.getRowCount());
+      }
+      return selected;
     }
   }
 }
