@@ -65,6 +65,7 @@ public final class SimulatedCluster {
   private long poolBytes = 256 << 20;
 
   private int threadCount = 2;
+  private int rowsPerPartition = ROW_GROUP_SIZE;
   private int exchangeBufferBytes = 64 << 10;
 
   /** One incarnation of a node. */
@@ -91,6 +92,11 @@ public final class SimulatedCluster {
 
   public SimulatedCluster setCatalog(Catalog catalog) {
     this.catalog = catalog;
+    return this;
+  }
+
+  public SimulatedCluster setRowsPerPartition(int rowsPerPartition) {
+    this.rowsPerPartition = rowsPerPartition;
     return this;
   }
 
@@ -147,7 +153,7 @@ public final class SimulatedCluster {
             () -> new ProcessUsage((simulation.getNanos() - startNanos) / 1_000_000, 0, 0, 0, 0),
             simulation.getRandom().nextLong());
     NodeSettings settings =
-        new NodeSettings(nodeId, CatalogSettings.DEFAULT, limits, tenants, ROW_GROUP_SIZE);
+        new NodeSettings(nodeId, CatalogSettings.DEFAULT, limits, tenants, rowsPerPartition);
     SpillSpace spillSpace = new SpillSpace(host.getDisk(), host.getIoExecutor(), 1L << 30);
     SpoolSpace spoolSpace =
         new SpoolSpace(spillSpace, action -> host.getIoExecutor().execute(null, action));

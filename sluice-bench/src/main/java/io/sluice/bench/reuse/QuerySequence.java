@@ -75,6 +75,13 @@ final class QuerySequence {
     startTime = LocalDateTime.of(2026, 2, 27, 0, 0).plusMinutes(random.nextInt(20 * 1440));
   }
 
+  /**
+   * Returns an equivalent of {@code sql} with a range predicate that prevents cached join tables.
+   */
+  static String preventCachedTables(String sql) {
+    return sql.replace("FROM members WHERE", "FROM members WHERE write_id > 0 AND");
+  }
+
   /** Slides the window, and returns the query over it. */
   String createNextQuery() {
     startTime = startTime.plusMinutes(stepMinutes);

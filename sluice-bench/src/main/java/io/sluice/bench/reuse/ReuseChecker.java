@@ -105,8 +105,9 @@ public final class ReuseChecker {
       for (int client = 0; client <= REUSING_CLIENT_COUNT; client++) {
         int partitionCount = PARTITION_COUNTS.get(random.nextInt(PARTITION_COUNTS.size()));
         var session = new Session(timeZone, partitionCount, client > 0);
+        String text = client > 0 ? sql : QuerySequence.preventCachedTables(sql);
         executions.add(
-            new Execution(sql, session, executor.submit(() -> executeQuery(sql, session))));
+            new Execution(text, session, executor.submit(() -> executeQuery(text, session))));
       }
     }
     for (int index = 0; index < executions.size(); index++) {

@@ -15,12 +15,13 @@ import io.sluice.cluster.protocol.ReserveMessage;
 import io.sluice.cluster.protocol.RevokeMessage;
 import io.sluice.cluster.protocol.StartMessage;
 import io.sluice.cluster.protocol.TenantSlotMessage;
-import io.sluice.execution.operator.PathCounter;
+import io.sluice.execution.operator.FastPath;
 import io.sluice.runtime.io.Clock;
 import io.sluice.runtime.transport.NodeAddress;
 import io.sluice.runtime.transport.Transport;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
@@ -83,10 +84,12 @@ public final class Worker {
 
   public List<NodeMonitor.Metric> collectMetrics() {
     List<NodeMonitor.Metric> metrics = new ArrayList<>(collectServiceMetrics());
-    for (PathCounter counter : PathCounter.values()) {
+    for (FastPath path : FastPath.values()) {
       metrics.add(
           new NodeMonitor.Metric(
-              counter.getMetricName(), counter.getDescription(), (double) counter.getCount()));
+              "sluice_path_" + path.name().toLowerCase(Locale.ROOT) + "_total",
+              "Uses of a specialized path of execution.",
+              (double) path.getUseCount()));
     }
     return metrics;
   }

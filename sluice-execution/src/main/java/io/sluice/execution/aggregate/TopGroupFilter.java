@@ -2,7 +2,7 @@ package io.sluice.execution.aggregate;
 
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.ColumnVector;
-import io.sluice.execution.operator.PathCounter;
+import io.sluice.execution.operator.FastPath;
 import io.sluice.execution.operator.ScanFilter;
 
 /**
@@ -39,7 +39,9 @@ public final class TopGroupFilter {
     }
     testedGroupCount = Math.min(Batch.MAX_ROW_COUNT, testedGroupCount + rowCount);
     int selectedCount = filter.selectRows(values, rowCount, rows);
-    PathCounter.TOP_N_SKIPPED_GROUPS.addCount(rowCount - selectedCount);
+    if (selectedCount < rowCount) {
+      FastPath.TOP_N_SKIPPED_GROUPS.recordUse();
+    }
     return selectedCount;
   }
 

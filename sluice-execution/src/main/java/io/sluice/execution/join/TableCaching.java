@@ -1,7 +1,7 @@
 package io.sluice.execution.join;
 
+import io.sluice.execution.operator.FastPath;
 import io.sluice.execution.operator.OperatorContext;
-import io.sluice.execution.operator.PathCounter;
 import io.sluice.execution.reuse.FragmentShapes;
 import io.sluice.execution.reuse.JoinTableLookup;
 import io.sluice.plan.JoinKey;
@@ -36,7 +36,7 @@ record TableCaching(
     }
     if (join.swappedJoin != null
         && chooseCaching(join.swappedJoin, context) instanceof TableCaching swapped) {
-      PathCounter.SWAPPED_JOINS.addCount(1);
+      FastPath.SWAPPED_JOINS.recordUse();
       return swapped;
     }
     JoinTableLookup.Entry entry =
@@ -55,7 +55,7 @@ record TableCaching(
     if (table == null) {
       return null;
     }
-    PathCounter.JOIN_TABLE_HITS.addCount(1);
+    FastPath.JOIN_TABLE_HITS.recordUse();
     return new TableCaching(join, entry, table);
   }
 

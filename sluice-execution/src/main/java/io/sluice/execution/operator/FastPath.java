@@ -19,7 +19,11 @@ public enum FastPath {
   DENSE_FLUSH_FOR_KEYS,
   DENSE_FLUSH_FOR_VALUES,
   DENSE_FLUSH_FOR_MEMORY,
-  DECIMAL_FRACTION_RUNS;
+  DECIMAL_FRACTION_RUNS,
+  JOIN_TABLE_HITS,
+  SWAPPED_JOINS,
+  TOP_N_SKIPPED_GROUPS,
+  BASE_STATE_GROUPS;
 
   @SuppressWarnings("ImmutableEnumChecker")
   private final LongAdder useCount = new LongAdder();

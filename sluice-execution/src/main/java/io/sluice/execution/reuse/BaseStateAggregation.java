@@ -7,10 +7,10 @@ import io.sluice.execution.aggregate.MergingAggregation;
 import io.sluice.execution.aggregate.StateBatch;
 import io.sluice.execution.aggregate.StateConverter;
 import io.sluice.execution.aggregate.TopGroupFilter;
+import io.sluice.execution.operator.FastPath;
 import io.sluice.execution.operator.InputDictionaries;
 import io.sluice.execution.operator.OperatorContext;
 import io.sluice.execution.operator.OperatorStatus;
-import io.sluice.execution.operator.PathCounter;
 import io.sluice.execution.operator.QueryContext;
 import io.sluice.execution.state.StateArena;
 import io.sluice.storage.segment.CompactVector;
@@ -219,7 +219,7 @@ final class BaseStateAggregation implements MergingAggregation {
     if (selection.getRowCount() == 0) {
       return OperatorStatus.IN_PROGRESS;
     }
-    PathCounter.BASE_STATE_GROUPS.addCount(selection.getRowCount());
+    FastPath.BASE_STATE_GROUPS.recordUse();
     baseOutput.setRowCount(selection.getRowCount());
     for (int index = 0; index < baseOutput.getColumnCount(); index++) {
       baseOutput.setColumn(index, computeColumn(part, index));

@@ -1,0 +1,127 @@
+package io.sluice.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sluice.cluster.api.SessionState;
+import io.sluice.execution.operator.FastPath;
+import java.time.Duration;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Compares queries that use cached states and join tables with equivalent ones that cannot. */
+class CachedResultsTest {
+  private static final String TABLES =
+      """
+      WITH e AS (SELECT * FROM events WHERE %1$s AND %2$s), o AS (SELECT * FROM orders WHERE %1$s AND %2$s),
+           u AS (SELECT * FROM users WHERE %1$s %3$s)
+      """;
+  private static final String LIMIT = " LIMIT 7";
+
+  private static final List<String> STATEMENTS =
+      List.of(
+          "SELECT plan, count(*), avg(amount) FROM e JOIN u USING (user_id) GROUP BY 1 ORDER BY 1",
+          "SELECT plan, sum(version) FROM o JOIN u USING (user_id) GROUP BY 1 ORDER BY 1",
+          "SELECT page, plan, version FROM o LEFT JOIN u USING (user_id) ORDER BY 1",
+          "SELECT u.user_id, amount FROM o JOIN u ON u.user_id IS NOT DISTINCT FROM o.user_id ORDER BY 1 DESC"
+              + LIMIT,
+          "SELECT count(*) FROM e WHERE user_id NOT IN (SELECT user_id FROM u WHERE plan = 'plan-1')",
+          "SELECT count(*) FROM e WHERE EXISTS (SELECT FROM u WHERE u.user_id = e.user_id AND version < amount)",
+          "SELECT a.plan, count(*), sum(a.version) FROM u a JOIN users b USING (tenant_id, user_id) GROUP BY 1 ORDER BY 1",
+          "SELECT user_id, count(*), count(amount) FROM e GROUP BY 1 ORDER BY 1",
+          "SELECT page, sum(amount), avg(amount), max(kind) FROM e GROUP BY 1 ORDER BY 1",
+          "SELECT page, sum(weight) FROM e GROUP BY 1 ORDER BY 1",
+          "SELECT kind, page, min(event_time) FILTER (WHERE amount > 90), bit_xor(amount) FROM e GROUP BY 1, 2 ORDER BY 1",
+          "SELECT DISTINCT page FROM e ORDER BY 1 DESC" + LIMIT,
+          "SELECT page, count(*), avg(amount) FROM e GROUP BY 1 ORDER BY 2 DESC" + LIMIT,
+          "SELECT page, count(*), avg(amount) FROM e GROUP BY 1 HAVING max(amount) > 50 ORDER BY 2, 3"
+              + LIMIT,
+          "SELECT page, sum(weight) FROM e GROUP BY 1 ORDER BY 2" + LIMIT,
+          "SELECT weight % 500, avg(amount) FROM e GROUP BY 1 ORDER BY 2 DESC NULLS LAST" + LIMIT,
+          "SELECT plan, a.* FROM (SELECT user_id, sum(amount) FROM e GROUP BY 1) a JOIN u USING (user_id) ORDER BY 3 DESC"
+              + LIMIT,
+          "SELECT page, count(*) FROM e WHERE page LIKE '%1%' GROUP BY 1 ORDER BY 2 DESC" + LIMIT,
+          "SELECT page, count(*) FROM e WHERE page NOT LIKE '%2' GROUP BY 1 ORDER BY 1",
+          "SELECT count(DISTINCT user_id), count(*) FROM e",
+          "SELECT date_trunc('hour', event_time), count(DISTINCT user_id) FROM e GROUP BY 1 ORDER BY 1",
+          "SELECT coalesce(kind, ''), count(DISTINCT user_id) FILTER (WHERE amount > 0), sum(amount) FROM e GROUP BY 1 ORDER BY 2 DESC"
+              + LIMIT);
+
+  @ParameterizedTest
+  @CsvSource({"1, 256, false", "2, 256, true", "3, 16, false"})
+  void matchesUncachedExecution(long seed, long poolMegabytes, boolean isParallel) {
+    Random random = new Random(seed);
+    ChangingCatalog tables = new ChangingCatalog(random);
+    SimulatedCluster cluster =
+        new SimulatedCluster(seed)
+            .setCatalog(tables.getCatalog())
+            .setResources(poolMegabytes << 20, 2, 64 << 10)
+            .setRowsPerPartition(isParallel ? 1_000 : 100_000)
+            .startNodes(1, 0);
+    Map<FastPath, Long> initialCounts =
+        Stream.of(
+                FastPath.JOIN_TABLE_HITS,
+                FastPath.SWAPPED_JOINS,
+                FastPath.TOP_N_SKIPPED_GROUPS,
+                FastPath.BASE_STATE_GROUPS)
+            .collect(Collectors.toMap(counter -> counter, FastPath::getUseCount));
+
+    for (int round = 0; round < 3; round++) {
+      for (String statement : STATEMENTS) {
+        for (int step = 0; step < 10; step++) {
+          checkStatement(cluster, statement, step % 4 / 3, random);
+        }
+      }
+      tables.changeEvents();
+      if (round != 1) {
+        tables.replaceUsers();
+      }
+    }
+
+    cluster.assertReleasedWithin(Duration.ofSeconds(5));
+    if (!isParallel) {
+      initialCounts.forEach((counter, initialCount) ->
+          assertThat(counter.getUseCount()).as(counter.name()).isGreaterThan(initialCount));
+    }
+  }
+
+  /** The reference has no reuse, no limit, and a range predicate that prevents a cached table. */
+  private static void checkStatement(
+      SimulatedCluster cluster, String statement, int tenantId, Random random) {
+    LocalDateTime epoch = LocalDate.EPOCH.atStartOfDay();
+    String tenant = "tenant_id = " + tenantId;
+    String window =
+        "event_time >= '%s' AND event_time < '%s'"
+            .formatted(
+                epoch.plusMinutes(random.nextInt(40)),
+                epoch.plusMinutes(ChangingCatalog.MINUTE_COUNT - random.nextInt(40)));
+    var session =
+        new SessionState(
+            "sluice",
+            null,
+            false,
+            ZoneOffset.UTC,
+            0,
+            0,
+            0,
+            Map.of(SessionState.REUSE_SETTING, "off"));
+    RecordedQuery reference =
+        cluster.startQuery(
+            "c0",
+            session,
+            TABLES.formatted(tenant, window, "AND version > 0") + statement.replace(LIMIT, ""));
+    cluster.runUntil(reference::hasEnded);
+    List<String> expectedRows =
+        reference.getRows().stream().limit(statement.endsWith(LIMIT) ? 7 : Long.MAX_VALUE).toList();
+
+    String sql = TABLES.formatted(tenant, window, "") + statement;
+    assertThat(cluster.runQuery(sql, 0).getRows()).as(sql).isNotEmpty().isEqualTo(expectedRows);
+  }
+}
