@@ -325,6 +325,6 @@ public final class ClusterNode implements AutoCloseable {
             spillSpace.getStorage(),
             startThreads(Thread.ofPlatform().name("sluice-disk-probe").daemon().factory(), 1)),
         storage.getSegmentCache(),
-        new StateCache(pool, StateCache.DEFAULT_MIN_SPAN_ROW_COUNT));
+        new StateCache(pool, Clock.SYSTEM, StateCache.DEFAULT_MIN_SPAN_ROW_COUNT));
   }
 }

@@ -1,5 +1,7 @@
 package io.sluice.cluster;
 
+import static java.util.Objects.requireNonNull;
+
 import io.sluice.cluster.api.InstanceWait;
 import io.sluice.cluster.api.NodeMonitor;
 import io.sluice.cluster.api.NodeMonitor.Metric;
@@ -72,7 +74,8 @@ public final class Node implements NodeMonitor {
     }
     if (worker != null) {
       worker.registerHandlers();
-      new WorkerProcedures(sessions, calls).registerProcedures(runtime.planningExecutor());
+      new WorkerProcedures(sessions, calls, requireNonNull(workerRuntime).stateCache())
+          .registerProcedures(runtime.planningExecutor());
     }
     sessions.startJoining();
   }

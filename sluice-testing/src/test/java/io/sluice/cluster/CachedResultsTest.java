@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -90,6 +91,41 @@ class CachedResultsTest {
       initialCounts.forEach((counter, initialCount) ->
           assertThat(counter.getUseCount()).as(counter.name()).isGreaterThan(initialCount));
     }
+  }
+
+  @Test
+  void reportsFragmentsAndOutcomes() {
+    SimulatedCluster cluster =
+        new SimulatedCluster(1)
+            .setCatalog(new ChangingCatalog(new Random(1)).getCatalog())
+            .setRowsPerPartition(100_000)
+            .startNodes(1, 1);
+    String sql = "EXPLAIN ANALYZE SELECT %s FROM events WHERE tenant_id = 1";
+    Map.of(
+            "count(amount)", List.of("rows_not_cached", "too_few_requests", "computed", "hit"),
+            "count(DISTINCT weight)", List.of("state_too_large"),
+            "array_agg(kind)", List.of("unmergeable_call"),
+            "sum(random())", List.of("volatile_or_large_plan"))
+        .forEach((call, expectedOutcomes) ->
+            assertThat(
+                    Stream.generate(() -> cluster.runQuery(sql.formatted(call), 0).getRows())
+                        .limit(8)
+                        .toList()
+                        .toString())
+                .contains(expectedOutcomes));
+
+    assertThat(
+            cluster
+                .runQuery(
+                    "SELECT node_id, tenant FROM system.partial_results WHERE fragment LIKE 'Aggregate [count] of events [amount%' AND size_bytes > 0 AND hit_count > 0 AND reused_row_count > 10000",
+                    0)
+                .getRows())
+        .containsExactly("\"w0\",\"1\"");
+    RecordedQuery restricted =
+        cluster.startQuery(
+            "c0", SimulatedCluster.createSession("0", 0, 0), "TABLE system.partial_results");
+    cluster.runUntil(restricted::hasEnded);
+    assertThat(restricted.getRows()).isEmpty();
   }
 
   /** The reference has no reuse, no limit, and a range predicate that prevents a cached table. */

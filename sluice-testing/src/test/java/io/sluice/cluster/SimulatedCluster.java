@@ -244,7 +244,7 @@ public final class SimulatedCluster {
         new DiskProbe(host.getDisk(), action -> ioExecutor.execute(null, action)),
         new Storage(StorageConfig.forDirectory("simulated"), pool, simulation, ioExecutor, host)
             .getSegmentCache(),
-        new StateCache(pool, MIN_SPAN_ROW_COUNT));
+        new StateCache(pool, simulation, MIN_SPAN_ROW_COUNT));
   }
 
   /**

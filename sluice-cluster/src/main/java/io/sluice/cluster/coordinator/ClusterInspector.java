@@ -16,6 +16,7 @@ import io.sluice.cluster.protocol.NodeDescription;
 import io.sluice.cluster.protocol.NodeUsage;
 import io.sluice.cluster.protocol.Procedure;
 import io.sluice.cluster.protocol.RemoteCalls;
+import io.sluice.execution.reuse.FragmentUsage;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -37,6 +38,7 @@ final class ClusterInspector {
   private static final Duration COORDINATOR_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration WORKER_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration SUSPECTED_NODE_TIMEOUT = Duration.ofMillis(300);
+  private static final int MAX_FRAGMENT_COUNT = 2_000;
 
   /** The inspections that wait for each other. A filtered one never waits for a whole table. */
   private record Requester(AccessScope scope, boolean isLocal, boolean isFiltered) {}
@@ -172,6 +174,26 @@ final class ClusterInspector {
     }
     return CompletableFuture.completedFuture(
         filter.selectQueries(records.stream().map(QueryRecord::takeSnapshot)));
+  }
+
+  /**
+   * Returns the cached fragments of each worker, by node id. It is empty for one that does not
+   * answer.
+   */
+  CompletableFuture<Map<String, Optional<FragmentUsage[]>>> listFragments() {
+    List<Member> workers = context.membership().getView().workers().listWorkers();
+    Map<String, Optional<FragmentUsage[]>> replies = new ConcurrentHashMap<>();
+    return RemoteCalls.awaitAll(
+            workers.stream()
+                .map(worker ->
+                    callMember(
+                            worker,
+                            Procedure.LIST_FRAGMENTS,
+                            Math.ceilDiv(MAX_FRAGMENT_COUNT, workers.size()),
+                            WORKER_TIMEOUT)
+                        .thenAccept(reply -> replies.put(worker.getNodeId(), reply)))
+                .toList())
+        .thenApply(_ -> replies);
   }
 
   /** Asks the workers that still run the query for the current measurements of its stages. */

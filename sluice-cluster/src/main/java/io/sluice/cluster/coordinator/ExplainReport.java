@@ -6,6 +6,7 @@ import io.sluice.cluster.membership.ClusterView;
 import io.sluice.cluster.placement.Placement;
 import io.sluice.cluster.protocol.ResultTotals;
 import io.sluice.cluster.protocol.StageProfile;
+import io.sluice.execution.reuse.ReuseOutcome;
 import io.sluice.plan.Stage;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
@@ -21,8 +22,10 @@ final class ExplainReport implements PlanPrinter.Annotations {
 
   private final Placement placement;
   private final List<StageProfile> profiles;
+  private final boolean showsReuse;
 
-  private ExplainReport(Placement placement, List<StageProfile> profiles) {
+  private ExplainReport(Placement placement, List<StageProfile> profiles, boolean showsReuse) {
+    this.showsReuse = showsReuse;
     this.placement = placement;
     this.profiles = profiles;
   }
@@ -36,18 +39,21 @@ final class ExplainReport implements PlanPrinter.Annotations {
     SessionState session = query.request().session();
     return new ExplainReport(
             context.placer().placeQuery(query.pruned(), session.partitionCount(), view, 0),
-            List.of())
+            List.of(),
+            false)
         .listLines(session);
   }
 
   /** Describes the attempt that produced a result with {@code totals}. */
   static List<String> describeExecution(
       Placement placement, QueryRecord record, ResultTotals totals) {
-    List<String> lines =
-        new ExplainReport(placement, record.getProfiles()).listLines(record.getSession());
+
     QuerySnapshot snapshot = record.takeSnapshot();
     // A scan counts the rows of other tenants in shared segments too.
     boolean showsScans = !record.getSession().tenantBound();
+    List<String> lines =
+        new ExplainReport(placement, record.getProfiles(), showsScans)
+            .listLines(record.getSession());
     lines.add(
         String.format(
             Locale.ROOT,
@@ -84,10 +90,12 @@ final class ExplainReport implements PlanPrinter.Annotations {
       return "";
     }
     StageProfile profile = profiles.get(stage.id());
+    long flags = showsReuse ? profile.operatorFlags()[position] : 0;
     return "rows="
         + profile.outputRowCounts()[position]
         + " cpu="
-        + formatMillis(profile.operatorNanos()[position] / 1e6);
+        + formatMillis(profile.operatorNanos()[position] / 1e6)
+        + (flags == 0 ? "" : " reuse=" + ReuseOutcome.describeFlags(flags));
   }
 
   private List<String> listLines(SessionState session) {

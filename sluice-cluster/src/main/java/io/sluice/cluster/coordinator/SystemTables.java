@@ -13,12 +13,14 @@ import io.sluice.cluster.protocol.ResultDefinition;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.Values;
+import io.sluice.execution.reuse.FragmentUsage;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.sql.PlanRequest;
 import io.sluice.sql.catalog.VirtualTables;
 import io.sluice.storage.catalog.CatalogSnapshot;
 import io.sluice.storage.catalog.TableSnapshot;
 import io.sluice.storage.catalog.TableStatus;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -33,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 record SystemTables(CoordinatorContext context, ClusterInspector inspector) {
   private static final String QUERIES = "system.queries";
   private static final String TENANTS = "system.tenants";
+  private static final String PARTIAL_RESULTS = "system.partial_results";
   private static final String ACTIVITY = "pg_catalog.pg_stat_activity";
 
   /** The state in the row that stands for a coordinator that does not answer. */
@@ -41,6 +44,20 @@ record SystemTables(CoordinatorContext context, ClusterInspector inspector) {
   /** Returns the encoded batches of each of {@code tableNames}, as {@code session} may see them. */
   CompletableFuture<Map<String, List<byte[]>>> encodeTables(
       List<String> tableNames, PlanRequest<CatalogSnapshot> request, SessionState session) {
+    if (tableNames.contains(PARTIAL_RESULTS)) {
+      return encodeTables(
+              tableNames.stream().filter(name -> !name.equals(PARTIAL_RESULTS)).toList(),
+              request,
+              session)
+          .thenCombine(
+              listFragments(session),
+              (tables, rows) -> {
+                tables.put(
+                    PARTIAL_RESULTS,
+                    encodeBatches(VirtualTables.createBatches(PARTIAL_RESULTS, rows)));
+                return tables;
+              });
+    }
     if (Collections.disjoint(tableNames, List.of(QUERIES, TENANTS, ACTIVITY))) {
       // A failure is thrown, so that the planning scheduler can repeat a step that ran out of time.
       return CompletableFuture.completedFuture(
@@ -72,9 +89,37 @@ record SystemTables(CoordinatorContext context, ClusterInspector inspector) {
           rows == null
               ? context.planner().listCatalogRows(name, request)
               : VirtualTables.createBatches(name, rows.toList());
-      tables.put(name, batches.stream().map(ResultDefinition::encodeBatch).toList());
+      tables.put(name, encodeBatches(batches));
     }
     return tables;
+  }
+
+  private static List<byte[]> encodeBatches(List<Batch> batches) {
+    return batches.stream().map(ResultDefinition::encodeBatch).toList();
+  }
+
+  private CompletableFuture<List<Map<String, Object>>> listFragments(SessionState session) {
+    if (session.tenant() != null) {
+      return CompletableFuture.completedFuture(List.of());
+    }
+    return inspector
+        .listFragments()
+        .thenApply(replies -> {
+          List<Map<String, Object>> rows = new ArrayList<>();
+          replies.forEach((nodeId, reply) -> {
+            if (reply.isEmpty()) {
+              session
+                  .statement()
+                  .reportWarning("rows are missing: no answer from worker " + nodeId);
+              return;
+            }
+            for (FragmentUsage usage : reply.get()) {
+              rows.add(RecordRows.convertRecord(usage));
+              rows.getLast().put("node_id", nodeId);
+            }
+          });
+          return rows;
+        });
   }
 
   /** Returns null for a table that describes the schema. */

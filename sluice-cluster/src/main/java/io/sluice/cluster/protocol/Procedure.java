@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.sluice.cluster.api.CoordinatorReport;
 import io.sluice.cluster.api.Inspection;
+import io.sluice.execution.reuse.FragmentUsage;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import tools.jackson.databind.json.JsonMapper;
@@ -36,6 +37,11 @@ public record Procedure<A, R>(String name, Codec<A> argumentCodec, Codec<R> resu
   public static final Procedure<Long, AttemptProfile> PROFILE_ATTEMPT =
       new Procedure<>(
           "profile_attempt", createJsonCodec(Long.class), createJsonCodec(AttemptProfile.class));
+
+  /** Returns up to a given number of a worker's cached fragments, from the largest. */
+  public static final Procedure<Integer, FragmentUsage[]> LIST_FRAGMENTS =
+      new Procedure<>(
+          "list_fragments", createJsonCodec(Integer.class), createJsonCodec(FragmentUsage[].class));
 
   /** The wire form of an argument or a result. */
   public record Codec<T>(BiConsumer<T, ByteBuf> writer, Function<ByteBuf, T> reader) {

@@ -18,14 +18,19 @@ import org.jspecify.annotations.Nullable;
  *
  * @param outputRowCounts by position in the {@link OperatorTree}
  * @param operatorNanos by position in the operator tree
+ * @param operatorFlags by position in the operator tree, the union over instances
  * @param waitNanos by {@link WaitReason}
  */
-public record StageProfile(long[] outputRowCounts, long[] operatorNanos, long[] waitNanos) {
+public record StageProfile(
+    long[] outputRowCounts, long[] operatorNanos, long[] operatorFlags, long[] waitNanos) {
   private static final WaitReason[] WAIT_REASONS = WaitReason.values();
 
   public static StageProfile createEmpty(int operatorCount) {
     return new StageProfile(
-        new long[operatorCount], new long[operatorCount], new long[WAIT_REASONS.length]);
+        new long[operatorCount],
+        new long[operatorCount],
+        new long[operatorCount],
+        new long[WAIT_REASONS.length]);
   }
 
   void addInstance(Driver driver) {
@@ -45,6 +50,7 @@ public record StageProfile(long[] outputRowCounts, long[] operatorNanos, long[] 
     for (int position = 0; position < operatorNanos.length; position++) {
       outputRowCounts[position] += instance.getOutputRowCount(position);
       operatorNanos[position] += instance.getOperatorNanos(position);
+      operatorFlags[position] |= instance.getOperatorFlags(position);
     }
     for (WaitReason reason : WAIT_REASONS) {
       waitNanos[reason.ordinal()] += instance.getWaitNanos(reason);
@@ -53,9 +59,12 @@ public record StageProfile(long[] outputRowCounts, long[] operatorNanos, long[] 
 
   /** Returns the sum of this profile and {@code other}. */
   public StageProfile mergeProfile(StageProfile other) {
+    long[] flags = new long[operatorFlags.length];
+    Arrays.setAll(flags, index -> operatorFlags[index] | other.operatorFlags[index]);
     return new StageProfile(
         addArrays(outputRowCounts, other.outputRowCounts),
         addArrays(operatorNanos, other.operatorNanos),
+        flags,
         addArrays(waitNanos, other.waitNanos));
   }
 
@@ -80,11 +89,11 @@ public record StageProfile(long[] outputRowCounts, long[] operatorNanos, long[] 
   }
 
   static StageProfile decode(ByteBuf input) {
-    return new StageProfile(readArray(input), readArray(input), readArray(input));
+    return new StageProfile(readArray(input), readArray(input), readArray(input), readArray(input));
   }
 
   void encode(ByteBuf output) {
-    for (long[] values : List.of(outputRowCounts, operatorNanos, waitNanos)) {
+    for (long[] values : List.of(outputRowCounts, operatorNanos, operatorFlags, waitNanos)) {
       output.writeInt(values.length);
       Arrays.stream(values).forEach(output::writeLong);
     }

@@ -354,7 +354,8 @@ final class WorkerAttempt implements InstanceListener {
             taskGroup,
             services.ioExecutor());
     query.registerService(ScanInputs.class, scanInputs);
-    query.registerService(JoinTableLookup.class, new JoinTableLookup(services.stateCache()));
+    query.registerService(
+        JoinTableLookup.class, new JoinTableLookup(services.stateCache(), taskGroup.getTenant()));
     if (attempt.reusesPartialResults()) {
       query.registerService(StateCache.class, services.stateCache());
     }

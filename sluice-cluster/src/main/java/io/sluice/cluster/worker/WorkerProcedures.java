@@ -4,18 +4,26 @@ import io.sluice.cluster.protocol.AttemptProfile;
 import io.sluice.cluster.protocol.Procedure;
 import io.sluice.cluster.protocol.RemoteCalls;
 import io.sluice.cluster.protocol.Signal;
+import io.sluice.execution.reuse.FragmentUsage;
+import io.sluice.execution.reuse.StateCache;
 import io.sluice.runtime.transport.NodeAddress;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
-/** Answers the coordinators' requests for live profiles and for the relay of signals. */
-public record WorkerProcedures(SessionManager sessions, RemoteCalls calls) {
+/** Answers the coordinators' requests for measurements and for the relay of signals. */
+public record WorkerProcedures(SessionManager sessions, RemoteCalls calls, StateCache stateCache) {
   private static final Duration RELAY_TIMEOUT = Duration.ofSeconds(2);
 
   public void registerProcedures(Executor backgroundExecutor) {
     calls.registerProcedure(Procedure.PROFILE_ATTEMPT, backgroundExecutor, this::profileAttempt);
     calls.registerProcedure(Procedure.RELAY_SIGNAL, Runnable::run, this::relaySignal);
+    calls.registerProcedure(
+        Procedure.LIST_FRAGMENTS,
+        backgroundExecutor,
+        (_, maxCount) ->
+            CompletableFuture.completedFuture(
+                stateCache.listFragments(maxCount).toArray(FragmentUsage[]::new)));
   }
 
   private CompletableFuture<AttemptProfile> profileAttempt(

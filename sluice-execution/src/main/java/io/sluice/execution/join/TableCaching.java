@@ -4,6 +4,7 @@ import io.sluice.execution.operator.FastPath;
 import io.sluice.execution.operator.OperatorContext;
 import io.sluice.execution.reuse.FragmentShapes;
 import io.sluice.execution.reuse.JoinTableLookup;
+import io.sluice.execution.reuse.ReuseOutcome;
 import io.sluice.plan.JoinKey;
 import io.sluice.plan.JoinType;
 import io.sluice.plan.PlanNode;
@@ -37,6 +38,7 @@ record TableCaching(
     if (join.swappedJoin != null
         && chooseCaching(join.swappedJoin, context) instanceof TableCaching swapped) {
       FastPath.SWAPPED_JOINS.recordUse();
+      ReuseOutcome.SWAPPED_INPUTS.recordOutcome(context);
       return swapped;
     }
     JoinTableLookup.Entry entry =
@@ -45,9 +47,10 @@ record TableCaching(
       return null;
     }
     if (!(entry.getTable() instanceof IndexedRows content)) {
-      return entry.countMiss() >= (join.isSwapped ? MIN_SWAPPED_MISS_COUNT : MIN_MISS_COUNT)
-          ? new TableCaching(join, entry, null)
-          : null;
+      boolean isAdmitted =
+          entry.countMiss() >= (join.isSwapped ? MIN_SWAPPED_MISS_COUNT : MIN_MISS_COUNT);
+      (isAdmitted ? ReuseOutcome.COMPUTED : ReuseOutcome.TOO_FEW_REQUESTS).recordOutcome(context);
+      return isAdmitted ? new TableCaching(join, entry, null) : null;
     }
     JoinTable table =
         JoinTable.tryOpenContent(
@@ -56,6 +59,7 @@ record TableCaching(
       return null;
     }
     FastPath.JOIN_TABLE_HITS.recordUse();
+    ReuseOutcome.HIT.recordOutcome(context);
     return new TableCaching(join, entry, table);
   }
 

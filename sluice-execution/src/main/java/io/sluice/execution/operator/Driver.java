@@ -116,6 +116,7 @@ public final class Driver implements Task, OperatorContext {
     return hasEnded;
   }
 
+  @Override
   public @Nullable InstanceProfile getProfile() {
     return profile;
   }
@@ -195,6 +196,9 @@ public final class Driver implements Task, OperatorContext {
       opened = true;
       for (int position = 0; position < operators.length; position++) {
         operators[position] = tree.getFactory(position).createOperator(this);
+        if (profile != null) {
+          profile.recordFlags(position);
+        }
       }
     }
   }

@@ -13,6 +13,8 @@ public final class InstanceProfile {
   private final long[] outputRowCounts;
   private final long[] operatorNanos;
   private final long[] waitNanos = new long[WaitReason.values().length];
+  private final long[] operatorFlags;
+  private long pendingFlags;
   private long lastNanos;
 
   public InstanceProfile(OperatorTree tree, Clock clock) {
@@ -20,6 +22,7 @@ public final class InstanceProfile {
     this.lastNanos = clock.getNanos();
     this.outputRowCounts = new long[tree.getOperatorCount()];
     this.operatorNanos = new long[tree.getOperatorCount()];
+    this.operatorFlags = new long[tree.getOperatorCount()];
   }
 
   public long getOutputRowCount(int position) {
@@ -28,6 +31,15 @@ public final class InstanceProfile {
 
   public long getOperatorNanos(int position) {
     return operatorNanos[position];
+  }
+
+  public long getOperatorFlags(int position) {
+    return operatorFlags[position];
+  }
+
+  /** Sets bits in the flags of the calling operator. */
+  public void addFlags(long flags) {
+    pendingFlags |= flags;
   }
 
   public long getWaitNanos(WaitReason reason) {
@@ -50,6 +62,13 @@ public final class InstanceProfile {
   /** Charges the time since the previous record to the operator at {@code position}. */
   void recordTime(int position) {
     operatorNanos[position] += restartInterval();
+    recordFlags(position);
+  }
+
+  /** Assigns the flags since the previous record to the operator at {@code position}. */
+  void recordFlags(int position) {
+    operatorFlags[position] |= pendingFlags;
+    pendingFlags = 0;
   }
 
   void recordOutput(int position, int rowCount) {

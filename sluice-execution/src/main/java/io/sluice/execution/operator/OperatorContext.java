@@ -31,6 +31,11 @@ public interface OperatorContext {
     return 0;
   }
 
+  /** Returns the measurements of this instance, if it is measured. */
+  default @Nullable InstanceProfile getProfile() {
+    return null;
+  }
+
   /** Creates an account, which the operator releases in {@link Operator#close}. */
   default MemoryAccount createMemoryAccount() {
     return getQuery().getMemory().createAccount();

@@ -6,4 +6,7 @@ sealed interface CachedResult permits PartialState, JoinTableLookup.VersionedTab
   long getSourceRowCount();
 
   long getRetainedBytes();
+
+  /** Returns whether this only marks a result that is not worth computing again. */
+  boolean isRejected();
 }

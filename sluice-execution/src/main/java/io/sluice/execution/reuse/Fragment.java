@@ -16,7 +16,9 @@ import io.sluice.execution.scan.ScanInputs;
 import io.sluice.execution.scan.ScanOperatorFactory;
 import io.sluice.expression.CompiledExpression;
 import io.sluice.expression.ExpressionCompiler;
+import io.sluice.function.aggregate.AggregateCatalog;
 import io.sluice.plan.PlanNode;
+import io.sluice.plan.PlanNode.AggregateStep;
 import io.sluice.storage.catalog.Split;
 import io.sluice.storage.scan.TableScan;
 import java.util.ArrayList;
@@ -96,16 +98,31 @@ public final class Fragment implements MergingAggregation.Factory {
   /** Compiles {@code node} as a fragment if it is one, and otherwise as a plain aggregation. */
   public static MergingAggregation.Factory compileAggregate(
       PlanNode.Aggregate node, Function<PlanNode, OperatorFactory> compiler) {
-    PlanNode.Scan factScan = FragmentShapes.findFactScan(node);
-    if (factScan != null) {
-      GroupFilter filter = GroupFilter.extractFilter(node);
-      FragmentDefinition definition =
-          FragmentDefinition.internDefinition(filter == null ? node : filter.unfiltered());
-      if (definition.isCacheable()) {
-        return new Fragment(definition, node, filter, factScan, compiler);
-      }
+    if (node.step() != AggregateStep.SINGLE && node.step() != AggregateStep.PARTIAL) {
+      return AggregationPlan.compileAggregate(node);
     }
-    return AggregationPlan.compileAggregate(node);
+    if (!node.calls().stream().allMatch(AggregateCatalog::isDecomposable)) {
+      return compileWithoutReuse(node, ReuseOutcome.UNMERGEABLE_CALL);
+    }
+    PlanNode.Scan factScan = FragmentShapes.findFactScan(node);
+    if (factScan == null) {
+      return compileWithoutReuse(node, ReuseOutcome.UNSUPPORTED_INPUT);
+    }
+    GroupFilter filter = GroupFilter.extractFilter(node);
+    FragmentDefinition definition =
+        FragmentDefinition.internDefinition(filter == null ? node : filter.unfiltered());
+    return definition.isCacheable()
+        ? new Fragment(definition, node, filter, factScan, compiler)
+        : compileWithoutReuse(node, ReuseOutcome.VOLATILE_OR_LARGE_PLAN);
+  }
+
+  private static MergingAggregation.Factory compileWithoutReuse(
+      PlanNode.Aggregate node, ReuseOutcome reason) {
+    AggregationPlan plan = AggregationPlan.compileAggregate(node);
+    return context -> {
+      reason.recordOutcome(context);
+      return plan.createOperator(context);
+    };
   }
 
   @Override
@@ -113,6 +130,7 @@ public final class Fragment implements MergingAggregation.Factory {
     QueryContext query = context.getQuery();
     StateCache cache = query.findService(StateCache.class);
     if (cache == null || estimateRowCount(query, factScan) < cache.getMinSpanRowCount()) {
+      (cache == null ? ReuseOutcome.OFF : ReuseOutcome.TOO_FEW_ROWS).recordOutcome(context);
       return aggregation.createOperator(context);
     }
     query.getService(JoinTableLookup.class).excludeScan(factScan);

@@ -1,7 +1,10 @@
 package io.sluice.execution.reuse;
 
 import com.github.benmanes.caffeine.cache.Interner;
+import io.sluice.columnar.Column;
 import io.sluice.columnar.Value;
+import io.sluice.execution.operator.OperatorTree;
+import io.sluice.plan.AggregateCall;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expressions;
 import io.sluice.plan.PlanNode;
@@ -9,6 +12,7 @@ import io.sluice.plan.TableScope;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.StringJoiner;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class FragmentDefinition {
   private static final Interner<FragmentDefinition> INTERNER = Interner.newWeakInterner();
   private static final int BYTES_PER_COMPONENT = 16;
+  private static final int MAX_DESCRIPTION_LENGTH = 400;
 
   /** Each cached result retains its definition. */
   private static final long MAX_RETAINED_BYTES = 64 << 10;
@@ -31,6 +36,7 @@ final class FragmentDefinition {
         }
       };
 
+  private final PlanNode root;
   private final List<Object> parts;
   private final int hashCode;
 
@@ -42,7 +48,8 @@ final class FragmentDefinition {
   private long retainedBytes;
   private boolean isVolatile;
 
-  private FragmentDefinition(List<Object> parts) {
+  private FragmentDefinition(PlanNode root, List<Object> parts) {
+    this.root = root;
     this.parts = parts;
     hashCode = parts.hashCode();
     visitComponents(parts, this::recordComponent);
@@ -51,28 +58,43 @@ final class FragmentDefinition {
   /** Equal definitions are one instance, so that comparing keys does not compare plans. */
   static FragmentDefinition internDefinition(PlanNode.Aggregate node) {
     return INTERNER.intern(
-        new FragmentDefinition(List.of(node.input(), node.keyIndexes(), node.calls())));
+        new FragmentDefinition(node, List.of(node.input(), node.keyIndexes(), node.calls())));
   }
 
   /** Returns the definition of the table of {@code node}, whatever its left input computes. */
   static FragmentDefinition internDefinition(PlanNode.Join node) {
     PlanNode left = new PlanNode.ValuesList(node.left().getOutputTypes(), List.of());
-    return INTERNER.intern(
-        new FragmentDefinition(
-            List.of(
-                new PlanNode.Join(
-                    node.type(),
-                    left,
-                    node.right(),
-                    node.keys(),
-                    node.condition(),
-                    node.outputIndexes(),
-                    TableScope.INSTANCE,
-                    node.runtimeFilters()))));
+    PlanNode root =
+        new PlanNode.Join(
+            node.type(),
+            left,
+            node.right(),
+            node.keys(),
+            node.condition(),
+            node.outputIndexes(),
+            TableScope.INSTANCE,
+            node.runtimeFilters());
+    return INTERNER.intern(new FragmentDefinition(root, List.of(root)));
   }
 
   ReuseBenefit getBenefit() {
     return benefit;
+  }
+
+  /** Names the operator and the scanned columns. */
+  String describeOperators() {
+    StringJoiner scans = new StringJoiner(", ");
+    for (PlanNode node : OperatorTree.listNodes(root)) {
+      if (node instanceof PlanNode.Scan scan) {
+        scans.add(scan.tableName() + " " + scan.columns().stream().map(Column::name).toList());
+      }
+    }
+    String operator =
+        root instanceof PlanNode.Aggregate aggregate
+            ? "Aggregate " + aggregate.calls().stream().map(AggregateCall::name).toList()
+            : "Join table";
+    String text = operator + " of " + scans;
+    return text.substring(0, Math.min(text.length(), MAX_DESCRIPTION_LENGTH));
   }
 
   boolean isCacheable() {

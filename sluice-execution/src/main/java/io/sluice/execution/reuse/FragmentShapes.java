@@ -1,7 +1,6 @@
 package io.sluice.execution.reuse;
 
 import io.sluice.execution.operator.OperatorTree;
-import io.sluice.function.aggregate.AggregateCatalog;
 import io.sluice.plan.JoinType;
 import io.sluice.plan.PlanNode;
 import io.sluice.plan.PlanNode.AggregateStep;
@@ -22,9 +21,7 @@ public final class FragmentShapes {
    */
   static PlanNode.@Nullable Scan findFactScan(PlanNode.Aggregate node) {
 
-    if ((node.step() != AggregateStep.SINGLE && node.step() != AggregateStep.PARTIAL)
-        || !node.calls().stream().allMatch(AggregateCatalog::isDecomposable)
-        || !readsOnlyScans(node.input())) {
+    if (!readsOnlyScans(node.input())) {
       return null;
     }
     List<PlanNode.Scan> scans = new ArrayList<>();

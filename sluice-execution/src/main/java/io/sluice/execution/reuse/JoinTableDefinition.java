@@ -52,10 +52,20 @@ public final class JoinTableDefinition {
     return scan;
   }
 
-  /** Returns whether the scan reads the rows of listed tenants, or all rows of its table. */
+  /**
+   * Returns whether the scan reads listed tenants, a whole table, or a table of tenants that is too
+   * small to be split by them.
+   */
   boolean readsDimension(QueryContext query) {
     List<Split> splits = Fragment.getSplits(query, scan);
-    return !splits.isEmpty() && (readsWholeTable || splits.getFirst().tenant() != null);
+    if (splits.isEmpty()) {
+      return false;
+    }
+    Split split = splits.getFirst();
+    return readsWholeTable
+        || split.tenant() != null
+        || (split.bucket() == Split.ALL_BUCKETS
+            && split.getTable().getLayout().tenantColumnIndex() >= 0);
   }
 
   /** The key has no version of the table, so that each version replaces the previous one. */

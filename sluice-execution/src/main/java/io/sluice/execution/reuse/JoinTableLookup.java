@@ -23,7 +23,6 @@ public final class JoinTableLookup {
   /**
    * The table for one version of the scanned rows.
    *
-   * @param versions each includes its split's tenant
    * @param table null if it is not worth caching
    */
   record VersionedTable(List<Split.Version> versions, @Nullable Table table, long sourceRowCount)
@@ -34,6 +33,11 @@ public final class JoinTableLookup {
     }
 
     @Override
+    public boolean isRejected() {
+      return table == null;
+    }
+
+    @Override
     public long getRetainedBytes() {
       return (long) BYTES_PER_VERSION * versions.size()
           + (table == null ? 0 : table.getRetainedBytes());
@@ -41,11 +45,13 @@ public final class JoinTableLookup {
   }
 
   private final StateCache cache;
+  private final String tenant;
 
   @GuardedBy("this")
   private final BitSet excludedScanIds = new BitSet();
 
-  public JoinTableLookup(StateCache cache) {
+  public JoinTableLookup(StateCache cache, String tenant) {
+    this.tenant = tenant;
     this.cache = cache;
   }
 
@@ -65,9 +71,9 @@ public final class JoinTableLookup {
     }
     StateKey key = definition.createKey(query);
     List<Split.Version> versions = Fragment.listVersions(query, definition.getScan());
-    if (cache.findResult(key) instanceof VersionedTable cached
-        && cached.versions().equals(versions)) {
-      return cached.table() == null ? null : new Entry(key, cached);
+    if (cache.findResult(key, result -> ((VersionedTable) result).versions().equals(versions))
+        instanceof VersionedTable cached) {
+      return cached.isRejected() ? null : new Entry(key, cached);
     }
     return new Entry(key, new VersionedTable(versions, null, rowCount));
   }
@@ -120,7 +126,8 @@ public final class JoinTableLookup {
     private void replaceTable(@Nullable Table table) {
       cache.resetRequests(hashVersionedKey());
       cache.removeResult(key);
-      cache.addResult(key, new VersionedTable(found.versions(), table, found.sourceRowCount()));
+      cache.addResult(
+          key, new VersionedTable(found.versions(), table, found.sourceRowCount()), tenant);
     }
 
     private int hashVersionedKey() {

@@ -11,25 +11,31 @@ final class PartialState implements CachedResult {
   private final List<Part> parts;
   private final long rowCount;
   private final long sourceRowCount;
+  private final long sourceNanos;
   private final long retainedBytes;
   private final boolean isRejected;
 
-  PartialState(List<Part> parts, long sourceRowCount, long retainedBytes) {
-    this(parts, sourceRowCount, retainedBytes, false);
+  PartialState(List<Part> parts, long sourceRowCount, long sourceNanos, long retainedBytes) {
+    this(parts, sourceRowCount, sourceNanos, retainedBytes, false);
   }
 
   private PartialState(
-      List<Part> parts, long sourceRowCount, long retainedBytes, boolean isRejected) {
+      List<Part> parts,
+      long sourceRowCount,
+      long sourceNanos,
+      long retainedBytes,
+      boolean isRejected) {
     this.parts = parts;
     this.rowCount = parts.stream().mapToLong(Part::rowCount).sum();
     this.sourceRowCount = sourceRowCount;
+    this.sourceNanos = sourceNanos;
     this.retainedBytes = retainedBytes;
     this.isRejected = isRejected;
   }
 
   /** Creates the marker that keeps queries from computing a state that is not worth caching. */
   static PartialState createRejection(long sourceRowCount) {
-    return new PartialState(List.of(), sourceRowCount, 0, true);
+    return new PartialState(List.of(), sourceRowCount, 0, 0, true);
   }
 
   long getRowCount() {
@@ -50,7 +56,13 @@ final class PartialState implements CachedResult {
     return retainedBytes;
   }
 
-  boolean isRejected() {
+  /** Returns the time that aggregating the rows took. */
+  long getSourceNanos() {
+    return sourceNanos;
+  }
+
+  @Override
+  public boolean isRejected() {
     return isRejected;
   }
 }

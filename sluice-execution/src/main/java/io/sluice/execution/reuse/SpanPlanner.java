@@ -1,5 +1,6 @@
 package io.sluice.execution.reuse;
 
+import io.sluice.execution.operator.OperatorContext;
 import io.sluice.execution.operator.QueryContext;
 import io.sluice.execution.reuse.StateTask.Cached;
 import io.sluice.execution.reuse.StateTask.FromRows;
@@ -32,6 +33,7 @@ final class SpanPlanner {
     }
   }
 
+  private final OperatorContext context;
   private final StateCache cache;
   private final TableScan scan;
   private final FragmentKey fragmentKey;
@@ -39,7 +41,9 @@ final class SpanPlanner {
   private final int minRequestCount;
   private final List<StateTask> tasks = new ArrayList<>();
 
-  private SpanPlanner(StateCache cache, TableScan scan, FragmentKey fragmentKey) {
+  private SpanPlanner(
+      OperatorContext context, StateCache cache, TableScan scan, FragmentKey fragmentKey) {
+    this.context = context;
     this.cache = cache;
     this.scan = scan;
     this.fragmentKey = fragmentKey;
@@ -52,12 +56,14 @@ final class SpanPlanner {
    */
   static List<StateTask> planTasks(
       Fragment fragment,
-      QueryContext query,
+      OperatorContext context,
       StateCache cache,
       TableScan scan,
       List<RowRun> runs,
       int timePosition) {
-    SpanPlanner planner = new SpanPlanner(cache, scan, fragment.createKey(query, timePosition));
+    QueryContext query = context.getQuery();
+    SpanPlanner planner =
+        new SpanPlanner(context, cache, scan, fragment.createKey(query, timePosition));
     long minRowCount =
         (long) cache.getMinSpanRowCount()
             * (fragment.getGroupFilter() == null ? 1 : FILTERED_SPAN_RATIO);
@@ -67,6 +73,10 @@ final class SpanPlanner {
     List<Span> spans = new ArrayList<>();
     for (RowRun run : runs) {
       planner.divideRun(run, minRowCount, spans);
+    }
+    if (spans.isEmpty()) {
+      (runs.isEmpty() ? ReuseOutcome.ROWS_NOT_CACHED : ReuseOutcome.TOO_FEW_ROWS)
+          .recordOutcome(context);
     }
     planner.planSpans(spans);
     return planner.tasks;
@@ -154,6 +164,8 @@ final class SpanPlanner {
     } else if (state == null && cache.countRequest(key.hashCode()) >= minRequestCount) {
       tasks.add(new FromRows(key, span.run(), rows.startRow(), rows.endRow()));
     } else {
+      (state == null ? ReuseOutcome.TOO_FEW_REQUESTS : ReuseOutcome.STATE_TOO_LARGE)
+          .recordOutcome(context);
       scan.returnRows(span.run(), rows.startRow(), rows.endRow());
     }
   }

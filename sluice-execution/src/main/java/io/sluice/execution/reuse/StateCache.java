@@ -1,15 +1,18 @@
 package io.sluice.execution.reuse;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.sluice.runtime.io.Clock;
 import io.sluice.runtime.memory.CacheMemory;
 import io.sluice.runtime.memory.MemoryPool;
 import io.sluice.runtime.scheduler.TaskGroup;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +38,7 @@ public final class StateCache {
   private static final class Entry {
     final StateKey key;
     final CachedResult result;
+    final String tenant;
     final long byteCount;
     double queuePriority;
     long sequenceNumber;
@@ -43,7 +47,8 @@ public final class StateCache {
     double priority;
     long useCount;
 
-    Entry(StateKey key, CachedResult result) {
+    Entry(StateKey key, CachedResult result, String tenant) {
+      this.tenant = tenant;
       this.key = key;
       this.result = result;
       this.byteCount = key.estimateRetainedBytes() + result.getRetainedBytes();
@@ -51,6 +56,7 @@ public final class StateCache {
   }
 
   private final MemoryPool pool;
+  private final Clock clock;
   private final CacheMemory memory;
   private final int minSpanRowCount;
   private final Map<StateKey, Entry> entries = new ConcurrentHashMap<>();
@@ -70,7 +76,8 @@ public final class StateCache {
   private volatile double evictedPriority;
 
   /** Creates a cache of states over spans of a multiple of {@code minSpanRowCount} rows. */
-  public StateCache(MemoryPool pool, int minSpanRowCount) {
+  public StateCache(MemoryPool pool, Clock clock, int minSpanRowCount) {
+    this.clock = clock;
     this.pool = pool;
     this.minSpanRowCount = minSpanRowCount;
     this.memory = pool.registerCache(this::evictBytes);
@@ -83,6 +90,24 @@ public final class StateCache {
   /** Returns the rows that queries did not scan because their states were cached. */
   public long getReusedRowCount() {
     return reusedRowCount.sum();
+  }
+
+  /** Returns the fragments with the most cached bytes. It visits every entry. */
+  public List<FragmentUsage> listFragments(int maxCount) {
+    UsageSummary summary = new UsageSummary();
+    for (Entry entry : entries.values()) {
+      summary.addEntry(
+          entry.key.getDefinition(),
+          entry.tenant,
+          entry.result,
+          entry.byteCount,
+          entry.useCount - 1);
+    }
+    return summary.listLargestFragments(maxCount);
+  }
+
+  Clock getClock() {
+    return clock;
   }
 
   int getMinSpanRowCount() {
@@ -107,12 +132,12 @@ public final class StateCache {
   }
 
   @Nullable PartialState findState(StateKey key) {
-    return (PartialState) findResult(key);
+    return (PartialState) findResult(key, _ -> true);
   }
 
-  @Nullable CachedResult findResult(StateKey key) {
+  @Nullable CachedResult findResult(StateKey key, Predicate<CachedResult> isUsable) {
     Entry entry = entries.get(key);
-    if (entry == null) {
+    if (entry == null || !isUsable.test(entry.result)) {
       return null;
     }
     recordUse(entry);
@@ -131,8 +156,8 @@ public final class StateCache {
   }
 
   /** Adds {@code result}, unless its key exists or no memory can be found for it. */
-  void addResult(StateKey key, CachedResult result) {
-    Entry entry = new Entry(key, result);
+  void addResult(StateKey key, CachedResult result, String tenant) {
+    Entry entry = new Entry(key, result, tenant);
     while (getReservedBytes() + entry.byteCount > pool.getCapacityBytes() / MAX_SHARE_DIVISOR
         || !memory.tryReserve(entry.byteCount)) {
       boolean isGuaranteed = getReservedBytes() + entry.byteCount <= getGuaranteedBytes();

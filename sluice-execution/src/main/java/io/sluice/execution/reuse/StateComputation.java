@@ -11,6 +11,7 @@ import io.sluice.execution.operator.Operator;
 import io.sluice.execution.operator.OperatorContext;
 import io.sluice.execution.operator.OperatorStatus;
 import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.io.Clock;
 import io.sluice.runtime.memory.MemoryAccount;
 import io.sluice.storage.segment.CompactVector;
 import io.sluice.storage.segment.DictionaryDomain;
@@ -31,6 +32,8 @@ final class StateComputation {
   /** A state of one batch costs a fixed time to merge, so only the larger limits apply to it. */
   private static final int MIN_BYTE_LIMIT = 16 << 10;
 
+  private final Clock clock;
+  private final StateTask.Missing task;
   private final StateBuilder builder;
   private final StateReader inputStates;
   private final Operator inputRows;
@@ -44,6 +47,7 @@ final class StateComputation {
   private final List<PartialState.Part> distinctParts = new ArrayList<>();
 
   private long stateRowCount;
+  private long computeNanos;
   private boolean isAbandoned;
 
   /**
@@ -57,27 +61,33 @@ final class StateComputation {
       StateReader inputStates,
       Operator inputRows,
       Map<Long, DictionaryDomain> domains,
-      long sourceRowCount,
-      long maxStateBytes) {
+      StateTask.Missing task,
+      StateCache cache) {
+    this.clock = cache.getClock();
+    this.task = task;
     this.builder = new StateBuilder(aggregation, context);
     this.inputStates = inputStates;
     this.inputRows = inputRows;
     this.domains = domains;
-    this.sourceRowCount = sourceRowCount;
+    this.sourceRowCount = task.getSourceRowCount();
     this.maxBytes =
         Math.min(
-            maxStateBytes, Math.max(MIN_BYTE_LIMIT, MAX_BYTES_PER_SOURCE_ROW * sourceRowCount));
+            cache.getMaxStateBytes(),
+            Math.max(MIN_BYTE_LIMIT, MAX_BYTES_PER_SOURCE_ROW * sourceRowCount));
     this.memory = context.createMemoryAccount();
   }
 
   /** Returns IN_PROGRESS, BLOCKED or FINISHED. */
   OperatorStatus advance() {
+    long startNanos = clock.getNanos();
     try {
       return advanceBuilder();
     } catch (QueryException _) {
       // The query's own operators may spill or filter out the failing row; otherwise they fail too.
       isAbandoned = true;
       return OperatorStatus.FINISHED;
+    } finally {
+      computeNanos += clock.getNanos() - startNanos;
     }
   }
 
@@ -88,6 +98,9 @@ final class StateComputation {
         : new PartialState(
             Stream.concat(distinctParts.stream(), callParts.stream()).toList(),
             sourceRowCount,
+            task instanceof StateTask.FromStates core
+                ? core.parts().stream().mapToLong(PartialState::getSourceNanos).sum()
+                : computeNanos,
             memory.getReservedBytes());
   }
 

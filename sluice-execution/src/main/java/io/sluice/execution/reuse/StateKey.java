@@ -19,6 +19,10 @@ final class StateKey {
     this.hashCode = 31 * fragmentHashCode + spans.hashCode();
   }
 
+  FragmentDefinition getDefinition() {
+    return fragment.definition();
+  }
+
   long estimateRetainedBytes() {
     return fragment.estimateRetainedBytes() + (long) BYTES_PER_SPAN * spans.size();
   }

@@ -3,7 +3,7 @@ package io.sluice.execution.reuse;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import io.sluice.execution.operator.QueryContext;
+import io.sluice.execution.operator.OperatorContext;
 import io.sluice.execution.reuse.StateTask.FromRows;
 import io.sluice.storage.scan.RowRun;
 import io.sluice.storage.scan.TableScan;
@@ -34,7 +34,7 @@ final class TaskQueue {
    * those that only merge states: dividing them would only add partial results to merge.
    */
   synchronized List<StateTask> planTasks(
-      Fragment fragment, QueryContext query, StateCache cache, TableScan scan) {
+      Fragment fragment, OperatorContext context, StateCache cache, TableScan scan) {
     if (domains != null) {
       return List.of();
     }
@@ -46,9 +46,9 @@ final class TaskQueue {
             .map(RowRun::getSortColumnPosition)
             .filter(scan.getConditions()::narrowsAllInequalities)
             .orElse(-1);
-    stateFragment = fragment.chooseStateFragment(query, timePosition, cache);
+    stateFragment = fragment.chooseStateFragment(context.getQuery(), timePosition, cache);
     List<StateTask> tasks =
-        SpanPlanner.planTasks(stateFragment, query, cache, scan, runs, timePosition);
+        SpanPlanner.planTasks(stateFragment, context, cache, scan, runs, timePosition);
     if (tasks.isEmpty()) {
       scan.releaseTakenRuns();
       return tasks;

@@ -95,7 +95,7 @@ final class TaskRunner {
 
   /** Plans the tasks, and returns the aggregation to use from now on, which owns the original. */
   MergingAggregation planTasks() {
-    List<StateTask> ownTasks = queue.planTasks(fragment, query, cache, scan);
+    List<StateTask> ownTasks = queue.planTasks(fragment, context, cache, scan);
     reader = createReader();
     stateFragment = queue.getStateFragment();
     List<PartialState> states = new ArrayList<>(ownTasks.size());
@@ -228,8 +228,8 @@ final class TaskRunner {
         rows,
         // Merged states have no codes but those of their own runs. Joined rows may have any.
         task instanceof FromRows span ? TaskQueue.collectDomains(span.run()) : queue.getDomains(),
-        task.getSourceRowCount(),
-        cache.getMaxStateBytes());
+        task,
+        cache);
   }
 
   private OperatorStatus advanceTask(RunningTask current) {
@@ -239,7 +239,9 @@ final class TaskRunner {
     }
     PartialState state = current.computation().getState();
     stateFragment.getBenefit().recordComputation();
-    cache.addResult(current.task().key(), state);
+    cache.addResult(current.task().key(), state, query.getTaskGroup().getTenant());
+    (state.isRejected() ? ReuseOutcome.STATE_TOO_LARGE : ReuseOutcome.COMPUTED)
+        .recordOutcome(context);
     endRunningTask();
     if (state.isRejected()) {
       skipTask(current.task());
@@ -309,6 +311,7 @@ final class TaskRunner {
   }
 
   private void recordReuse(PartialState state) {
+    ReuseOutcome.HIT.recordOutcome(context);
     inputs.addReusedRows(state.getSourceRowCount());
     stateFragment.getBenefit().recordReuse();
     cache.addReusedRows(state.getSourceRowCount());
