@@ -100,7 +100,7 @@ class CachedResultsTest {
             .setCatalog(new ChangingCatalog(new Random(1)).getCatalog())
             .setRowsPerPartition(100_000)
             .startNodes(1, 1);
-    String sql = "EXPLAIN ANALYZE SELECT %s FROM events WHERE tenant_id = 1";
+
     Map.of(
             "count(amount)", List.of("rows_not_cached", "too_few_requests", "computed", "hit"),
             "count(DISTINCT weight)", List.of("state_too_large"),
@@ -108,7 +108,14 @@ class CachedResultsTest {
             "sum(random())", List.of("volatile_or_large_plan"))
         .forEach((call, expectedOutcomes) ->
             assertThat(
-                    Stream.generate(() -> cluster.runQuery(sql.formatted(call), 0).getRows())
+                    Stream.generate(() ->
+                            cluster
+                                .runQuery(
+                                    "EXPLAIN ANALYZE SELECT "
+                                        + call
+                                        + " FROM events WHERE tenant_id = 1",
+                                    0)
+                                .getRows())
                         .limit(8)
                         .toList()
                         .toString())

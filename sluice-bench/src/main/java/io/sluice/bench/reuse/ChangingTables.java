@@ -10,12 +10,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
-/** The tables {@code facts} and {@code members} of three tenants, and random changes to them. */
+/**
+ * The tables {@code facts}, {@code members} and {@code accounts} of three tenants, and random
+ * changes to them.
+ */
 public final class ChangingTables {
   /** Has a different result after every change. */
   static final String VERSION_SQL =
       """
       SELECT count(*), sum(write_id) FROM facts UNION ALL SELECT count(*), sum(write_id) FROM members
+      UNION ALL SELECT count(*), sum(write_id) FROM accounts
       """;
 
   static final int DAY_COUNT = 30;
@@ -61,7 +65,8 @@ public final class ChangingTables {
       addFacts(FACTS_SQL.formatted(day, daysPerFile, 100_000) + " ORDER BY tenant_id, time");
     }
     replaceMembers(0, 1000);
-    for (String table : List.of("facts", "members")) {
+    replaceAccounts();
+    for (String table : List.of("facts", "members", "accounts")) {
       database.executeScript(
           "CREATE VIEW %s AS FROM read_parquet(%s)"
               .formatted(table, DuckDb.quoteLiteral(directory.resolve(table) + "/*.parquet")));
@@ -70,11 +75,12 @@ public final class ChangingTables {
 
   /** Adds recent or late rows, deletes rows or a file, compacts files, or changes the members. */
   void applyRandomChange() throws IOException, SQLException {
-    switch (factFiles.size() == MAX_FILE_COUNT ? 0 : random.nextInt(9)) {
+    switch (factFiles.size() == MAX_FILE_COUNT ? 0 : random.nextInt(10)) {
       case 0 -> compactFiles();
       case 1 -> deleteRows();
       case 2 -> deleteFile();
       case 3, 4 -> replaceMembers(1 + random.nextInt(3), random.nextInt(1, 100));
+      case 7 -> replaceAccounts();
       case 5, 6 -> addFacts(FACTS_SQL.formatted(DAY_COUNT - 1, 1, random.nextInt(1, 8_000)));
       default -> addFacts(FACTS_SQL.formatted(0, DAY_COUNT, random.nextInt(1, 2_000)));
     }
@@ -109,6 +115,17 @@ public final class ChangingTables {
         """
             .formatted(rowCount),
         directory.resolve("members/" + fileIndex + ".parquet"));
+  }
+
+  /** Unlike members, accounts have unique keys. */
+  private void replaceAccounts() throws IOException, SQLException {
+    writeFile(
+        """
+        SELECT (1 + range % 3)::INTEGER AS tenant_id, range // 3 * 1000000007 AS member_id,
+               nullif('plan-' || draw(range + write_id, 3, 5), 'plan-0') AS plan, write_id
+        FROM range(90000), writes WHERE draw(range + write_id, 4, 10) > 0 ORDER BY 1
+        """,
+        directory.resolve("accounts/0.parquet"));
   }
 
   private void addFacts(String query) throws IOException, SQLException {

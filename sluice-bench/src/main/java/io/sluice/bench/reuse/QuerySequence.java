@@ -48,6 +48,9 @@ final class QuerySequence {
       |SELECT kind, <calls> FROM facts f <condition> AND kind NOT LIKE '%[1;2;3]' GROUP BY 1\
       |SELECT DISTINCT <key> FROM facts f <condition>{| ORDER BY 1 DESC LIMIT 5}\
       |SELECT plan, <key>, <calls> FROM facts f {|LEFT |FULL }JOIN <members> ON m.member_id = f.member_id <condition> GROUP BY 1, 2\
+      |SELECT {page|f.member_id}, {count(*)|sum(amount)|max(time)}, <call> FROM facts f <condition> GROUP BY 1{| HAVING count(*) > 9}{| ORDER BY 2 DESC LIMIT 9}\
+      |SELECT plan, count(*), sum(amount) FROM (SELECT * FROM accounts WHERE tenant_id = <tenant>) a JOIN facts f USING (member_id)\
+       <condition> AND page = 'page-[0;1]' AND kind = 'kind-1' AND amount % 2 = 0 GROUP BY 1\
       |SELECT plan, a.* FROM (SELECT member_id, <call> AS value FROM facts f <condition> GROUP BY 1) a\
        JOIN <members> USING (member_id) WHERE plan = 'plan-[1;2]'}\
       """;
@@ -79,7 +82,7 @@ final class QuerySequence {
    * Returns an equivalent of {@code sql} with a range predicate that prevents cached join tables.
    */
   static String preventCachedTables(String sql) {
-    return sql.replace("FROM members WHERE", "FROM members WHERE write_id > 0 AND");
+    return sql.replaceAll("FROM (members|accounts) WHERE", "$0 write_id > 0 AND");
   }
 
   /** Slides the window, and returns the query over it. */

@@ -135,7 +135,7 @@ public final class ReuseChecker {
 
   private boolean hasCurrentTables(ExpectedResult expectedVersion) throws SQLException {
     var session = new Session("UTC", 0, false);
-    return executeQuery("SELECT 1 FROM system.tables WHERE row_count > 0", session).rowCount() == 2
+    return executeQuery("SELECT 1 FROM system.tables WHERE row_count > 0", session).rowCount() == 3
         && expectedVersion.findDifference(executeQuery(ChangingTables.VERSION_SQL, session))
             == null;
   }

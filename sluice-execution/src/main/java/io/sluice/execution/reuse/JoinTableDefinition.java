@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * queries are likely to need the same table. Immutable.
  */
 public final class JoinTableDefinition {
+  /** A small table is not split by tenant, even if a query lists one. */
+  private static final int MAX_SMALL_ROW_COUNT = 1 << 16;
+
   private final FragmentDefinition definition;
   private final PlanNode.Scan scan;
   private final int[] parameterIndexes;
@@ -52,20 +55,13 @@ public final class JoinTableDefinition {
     return scan;
   }
 
-  /**
-   * Returns whether the scan reads listed tenants, a whole table, or a table of tenants that is too
-   * small to be split by them.
-   */
+  /** Returns whether the scan reads listed tenants, a whole table, or a small one. */
   boolean readsDimension(QueryContext query) {
     List<Split> splits = Fragment.getSplits(query, scan);
-    if (splits.isEmpty()) {
-      return false;
-    }
-    Split split = splits.getFirst();
-    return readsWholeTable
-        || split.tenant() != null
-        || (split.bucket() == Split.ALL_BUCKETS
-            && split.getTable().getLayout().tenantColumnIndex() >= 0);
+    return !splits.isEmpty()
+        && (readsWholeTable
+            || splits.getFirst().tenant() != null
+            || Fragment.estimateRowCount(query, scan) <= MAX_SMALL_ROW_COUNT);
   }
 
   /** The key has no version of the table, so that each version replaces the previous one. */
