@@ -49,6 +49,7 @@ final class DenseAggregateOperator implements MergingAggregation {
   /** Null if the last output is that of {@link #general}. */
   private @Nullable Batch output;
 
+  private @Nullable TopGroupFilter topGroupFilter;
   private boolean inputHasStates;
   private boolean isInputFinished;
   private boolean isFlushing;
@@ -127,6 +128,12 @@ final class DenseAggregateOperator implements MergingAggregation {
   }
 
   @Override
+  public void setTopGroupFilter(TopGroupFilter filter) {
+    topGroupFilter = filter;
+    general.setTopGroupFilter(filter);
+  }
+
+  @Override
   public void finishInput() {
     isInputFinished = true;
   }
@@ -194,6 +201,15 @@ final class DenseAggregateOperator implements MergingAggregation {
   private OperatorStatus emitResults(DenseReader groups) {
     if (!groups.hasSlots()) {
       return OperatorStatus.FINISHED;
+    }
+    TopGroupFilter filter = topGroupFilter;
+    int groupCount =
+        groups.listGroups(
+            filter == null ? Batch.MAX_ROW_COUNT : filter.limitGroupCount(Batch.MAX_ROW_COUNT));
+    if (filter != null && groupCount > 0) {
+      int selectedCount =
+          filter.selectRows(groups.readResultColumn(filter.getColumnIndex()), groupCount);
+      groups.retainGroups(filter.getRows(), selectedCount);
     }
     output = groups.readResults();
     return output == null ? OperatorStatus.IN_PROGRESS : OperatorStatus.HAS_OUTPUT;

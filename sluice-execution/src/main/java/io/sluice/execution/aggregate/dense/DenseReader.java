@@ -71,9 +71,24 @@ public final class DenseReader {
     return nextSlot < content.slots.getSlotCount();
   }
 
-  /** Returns the next keys and results, or null if the next slots have no group. */
+  /** Returns one key or result of the listed groups. */
+  public ColumnVector readResultColumn(int columnIndex) {
+    return columnIndex < keys.length
+        ? readKeys().get(columnIndex)
+        : callReaders[columnIndex - keys.length].readResults();
+  }
+
+  /** Keeps the listed groups at the first {@code count} of the ascending {@code indexes}. */
+  public void retainGroups(int[] indexes, int count) {
+    for (int index = 0; index < count; index++) {
+      slots[index] = slots[indexes[index]];
+    }
+    groupCount = count;
+  }
+
+  /** Returns the keys and results of the listed groups, or null if there are none. */
   public @Nullable Batch readResults() {
-    List<ColumnVector> columns = readKeys(Batch.MAX_ROW_COUNT);
+    List<ColumnVector> columns = readKeys();
     for (int index = 0; groupCount > 0 && index < callReaders.length; index++) {
       columns.add(callReaders[index].readResults());
     }
@@ -82,16 +97,16 @@ public final class DenseReader {
 
   /** Returns the next keys and states, or null if the next slots have no group. */
   public @Nullable Batch readStates() {
-    List<ColumnVector> columns =
-        readKeys(Accumulator.limitRowCount(Batch.MAX_ROW_COUNT, content.slots.getMaxStringBytes()));
+    listGroups(Accumulator.limitRowCount(Batch.MAX_ROW_COUNT, content.slots.getMaxStringBytes()));
+    List<ColumnVector> columns = readKeys();
     for (int index = 0; groupCount > 0 && index < callReaders.length; index++) {
       Collections.addAll(columns, callReaders[index].readStates());
     }
     return createBatch(columns);
   }
 
-  /** Lists the slots of the next groups, and returns their keys. */
-  private List<ColumnVector> readKeys(int maxGroupCount) {
+  /** Lists the slots of the next groups, and returns their number, which may be 0. */
+  public int listGroups(int maxGroupCount) {
     long[] weights = content.getArray(content.fields.getWeightWordIndex());
     int endSlot = Math.min(content.slots.getSlotCount(), nextSlot + SLOTS_PER_STEP);
     slots = arena.ensureBuffer(slots, Math.min(maxGroupCount, endSlot - nextSlot));
@@ -101,6 +116,10 @@ public final class DenseReader {
       nextSlot = Math.min(endSlot, startSlot + maxGroupCount - groupCount);
       groupCount = DenseKernels.listUsedSlots(weights, startSlot, nextSlot, slots, groupCount);
     }
+    return groupCount;
+  }
+
+  private List<ColumnVector> readKeys() {
     scratch = arena.ensureBuffer(scratch, keys.length > 1 ? groupCount : 0);
     content.slots.decodeSlots(slots, groupCount, scratch, keys);
     List<ColumnVector> columns = new ArrayList<>();
