@@ -21,6 +21,14 @@ public interface IoExecutor {
    */
   void execute(@Nullable TaskGroup group, Runnable operation);
 
+  /**
+   * Like {@link #execute}, for a short read of a local disk. It does not queue behind other
+   * operations.
+   */
+  default void executeDiskRead(@Nullable TaskGroup group, Runnable operation) {
+    execute(group, operation);
+  }
+
   /** Returns how many operations can run at once. */
   default int getThreadCount() {
     return 1;

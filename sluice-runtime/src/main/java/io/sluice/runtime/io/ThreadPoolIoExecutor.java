@@ -45,6 +45,7 @@ public final class ThreadPoolIoExecutor implements IoExecutor, AutoCloseable {
   private final ThreadMXBean threadClocks = ManagementFactory.getThreadMXBean();
   private final int threadCount;
   private final int maxLongCount;
+  private final DiskReadExecutor diskReads;
 
   /** Wakes one foreground thread, which then waits for the oldest light request to be overdue. */
   private final Semaphore foregroundSignal = new Semaphore(0);
@@ -78,6 +79,7 @@ public final class ThreadPoolIoExecutor implements IoExecutor, AutoCloseable {
   /** Starts {@code threadCount} I/O threads. */
   public ThreadPoolIoExecutor(int threadCount) {
     this.threadCount = threadCount;
+    diskReads = new DiskReadExecutor(threadCount);
     maxLongCount = Math.max(1, threadCount * 3 / 4);
     for (int level = 0; level < PriorityLevels.COUNT; level++) {
       levels.add(new ArrayDeque<>());
@@ -102,6 +104,11 @@ public final class ThreadPoolIoExecutor implements IoExecutor, AutoCloseable {
     if (level <= LAST_LIGHT_LEVEL && idleCount < levels.stream().mapToInt(ArrayDeque::size).sum()) {
       scheduleCheck();
     }
+  }
+
+  @Override
+  public void executeDiskRead(@Nullable TaskGroup group, Runnable operation) {
+    diskReads.execute(group, operation);
   }
 
   @Override
@@ -131,6 +138,7 @@ public final class ThreadPoolIoExecutor implements IoExecutor, AutoCloseable {
   @Override
   public synchronized void close() {
     closed = true;
+    diskReads.close();
     notifyAll();
     foregroundSignal.release(threadCount);
   }

@@ -7,7 +7,8 @@ import java.util.concurrent.atomic.AtomicLong;
  * Something that holds cache memory. An item is evicted only while nobody has it pinned, and cannot
  * be pinned afterwards, so memory that a scan references is always accounted for.
  */
-abstract sealed class CacheItem permits Segment, FileGroup, SharedDictionary, CachedChunk, Lease {
+abstract sealed class CacheItem
+    permits Segment, FileGroup, SharedDictionary, CachedChunk, DictionaryLease, StoredSegment {
   private static final int EVICTED = -1;
   private static final int SHRINKING = -2;
 
@@ -49,6 +50,11 @@ abstract sealed class CacheItem permits Segment, FileGroup, SharedDictionary, Ca
 
   final boolean isPinned() {
     return pinCount.get() > 0;
+  }
+
+  /** Returns whether memory pressure may choose the item now. */
+  boolean isEvictable() {
+    return !isPinned();
   }
 
   final long getReservedBytes() {

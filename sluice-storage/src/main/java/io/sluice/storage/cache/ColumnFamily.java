@@ -152,9 +152,6 @@ final class ColumnFamily {
         dictionaries.compute(key, (_, known) -> known != null && known.tryPin() ? known : restored);
     if (pinned != restored) {
       releaseDictionary(restored);
-    } else if (restored.getDomain().getDictionary().getEntryCount() > 0
-        && resources.queue().isFull()) {
-      Lease.offerDictionary(restored, resources.queue());
     }
     return pinned;
   }

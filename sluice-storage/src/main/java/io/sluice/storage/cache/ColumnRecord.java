@@ -3,6 +3,7 @@ package io.sluice.storage.cache;
 import io.sluice.storage.disk.DiskTier;
 import io.sluice.storage.disk.RecordKey;
 import io.sluice.storage.disk.RecordSelector;
+import io.sluice.storage.segment.BucketDirectory;
 import io.sluice.storage.segment.DictionaryDomain;
 import io.sluice.storage.segment.EncodedColumn;
 import io.sluice.storage.segment.Interval;
@@ -24,7 +25,7 @@ final class ColumnRecord {
   private static final int MIN_SKIPPED_ROW_COUNT = 16 * 1024;
 
   private final DiskTier diskTier;
-  private final Segment segment;
+  private final BucketDirectory.Entry entry;
   private final CachedColumn column;
   private final RecordKey key;
 
@@ -46,18 +47,32 @@ final class ColumnRecord {
     }
   }
 
-  ColumnRecord(DiskTier diskTier, Segment segment, CachedColumn column) {
+  ColumnRecord(
+      DiskTier diskTier, FileGroup group, BucketDirectory.Entry entry, CachedColumn column) {
     this.diskTier = diskTier;
-    this.segment = segment;
+    this.entry = entry;
     this.column = column;
-    this.key = segment.getGroup().createRecordKey(segment.getKey(), column);
+    this.key = group.createRecordKey(entry.key(), column);
+  }
+
+  ColumnRecord(DiskTier diskTier, Segment segment, CachedColumn column) {
+    this(
+        diskTier,
+        segment.getGroup(),
+        new BucketDirectory.Entry(segment.getKey(), segment.getRowCount()),
+        column);
+  }
+
+  /** Returns the size of the record, or 0 if none is stored. */
+  int countStoredBytes() {
+    return diskTier.countRecordBytes(key);
   }
 
   /**
    * Writes the column of the pinned segment unless it is stored, after the dictionary entries that
    * it uses.
    */
-  void writeColumn(LoadBudget budget) {
+  void writeColumn(Segment segment, LoadBudget budget) {
     if (diskTier.hasRecord(key)) {
       return;
     }
@@ -91,7 +106,7 @@ final class ColumnRecord {
     EncodedColumn stored =
         diskTier.readRecord(
             key,
-            new RowSelector(segment.getRowCount(), rows),
+            new RowSelector(entry.rowCount(), rows),
             budget,
             input -> decodeColumn(input, rows, dictionaryHolder, budget));
     if (stored == null || (column.isReferencedKey() && DictionaryDomain.mayBeKey(stored))) {
@@ -113,15 +128,15 @@ final class ColumnRecord {
       SharedDictionary dictionary =
           column
               .getFamily()
-              .pinDictionary(new SharedDictionary.Key(segment.getKey(), generation), budget);
+              .pinDictionary(new SharedDictionary.Key(entry.key(), generation), budget);
       dictionaryHolder.accept(dictionary);
       if (!dictionary.getChain().hasCheckpoint(checkpoint)) {
         return null;
       }
-      dictionary.recordMiss();
+
       domain = dictionary.getDomain();
     }
     return SegmentCodec.decodeColumn(
-        input, column.getFamily().getType(), segment.getRowCount(), rows, domain);
+        input, column.getFamily().getType(), entry.rowCount(), rows, domain);
   }
 }

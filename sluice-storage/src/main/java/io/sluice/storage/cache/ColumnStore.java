@@ -78,7 +78,7 @@ final class ColumnStore implements ColumnTarget {
     if (segment.getRowCount() > 0
         && segment.hasColumn(column)
         && findConstant(column, segment.getKey()) == null) {
-      new ColumnRecord(diskTier, segment, column).writeColumn(budget);
+      new ColumnRecord(diskTier, segment, column).writeColumn(segment, budget);
     }
   }
 

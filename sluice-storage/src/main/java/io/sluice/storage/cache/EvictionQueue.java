@@ -3,6 +3,7 @@ package io.sluice.storage.cache;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.runtime.io.Clock;
 import io.sluice.runtime.memory.CacheMemory;
+import io.sluice.runtime.memory.MemoryGrant;
 import io.sluice.runtime.memory.MemoryPool;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
@@ -36,6 +37,15 @@ final class EvictionQueue {
   /** The weight of one sample in {@link #admissionValue}. */
   private static final double SAMPLE_WEIGHT = 1.0 / 16;
 
+  /** Replacing an item by one of nearly the same value would only cause garbage. */
+  private static final double ADMISSION_MARGIN = 1.5;
+
+  /**
+   * Each miss lowers {@link #admissionValue}, so that it does not outlast the evictions that have
+   * set it.
+   */
+  private static final double ADMISSION_DECAY = 1 - 1.0 / 16384;
+
   /** Each new candidate leads to the examination of this many. */
   private static final int TURNS_PER_CANDIDATE = 8;
 
@@ -68,9 +78,6 @@ final class EvictionQueue {
   private double admissionValue;
 
   @GuardedBy("this")
-  private long candidateCount;
-
-  @GuardedBy("this")
   private long lastSweepNanos;
 
   EvictionQueue(MemoryPool pool, Clock clock) {
@@ -97,9 +104,7 @@ final class EvictionQueue {
     long evictedBytes;
     synchronized (this) {
       removeItem(item);
-      if (!hasRoom && candidateCount++ % SAMPLE_SIZE == 0) {
-        var _ = sampleVictim();
-      }
+
       evictedBytes =
           admitItems(candidates, TURNS_PER_CANDIDATE, Long.MAX_VALUE, hasRoom ? 0 : admissionValue);
       candidates.add(item);
@@ -110,9 +115,15 @@ final class EvictionQueue {
     }
   }
 
-  /** Returns whether a candidate of {@code value} would now be admitted. */
-  synchronized boolean admitsValue(double value) {
-    return value >= admissionValue || !isFull();
+  /** Returns whether a column or dictionary of {@code value} is worth reading into the cache. */
+  boolean admitsValue(double value) {
+    if (!isFull()) {
+      return true;
+    }
+    synchronized (this) {
+      admissionValue *= ADMISSION_DECAY;
+      return value >= ADMISSION_MARGIN * admissionValue;
+    }
   }
 
   FrequencySketch getSketch() {
@@ -140,6 +151,17 @@ final class EvictionQueue {
       }
     }
     return true;
+  }
+
+  /**
+   * Reserves {@code bytes}, from {@code grant} if eviction does not free them, or throws SQLSTATE
+   * 53200.
+   */
+  void reserveOrTransfer(long bytes, MemoryGrant grant) {
+    if (!tryReserve(bytes, true)) {
+      grant.reserve(bytes);
+      grant.transferToCache(memory, bytes);
+    }
   }
 
   void release(long bytes) {
@@ -256,7 +278,7 @@ final class EvictionQueue {
         CacheItem item = items.getFirst();
         items.addLast(item);
         double value = item.estimateValue();
-        if ((victim == null || value < victimValue) && !item.isPinned()) {
+        if ((victim == null || value < victimValue) && item.isEvictable()) {
           victim = item;
           victimValue = value;
         }

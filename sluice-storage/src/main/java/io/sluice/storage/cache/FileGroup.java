@@ -29,6 +29,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
@@ -101,6 +102,7 @@ public final class FileGroup extends CacheItem {
   /** Whether decoding a chunk has taken too much memory. */
   volatile boolean hasOversizedChunk;
 
+  private final AtomicInteger recordReaderCount = new AtomicInteger();
   private final long creationNanos;
 
   /** The time until which a file counts as vanished. A directory may only have been unmounted. */
@@ -164,6 +166,17 @@ public final class FileGroup extends CacheItem {
         <= Math.min(
             SourceChunk.MAX_ROW_COUNT,
             getResources().queue().getCapacityBytes() / POOL_BYTES_PER_SMALL_ROW);
+  }
+
+  /** Returns whether the disk tier may have segments of the group. */
+  public boolean isStored() {
+    return findDiskTier() != null && getResources().storedGroups().hasGroup(id);
+  }
+
+  /** Keeps a merge from deleting the group's records until the returned action has run. */
+  public Runnable retainRecords() {
+    recordReaderCount.incrementAndGet();
+    return recordReaderCount::decrementAndGet;
   }
 
   public MissHistory getMissHistory() {
@@ -344,22 +357,34 @@ public final class FileGroup extends CacheItem {
     return isReserved;
   }
 
-  /** Evicts the segments and then the group, and returns false if a pin has prevented that. */
+  /**
+   * Evicts the segments and then the group, and returns false if a scan still needs the group or
+   * its records.
+   */
   boolean evictSegments() {
     segments.values().forEach(getResources().queue()::evictItem);
-    return getResources().queue().evictItem(this);
+    return getResources().queue().evictItem(this) && recordReaderCount.get() == 0;
   }
 
   /** Returns those of {@code buckets} whose directories are unknown. */
-  BitSet findUnknownBuckets(BitSet buckets) {
+  public BitSet findUnknownBuckets(BitSet buckets) {
     BitSet unknown = new BitSet();
     buckets.stream().filter(bucket -> findDirectory(bucket) == null).forEach(unknown::set);
     return unknown;
   }
 
-  /** Sets the directory of a bucket of this pinned group, unless it has one. */
+  /**
+   * Sets the directory of a bucket, unless it has one. That of an evicted group lasts only as long
+   * as its scans.
+   */
   void addDirectory(int bucket, BucketDirectory directory, LoadBudget budget) {
-    budget.reserveForItem(directory.estimateRetainedBytes(), this);
+    if (tryPin()) {
+      try {
+        budget.reserveForItem(directory.estimateRetainedBytes(), this);
+      } finally {
+        releasePin();
+      }
+    }
     directories.compareAndSet(bucket, null, directory);
   }
 
@@ -424,6 +449,15 @@ public final class FileGroup extends CacheItem {
 
   synchronized List<CachedColumn> listLoadedColumns() {
     return List.copyOf(loadedColumns);
+  }
+
+  /**
+   * Without its footers a group is small, and the scans that read it could load nothing after its
+   * eviction.
+   */
+  @Override
+  boolean isEvictable() {
+    return super.isEvictable() && (data != null || recordReaderCount.get() == 0);
   }
 
   @Override

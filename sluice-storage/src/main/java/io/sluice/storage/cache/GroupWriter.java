@@ -40,7 +40,7 @@ final class GroupWriter implements AutoCloseable {
   private final LoadBudget budget;
   private List<Segment> segments = new ArrayList<>();
 
-  private GroupWriter(FileGroup group, LoadBudget budget) {
+  GroupWriter(FileGroup group, LoadBudget budget) {
     this.group = group;
     this.diskTier = group.findDiskTier();
     this.budget = budget;

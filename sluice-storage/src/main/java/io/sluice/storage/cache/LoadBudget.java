@@ -2,7 +2,9 @@ package io.sluice.storage.cache;
 
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
+import io.sluice.runtime.memory.MemoryGrant;
 import io.sluice.storage.store.MemoryBudget;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The cache memory of one load. What the load does not hand to cache items returns on close.
@@ -15,6 +17,7 @@ final class LoadBudget implements MemoryBudget, AutoCloseable {
   private final EvictionQueue queue;
   private final boolean mayEvict;
   private final long limitBytes;
+  private @Nullable MemoryGrant queryGrant;
   private long grantedBytes;
   private long usedBytes;
 
@@ -23,6 +26,14 @@ final class LoadBudget implements MemoryBudget, AutoCloseable {
     this.limitBytes = queue.getCapacityBytes() / capacityDivisor;
     this.queue = queue;
     this.mayEvict = mayEvict;
+  }
+
+  /**
+   * Creates a budget that moves from {@code queryGrant} to the cache what eviction does not free.
+   */
+  LoadBudget(EvictionQueue queue, MemoryGrant queryGrant) {
+    this(queue, true, 1);
+    this.queryGrant = queryGrant;
   }
 
   /** Returns whether {@code failure} is a budget's refusal, after which a scan streams instead. */
@@ -35,7 +46,9 @@ final class LoadBudget implements MemoryBudget, AutoCloseable {
   public synchronized void reserve(long bytes) {
     if (usedBytes + bytes > grantedBytes) {
       long missingBytes = Math.max(STEP_BYTES, usedBytes + bytes - grantedBytes);
-      if (usedBytes + bytes > limitBytes) {
+      if (queryGrant != null) {
+        queue.reserveOrTransfer(missingBytes, queryGrant);
+      } else if (usedBytes + bytes > limitBytes) {
         throw new QueryException(
             SqlState.PROGRAM_LIMIT_EXCEEDED, "a load exceeds limit_bytes=" + limitBytes);
       } else if (!queue.tryReserve(missingBytes, mayEvict)) {

@@ -48,16 +48,19 @@ public final class Segment extends CacheItem {
   /** Creates a pinned segment of the pinned {@code group}, and reserves its memory. */
   Segment(FileGroup group, SegmentKey key, SourceRows sourceRows, LoadBudget budget) {
     this.group = group;
-    this.identity =
-        new Identity(
-            VectorHasher.hashWords(group.getTable().getDefinition().getId(), group.getId()),
-            key,
-            group.hashMembership(key));
+    this.identity = createIdentity(group, key);
     this.sourceRows = sourceRows;
 
     long maskBytes = 2L * sourceRows.getRowCount() / Byte.SIZE;
     budget.reserveForItem(OVERHEAD_BYTES + sourceRows.getRetainedBytes() + maskBytes, this);
     group.addPin();
+  }
+
+  static Identity createIdentity(FileGroup group, SegmentKey key) {
+    return new Identity(
+        VectorHasher.hashWords(group.getTable().getDefinition().getId(), group.getId()),
+        key,
+        group.hashMembership(key));
   }
 
   public int getRowCount() {

@@ -10,12 +10,13 @@ import io.sluice.storage.segment.EncodedColumn;
 import io.sluice.storage.segment.SegmentKey;
 import io.sluice.storage.store.ScopedBudget;
 import io.sluice.storage.store.ScratchBudget;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A dictionary domain in the cache. Each segment or {@link Lease} that uses it holds a pin, and it
- * is evicted with the last of them. Thread-safe.
+ * A dictionary domain in the cache. Each segment or {@link DictionaryLease} that uses it holds a
+ * pin, and it is evicted with the last of them. Thread-safe.
  */
 final class SharedDictionary extends CacheItem {
   private static final int OVERHEAD_BYTES = 768;
@@ -28,6 +29,9 @@ final class SharedDictionary extends CacheItem {
 
   /** A tenant's dictionary is replaced by that of the next generation when it is full. */
   record Key(SegmentKey segmentKey, int generation) {}
+
+  /** Whether a {@link DictionaryLease} holds the dictionary. */
+  final AtomicBoolean isLeased = new AtomicBoolean();
 
   private final ColumnFamily family;
   private final Key key;
@@ -131,10 +135,16 @@ final class SharedDictionary extends CacheItem {
     return false;
   }
 
-  /** Records that a column from the disk tier needs the dictionary. */
+  /** Records that a selective scan needs the pinned dictionary for a column from the disk tier. */
   void recordMiss() {
     CacheResources resources = family.getResources();
     resources.queue().getSketch().recordUse(hashUse(), resources.clock().getNanos());
+    if (!isLeased.get()
+        && resources.queue().isFull()
+        && resources.queue().admitsValue(estimateValue())
+        && isLeased.compareAndSet(false, true)) {
+      DictionaryLease.offerDictionary(this, resources.queue());
+    }
   }
 
   /** Releases a pin, and returns the bytes to release if it was the last. */

@@ -148,7 +148,13 @@ public final class DiskTier implements AutoCloseable {
 
   /** Returns whether a record is probably stored. */
   public boolean hasRecord(RecordKey key) {
-    return findFile(index.findExtent(key.computeHash())) != null;
+    return countRecordBytes(key) > 0;
+  }
+
+  /** Returns the size of a record that is probably stored, or else 0. Does not block. */
+  public int countRecordBytes(RecordKey key) {
+    RecordIndex.Extent extent = index.findExtent(key.computeHash());
+    return extent == null || findFile(extent) == null ? 0 : extent.length();
   }
 
   /**

@@ -36,7 +36,7 @@ final class CachedRunFinder {
   interface MissListener {
     boolean mayMatchFiles(RowGroupIndex index);
 
-    void handleMiss(GroupMiss miss, RunPinner pinner);
+    void handleMisses(List<GroupMiss> misses);
 
     /** Requests a call of {@link #addCover} with the cover of {@code manifest}. */
     void openCover(CachedTable table, Manifest manifest);
@@ -123,8 +123,7 @@ final class CachedRunFinder {
       }
     }
     if (!misses.isEmpty() && visits.isEmpty() && remainingScopes.isEmpty()) {
-      misses.forEach((view, miss) ->
-          missListener.handleMiss(miss, getPinner(view.getManifest().table().getId())));
+      missListener.handleMisses(List.copyOf(misses.values()));
       misses.clear();
     }
   }
@@ -180,7 +179,8 @@ final class CachedRunFinder {
   private GroupMiss recordMiss(GroupView view) {
 
     missCount++;
-    return misses.computeIfAbsent(view, GroupMiss::new);
+    return misses.computeIfAbsent(
+        view, _ -> new GroupMiss(view, getPinner(view.getManifest().table().getId())));
   }
 
   /** Queues the segments of the next scope, and returns false if there are none for now. */

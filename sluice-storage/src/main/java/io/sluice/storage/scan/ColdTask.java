@@ -1,12 +1,21 @@
 package io.sluice.storage.scan;
 
+import io.sluice.runtime.memory.MemoryGrant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** A blocking step of a scan, which runs on the I/O executor. */
 @FunctionalInterface
 interface ColdTask {
   void run(Output output);
+
+  /**
+   * Returns whether the task reads only the disk tier, so that it need not queue behind decoding.
+   */
+  default boolean isDiskRead() {
+    return false;
+  }
 
   /** Frees what a task holds when its scan ends before it runs. This may block. */
   default void discard() {}
@@ -19,7 +28,9 @@ interface ColdTask {
   /** Frees those buffers. This may block. */
   default void releaseBuffers() {}
 
-  /** Where a task delivers its results. Thread-safe. */
+  /**
+   * Where one run of a task delivers its results. The tasks that it adds start after it has ended.
+   */
   interface Output {
     void addRun(RowRun run);
 
@@ -28,5 +39,11 @@ interface ColdTask {
 
     /** Schedules {@code task} once {@code condition} has completed. */
     void addTaskAfter(CompletableFuture<Void> condition, ColdTask task);
+
+    /**
+     * Returns a grant of {@code bytes}, which the caller must close. Returns null if they do not
+     * fit yet: the running task must then return, and is run again once this call succeeds.
+     */
+    @Nullable MemoryGrant takeGrant(long bytes);
   }
 }

@@ -17,9 +17,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param buckets those of which it needs all rows, and whose segments were unknown
  */
-record GroupMiss(GroupView view, List<SegmentRequest> requests, BitSet buckets) {
-  GroupMiss(GroupView view) {
-    this(view, new ArrayList<>(), new BitSet());
+record GroupMiss(GroupView view, RunPinner pinner, List<SegmentRequest> requests, BitSet buckets) {
+  GroupMiss(GroupView view, RunPinner pinner) {
+    this(view, pinner, new ArrayList<>(), new BitSet());
   }
 
   boolean listsTenants() {
@@ -40,7 +40,7 @@ record GroupMiss(GroupView view, List<SegmentRequest> requests, BitSet buckets) 
 
   /** Returns the same rows, with a request for each segment of the buckets that are now known. */
   GroupMiss expandBuckets() {
-    GroupMiss expanded = new GroupMiss(view, new ArrayList<>(requests), new BitSet());
+    GroupMiss expanded = new GroupMiss(view, pinner, new ArrayList<>(requests), new BitSet());
     for (int bucket : buckets.stream().toArray()) {
       BucketDirectory directory = view.getGroup().findDirectory(bucket);
       if (directory == null) {

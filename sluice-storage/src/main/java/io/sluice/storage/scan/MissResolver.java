@@ -23,7 +23,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
-import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -67,44 +66,29 @@ final class MissResolver {
           SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
           SqlState.FEATURE_NOT_SUPPORTED);
 
-  private final Context context;
+  private final ColdReads reads;
+  private final ScanContext context;
+  private final RunPinner pinner;
   private final SegmentCache cache;
   private final SegmentLoader loader;
   private final List<CachedColumn> columns;
   private final GroupView view;
   private final FileGroup group;
 
-  /**
-   * What the resolvers of one scan share.
-   *
-   * @param estimatedRowCount of the whole scan on this worker
-   * @param streamCount the number of streams that may read a group at once
-   * @param tenantScan registers a scan of listed tenants as cold
-   */
-  record Context(
-      SegmentCache cache,
-      ScanConditions conditions,
-      RunPinner pinner,
-      SharedBudget streamBudget,
-      StreamGate streamGate,
-      long maxQueryBytes,
-      long estimatedRowCount,
-      int streamCount,
-      Supplier<ColdTenantScan> tenantScan) {}
-
-  MissResolver(Context context, GroupView view) {
-    this.context = context;
+  MissResolver(ColdReads reads, GroupMiss miss) {
+    this.reads = reads;
+    this.context = reads.getContext();
     this.cache = context.cache();
     this.loader = cache.getLoader();
-    this.columns = context.pinner().columns();
-    this.view = view;
+    this.pinner = miss.pinner();
+    this.columns = pinner.columns();
+    this.view = miss.view();
     this.group = view.getGroup();
   }
 
   /** Delivers the rows of {@code miss}, or schedules the tasks that do. */
   void resolveMiss(GroupMiss miss, ColdTask.Output output) {
-    Plan plan =
-        readGroup(() -> miss.listsTenants() ? planTenants(miss, output) : planBuckets(miss));
+    Plan plan = readGroup(() -> miss.listsTenants() ? planTenants(miss) : planBuckets(miss));
     if (plan == null) {
       output.addTasks(planStreams(miss));
     } else if (plan.loads().size() == 1) {
@@ -118,16 +102,14 @@ final class MissResolver {
   private record Plan(List<SegmentLoad> loads, LoadCause cause) {}
 
   private @Nullable Plan planBuckets(GroupMiss miss) {
-    if (group.isSmall() || loader.isOnDisk(group, miss.listKeys(), miss.buckets(), columns)) {
+    if (group.isSmall()) {
       return planOwnLoads(miss, LoadCause.DEMAND);
     }
     boolean isClustered = group.openData().getIndex().isClustered();
-    // A scan larger than the pool would only evict its own segments before their next use.
-    if (context.estimatedRowCount() * CachedColumn.estimateRowBytes(columns)
-        > cache.getCapacityBytes()) {
+    if (context.exceedsPool(columns)) {
       return null;
     }
-    boolean isSelective = context.pinner().isSelective();
+    boolean isSelective = pinner.isSelective();
     Plan plan = planOwnLoads(miss, isSelective ? LoadCause.DEMAND : LoadCause.SPECULATION);
     return plan != null
             && (isClustered
@@ -138,24 +120,8 @@ final class MissResolver {
         : null;
   }
 
-  /** Delivers the requests that need no load, and removes them from {@code miss}. */
-  private @Nullable Plan planTenants(GroupMiss miss, ColdTask.Output output) {
-    if (loader.isOnDisk(group, miss.listKeys(), miss.buckets(), columns)) {
-      cache.reportDiskHit(view, columns);
-      TransientRunReader reader =
-          new TransientRunReader(loader, context.pinner(), context.conditions());
-      for (Iterator<SegmentRequest> remaining = miss.requests().iterator(); remaining.hasNext(); ) {
-        if (reader.tryReadRun(view, remaining.next(), output::addRun)) {
-          remaining.remove();
-        }
-      }
-      return new Plan(
-          miss.requests().isEmpty()
-              ? List.of()
-              : List.of(SegmentLoad.forKeys(group, List.copyOf(locateKeys(miss)), columns, 0)),
-          LoadCause.DEMAND);
-    }
-    ColdTenantScan scan = context.tenantScan().get();
+  private @Nullable Plan planTenants(GroupMiss miss) {
+    ColdTenantScan scan = reads.openTenantScan();
     RowGroupIndex index = group.isSmall() ? null : group.openData().getIndex();
     if (index != null && !context.conditions().mayMatchFiles(index)) {
       return new Plan(List.of(), LoadCause.DEMAND);
@@ -267,7 +233,7 @@ final class MissResolver {
             .collect(Collectors.groupingBy(request -> group.locateKey(request.key())));
     List<ColdTask> tasks = new ArrayList<>();
     for (SegmentLoad load : plan.loads()) {
-      GroupMiss part = new GroupMiss(view);
+      GroupMiss part = new GroupMiss(view, pinner);
       load.keys()
           .forEach(key -> part.requests().addAll(requestsByKey.getOrDefault(key, List.of())));
       tasks.add(output -> runLoad(load, plan.cause(), part, output));
@@ -297,12 +263,11 @@ final class MissResolver {
   private void resumeLoad(
       SegmentLoad load, LoadCause cause, GroupMiss miss, ColdTask.Output output) {
     if (miss.listsTenants()) {
-      miss.requests()
-          .removeIf(request -> context.pinner().tryPinRun(view, request, output::addRun));
+      miss.requests().removeIf(request -> pinner.tryPinRun(view, request, output::addRun));
       if (miss.requests().isEmpty()) {
         return;
       } else if (loader.isOnDisk(group, miss.listKeys(), miss.buckets(), columns)) {
-        resolveMiss(miss, output);
+        output.addTasks(List.of(new StoredReadPlan(reads, List.of(miss), 1)));
         return;
       }
     }
@@ -311,9 +276,9 @@ final class MissResolver {
 
   /** A column that has become a join key since it was loaded counts as missing, and is streamed. */
   private void deliverRuns(GroupMiss miss, ColdTask.Output output) {
-    GroupMiss remaining = new GroupMiss(view, new ArrayList<>(), miss.buckets());
+    GroupMiss remaining = new GroupMiss(view, pinner, new ArrayList<>(), miss.buckets());
     for (SegmentRequest request : miss.requests()) {
-      if (!context.pinner().tryPinRun(view, request, output::addRun)) {
+      if (!pinner.tryPinRun(view, request, output::addRun)) {
         remaining.requests().add(request);
       }
     }
@@ -358,12 +323,12 @@ final class MissResolver {
       }
       queue.add(batch);
     }
-    int taskCount = Math.min(context.streamCount(), queue.size());
+    int taskCount = Math.min(context.taskLimit(), queue.size());
     // The streams retain the footers, which the group has not reserved if the cache is full.
     long footerBytes = group.findIndex() == index ? 0 : files.data().estimateRetainedBytes();
     List<ColdTask> tasks = new ArrayList<>();
     while (tasks.size() < taskCount) {
-      StreamBudget budget = new StreamBudget(context.streamBudget());
+      StreamBudget budget = new StreamBudget(reads.getStreamBudget());
       RowGroupStream stream =
           new RowGroupStream(
               files.data(),
@@ -371,9 +336,9 @@ final class MissResolver {
               tenantFilter,
               files.deletedRows(),
               budget,
-              context.maxQueryBytes());
+              context.memory().getMaxBytes());
       stream.reserveBytes(footerBytes / taskCount);
-      tasks.add(new StreamTask(stream, queue, budget, context.streamGate()));
+      tasks.add(new StreamTask(stream, queue, budget, reads.getStreamGate()));
     }
     return tasks;
   }

@@ -3,6 +3,7 @@ package io.sluice.storage.scan;
 import static java.util.Objects.requireNonNull;
 
 import io.sluice.runtime.scheduler.Waker;
+import io.sluice.storage.segment.SegmentKey;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,7 @@ public final class MorselCursor {
   final Deque<RowRun> nextRuns = new ArrayDeque<>(1);
 
   @Nullable RowRun run;
+  @Nullable SegmentKey lastKey;
   int startRow;
   int endRow;
   boolean isWaiting;

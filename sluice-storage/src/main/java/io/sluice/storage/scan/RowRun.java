@@ -7,6 +7,7 @@ import io.sluice.storage.cache.Segment;
 import io.sluice.storage.segment.DictionaryDomain;
 import io.sluice.storage.segment.EncodedColumn;
 import io.sluice.storage.segment.RowMask;
+import io.sluice.storage.segment.SegmentKey;
 import io.sluice.storage.source.ColumnConstraint;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +43,9 @@ public final class RowRun {
 
   int startRow;
   int endRow;
+
+  /** The bytes that the run holds if it was read from the disk tier, or else 0. */
+  long bufferBytes;
 
   RowRun(Rows rows, int rowCount, Runnable releaseAction) {
     this(rows, rowCount, releaseAction, new int[1]);
@@ -82,6 +86,12 @@ public final class RowRun {
     return rows.timePosition() >= 0 && getColumns()[rows.timePosition()].isSorted()
         ? rows.timePosition()
         : -1;
+  }
+
+  /** Returns the key of the segment, or null if the rows are streamed. */
+  @Nullable SegmentKey findKey() {
+    Segment.Identity segment = rows.segment();
+    return segment == null ? null : segment.key();
   }
 
   Rows getRows() {

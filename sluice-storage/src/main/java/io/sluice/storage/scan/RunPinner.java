@@ -7,15 +7,13 @@ import io.sluice.storage.cache.CachedTable;
 import io.sluice.storage.cache.FileGroup;
 import io.sluice.storage.cache.GroupView;
 import io.sluice.storage.cache.Segment;
-import io.sluice.storage.cache.TransientColumns;
 import io.sluice.storage.segment.BucketDirectory;
 import io.sluice.storage.segment.EncodedColumn;
-import io.sluice.storage.segment.Interval;
+import io.sluice.storage.segment.RowMask;
 import io.sluice.storage.segment.SegmentKey;
 import io.sluice.storage.source.ColumnConstraint;
 import io.sluice.storage.source.TableLayout;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -54,56 +52,39 @@ record RunPinner(CachedTable table, List<CachedColumn> columns, boolean isSelect
     } else {
       output.accept(
           new RowRun(
-              createRows(view, segment, request.tenant(), Map.of()),
+              createRows(view, segment, request.tenant()),
               segment.getRowCount(),
               segment::releasePin));
     }
     return true;
   }
 
-  /** Returns {@code rows} of the pinned {@code segment} as a run that takes over {@code stored}. */
-  RowRun pinTransientRun(
+  RowRun.Rows createRows(
       GroupView view,
-      Segment segment,
+      Segment.Identity segment,
       @Nullable Value tenant,
-      TransientColumns stored,
-      Interval rows) {
-    segment.recordUse(nanos, isSelective);
-    segment.addPin();
-    RowRun run =
-        new RowRun(
-            createRows(view, segment, tenant, stored.columns()),
-            segment.getRowCount(),
-            () -> {
-              stored.releaseAction().run();
-              segment.releasePin();
-            });
-    run.startRow = rows.start();
-    run.endRow = rows.end();
-    return run;
-  }
-
-  private RowRun.Rows createRows(
-      GroupView view,
-      Segment segment,
-      @Nullable Value tenant,
-      Map<CachedColumn, EncodedColumn> transientColumns) {
+      EncodedColumn[] encoded,
+      @Nullable RowMask mask) {
     TableLayout layout = view.getGroup().getLayout();
     ColumnConstraint constraint =
-        tenant != null && segment.getKey() instanceof SegmentKey.Remainder
+        tenant != null && segment.key() instanceof SegmentKey.Remainder
             ? new ColumnConstraint(
                 layout.columns().get(layout.tenantColumnIndex()),
                 ScanPredicate.Comparison.EQUAL,
                 List.of(tenant))
             : null;
-    EncodedColumn[] encoded = new EncodedColumn[columns.size()];
     int timePosition = -1;
     for (int position = 0; position < encoded.length; position++) {
-      EncodedColumn stored = transientColumns.get(columns.get(position));
-      encoded[position] = stored != null ? stored : segment.getColumn(columns.get(position));
       timePosition = columns.get(position).isTimeColumn() ? position : timePosition;
     }
-    return new RowRun.Rows(
-        encoded, segment.findMask(view), constraint, segment.getIdentity(), timePosition);
+    return new RowRun.Rows(encoded, mask, constraint, segment, timePosition);
+  }
+
+  private RowRun.Rows createRows(GroupView view, Segment segment, @Nullable Value tenant) {
+    EncodedColumn[] encoded = new EncodedColumn[columns.size()];
+    for (int position = 0; position < encoded.length; position++) {
+      encoded[position] = segment.getColumn(columns.get(position));
+    }
+    return createRows(view, segment.getIdentity(), tenant, encoded, segment.findMask(view));
   }
 }

@@ -86,7 +86,7 @@ public final class ScanConditions {
    * Returns those of {@code rows} in the range of the scan column at {@code position}, if it is
    * sorted.
    */
-  Interval narrowRows(int position, EncodedColumn column, Interval rows) {
+  private Interval narrowRows(int position, EncodedColumn column, Interval rows) {
     Int64Range range = ranges[position];
     if (range == null || !column.isSorted()) {
       return rows;
@@ -96,6 +96,11 @@ public final class ScanConditions {
             ? column.findFirstRowAbove(range.low() - 1, rows.start(), rows.end())
             : rows.start();
     return new Interval(start, column.findFirstRowAbove(range.high(), start, rows.end()));
+  }
+
+  /** Returns the range to which the scan column at {@code position} is restricted, if any. */
+  @Nullable Int64Range findRange(int position) {
+    return ranges[position];
   }
 
   List<Column> getColumns() {

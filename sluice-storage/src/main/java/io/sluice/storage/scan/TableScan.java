@@ -10,39 +10,27 @@ import io.sluice.storage.cache.CachedTable;
 import io.sluice.storage.cache.Cover;
 import io.sluice.storage.cache.SegmentCache;
 import io.sluice.storage.catalog.Split;
-import io.sluice.storage.segment.EncodedColumn;
 import io.sluice.storage.source.Manifest;
 import io.sluice.storage.source.RowGroupIndex;
-import io.sluice.storage.store.ReadCancellation;
-import io.sluice.storage.store.ReadProgress;
-import io.sluice.storage.store.StallMonitor;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The morsel queue that the instances of one scan share on a worker. Thread-safe.
+ * One scan of a table, which a query's instances on a worker share. Thread-safe.
  *
- * <p>An instance owns one tenant's runs at a time and takes their morsels in order, so that it sees
- * few dictionaries. Only when nothing else is left does it take a run, or half of one, from another
- * instance. Missing data is read by cold tasks on the I/O executor. They start only while few runs
- * are ready, so a consumer that stops also stops the reads. Wakers and the executor are called
+ * <p>{@link CachedRunFinder} finds the rows that are in memory, {@link ColdReads} gets the others,
+ * and {@link MorselQueue} divides both among the instances. Wakers and the executor are called
  * outside the lock.
  *
  * <p>The scan ends when its last cursor closes. An instance that closes early, as under a LIMIT,
  * has made the remaining rows irrelevant.
  */
 public final class TableScan {
-  private static final int MORSEL_ROW_COUNT = 16 * EncodedColumn.BLOCK_ROW_COUNT;
-
-  /** Morsels of a descending scan are small, because the rows within one still ascend. */
-  private static final int DESCENDING_MORSEL_ROW_COUNT = 4 * EncodedColumn.BLOCK_ROW_COUNT;
 
   /** A scan of more rows is selective only if it lists tenants. */
   private static final long MAX_SELECTIVE_ROW_COUNT = 1 << 20;
@@ -53,61 +41,31 @@ public final class TableScan {
 
   private static final int MIN_COLD_TASK_LIMIT = 4;
 
-  /** While a file operation is stalled, a scan fails after so many reports without progress. */
-  private static final int MAX_STALL_REPORT_COUNT = 18;
-
   private final SegmentCache cache;
   private final ScanConditions conditions;
   private final IoExecutor ioExecutor;
   private final @Nullable TaskGroup taskGroup;
   private final QueryMemory memory;
-  private final SharedBudget streamBudget;
+
   private final boolean isDescending;
 
   private final long estimatedRowCount;
-  private final Runnable idleListener = this::releaseIdleBuffers;
 
   @GuardedBy("this")
   private final CachedRunFinder finder;
 
   @GuardedBy("this")
-  private final List<MorselCursor> cursors = new ArrayList<>(1);
+  private final MorselQueue morsels;
 
+  /** Null until the scan misses the cache. */
   @GuardedBy("this")
-  private final Deque<RowRun> readyRuns = new ArrayDeque<>(0);
+  private @Nullable ColdReads coldReads;
 
   @GuardedBy("this")
   private final List<RowRun> takenRuns = new ArrayList<>(0);
 
   @GuardedBy("this")
-  private final Deque<ColdTask> queuedTasks = new ArrayDeque<>(0);
-
-  /** Null unless the scan lists tenants and has missed the cache. */
-  @GuardedBy("this")
-  private @Nullable ColdTenantScan tenantScan;
-
-  @GuardedBy("this")
-  private int runningTaskCount;
-
-  @GuardedBy("this")
-  private int heldTaskCount;
-
-  /** Null until the scan misses the cache. */
-  @GuardedBy("this")
-  private @Nullable StreamGate streamGate;
-
-  @GuardedBy("this")
-  private @Nullable QueryException failure;
-
-  @GuardedBy("this")
   private boolean isClosed;
-
-  /** Null until the first task starts. */
-  @GuardedBy("this")
-  private @Nullable ColdReads coldReads;
-
-  @GuardedBy("this")
-  private int stallReportCount;
 
   /** The result of {@link #advanceCursor}. */
   public enum Status {
@@ -135,7 +93,7 @@ public final class TableScan {
     this.ioExecutor = ioExecutor;
     this.taskGroup = taskGroup;
     this.memory = memory;
-    this.streamBudget = new SharedBudget(memory);
+
     this.isDescending = isDescending;
     long rowCount = 0;
     for (Split split : splits) {
@@ -154,6 +112,7 @@ public final class TableScan {
                   table, table.resolveColumns(conditions.getColumns(), nanos), isSelective, nanos));
     }
     this.finder = new CachedRunFinder(splits, pinners, isDescending, new MissHandler());
+    this.morsels = new MorselQueue(finder, conditions, isDescending);
   }
 
   private TableScan(TableScan parent, CachedRunFinder emptyFinder, RowRun run) {
@@ -162,12 +121,13 @@ public final class TableScan {
     ioExecutor = parent.ioExecutor;
     taskGroup = parent.taskGroup;
     memory = parent.memory;
-    streamBudget = new SharedBudget(memory);
+
     isDescending = false;
 
     estimatedRowCount = run.getRowCount();
     finder = emptyFinder;
-    readyRuns.add(run);
+    morsels = new MorselQueue(finder, conditions, false);
+    morsels.addRun(run);
   }
 
   public boolean isDescending() {
@@ -184,30 +144,31 @@ public final class TableScan {
 
   /** Opens the cursor of one instance, which must close it. */
   public synchronized MorselCursor openCursor(Waker waker) {
-    MorselCursor cursor = new MorselCursor(waker);
-    cursors.add(cursor);
-    return cursor;
+    return morsels.openCursor(waker);
   }
 
   /** Moves {@code cursor} to its next morsel. The columns of the previous one become invalid. */
   public Status advanceCursor(MorselCursor cursor) {
     Status status;
-    boolean hasQueuedTasks;
+    ReadScheduler scheduler;
     for (CachedRunFinder.PinTask task = null; ; task.pinRuns(conditions)) {
       synchronized (this) {
         if (task != null) {
           finder.finishPinTask(task, cursor.nextRuns);
         }
-        task = cursors.size() > 1 && needsRuns(cursor) ? finder.startPinTask() : null;
+        task =
+            !isClosed && morsels.getCursorCount() > 1 && morsels.needsRuns(cursor)
+                ? finder.startPinTask()
+                : null;
         if (task == null) {
           status = assignMorsel(cursor);
-          hasQueuedTasks = !queuedTasks.isEmpty();
+          scheduler = coldReads == null ? null : coldReads.getScheduler();
           break;
         }
       }
     }
-    if (hasQueuedTasks) {
-      startTasks();
+    if (scheduler != null) {
+      scheduler.startTasks();
     }
     return status;
   }
@@ -238,14 +199,8 @@ public final class TableScan {
 
   /** Lets the cursors read the rows {@code [startRow, endRow)} of a taken run. */
   public synchronized void returnRows(RowRun run, int startRow, int endRow) {
-    if (startRow >= endRow) {
-      return;
-    }
-    RowRun last = readyRuns.peekLast();
-    if (last != null && last.getRows() == run.getRows() && last.endRow == startRow) {
-      last.endRow = endRow;
-    } else {
-      readyRuns.add(run.shareRows(startRow, endRow));
+    if (startRow < endRow) {
+      morsels.addRows(run, startRow, endRow);
     }
   }
 
@@ -272,174 +227,60 @@ public final class TableScan {
   }
 
   public void closeCursor(MorselCursor cursor) {
-    List<ColdTask> discardedTasks;
-    ColdTenantScan endedScan;
     ColdReads endedReads;
-    StreamGate endedGate;
     synchronized (this) {
-      releaseRun(cursor);
-      cursor.nextRuns.forEach(RowRun::release);
-      cursors.remove(cursor);
-      if (!cursors.isEmpty() || isClosed) {
+      morsels.closeCursor(cursor);
+      if (morsels.getCursorCount() > 0 || isClosed) {
         return;
       }
       isClosed = true;
-      readyRuns.forEach(RowRun::release);
-      readyRuns.clear();
       releaseTakenRuns();
-      discardedTasks = queuedTasks.isEmpty() ? List.of() : List.copyOf(queuedTasks);
-      queuedTasks.clear();
-      endedScan = tenantScan;
       endedReads = coldReads;
-      endedGate = streamGate;
-      runningTaskCount++;
     }
-    memory.removeIdleListener(idleListener);
-    if (endedGate != null) {
-      endedGate.close();
-    }
-    streamBudget.refuseReservations();
     if (endedReads != null) {
       endedReads.close();
     }
-    if (endedScan != null) {
-      endedScan.close();
-    }
-    if (discardedTasks.isEmpty()) {
-      endTask(null);
-    } else {
-      ioExecutor.execute(taskGroup, () -> discardTasks(discardedTasks));
-    }
-  }
-
-  /** Makes the queued streams free their buffers, which other queries need. */
-  private void releaseIdleBuffers() {
-    List<ColdTask> tasks;
-    synchronized (this) {
-      tasks = queuedTasks.stream().filter(ColdTask::hasBuffers).toList();
-      if (tasks.isEmpty()) {
-        return;
-      }
-      queuedTasks.removeIf(ColdTask::hasBuffers);
-      runningTaskCount++;
-    }
-    ioExecutor.execute(taskGroup, () -> runTask(new BufferRelease(tasks, openStreamGate())));
-  }
-
-  /** Frees the buffers of {@code tasks}, and queues them again. */
-  private record BufferRelease(List<ColdTask> tasks, StreamGate gate) implements ColdTask {
-    @Override
-    public void run(Output output) {
-      gate.recordYield();
-      tasks.forEach(ColdTask::releaseBuffers);
-      output.addTasks(tasks);
-    }
-
-    @Override
-    public void discard() {
-      tasks.forEach(ColdTask::discard);
-    }
-  }
-
-  private void discardTasks(List<ColdTask> tasks) {
-    try {
-      tasks.forEach(ColdTask::discard);
-    } finally {
-      endTask(null);
-    }
-  }
-
-  /**
-   * The buffers of a closed scan stay reserved until its last task, or the closing itself, ends.
-   */
-  private void endTask(@Nullable QueryException taskFailure) {
-    boolean isLast;
-    synchronized (this) {
-      stallReportCount = 0;
-      isLast = --runningTaskCount == 0 && isClosed;
-      failure = failure != null || isClosed ? failure : taskFailure;
-    }
-    if (isLast) {
-      streamBudget.close();
-    }
-  }
-
-  @GuardedBy("this")
-  private boolean needsRuns(MorselCursor cursor) {
-    return !isClosed
-        && (cursor.run == null || cursor.run.getRowCount() == 0)
-        && cursor.nextRuns.isEmpty()
-        && readyRuns.isEmpty();
   }
 
   @GuardedBy("this")
   private Status assignMorsel(MorselCursor cursor) {
-    if (failure != null) {
-      throw failure;
+    checkFailure();
+    if (isClosed) {
+      return Status.FINISHED;
+    } else if (morsels.assignMorsel(cursor)) {
+      return Status.HAS_MORSEL;
     }
-    RowRun run = cursor.run;
-    while (run == null || run.getRowCount() == 0) {
-      releaseRun(cursor);
-      run = isClosed ? null : takeRun(cursor);
-      if (run == null) {
-        cursor.isWaiting = !isClosed && runningTaskCount + heldTaskCount + queuedTasks.size() > 0;
-        return cursor.isWaiting ? Status.BLOCKED : Status.FINISHED;
-      }
-      cursor.run = run;
-    }
-    // Morsels end at multiples of their size, so that batches coincide with blocks.
-    if (isDescending) {
-      cursor.endRow = run.endRow;
-      cursor.startRow = Math.max(run.startRow, (run.endRow - 1) & -DESCENDING_MORSEL_ROW_COUNT);
-      run.endRow = cursor.startRow;
-    } else {
-      cursor.startRow = run.startRow;
-      cursor.endRow = Math.min(run.endRow, (run.startRow | (MORSEL_ROW_COUNT - 1)) + 1);
-      run.startRow = cursor.endRow;
-    }
-    return Status.HAS_MORSEL;
+    cursor.isWaiting = coldReads != null && coldReads.getScheduler().hasPendingTasks();
+    // The last task may have failed since the first check.
+    checkFailure();
+    return cursor.isWaiting ? Status.BLOCKED : Status.FINISHED;
   }
 
   @GuardedBy("this")
-  private @Nullable RowRun takeRun(MorselCursor cursor) {
-    if (cursor.nextRuns.isEmpty() && readyRuns.isEmpty()) {
-      finder.findNextRuns(cursor.nextRuns);
-    }
-    RowRun run = cursor.nextRuns.isEmpty() ? readyRuns.poll() : cursor.nextRuns.remove();
-    for (int index = 0; run == null && index < cursors.size(); index++) {
-      run = cursors.get(index).nextRuns.pollLast();
-    }
-    if (run != null) {
-      conditions.narrowRun(run);
-      return run;
-    }
-    for (MorselCursor other : cursors) {
-      if (other.run != null && (run == null || other.run.getRowCount() > run.getRowCount())) {
-        run = other.run;
-      }
-    }
-    return run == null || run.getRowCount() < MORSEL_ROW_COUNT ? null : run.splitInHalf();
-  }
-
-  private static void releaseRun(MorselCursor cursor) {
-    if (cursor.run != null) {
-      cursor.run.release();
-      cursor.run = null;
+  private void checkFailure() {
+    if (coldReads != null
+        && coldReads.getScheduler().findFailure() instanceof QueryException failure) {
+      throw failure;
     }
   }
 
-  private synchronized ColdTenantScan openTenantScan() {
-    if (tenantScan == null) {
-      tenantScan = new ColdTenantScan(cache);
-      if (isClosed) {
-        tenantScan.close();
-      }
+  private synchronized ColdReads openColdReads() {
+    if (coldReads == null) {
+      ReadScheduler scheduler =
+          new ReadScheduler(
+              new RunReceiver(), ioExecutor, taskGroup, memory, cache.getStallMonitor());
+      coldReads =
+          new ColdReads(
+              new ScanContext(
+                  cache, conditions, memory, isDescending, estimatedRowCount, getTaskLimit()),
+              scheduler,
+              taskGroup == null ? "" : taskGroup.getTenant());
     }
-    return tenantScan;
+    return coldReads;
   }
 
-  private synchronized void queueTask(ColdTask task) {
-    queuedTasks.add(task);
+  private synchronized int getCursorCount() {
+    return morsels.getCursorCount();
   }
 
   private synchronized void addCover(Cover cover) {
@@ -450,136 +291,8 @@ public final class TableScan {
     return Math.clamp(
         cache.getCapacityBytes() / StreamGate.BYTES_PER_STREAM,
         1,
-        Math.max(MIN_COLD_TASK_LIMIT, Math.max(ioExecutor.getThreadCount(), cursors.size())));
-  }
-
-  private synchronized StreamGate openStreamGate() {
-    if (streamGate == null) {
-      streamGate =
-          new StreamGate(
-              taskGroup == null ? "" : taskGroup.getTenant(),
-              memory,
-              cache.getStreamQueue(),
-              cache.getClock(),
-              idleListener);
-    }
-    return streamGate;
-  }
-
-  private void startTasks() {
-    for (ColdTask next = pollStartableTask(); next != null; next = pollStartableTask()) {
-      ColdTask task = next;
-      ioExecutor.execute(taskGroup, () -> runTask(task));
-    }
-  }
-
-  private synchronized @Nullable ColdTask pollStartableTask() {
-    int limit = getTaskLimit();
-    if (failure != null
-        || queuedTasks.isEmpty()
-        || runningTaskCount >= limit
-        || readyRuns.size() > limit) {
-      return null;
-    }
-    // Held streams may wait for one that has buffers, so they must not keep it from running.
-    ColdTask task =
-        runningTaskCount + heldTaskCount < limit
-            ? queuedTasks.getFirst()
-            : queuedTasks.stream().filter(ColdTask::hasBuffers).findFirst().orElse(null);
-    if (task == null) {
-      return null;
-    }
-    if (coldReads == null) {
-      coldReads = new ColdReads();
-    }
-    runningTaskCount++;
-    queuedTasks.remove(task);
-    return task;
-  }
-
-  private void runTask(ColdTask task) {
-    QueryException taskFailure = null;
-    try {
-      ColdReads reads = findOpenReads();
-      if (reads == null) {
-        task.discard();
-      } else {
-        reads.runTask(task);
-      }
-    } catch (Throwable throwable) {
-      taskFailure = QueryException.wrapFailure(throwable);
-      task.discard();
-    }
-    endTask(taskFailure);
-    resumeScan();
-  }
-
-  private synchronized @Nullable ColdReads findOpenReads() {
-    return isClosed ? null : coldReads;
-  }
-
-  /** Wakes one cursor for each ready run, or all of them if nothing more will come. */
-  private void resumeScan() {
-    List<Waker> wakers = new ArrayList<>();
-    synchronized (this) {
-      boolean hasEnded =
-          failure != null || runningTaskCount + heldTaskCount + queuedTasks.size() == 0;
-      for (MorselCursor cursor : cursors) {
-        if (cursor.isWaiting && (hasEnded || wakers.size() < readyRuns.size())) {
-          cursor.isWaiting = false;
-          wakers.add(cursor.waker);
-        }
-      }
-    }
-    wakers.forEach(Waker::wake);
-    startTasks();
-  }
-
-  /** Connects the scan to its reads, so that either can end the other. */
-  private final class ColdReads implements Consumer<QueryException> {
-    private final ReadCancellation cancellation = new ReadCancellation();
-    private final ReadProgress progress = new ReadProgress();
-    private final @Nullable StallMonitor stalls = cache.getStallMonitor();
-
-    ColdReads() {
-      if (stalls != null) {
-        stalls.addListener(this);
-      }
-    }
-
-    void runTask(ColdTask task) {
-      progress.runReads(() -> {
-        if (task instanceof StreamTask) {
-          cancellation.runReads(() -> task.run(new TaskOutput()));
-        } else {
-          cancellation.runLoads(
-              ReadCancellation.LOAD_GRACE_PERIOD, () -> task.run(new TaskOutput()));
-        }
-        return task;
-      });
-    }
-
-    /** The scan's tasks may be stalled themselves, or wait for a load or a thread that is. */
-    @Override
-    public void accept(QueryException stall) {
-      synchronized (TableScan.this) {
-        stallReportCount = progress.pollProgress() ? 0 : stallReportCount;
-        if (failure != null
-            || runningTaskCount + heldTaskCount == 0
-            || ++stallReportCount < MAX_STALL_REPORT_COUNT) {
-          return;
-        }
-        failure = stall;
-      }
-      resumeScan();
-    }
-
-    void close() {
-      if (stalls != null) {
-        stalls.removeListener(this);
-      }
-      cancellation.cancelReads();
-    }
+        Math.max(
+            MIN_COLD_TASK_LIMIT, Math.max(ioExecutor.getThreadCount(), morsels.getCursorCount())));
   }
 
   private final class MissHandler implements CachedRunFinder.MissListener {
@@ -589,20 +302,8 @@ public final class TableScan {
     }
 
     @Override
-    public void handleMiss(GroupMiss miss, RunPinner pinner) {
-      memory.addIdleListener(idleListener);
-      MissResolver.Context context =
-          new MissResolver.Context(
-              cache,
-              conditions,
-              pinner,
-              streamBudget,
-              openStreamGate(),
-              memory.getMaxBytes(),
-              estimatedRowCount,
-              getTaskLimit(),
-              TableScan.this::openTenantScan);
-      queueTask(output -> new MissResolver(context, miss.view()).resolveMiss(miss, output));
+    public void handleMisses(List<GroupMiss> misses) {
+      openColdReads().queueMisses(misses, getCursorCount());
     }
 
     /**
@@ -610,46 +311,41 @@ public final class TableScan {
      */
     @Override
     public void openCover(CachedTable table, Manifest manifest) {
-      queueTask(new CoverTask(table, manifest, TableScan.this::addCover));
+      openColdReads()
+          .getScheduler()
+          .queueTask(new CoverTask(table, manifest, TableScan.this::addCover));
     }
   }
 
-  private final class TaskOutput implements ColdTask.Output {
+  private final class RunReceiver implements ReadScheduler.RunSink {
     @Override
     public void addRun(RowRun run) {
       synchronized (TableScan.this) {
         if (isClosed) {
           run.release();
         } else {
-          readyRuns.add(run);
+          morsels.addRun(run);
         }
       }
     }
 
     @Override
-    public void addTasks(List<ColdTask> tasks) {
+    public int countAllowedTasks() {
       synchronized (TableScan.this) {
-        if (!isClosed) {
-          tasks.reversed().forEach(queuedTasks::addFirst);
-          return;
-        }
+        int limit = getTaskLimit();
+        return morsels.isFull(limit) ? 0 : limit;
       }
-      tasks.forEach(ColdTask::discard);
     }
 
     @Override
-    public void addTaskAfter(CompletableFuture<Void> condition, ColdTask task) {
+    public void wakeCursors() {
+      List<Waker> wakers;
       synchronized (TableScan.this) {
-        heldTaskCount++;
+        ReadScheduler scheduler = openColdReads().getScheduler();
+        wakers =
+            morsels.takeWakers(!scheduler.hasPendingTasks() || scheduler.findFailure() != null);
       }
-      var _ =
-          condition.thenRun(() -> {
-            addTasks(List.of(task));
-            synchronized (TableScan.this) {
-              heldTaskCount--;
-            }
-            resumeScan();
-          });
+      wakers.forEach(Waker::wake);
     }
   }
 }

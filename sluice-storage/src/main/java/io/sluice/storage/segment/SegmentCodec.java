@@ -131,4 +131,12 @@ public final class SegmentCodec {
   public static FlatVector decodeVector(ByteBuffer input, DataType type) {
     return (FlatVector) BatchCodec.decodeBatch(input, List.of(type)).getColumn(0);
   }
+
+  /**
+   * Returns whether {@link #decodeColumn} gives all rows of {@code column}, whichever are
+   * requested.
+   */
+  public static boolean isDecodedWhole(EncodedColumn column) {
+    return column instanceof PlainColumn;
+  }
 }

@@ -1,0 +1,35 @@
+package io.sluice.storage.cache;
+
+/** Holds a dictionary that no segment in memory may use, for as long as many misses need it. */
+final class DictionaryLease extends CacheItem {
+  private final SharedDictionary dictionary;
+
+  private DictionaryLease(SharedDictionary dictionary) {
+    this.dictionary = dictionary;
+    dictionary.addPin();
+    isProtected = true;
+  }
+
+  /** Offers the pinned {@code dictionary} for admission, apart from the segments that use it. */
+  static void offerDictionary(SharedDictionary dictionary, EvictionQueue queue) {
+    DictionaryLease lease = new DictionaryLease(dictionary);
+    queue.addCandidate(lease);
+    lease.releasePin();
+  }
+
+  @Override
+  boolean isBulkData() {
+    return true;
+  }
+
+  @Override
+  double estimateValue() {
+    return dictionary.estimateValue();
+  }
+
+  @Override
+  long detachItem() {
+    dictionary.isLeased.set(false);
+    return dictionary.releaseAndEvict();
+  }
+}

@@ -1,0 +1,114 @@
+package io.sluice.storage.scan;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.sluice.storage.cache.FileGroup;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gets one scan the rows that are not in memory. {@link StoredReadTask}s read those that the disk
+ * tier has, whatever the memory pressure. {@link MissResolver} then gets the others from their
+ * files. Thread-safe.
+ */
+final class ColdReads {
+  private final ScanContext context;
+  private final ReadScheduler scheduler;
+  private final SharedBudget streamBudget;
+  private final StreamGate streamGate;
+  private final Runnable idleListener = this::releaseBuffers;
+
+  /** Null unless the scan lists tenants and has to read files. */
+  @GuardedBy("this")
+  private @Nullable ColdTenantScan tenantScan;
+
+  @GuardedBy("this")
+  private boolean isClosed;
+
+  ColdReads(ScanContext context, ReadScheduler scheduler, String tenant) {
+    this.context = context;
+    this.scheduler = scheduler;
+    this.streamBudget = new SharedBudget(context.memory());
+    this.streamGate =
+        new StreamGate(
+            tenant,
+            context.memory(),
+            context.cache().getStreamQueue(),
+            context.cache().getClock(),
+            idleListener);
+    scheduler.addEndAction(streamBudget::close);
+    context.memory().addIdleListener(idleListener);
+  }
+
+  ScanContext getContext() {
+    return context;
+  }
+
+  ReadScheduler getScheduler() {
+    return scheduler;
+  }
+
+  SharedBudget getStreamBudget() {
+    return streamBudget;
+  }
+
+  StreamGate getStreamGate() {
+    return streamGate;
+  }
+
+  /**
+   * Queues the tasks that deliver the rows of {@code misses} to {@code cursorCount} cursors. Does
+   * not block.
+   */
+  void queueMisses(List<GroupMiss> misses, int cursorCount) {
+    List<GroupMiss> storedMisses = new ArrayList<>();
+    for (GroupMiss miss : misses) {
+      FileGroup group = miss.view().getGroup();
+      if (!group.isStored()) {
+        scheduler.queueTask(createSourceTask(miss));
+        continue;
+      }
+      scheduler.addEndAction(group.retainRecords());
+      storedMisses.add(miss);
+    }
+    if (!storedMisses.isEmpty()) {
+      scheduler.queueTask(new StoredReadPlan(this, storedMisses, cursorCount));
+    }
+  }
+
+  /** Returns a task that gets the rows of {@code miss} from their files. */
+  ColdTask createSourceTask(GroupMiss miss) {
+    return output -> new MissResolver(this, miss).resolveMiss(miss, output);
+  }
+
+  /** Registers the scan, which lists tenants, as cold. */
+  synchronized ColdTenantScan openTenantScan() {
+    if (tenantScan == null) {
+      tenantScan = new ColdTenantScan(context.cache());
+      if (isClosed) {
+        tenantScan.close();
+      }
+    }
+    return tenantScan;
+  }
+
+  /** Ends the reads. Does not block. */
+  void close() {
+    ColdTenantScan endedScan;
+    synchronized (this) {
+      isClosed = true;
+      endedScan = tenantScan;
+    }
+    context.memory().removeIdleListener(idleListener);
+    streamGate.close();
+    streamBudget.refuseReservations();
+    scheduler.close();
+    if (endedScan != null) {
+      endedScan.close();
+    }
+  }
+
+  private void releaseBuffers() {
+    scheduler.releaseBuffers(streamGate::recordYield);
+  }
+}

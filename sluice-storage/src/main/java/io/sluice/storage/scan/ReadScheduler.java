@@ -1,0 +1,370 @@
+package io.sluice.storage.scan;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.io.IoExecutor;
+import io.sluice.runtime.memory.MemoryGrant;
+import io.sluice.runtime.memory.QueryMemory;
+import io.sluice.runtime.scheduler.TaskGroup;
+import io.sluice.storage.store.ReadCancellation;
+import io.sluice.storage.store.ReadProgress;
+import io.sluice.storage.store.StallMonitor;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the cold tasks of one scan on the I/O executor. They start only while few runs are ready, so
+ * a consumer that stops also stops the reads. Thread-safe. The sink and the executor are called
+ * outside the lock.
+ */
+final class ReadScheduler {
+  /** While a file operation is stalled, a scan fails after so many reports without progress. */
+  private static final int MAX_STALL_REPORT_COUNT = 18;
+
+  /** The scan that consumes the runs. */
+  interface RunSink {
+    void addRun(RowRun run);
+
+    /** Returns how many tasks may run now; 0 while enough runs are ready. */
+    int countAllowedTasks();
+
+    /** Wakes the cursors that can advance. */
+    void wakeCursors();
+  }
+
+  private final RunSink sink;
+  private final IoExecutor ioExecutor;
+  private final @Nullable TaskGroup taskGroup;
+  private final QueryMemory memory;
+  private final @Nullable StallMonitor stalls;
+  private final ReadCancellation cancellation = new ReadCancellation();
+  private final ReadProgress progress = new ReadProgress();
+  private final Consumer<QueryException> stallListener = this::handleStall;
+
+  /** Completes when the scheduler is closed and no task runs any longer. */
+  private final CompletableFuture<Void> end = new CompletableFuture<>();
+
+  @GuardedBy("this")
+  private final Deque<ColdTask> queuedTasks = new ArrayDeque<>(1);
+
+  @GuardedBy("this")
+  private final List<CompletableFuture<MemoryGrant>> grantRequests = new ArrayList<>(0);
+
+  /** Includes the tasks that wait for a grant. */
+  @GuardedBy("this")
+  private int runningTaskCount;
+
+  /** The tasks that wait for a condition. */
+  @GuardedBy("this")
+  private int heldTaskCount;
+
+  @GuardedBy("this")
+  private int stallReportCount;
+
+  @GuardedBy("this")
+  private boolean isClosed;
+
+  @GuardedBy("this")
+  private boolean readsFiles;
+
+  private volatile @Nullable QueryException failure;
+
+  ReadScheduler(
+      RunSink sink,
+      IoExecutor ioExecutor,
+      @Nullable TaskGroup taskGroup,
+      QueryMemory memory,
+      @Nullable StallMonitor stalls) {
+    this.sink = sink;
+    this.ioExecutor = ioExecutor;
+    this.taskGroup = taskGroup;
+    this.memory = memory;
+    this.stalls = stalls;
+  }
+
+  /** Queues {@code task} for the next {@link #startTasks}. */
+  synchronized void queueTask(ColdTask task) {
+    queuedTasks.add(task);
+  }
+
+  /** Returns whether any task may still deliver a run or report a failure. */
+  synchronized boolean hasPendingTasks() {
+    return runningTaskCount + heldTaskCount + queuedTasks.size() > 0;
+  }
+
+  @Nullable QueryException findFailure() {
+    return failure;
+  }
+
+  /** Runs {@code action} once the scheduler is closed and its running tasks have ended. */
+  void addEndAction(Runnable action) {
+    var _ = end.thenRun(action);
+  }
+
+  void startTasks() {
+    while (hasQueuedTasks()
+        && pollStartableTask(sink.countAllowedTasks()) instanceof ColdTask task) {
+      submitTask(task, null);
+    }
+  }
+
+  /**
+   * Makes the queued tasks free their buffers, which other queries need, after {@code preparation}.
+   */
+  void releaseBuffers(Runnable preparation) {
+    List<ColdTask> tasks;
+    synchronized (this) {
+      tasks = queuedTasks.stream().filter(ColdTask::hasBuffers).toList();
+      if (tasks.isEmpty()) {
+        return;
+      }
+      queuedTasks.removeAll(tasks);
+      runningTaskCount++;
+    }
+    submitTask(new BufferRelease(tasks, preparation), null);
+  }
+
+  /** Discards the tasks that have not started, and cancels the streams that run. Does not block. */
+  void close() {
+    List<ColdTask> tasks;
+    List<CompletableFuture<MemoryGrant>> requests;
+    synchronized (this) {
+      isClosed = true;
+      tasks = List.copyOf(queuedTasks);
+      requests = List.copyOf(grantRequests);
+      queuedTasks.clear();
+      runningTaskCount++;
+    }
+    requests.forEach(request -> request.cancel(false));
+    cancellation.cancelReads();
+    if (tasks.isEmpty()) {
+      endTask(null);
+    } else {
+      submitTask(new BufferRelease(tasks, () -> {}), null);
+    }
+  }
+
+  private synchronized boolean hasQueuedTasks() {
+    return !queuedTasks.isEmpty();
+  }
+
+  private synchronized boolean isClosed() {
+    return isClosed;
+  }
+
+  private synchronized @Nullable ColdTask pollStartableTask(int limit) {
+    if (failure != null || queuedTasks.isEmpty() || runningTaskCount >= limit) {
+      return null;
+    }
+    // Held streams may wait for one that has buffers, so they must not keep it from running.
+    ColdTask task =
+        runningTaskCount + heldTaskCount < limit
+            ? queuedTasks.getFirst()
+            : queuedTasks.stream().filter(ColdTask::hasBuffers).findFirst().orElse(null);
+    if (task != null) {
+      runningTaskCount++;
+      queuedTasks.remove(task);
+    }
+    return task;
+  }
+
+  private void submitTask(ColdTask task, @Nullable CompletableFuture<MemoryGrant> awaitedGrant) {
+    TaskRun run = new TaskRun(task, awaitedGrant);
+    if (task.isDiskRead()) {
+      ioExecutor.executeDiskRead(taskGroup, run);
+    } else {
+      ioExecutor.execute(taskGroup, run);
+    }
+  }
+
+  private void queueFirst(List<ColdTask> tasks) {
+    synchronized (this) {
+      if (!isClosed) {
+        tasks.reversed().forEach(queuedTasks::addFirst);
+        return;
+      }
+    }
+    tasks.forEach(ColdTask::discard);
+  }
+
+  private void holdTask(CompletableFuture<Void> condition, ColdTask task) {
+    synchronized (this) {
+      heldTaskCount++;
+    }
+    var _ =
+        condition.thenRun(() -> {
+          queueFirst(List.of(task));
+          synchronized (this) {
+            heldTaskCount--;
+          }
+          resumeScan();
+        });
+  }
+
+  private void awaitGrant(ColdTask task, CompletableFuture<MemoryGrant> request) {
+    synchronized (this) {
+      runningTaskCount++;
+      grantRequests.add(request);
+    }
+    if (isClosed()) {
+      request.cancel(false);
+    }
+    var _ =
+        request.whenComplete((_, _) -> {
+          synchronized (this) {
+            grantRequests.removeIf(CompletableFuture::isDone);
+          }
+          submitTask(task, request);
+        });
+  }
+
+  private void endTask(@Nullable QueryException taskFailure) {
+    boolean isLast;
+    synchronized (this) {
+      stallReportCount = 0;
+      if (failure == null && !isClosed) {
+        failure = taskFailure;
+      }
+      isLast = --runningTaskCount == 0 && isClosed;
+    }
+    if (isLast) {
+      end.complete(null);
+    }
+  }
+
+  private void resumeScan() {
+    sink.wakeCursors();
+    startTasks();
+  }
+
+  private void monitorStalls() {
+    synchronized (this) {
+      if (readsFiles) {
+        return;
+      }
+      readsFiles = true;
+    }
+    if (stalls instanceof StallMonitor monitor) {
+      monitor.addListener(stallListener);
+      addEndAction(() -> monitor.removeListener(stallListener));
+    }
+  }
+
+  /** The scan's tasks may be stalled themselves, or wait for a load or a thread that is. */
+  private void handleStall(QueryException stall) {
+    synchronized (this) {
+      stallReportCount = progress.pollProgress() ? 0 : stallReportCount;
+      if (failure != null
+          || isClosed
+          || runningTaskCount + heldTaskCount == 0
+          || ++stallReportCount < MAX_STALL_REPORT_COUNT) {
+        return;
+      }
+      failure = stall;
+    }
+    resumeScan();
+  }
+
+  /** Frees the buffers of {@code tasks}, and queues them again. */
+  private record BufferRelease(List<ColdTask> tasks, Runnable preparation) implements ColdTask {
+    @Override
+    public void run(Output output) {
+      preparation.run();
+      tasks.forEach(ColdTask::releaseBuffers);
+      output.addTasks(tasks);
+    }
+
+    @Override
+    public boolean isDiskRead() {
+      return tasks.stream().allMatch(ColdTask::isDiskRead);
+    }
+
+    @Override
+    public void discard() {
+      tasks.forEach(ColdTask::discard);
+    }
+  }
+
+  private final class TaskRun implements Runnable, ColdTask.Output {
+    private final ColdTask task;
+
+    /** Schedule the tasks that follow, which may include this one. */
+    private final List<Runnable> continuations = new ArrayList<>(1);
+
+    private @Nullable CompletableFuture<MemoryGrant> awaitedGrant;
+
+    TaskRun(ColdTask task, @Nullable CompletableFuture<MemoryGrant> awaitedGrant) {
+      this.task = task;
+      this.awaitedGrant = awaitedGrant;
+    }
+
+    @Override
+    public void run() {
+      QueryException taskFailure = null;
+      try {
+        runTask();
+      } catch (Throwable throwable) {
+        taskFailure = QueryException.wrapFailure(throwable);
+        task.discard();
+      }
+      if (awaitedGrant != null) {
+        var _ = awaitedGrant.thenAccept(MemoryGrant::close);
+      }
+      continuations.forEach(Runnable::run);
+      endTask(taskFailure);
+      resumeScan();
+    }
+
+    @Override
+    public void addRun(RowRun run) {
+      sink.addRun(run);
+    }
+
+    @Override
+    public void addTasks(List<ColdTask> tasks) {
+      continuations.add(() -> queueFirst(tasks));
+    }
+
+    @Override
+    public void addTaskAfter(CompletableFuture<Void> condition, ColdTask next) {
+      continuations.add(() -> holdTask(condition, next));
+    }
+
+    @Override
+    public @Nullable MemoryGrant takeGrant(long bytes) {
+      CompletableFuture<MemoryGrant> request =
+          awaitedGrant != null ? awaitedGrant : memory.requestGrant(bytes);
+      awaitedGrant = null;
+      if (!request.isDone()) {
+        continuations.add(() -> awaitGrant(task, request));
+        return null;
+      } else if (request.isCompletedExceptionally()) {
+        throw QueryException.wrapFailure(request.exceptionNow());
+      }
+      return request.resultNow();
+    }
+
+    private void runTask() {
+      if (isClosed()) {
+        task.discard();
+      } else if (task.isDiskRead()) {
+        task.run(this);
+      } else {
+        monitorStalls();
+        progress.runReads(() -> {
+          if (task instanceof StreamTask) {
+            cancellation.runReads(() -> task.run(this));
+          } else {
+            cancellation.runLoads(ReadCancellation.LOAD_GRACE_PERIOD, () -> task.run(this));
+          }
+          return task;
+        });
+      }
+    }
+  }
+}

@@ -1,0 +1,221 @@
+package io.sluice.storage.scan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sluice.columnar.Value;
+import io.sluice.plan.ScanPredicate.Comparison;
+import io.sluice.runtime.memory.MemoryAccount;
+import io.sluice.storage.DuckDbFiles;
+import io.sluice.storage.TestWorker;
+import io.sluice.storage.catalog.TableSnapshot;
+import io.sluice.storage.source.ColumnConstraint;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Random;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The disk tier is filled, and the table does not fit in the pool. */
+class StoredReadTest {
+  private static final int POOL_BYTES = 6 << 20;
+  private static final int TENANT_COUNT = 11;
+  private static final int TENANT_ROW_COUNT = 100_000;
+  private static final int MAX_STEP_COUNT = 100_000;
+
+  @TempDir static Path dataDirectory;
+  @TempDir static Path filledDirectory;
+  private static TableSnapshot table;
+
+  @TempDir Path cacheDirectory;
+  private final Random random = new Random(1);
+  private TestWorker worker;
+
+  @BeforeAll
+  static void fillDiskTier() throws Exception {
+    try (DuckDbFiles files = new DuckDbFiles(dataDirectory)) {
+      files.writeFile(
+          "t/a.parquet",
+          """
+          SELECT i AS id, i // %d AS tenant_id, make_timestamp(i) AS event_time, (hash(i) %% 1000000)::INT AS amount,
+            'page-' || i // %d || '-' || i %% 900 AS page, (hash(i) >> 1)::BIGINT AS wide
+          FROM range(%d) t(i)\
+          """
+              .formatted(TENANT_ROW_COUNT, TENANT_ROW_COUNT, TENANT_COUNT * TENANT_ROW_COUNT),
+          "ROW_GROUP_SIZE 20000");
+    }
+    TestWorker first = startWorker(filledDirectory, 1 << 27);
+    table = first.getStorage().openCatalog("tenant_id").getSnapshot().findTable("t");
+    BitSet columns = new BitSet();
+    columns.set(0, table.getColumns().size());
+    first.getCache().getPreloader().addTargets(TestWorker.listManifests(table), columns);
+    first.runOperations();
+    first.getStorage().close();
+  }
+
+  @BeforeEach
+  void restartWorker() throws IOException {
+    for (Path path : listFiles(filledDirectory)) {
+      Files.copy(path, cacheDirectory.resolve(path.getFileName()));
+    }
+    worker = startWorker(cacheDirectory, POOL_BYTES);
+  }
+
+  @AfterEach
+  void checkReleased() {
+    worker.runOperations();
+    worker.evictBytes(Long.MAX_VALUE);
+    assertThat(worker.getPool().getUsedBytes()).isZero();
+    worker.getStorage().close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-1, 2})
+  void waitsForMemoryInsteadOfReadingFiles(int tenant) {
+    MemoryAccount other = worker.getPool().createQueryMemory().createAccount();
+    other.reserve(POOL_BYTES - (100 << 10));
+    ScanReader reader = new ScanReader(tenant);
+    for (int step = 0; step < 50; step++) {
+      runStep(List.of(reader));
+    }
+    assertThat(reader.isFinished).isFalse();
+    other.releaseAll();
+    finishScans(List.of(reader));
+    assertThat(worker.getCache().getReadBytes()).isZero();
+  }
+
+  @Test
+  void readsNoFilesForScansThatDoNotFitTogether() {
+    finishScans(
+        IntStream.range(0, 12)
+            .mapToObj(index -> new ScanReader(index == 0 ? -1 : index % TENANT_COUNT))
+            .toList());
+    assertThat(worker.getCache().getReadBytes()).isZero();
+  }
+
+  @Test
+  void stopsReadingAheadWhenItsConsumerStops() {
+    ScanReader reader = startScan();
+    worker.runOperations();
+    assertThat(worker.getCache().getDiskReadBytes()).isLessThan(4L * ReadBuffer.TARGET_BYTES);
+    reader.scan.closeCursor(reader.cursor);
+  }
+
+  @Test
+  void returnsEachRowOnceIfRecordsAreLostWithinASegment() throws IOException {
+    worker.getStorage().close();
+    worker = startWorker(cacheDirectory, 4 * POOL_BYTES);
+
+    ScanReader reader = startScan();
+
+    for (Path path : listFiles(cacheDirectory)) {
+      Files.write(path, new byte[0]);
+    }
+    finishScans(List.of(reader));
+    assertThat(worker.getCache().getReadBytes()).isPositive();
+  }
+
+  private ScanReader startScan() {
+    ScanReader reader = new ScanReader(-1);
+    runUntil(() -> !reader.ids.isEmpty(), List.of(reader));
+    return reader;
+  }
+
+  private void finishScans(List<ScanReader> readers) {
+    runUntil(() -> readers.stream().allMatch(reader -> reader.isFinished), readers);
+    for (ScanReader reader : readers) {
+      assertThat(reader.ids.cardinality())
+          .isEqualTo(TENANT_ROW_COUNT * (reader.tenant < 0 ? TENANT_COUNT : 1));
+    }
+  }
+
+  private void runUntil(BooleanSupplier condition, List<ScanReader> readers) {
+    for (int step = 0; !condition.getAsBoolean(); step++) {
+      assertThat(step).isLessThan(MAX_STEP_COUNT);
+      runStep(readers);
+    }
+  }
+
+  private void runStep(List<ScanReader> readers) {
+    readers.get(random.nextInt(readers.size())).readMorsel();
+    worker.runRandomOperation(random);
+  }
+
+  private static TestWorker startWorker(Path cacheDirectory, long poolBytes) {
+    return new TestWorker(
+        TestWorker.configureDisk(dataDirectory.toString(), cacheDirectory, 1 << 30), poolBytes);
+  }
+
+  private static List<Path> listFiles(Path directory) throws IOException {
+    try (Stream<Path> paths = Files.list(directory)) {
+      return paths.filter(Files::isRegularFile).toList();
+    }
+  }
+
+  /**
+   * A scan of one tenant, or of all if that is negative. After blocking, it advances only if it was
+   * woken.
+   */
+  private final class ScanReader {
+    private final int tenant;
+    private final TableScan scan;
+    private final MorselCursor cursor;
+    private final BitSet ids = new BitSet();
+    private boolean isBlocked;
+    private boolean isFinished;
+
+    ScanReader(int tenant) {
+      this.tenant = tenant;
+      List<ColumnConstraint> constraints =
+          tenant < 0
+              ? List.of()
+              : List.of(
+                  new ColumnConstraint(
+                      table.getColumns().get(1),
+                      Comparison.EQUAL,
+                      List.of(Value.fromLong(tenant))));
+      scan = worker.createScan(table.selectSplits(constraints), table.getColumns(), constraints);
+      cursor = scan.openCursor(() -> isBlocked = false);
+    }
+
+    void readMorsel() {
+      if (!isBlocked && !isFinished) {
+        switch (scan.advanceCursor(cursor)) {
+          case HAS_MORSEL -> checkMorsel();
+          case BLOCKED -> isBlocked = true;
+          case FINISHED -> {
+            isFinished = true;
+            scan.closeCursor(cursor);
+          }
+        }
+      }
+    }
+
+    private void checkMorsel() {
+      List<List<Value>> rows = new ArrayList<>();
+      TestWorker.readMorsel(scan, cursor, table.getColumns(), rows);
+      rows.removeIf(row -> {
+        int id = (int) ((Value.Int64) row.getFirst()).value();
+        boolean isNew = !ids.get(id);
+        ids.set(id);
+        return isNew
+            && row.get(4)
+                .equals(
+                    Value.fromText(
+                        "page-" + (tenant < 0 ? id / TENANT_ROW_COUNT : tenant) + "-" + id % 900));
+      });
+      assertThat(rows.size()).as("repeated or wrong rows").isZero();
+    }
+  }
+}
