@@ -1,70 +1,65 @@
 package io.sluice.storage.segment;
 
-import io.sluice.columnar.PackedKernels;
+import static io.sluice.storage.segment.ColumnBody.getBlock;
+import static io.sluice.storage.segment.ColumnBody.getBlockEnd;
+import static io.sluice.storage.segment.EncodedColumn.BLOCK_ROW_COUNT;
+import static io.sluice.storage.segment.IntBlock.getRowInBlock;
+
 import io.sluice.columnar.PackedRows;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.function.Function;
 
-/**
- * Non-negative ints stored in 0, 1, 2 or 4 bytes each, with the bounds of each block. One that is
- * decoded for a single scan has only some of the rows.
- */
+/** Non-negative ints as a body of {@link IntBlock}s, with the bounds of each block. */
 final class CodeArray implements PackedRows.CodeSource {
-  private static final byte[] NO_BYTES = {};
-  private static final short[] NO_SHORTS = {};
-  private static final int[] NO_INTS = {};
-
-  private final int width;
   private final int maxCode;
-
-  /** The row of the first element of the arrays. */
-  private final int baseRow;
-
-  private final byte[] bytes;
-  private final short[] shorts;
-  private final int[] ints;
 
   /** The minimum and maximum of each block, interleaved. */
   private final int[] blockBounds;
 
-  /** Copies the first {@code count} of {@code codes}, none of which exceeds {@code maxCode}. */
+  private final ColumnBody body;
+
+  /** Encodes the first {@code count} of {@code codes}, none of which exceeds {@code maxCode}. */
   CodeArray(int[] codes, int count, int maxCode) {
-    this(count, new Interval(0, count), maxCode);
-    System.arraycopy(codes, 0, ints, 0, ints.length);
-    for (int start = 0; width > 0 && start < count; start += EncodedColumn.BLOCK_ROW_COUNT) {
-      storeBlock(codes, start, Math.min(count, start + EncodedColumn.BLOCK_ROW_COUNT));
+    IntBlockWriter[] writers = new IntBlockWriter[ColumnBody.countBlocks(count)];
+    int[] blockOffsets = new int[writers.length + 1];
+    this.maxCode = maxCode;
+    this.blockBounds = new int[2 * writers.length];
+    for (int block = 0; block < writers.length; block++) {
+      int start = block * BLOCK_ROW_COUNT;
+      writers[block] = IntBlockWriter.chooseEncoding(codes, start, getBlockEnd(start, count));
+      blockBounds[2 * block] = writers[block].min();
+      blockBounds[2 * block + 1] = writers[block].max();
+      blockOffsets[block + 1] = Math.addExact(blockOffsets[block], writers[block].countBytes());
     }
+    byte[] bytes = new byte[blockOffsets[writers.length] + BitPacking.PADDING_BYTES];
+    int[] scratch = new int[Math.min(count, BLOCK_ROW_COUNT)];
+    for (int block = 0; block < writers.length; block++) {
+      writers[block].writeBlock(
+          codes, block * BLOCK_ROW_COUNT, scratch, bytes, blockOffsets[block]);
+    }
+    this.body = new ColumnBody(blockOffsets, bytes);
   }
 
-  private CodeArray(int rowCount, Interval rows, int maxCode) {
-    int count = rows.getLength();
-    this.baseRow = rows.start();
-    this.width = getWidth(maxCode);
+  private CodeArray(int maxCode, int[] blockBounds, ColumnBody body) {
     this.maxCode = maxCode;
-    this.bytes = width == Byte.BYTES ? new byte[count] : NO_BYTES;
-    this.shorts = width == Short.BYTES ? new short[count] : NO_SHORTS;
-    this.ints = width == Integer.BYTES ? new int[count] : NO_INTS;
-    this.blockBounds = new int[countBounds(rowCount)];
+    this.blockBounds = blockBounds;
+    this.body = body;
   }
 
   static CodeArray createZeros(int count) {
-    return new CodeArray(count, new Interval(0, count), 0);
+    int blockCount = ColumnBody.countBlocks(count);
+    int[] blockOffsets = new int[blockCount + 1];
+    Arrays.setAll(blockOffsets, block -> block * IntBlock.HEADER_BYTES);
+    byte[] bytes = new byte[blockOffsets[blockCount] + BitPacking.PADDING_BYTES];
+    return new CodeArray(0, new int[2 * blockCount], new ColumnBody(blockOffsets, bytes));
   }
 
-  /** Reads {@code rows} of what {@link #encode} has written. This only copies the arrays. */
-  static CodeArray decode(ByteBuffer input, int rowCount, Interval rows) {
-    CodeArray codes = new CodeArray(rowCount, rows, input.getInt());
-    input.asIntBuffer().get(codes.blockBounds);
-    int start = input.position() + Integer.BYTES * codes.blockBounds.length;
-    input.position(start + codes.width * rows.start()).get(codes.bytes);
-    input.asShortBuffer().get(codes.shorts);
-    input.asIntBuffer().get(codes.ints);
-    input.position(start + codes.width * rowCount);
-    return codes;
-  }
-
-  static int countBounds(int rowCount) {
-    return 2 * Math.ceilDiv(rowCount, EncodedColumn.BLOCK_ROW_COUNT);
+  /** Reads what {@link #encodeHead} has written, and returns a factory that takes the body. */
+  static Function<ColumnBody, CodeArray> decodeHead(ByteBuffer input, int rowCount) {
+    int maxCode = input.getInt();
+    int[] blockBounds = SegmentCodec.decodeInts(input, 2 * ColumnBody.countBlocks(rowCount));
+    return body -> new CodeArray(maxCode, blockBounds, body);
   }
 
   /**
@@ -76,23 +71,12 @@ final class CodeArray implements PackedRows.CodeSource {
     }
   }
 
-  /** Writes the codes last. */
-  void encode(ByteBuffer output) {
-    output.putInt(maxCode).asIntBuffer().put(blockBounds).put(ints);
-    output.position(output.position() + Integer.BYTES * (ints.length + blockBounds.length));
-    output.put(bytes).asShortBuffer().put(shorts);
-    output.position(output.position() + Short.BYTES * shorts.length);
+  void encodeHead(ByteBuffer output) {
+    SegmentCodec.encodeInts(blockBounds, output.putInt(maxCode));
   }
 
-  int getWidth() {
-    return width;
-  }
-
-  private static int getWidth(int maxCode) {
-    if (maxCode <= 0xFF) {
-      return maxCode == 0 ? 0 : Byte.BYTES;
-    }
-    return maxCode <= 0xFFFF ? Short.BYTES : Integer.BYTES;
+  ColumnBody getBody() {
+    return body;
   }
 
   int getMaxCode() {
@@ -101,12 +85,7 @@ final class CodeArray implements PackedRows.CodeSource {
 
   @Override
   public int getCode(int row) {
-    return switch (width) {
-      case 0 -> 0;
-      case Byte.BYTES -> bytes[row - baseRow] & 0xFF;
-      case Short.BYTES -> shorts[row - baseRow] & 0xFFFF;
-      default -> ints[row - baseRow];
-    };
+    return IntBlock.getValue(body.getBytes(), body.locateBlock(row), getRowInBlock(row));
   }
 
   /** Returns a lower bound of the codes of the rows from {@code firstRow} to {@code lastRow}. */
@@ -130,36 +109,31 @@ final class CodeArray implements PackedRows.CodeSource {
   /** Writes {@code offset + code} for the selected rows to the start of {@code target}. */
   void readCodes(RowSelection selection, int offset, int[] target) {
     int count = selection.getRowCount();
-    if (width == 0 || selection.isRange()) {
-      readRange(selection.getFirstRow(), count, offset, target);
-    } else {
-      gatherCodes(selection.getRows(), count, offset, target);
+    if (selection.isRange()) {
+      readRange(selection.getFirstRow(), count, offset, target, 0, true);
+      return;
+    }
+    for (int start = 0, end; start < count; start = end) {
+      end = selection.findBlockEnd(start);
+      int block = body.locateBlock(selection.getRow(start));
+      IntBlock.readSelection(body.getBytes(), block, selection, start, end, offset, target);
     }
   }
 
   @Override
   public void readCodes(int firstRow, int count, int[] target) {
-    readRange(firstRow, count, 0, target);
-  }
-
-  private void readRange(int firstRow, int count, int offset, int[] target) {
-    switch (width) {
-      case 0 -> Arrays.fill(target, 0, count, offset);
-      case Byte.BYTES -> VectorKernels.widenBytes(bytes, firstRow - baseRow, count, offset, target);
-      case Short.BYTES ->
-          VectorKernels.widenShorts(shorts, firstRow - baseRow, count, offset, target);
-      default -> VectorKernels.copyInts(ints, firstRow - baseRow, count, offset, target);
-    }
+    readRange(firstRow, count, 0, target, 0, true);
   }
 
   @Override
   public long sumCodes(int startRow, int endRow) {
-    return switch (width) {
-      case 0 -> 0;
-      case Byte.BYTES -> VectorKernels.sumCodes(bytes, startRow - baseRow, endRow - baseRow);
-      case Short.BYTES -> VectorKernels.sumCodes(shorts, startRow - baseRow, endRow - baseRow);
-      default -> PackedKernels.sumCodes(ints, startRow - baseRow, endRow - baseRow);
-    };
+    long sum = 0;
+    for (int row = startRow, end; row < endRow; row = end) {
+      end = getBlockEnd(row, endRow);
+      int first = getRowInBlock(row);
+      sum += IntBlock.sumValues(body.getBytes(), body.locateBlock(row), first, first + end - row);
+    }
+    return sum;
   }
 
   /** Returns the codes of all {@code rowCount} rows in a new array. */
@@ -171,66 +145,28 @@ final class CodeArray implements PackedRows.CodeSource {
 
   /** Writes {@code offset + code} for all {@code rowCount} rows, from {@code target[start]} on. */
   void copyCodes(int rowCount, int offset, int[] target, int start) {
-    // Loads run before the JIT has compiled the vector kernels, which are very slow until then.
-    Arrays.fill(target, start, width == 0 ? start + rowCount : start, offset);
-    for (int row = 0; row < bytes.length; row++) {
-      target[start + row] = (bytes[row] & 0xFF) + offset;
-    }
-    for (int row = 0; row < shorts.length; row++) {
-      target[start + row] = (shorts[row] & 0xFFFF) + offset;
-    }
-    for (int row = 0; row < ints.length; row++) {
-      target[start + row] = ints[row] + offset;
-    }
+    readRange(0, rowCount, offset, target, start, false);
   }
 
   long getRetainedBytes() {
-    return bytes.length
-        + (long) Short.BYTES * shorts.length
-        + (long) Integer.BYTES * (ints.length + blockBounds.length);
+    return body.getRetainedBytes() + (long) Integer.BYTES * blockBounds.length;
   }
 
-  private void storeBlock(int[] codes, int start, int end) {
-    int min = Integer.MAX_VALUE;
-    int max = 0;
-    for (int index = start; index < end; index++) {
-      min = Math.min(min, codes[index]);
-      max = Math.max(max, codes[index]);
+  private void readRange(
+      int firstRow, int count, int offset, int[] target, int start, boolean isVectorized) {
+    for (int row = firstRow, end; row < firstRow + count; row = end) {
+      end = getBlockEnd(row, firstRow + count);
+      int first = getRowInBlock(row);
+      int shift = start + row - firstRow - first;
+      IntBlock.readValues(
+          body.getBytes(),
+          body.locateBlock(row),
+          first,
+          first + end - row,
+          offset,
+          target,
+          shift,
+          isVectorized);
     }
-    blockBounds[2 * getBlock(start)] = min;
-    blockBounds[2 * getBlock(start) + 1] = max;
-    if (width == Byte.BYTES) {
-      for (int index = start; index < end; index++) {
-        bytes[index] = (byte) codes[index];
-      }
-    } else if (width == Short.BYTES) {
-      for (int index = start; index < end; index++) {
-        shorts[index] = (short) codes[index];
-      }
-    }
-  }
-
-  private void gatherCodes(int[] rows, int count, int offset, int[] target) {
-    int firstRow = baseRow;
-    if (width == Byte.BYTES) {
-      byte[] source = bytes;
-      for (int index = 0; index < count; index++) {
-        target[index] = (source[rows[index] - firstRow] & 0xFF) + offset;
-      }
-    } else if (width == Short.BYTES) {
-      short[] source = shorts;
-      for (int index = 0; index < count; index++) {
-        target[index] = (source[rows[index] - firstRow] & 0xFFFF) + offset;
-      }
-    } else {
-      int[] source = ints;
-      for (int index = 0; index < count; index++) {
-        target[index] = source[rows[index] - firstRow] + offset;
-      }
-    }
-  }
-
-  private static int getBlock(int row) {
-    return row / EncodedColumn.BLOCK_ROW_COUNT;
   }
 }

@@ -139,6 +139,11 @@ final class DictionaryColumn extends EncodedColumn {
     return ((Int64Vector) getEntries()).getLong(firstCode + codes.getCode(row));
   }
 
+  @Override
+  ColumnBody findBody() {
+    return codes.getBody();
+  }
+
   CodeArray getCodes() {
     return codes;
   }

@@ -17,7 +17,7 @@ public abstract sealed class EncodedColumn permits PackedColumn, DictionaryColum
   public static final int BLOCK_ROW_COUNT = Batch.MAX_ROW_COUNT;
 
   /** The size of the objects and array headers around a column's data. */
-  static final int OVERHEAD_BYTES = 160;
+  static final int OVERHEAD_BYTES = 176;
 
   /**
    * Decodes the non-empty {@code selection}. The result is valid until {@code buffer} is used
@@ -81,6 +81,19 @@ public abstract sealed class EncodedColumn permits PackedColumn, DictionaryColum
   public @Nullable DictionaryDomain getDomain() {
     return null;
   }
+
+  /**
+   * Drops the buffer that {@link ColumnHead#wrapBody} was given, before that is reused. A later
+   * read throws, also through a filter or a vector whose rows are deferred.
+   */
+  public final void detachBody() {
+    if (findBody() instanceof ColumnBody body) {
+      body.detachBytes();
+    }
+  }
+
+  /** Returns the encoded rows, or null if the column holds a vector. */
+  abstract @Nullable ColumnBody findBody();
 
   /** Appends all {@code rowCount} rows to {@code target}. */
   abstract void appendValues(int rowCount, FlatVector target);

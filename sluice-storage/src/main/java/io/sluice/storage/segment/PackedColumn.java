@@ -10,6 +10,7 @@ import io.sluice.plan.ScanPredicate;
 import io.sluice.storage.source.ColumnConstraint;
 import io.sluice.storage.source.Int64Range;
 import java.nio.ByteBuffer;
+import java.util.function.Function;
 
 /**
  * Numbers as narrow offsets from their minimum. An integer is {@code base + code * step}. A double
@@ -42,28 +43,25 @@ final class PackedColumn extends EncodedColumn {
     this.isSorted = isSorted;
   }
 
-  static PackedColumn decode(ByteBuffer input, DataType type, int rowCount, Interval rows) {
+  static Function<ColumnBody, EncodedColumn> decodeHead(
+      ByteBuffer input, DataType type, int rowCount) {
     long base = input.getLong();
     long step = input.getLong();
     int maxValueCode = input.getInt();
     boolean isSorted = input.get() != 0;
-    return new PackedColumn(
-        CodeArray.decode(input, rowCount, rows),
-        base,
-        step,
-        maxValueCode,
-        type.isFloatingPoint(),
-        isSorted);
+    return CodeArray.decodeHead(input, rowCount)
+        .andThen(codes ->
+            new PackedColumn(codes, base, step, maxValueCode, type.isFloatingPoint(), isSorted));
   }
 
-  int getCodeWidth() {
-    return codes.getWidth();
-  }
-
-  void encode(ByteBuffer output) {
-
+  void encodeHead(ByteBuffer output) {
     output.putLong(base).putLong(step).putInt(maxValueCode).put((byte) (isSorted ? 1 : 0));
-    codes.encode(output);
+    codes.encodeHead(output);
+  }
+
+  @Override
+  ColumnBody findBody() {
+    return codes.getBody();
   }
 
   @Override

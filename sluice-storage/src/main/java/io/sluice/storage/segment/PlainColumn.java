@@ -6,6 +6,7 @@ import io.sluice.columnar.Int64Vector;
 import io.sluice.plan.ScanPredicate.Comparison;
 import io.sluice.storage.source.ColumnConstraint;
 import io.sluice.storage.source.Int64Range;
+import org.jspecify.annotations.Nullable;
 
 /** Values that neither repeat nor fit in narrow codes. Integers have bounds for each block. */
 final class PlainColumn extends EncodedColumn {
@@ -147,6 +148,11 @@ final class PlainColumn extends EncodedColumn {
   @Override
   void appendValues(int rowCount, FlatVector target) {
     target.appendRange(values, 0, rowCount);
+  }
+
+  @Override
+  @Nullable ColumnBody findBody() {
+    return null;
   }
 
   FlatVector getValues() {

@@ -11,6 +11,7 @@ public final class RowSelection {
 
   private int[] rows = NO_INTS;
   private int[] scratch = NO_INTS;
+  private int[] blockScratch = NO_INTS;
   private boolean isRange = true;
   private int firstRow;
   private int rowCount;
@@ -49,6 +50,24 @@ public final class RowSelection {
       scratch = new int[getCapacity(rowCount)];
     }
     return scratch;
+  }
+
+  /** Returns an array of at least {@code length}, into which a read may unpack a block. */
+  int[] getBlockScratch(int length) {
+    if (blockScratch.length < length) {
+      blockScratch = new int[getCapacity(length)];
+    }
+    return blockScratch;
+  }
+
+  /** Returns the index after the last row that is in the block of the row at {@code index}. */
+  int findBlockEnd(int index) {
+    int endRow = ColumnBody.getBlockEnd(getRow(index), Integer.MAX_VALUE);
+    if (getLastRow() < endRow) {
+      return rowCount;
+    }
+    int end = isRange ? endRow - firstRow : Arrays.binarySearch(rows, index, rowCount, endRow);
+    return end < 0 ? ~end : end;
   }
 
   /** Keeps the rows at the first {@code count} of the ascending {@code indexes}. */

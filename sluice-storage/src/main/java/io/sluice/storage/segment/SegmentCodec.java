@@ -13,6 +13,7 @@ import io.sluice.storage.store.MemoryBudget;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SegmentCodec {
   /** Changes with these encodings, {@link BatchCodec}, and the division and order of rows. */
-  public static final int FORMAT_VERSION = 12;
+  public static final int FORMAT_VERSION = 13;
 
   private static final int HEADER_BYTES = 64;
   private static final byte PACKED_KIND = 0;
@@ -48,80 +49,122 @@ public final class SegmentCodec {
   }
 
   /**
-   * Writes the kind, and the bytes for each row that end the output, or 0 if rows cannot be read
-   * apart.
+   * Writes the head and then the body of {@code column}. The head has its own length as an int, the
+   * offsets of the blocks, the column's kind, and what that kind needs.
    */
   public static void encodeColumn(EncodedColumn column, ByteBuffer output) {
+    int start = output.position();
+    output.putInt(0);
+    ColumnBody body = column.findBody();
+    if (body != null) {
+      body.encodeOffsets(output);
+    }
     switch (column) {
-      case PackedColumn packed ->
-          packed.encode(output.put(PACKED_KIND).put((byte) packed.getCodeWidth()));
+      case PackedColumn packed -> packed.encodeHead(output.put(PACKED_KIND));
       case DictionaryColumn encoded when encoded.getDomain() == null -> {
-        encoded.getCodes().encode(output.put(OWN_DICTIONARY_KIND).put((byte) 0));
-        encodeVector(encoded.getEntries(), output);
+        encodeVector(encoded.getEntries(), output.put(OWN_DICTIONARY_KIND));
+        encoded.getCodes().encodeHead(output);
       }
       case DictionaryColumn encoded -> {
-        output.put(SHARED_DICTIONARY_KIND).put((byte) encoded.getCodes().getWidth());
+        output.put(SHARED_DICTIONARY_KIND);
         output.putInt(encoded.getFirstCode()).putInt(encoded.getMeanValueBytes());
-        encoded.getCodes().encode(output);
+        encoded.getCodes().encodeHead(output);
       }
-      case PlainColumn plain ->
-          encodeVector(
-              plain.getValues(),
-              output.put(PLAIN_KIND).put((byte) 0).put((byte) (plain.isSorted() ? 1 : 0)));
+      case PlainColumn plain -> {
+        encodeInts(new int[ColumnBody.countBlocks(plain.getValues().getRowCount()) + 1], output);
+        encodeVector(
+            plain.getValues(), output.put(PLAIN_KIND).put((byte) (plain.isSorted() ? 1 : 0)));
+      }
+    }
+    output.putInt(start, output.position() - start);
+    if (body != null) {
+      body.encodeBlocks(output);
     }
   }
 
-  /** Returns a bound on the bytes of an encoded column that precede its rows. */
+  /** Returns a bound on the length of a column's head, unless that has values. */
   public static int countHeadBytes(int rowCount) {
-    return HEADER_BYTES + Integer.BYTES * CodeArray.countBounds(rowCount);
+    return HEADER_BYTES + 3 * Integer.BYTES * ColumnBody.countBlocks(rowCount);
   }
 
   /**
-   * Returns the bytes that {@code rows} need, besides the head, of the column from {@code offset}
-   * to the limit.
+   * Returns the bytes that {@code rows} need of the column at {@code offset}, besides the first
+   * {@link #countHeadBytes}.
    */
   public static Interval locateRows(ByteBuffer input, int offset, int rowCount, Interval rows) {
-    int width = input.get(offset + 1);
-    int start = input.limit() - width * rowCount;
-    return width == 0
-        ? new Interval(offset, input.limit())
-        : new Interval(start + width * rows.start(), start + width * rows.end());
+    int headBytes = input.getInt(offset);
+    Interval blocks = ColumnHead.getBlocks(rows);
+    int start = headBytes + input.getInt(offset + Integer.BYTES * (1 + blocks.start()));
+    int end = headBytes + input.getInt(offset + Integer.BYTES * (1 + blocks.end()));
+    return new Interval(offset + (headBytes > countHeadBytes(rowCount) ? 0 : start), offset + end);
   }
 
-  /**
-   * Decodes at least {@code rows} of a column. {@code domain} is required if the column had one.
-   */
+  /** Copies at least {@code rows} of a column. {@code domain} is required if the column had one. */
   public static EncodedColumn decodeColumn(
       ByteBuffer input,
       DataType type,
       int rowCount,
       Interval rows,
       @Nullable DictionaryDomain domain) {
+    ColumnHead head = decodeHead(input, type, rowCount, domain);
+    Interval range = head.locateRows(rows);
+    byte[] bytes = new byte[range.getLength() + ColumnHead.PADDING_BYTES];
+    input.get(input.position() + range.start(), bytes, 0, range.getLength());
+    input.position(input.position() + head.locateRows(new Interval(0, rowCount)).end());
+    return head.wrapBody(bytes, 0, rows);
+  }
+
+  /**
+   * Reads a column's head, whose first int is its length, and leaves {@code input} at the body. The
+   * result does not refer to {@code input}. {@code domain} is required if the column had one.
+   */
+  public static ColumnHead decodeHead(
+      ByteBuffer input, DataType type, int rowCount, @Nullable DictionaryDomain domain) {
+    input.position(input.position() + Integer.BYTES);
+    int[] blockOffsets = decodeInts(input, ColumnBody.countBlocks(rowCount) + 1);
+    return new ColumnHead(blockOffsets, decodeColumnFactory(input, type, rowCount, domain));
+  }
+
+  private static Function<ColumnBody, EncodedColumn> decodeColumnFactory(
+      ByteBuffer input, DataType type, int rowCount, @Nullable DictionaryDomain domain) {
     byte kind = input.get();
-    input.position(input.position() + 1);
     return switch (kind) {
-      case PACKED_KIND -> PackedColumn.decode(input, type, rowCount, rows);
-      case OWN_DICTIONARY_KIND ->
-          new DictionaryColumn(
-              CodeArray.decode(input, rowCount, rows),
-              new Dictionary(decodeVector(input, type), type.hasBitwiseEquality()));
+      case PACKED_KIND -> PackedColumn.decodeHead(input, type, rowCount);
+      case OWN_DICTIONARY_KIND -> {
+        var dictionary = new Dictionary(decodeVector(input, type), type.hasBitwiseEquality());
+        yield CodeArray.decodeHead(input, rowCount)
+            .andThen(codes -> new DictionaryColumn(codes, dictionary));
+      }
       case SHARED_DICTIONARY_KIND -> {
         int firstCode = input.getInt();
         int meanValueBytes = input.getInt();
-        yield new DictionaryColumn(
-            CodeArray.decode(input, rowCount, rows),
-            firstCode,
-            requireNonNull(domain),
-            meanValueBytes);
+        DictionaryDomain shared = requireNonNull(domain);
+        yield CodeArray.decodeHead(input, rowCount)
+            .andThen(codes -> new DictionaryColumn(codes, firstCode, shared, meanValueBytes));
       }
-      default -> {
+      case PLAIN_KIND -> {
         boolean isSorted = input.get() != 0;
         FlatVector values = decodeVector(input, type);
-        yield values instanceof Int64Vector integers && !type.isFloatingPoint()
-            ? new PlainColumn(integers, isSorted)
-            : new PlainColumn(values);
+        EncodedColumn column =
+            values instanceof Int64Vector integers && !type.isFloatingPoint()
+                ? new PlainColumn(integers, isSorted)
+                : new PlainColumn(values);
+        yield _ -> column;
       }
+      default -> throw new IllegalArgumentException("unknown column kind " + kind);
     };
+  }
+
+  static void encodeInts(int[] values, ByteBuffer output) {
+    output.asIntBuffer().put(values);
+    output.position(output.position() + Integer.BYTES * values.length);
+  }
+
+  static int[] decodeInts(ByteBuffer input, int count) {
+    int[] values = new int[count];
+    input.asIntBuffer().get(values);
+    input.position(input.position() + Integer.BYTES * count);
+    return values;
   }
 
   public static void encodeVector(FlatVector values, ByteBuffer output) {

@@ -1,13 +1,9 @@
 package io.sluice.storage.segment;
 
 import static jdk.incubator.vector.VectorOperators.ULE;
-import static jdk.incubator.vector.VectorOperators.ZERO_EXTEND_B2I;
-import static jdk.incubator.vector.VectorOperators.ZERO_EXTEND_S2I;
 
 import java.util.stream.IntStream;
-import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.IntVector;
-import jdk.incubator.vector.ShortVector;
 import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorShape;
@@ -18,80 +14,23 @@ import jdk.incubator.vector.VectorSpecies;
  * required shapes or a compress operation, so only the scalar tail of each loop runs.
  */
 final class VectorKernels {
-  private static final boolean IS_ENABLED = IntVector.SPECIES_PREFERRED.vectorBitSize() >= 256;
+  static final boolean IS_ENABLED = IntVector.SPECIES_PREFERRED.vectorBitSize() >= 256;
   private static final int BITS = IntVector.SPECIES_PREFERRED.vectorBitSize() >= 512 ? 512 : 256;
-  private static final int LANES = BITS / Integer.SIZE;
-  private static final VectorSpecies<Integer> INTS = createSpecies(int.class, BITS);
-  private static final VectorSpecies<Short> SHORTS = createSpecies(short.class, BITS / 2);
-  private static final VectorSpecies<Byte> BYTES = createSpecies(byte.class, BITS / 4);
-  private static final int[] LANE_INDEXES = IntStream.range(0, LANES).toArray();
+  static final int LANES = BITS / Integer.SIZE;
+  static final VectorSpecies<Integer> INTS = createSpecies(int.class, BITS);
+  static final int[] LANE_INDEXES = IntStream.range(0, LANES).toArray();
 
   private VectorKernels() {}
 
-  static void widenBytes(byte[] source, int start, int count, int offset, int[] target) {
-    int index = 0;
-    for (; IS_ENABLED && index <= count - LANES; index += LANES) {
-      ByteVector bytes = ByteVector.fromArray(BYTES, source, start + index);
-      ((IntVector) bytes.convertShape(ZERO_EXTEND_B2I, INTS, 0))
-          .add(offset)
-          .intoArray(target, index);
-    }
-    for (; index < count; index++) {
-      target[index] = (source[start + index] & 0xFF) + offset;
-    }
-  }
-
-  static void widenShorts(short[] source, int start, int count, int offset, int[] target) {
-    int index = 0;
-    for (; IS_ENABLED && index <= count - LANES; index += LANES) {
-      ShortVector shorts = ShortVector.fromArray(SHORTS, source, start + index);
-      ((IntVector) shorts.convertShape(ZERO_EXTEND_S2I, INTS, 0))
-          .add(offset)
-          .intoArray(target, index);
-    }
-    for (; index < count; index++) {
-      target[index] = (source[start + index] & 0xFFFF) + offset;
-    }
-  }
-
-  static void copyInts(int[] source, int start, int count, int offset, int[] target) {
-    int index = 0;
-    for (; IS_ENABLED && index <= count - LANES; index += LANES) {
-      IntVector.fromArray(INTS, source, start + index).add(offset).intoArray(target, index);
-    }
-    for (; index < count; index++) {
-      target[index] = source[start + index] + offset;
-    }
-  }
-
-  static int sumCodes(byte[] codes, int start, int end) {
-    IntVector sums = IntVector.zero(INTS);
+  /** Sets {@code target[index]} to {@code source[shift + rows[index]]} in {@code [start, end)}. */
+  static void gatherInts(int[] source, int shift, int[] rows, int start, int end, int[] target) {
     int index = start;
     for (; IS_ENABLED && index <= end - LANES; index += LANES) {
-      sums =
-          sums.add(
-              ByteVector.fromArray(BYTES, codes, index).convertShape(ZERO_EXTEND_B2I, INTS, 0));
+      IntVector.fromArray(INTS, source, shift, rows, index).intoArray(target, index);
     }
-    int sum = sums.reduceLanes(VectorOperators.ADD);
     for (; index < end; index++) {
-      sum += codes[index] & 0xFF;
+      target[index] = source[shift + rows[index]];
     }
-    return sum;
-  }
-
-  static int sumCodes(short[] codes, int start, int end) {
-    IntVector sums = IntVector.zero(INTS);
-    int index = start;
-    for (; IS_ENABLED && index <= end - LANES; index += LANES) {
-      sums =
-          sums.add(
-              ShortVector.fromArray(SHORTS, codes, index).convertShape(ZERO_EXTEND_S2I, INTS, 0));
-    }
-    int sum = sums.reduceLanes(VectorOperators.ADD);
-    for (; index < end; index++) {
-      sum += codes[index] & 0xFFFF;
-    }
-    return sum;
   }
 
   /** Writes {@code start + index} for each code in {@code [low, high]} and returns their count. */

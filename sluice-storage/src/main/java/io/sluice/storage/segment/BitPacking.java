@@ -1,0 +1,203 @@
+package io.sluice.storage.segment;
+
+import static io.sluice.storage.segment.VectorKernels.INTS;
+import static io.sluice.storage.segment.VectorKernels.IS_ENABLED;
+import static io.sluice.storage.segment.VectorKernels.LANES;
+import static io.sluice.storage.segment.VectorKernels.LANE_INDEXES;
+import static jdk.incubator.vector.VectorOperators.LSHL;
+import static jdk.incubator.vector.VectorOperators.LSHR;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import jdk.incubator.vector.ByteVector;
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.VectorSpecies;
+
+/**
+ * Unsigned <em>residuals</em> of {@code width} bits, 0 to 32, as a little-endian bit stream that
+ * starts at {@code bytes[position]}. The value at an index is {@code base + computeTrend(slope,
+ * index) + residual}, in wrapping arithmetic.
+ */
+final class BitPacking {
+  /** Reads and writes touch up to this many bytes after a stream. No result depends on them. */
+  static final int PADDING_BYTES = 64;
+
+  /** The trend is constant for this many values, so that a vector has one. */
+  static final int TREND_STEP_COUNT = 16;
+
+  /**
+   * A slope is the increase for each value, as a fixed-point number with this many binary digits.
+   */
+  static final int SLOPE_FRACTION_BITS = 8;
+
+  private static final VectorSpecies<Byte> BYTES = INTS.withLanes(byte.class);
+  private static final VarHandle LONG_VIEW =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle INT_VIEW =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+
+  private BitPacking() {}
+
+  static long readLong(byte[] bytes, int position) {
+    return (long) LONG_VIEW.get(bytes, position);
+  }
+
+  static int readInt(byte[] bytes, int position) {
+    return (int) INT_VIEW.get(bytes, position);
+  }
+
+  static void writeLong(byte[] bytes, int position, long value) {
+    LONG_VIEW.set(bytes, position, value);
+  }
+
+  static void writeInt(byte[] bytes, int position, int value) {
+    INT_VIEW.set(bytes, position, value);
+  }
+
+  static int computeWidth(long maxResidual) {
+    return Long.SIZE - Long.numberOfLeadingZeros(maxResidual);
+  }
+
+  static int countBytes(int count, int width) {
+    return (count * width + 7) >>> 3;
+  }
+
+  static long computeTrend(int slope, int index) {
+    return ((long) slope * (index & -TREND_STEP_COUNT)) >> SLOPE_FRACTION_BITS;
+  }
+
+  /** Writes {@code values[start + index] - base} for each index below {@code count}. */
+  static void packValues(
+      int[] values, int start, int count, int base, int width, byte[] bytes, int position) {
+    long pendingBits = 0;
+    int pendingCount = 0;
+    int next = position;
+    for (int index = start; index < start + count; index++) {
+      pendingBits |= Integer.toUnsignedLong(values[index] - base) << pendingCount;
+      pendingCount += width;
+      writeLong(bytes, next, pendingBits);
+      next += pendingCount >>> 3;
+      pendingBits >>>= pendingCount & -Byte.SIZE;
+      pendingCount &= 7;
+    }
+  }
+
+  static int getResidual(byte[] bytes, int position, int width, int index) {
+    int bit = index * width;
+    return (int) ((readLong(bytes, position + (bit >>> 3)) >>> (bit & 7)) & ((1L << width) - 1));
+  }
+
+  /** Writes the value at each index in {@code [start, end)} to {@code target[shift + index]}. */
+  static void unpackValues(
+      byte[] bytes,
+      int position,
+      int width,
+      int base,
+      int slope,
+      int start,
+      int end,
+      int[] target,
+      int shift) {
+    int vectorStart = IS_ENABLED ? Math.min(end, (start + LANES - 1) & -LANES) : end;
+    int vectorEnd = Math.max(vectorStart, end & -LANES);
+    unpackScalars(bytes, position, width, base, slope, start, vectorStart, target, shift);
+    if (vectorStart < vectorEnd) {
+      unpackVectors(bytes, position, width, base, slope, vectorStart, vectorEnd, target, shift);
+    }
+    unpackScalars(bytes, position, width, base, slope, vectorEnd, end, target, shift);
+  }
+
+  /** Like {@link #unpackValues}, without the Vector API. */
+  static void unpackScalars(
+      byte[] bytes,
+      int position,
+      int width,
+      int base,
+      int slope,
+      int start,
+      int end,
+      int[] target,
+      int shift) {
+    for (int index = start; index < end; index++) {
+      target[shift + index] =
+          base + (int) computeTrend(slope, index) + getResidual(bytes, position, width, index);
+    }
+  }
+
+  /** Returns the sum of the residuals in {@code [start, end)}, which are at most 32,768. */
+  static long sumResiduals(byte[] bytes, int position, int width, int start, int end) {
+    int vectorStart = IS_ENABLED ? Math.min(end, (start + LANES - 1) & -LANES) : end;
+    int vectorEnd = Math.max(vectorStart, end & -LANES);
+    return sumScalars(bytes, position, width, start, vectorStart)
+        + (vectorStart < vectorEnd ? sumVectors(bytes, position, width, vectorStart, vectorEnd) : 0)
+        + sumScalars(bytes, position, width, vectorEnd, end);
+  }
+
+  /**
+   * A vector's residuals start at a byte and fit in one load. Each lane takes the two words that
+   * its residual overlaps. {@link #sumVectors} repeats those steps, because a vector that crosses a
+   * call which C2 does not inline is allocated.
+   */
+  private static void unpackVectors(
+      byte[] bytes,
+      int position,
+      int width,
+      int base,
+      int slope,
+      int start,
+      int end,
+      int[] target,
+      int shift) {
+    IntVector bits = IntVector.fromArray(INTS, LANE_INDEXES, 0).mul(width);
+    IntVector lowWords = bits.lanewise(LSHR, 5);
+    IntVector highWords = bits.add(Integer.SIZE - 1).lanewise(LSHR, 5);
+    IntVector highShifts = bits.neg();
+    int mask = (int) ((1L << width) - 1);
+    int next = position + (start >>> 3) * width;
+    for (int index = start; index < end; index += LANES, next += LANES / Byte.SIZE * width) {
+      IntVector words = ByteVector.fromArray(BYTES, bytes, next).reinterpretAsInts();
+      lowWords
+          .selectFrom(words)
+          .lanewise(LSHR, bits)
+          .or(highWords.selectFrom(words).lanewise(LSHL, highShifts))
+          .and(mask)
+          .add(base + (int) computeTrend(slope, index))
+          .intoArray(target, shift + index);
+    }
+  }
+
+  private static long sumVectors(byte[] bytes, int position, int width, int start, int end) {
+    IntVector bits = IntVector.fromArray(INTS, LANE_INDEXES, 0).mul(width);
+    IntVector lowWords = bits.lanewise(LSHR, 5);
+    IntVector highWords = bits.add(Integer.SIZE - 1).lanewise(LSHR, 5);
+    IntVector highShifts = bits.neg();
+    int mask = (int) ((1L << width) - 1);
+    IntVector wrappedSums = IntVector.zero(INTS);
+    IntVector highSums = IntVector.zero(INTS);
+    int next = position + (start >>> 3) * width;
+    for (int index = start; index < end; index += LANES, next += LANES / Byte.SIZE * width) {
+      IntVector words = ByteVector.fromArray(BYTES, bytes, next).reinterpretAsInts();
+      IntVector residuals =
+          lowWords
+              .selectFrom(words)
+              .lanewise(LSHR, bits)
+              .or(highWords.selectFrom(words).lanewise(LSHL, highShifts))
+              .and(mask);
+      wrappedSums = wrappedSums.add(residuals);
+      highSums = highSums.add(residuals.lanewise(LSHR, Short.SIZE));
+    }
+    long highSum = (long) highSums.reduceLanes(VectorOperators.ADD) << Short.SIZE;
+    return highSum
+        + Integer.toUnsignedLong(wrappedSums.reduceLanes(VectorOperators.ADD) - (int) highSum);
+  }
+
+  private static long sumScalars(byte[] bytes, int position, int width, int start, int end) {
+    long sum = 0;
+    for (int index = start; index < end; index++) {
+      sum += Integer.toUnsignedLong(getResidual(bytes, position, width, index));
+    }
+    return sum;
+  }
+}
