@@ -12,6 +12,7 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
 
@@ -32,6 +33,8 @@ final class BitPacking {
    */
   static final int SLOPE_FRACTION_BITS = 8;
 
+  private static final int MAX_WIDTH_OF_FOUR = 14;
+  private static final int MAX_WIDTH_OF_TWO = 28;
   private static final VectorSpecies<Byte> BYTES = INTS.withLanes(byte.class);
   private static final VarHandle LONG_VIEW =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
@@ -72,21 +75,50 @@ final class BitPacking {
   static void packValues(
       int[] values, int start, int count, int base, int width, byte[] bytes, int position) {
     long pendingBits = 0;
-    int pendingCount = 0;
-    int next = position;
-    for (int index = start; index < start + count; index++) {
-      pendingBits |= Integer.toUnsignedLong(values[index] - base) << pendingCount;
-      pendingCount += width;
-      writeLong(bytes, next, pendingBits);
-      next += pendingCount >>> 3;
-      pendingBits >>>= pendingCount & -Byte.SIZE;
-      pendingCount &= 7;
+    int index = start;
+    int end = start + count;
+    // Each step adds as many of 4, 2 or 1 residuals as fit in a word beside 7 pending bits.
+    for (; width <= MAX_WIDTH_OF_FOUR && index < end - 3; index += 4) {
+      int low = (values[index] - base) | ((values[index + 1] - base) << width);
+      int high = (values[index + 2] - base) | ((values[index + 3] - base) << width);
+      pendingBits =
+          appendBits(
+              bytes,
+              position,
+              (index - start) * width,
+              pendingBits,
+              low | ((long) high << (2 * width)),
+              4 * width);
+    }
+    for (; width <= MAX_WIDTH_OF_TWO && index < end - 1; index += 2) {
+      long pair = (values[index] - base) | ((long) (values[index + 1] - base) << width);
+      pendingBits =
+          appendBits(bytes, position, (index - start) * width, pendingBits, pair, 2 * width);
+    }
+    for (; index < end; index++) {
+      long residual = Integer.toUnsignedLong(values[index] - base);
+      pendingBits =
+          appendBits(bytes, position, (index - start) * width, pendingBits, residual, width);
     }
   }
 
+  /**
+   * Writes {@code count} bits at offset {@code bit}, and returns those of the last, partial byte.
+   */
+  private static long appendBits(
+      byte[] bytes, int position, int bit, long pendingBits, long bits, int count) {
+    long word = pendingBits | (bits << (bit & 7));
+    writeLong(bytes, position + (bit >>> 3), word);
+    return word >>> (((bit & 7) + count) & -Byte.SIZE);
+  }
+
   static int getResidual(byte[] bytes, int position, int width, int index) {
-    int bit = index * width;
-    return (int) ((readLong(bytes, position + (bit >>> 3)) >>> (bit & 7)) & ((1L << width) - 1));
+    return (int) (readBits(bytes, position, index * width) & ((1L << width) - 1));
+  }
+
+  /** Returns at least 57 bits from offset {@code bit} on. */
+  private static long readBits(byte[] bytes, int position, int bit) {
+    return readLong(bytes, position + (bit >>> 3)) >>> (bit & 7);
   }
 
   /** Writes the value at each index in {@code [start, end)} to {@code target[shift + index]}. */
@@ -120,10 +152,55 @@ final class BitPacking {
       int end,
       int[] target,
       int shift) {
-    for (int index = start; index < end; index++) {
-      target[shift + index] =
-          base + (int) computeTrend(slope, index) + getResidual(bytes, position, width, index);
+    int mask = (int) ((1L << width) - 1);
+    int index = start;
+    for (; width <= MAX_WIDTH_OF_TWO && index < end - 1; index += 2) {
+      long pair = readBits(bytes, position, index * width);
+      target[shift + index] = base + ((int) pair & mask);
+      target[shift + index + 1] = base + ((int) (pair >>> width) & mask);
     }
+    for (; index < end; index++) {
+      target[shift + index] = base + ((int) readBits(bytes, position, index * width) & mask);
+    }
+    for (index = start; slope != 0 && index < end; index++) {
+      target[shift + index] += (int) computeTrend(slope, index);
+    }
+  }
+
+  /** Like {@link VectorKernels#compressValues}, for the values of a block's rows. */
+  static int compressValues(
+      byte[] bytes,
+      int position,
+      int width,
+      int base,
+      int slope,
+      long[] bitmap,
+      int wordShift,
+      int start,
+      int end,
+      int[] target,
+      int index) {
+    IntVector bits = IntVector.fromArray(INTS, LANE_INDEXES, 0).mul(width);
+    IntVector lowWords = bits.lanewise(LSHR, 5);
+    IntVector highWords = bits.add(Integer.SIZE - 1).lanewise(LSHR, 5);
+    IntVector highShifts = bits.neg();
+    int mask = (int) ((1L << width) - 1);
+    int next = index;
+    int source = position + (start >>> 3) * width;
+    for (int row = start; row < end; row += LANES, source += LANES / Byte.SIZE * width) {
+      long selected = (bitmap[wordShift + (row >>> 6)] >>> row) & VectorKernels.LANE_MASK;
+      IntVector words = ByteVector.fromArray(BYTES, bytes, source).reinterpretAsInts();
+      lowWords
+          .selectFrom(words)
+          .lanewise(LSHR, bits)
+          .or(highWords.selectFrom(words).lanewise(LSHL, highShifts))
+          .and(mask)
+          .add(base + (int) computeTrend(slope, row))
+          .compress(VectorMask.fromLong(INTS, selected))
+          .intoArray(target, next);
+      next += Long.bitCount(selected);
+    }
+    return next;
   }
 
   /** Returns the sum of the residuals in {@code [start, end)}, which are at most 32,768. */
@@ -137,7 +214,7 @@ final class BitPacking {
 
   /**
    * A vector's residuals start at a byte and fit in one load. Each lane takes the two words that
-   * its residual overlaps. {@link #sumVectors} repeats those steps, because a vector that crosses a
+   * its residual overlaps. The other kernels repeat those steps, because a vector that crosses a
    * call which C2 does not inline is allocated.
    */
   private static void unpackVectors(

@@ -108,15 +108,9 @@ final class CodeArray implements PackedRows.CodeSource {
 
   /** Writes {@code offset + code} for the selected rows to the start of {@code target}. */
   void readCodes(RowSelection selection, int offset, int[] target) {
-    int count = selection.getRowCount();
-    if (selection.isRange()) {
-      readRange(selection.getFirstRow(), count, offset, target, 0, true);
-      return;
-    }
-    for (int start = 0, end; start < count; start = end) {
-      end = selection.findBlockEnd(start);
-      int block = body.locateBlock(selection.getRow(start));
-      IntBlock.readSelection(body.getBytes(), block, selection, start, end, offset, target);
+    for (int index = 0; index < selection.getRowCount(); ) {
+      int block = body.locateBlock(selection.getRow(index));
+      index = IntBlock.readSelection(body.getBytes(), block, selection, index, offset, target);
     }
   }
 

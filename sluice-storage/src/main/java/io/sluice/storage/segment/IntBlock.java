@@ -1,5 +1,7 @@
 package io.sluice.storage.segment;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+
 /**
  * Reads the ints of up to {@link EncodedColumn#BLOCK_ROW_COUNT} rows in place, from the block that
  * {@link IntBlockWriter} has written at {@code bytes[block]}. Any row is read in constant time.
@@ -23,9 +25,6 @@ final class IntBlock {
   static final int RUNS = 2;
 
   static final int HEADER_BYTES = 3 * Integer.BYTES;
-
-  /** Reading one row costs about as much as unpacking this many. */
-  private static final int UNPACKED_ROWS_PER_READ = VectorKernels.IS_ENABLED ? 10 : 1;
 
   private IntBlock() {}
 
@@ -114,10 +113,27 @@ final class IntBlock {
   }
 
   /**
-   * Writes {@code offset + value} to {@code target[index]} for the selected rows at the non-empty
-   * indexes {@code [start, end)}, all of which are in this block.
+   * Writes {@code offset + value} to {@code target[index]} for the selected rows of this block, the
+   * first of which has index {@code start}. Returns the index after the last. May overwrite later
+   * elements of {@code target}.
    */
-  static void readSelection(
+  static int readSelection(
+      byte[] bytes, int block, RowSelection selection, int start, int offset, int[] target) {
+    if (!selection.isRange() && !selection.isDense()) {
+      return gatherValues(
+          bytes, block, selection.getRows(), start, selection.getRowCount(), offset, target);
+    }
+    int end = selection.findBlockEnd(start);
+    if (selection.isRange()) {
+      int first = getRowInBlock(selection.getRow(start));
+      readValues(bytes, block, first, first + end - start, offset, target, start - first, true);
+    } else {
+      compressValues(bytes, block, selection, start, end, offset, target);
+    }
+    return end;
+  }
+
+  private static void compressValues(
       byte[] bytes,
       int block,
       RowSelection selection,
@@ -125,21 +141,38 @@ final class IntBlock {
       int end,
       int offset,
       int[] target) {
-    int firstRow = getRowInBlock(selection.getRow(start));
-    int endRow = getRowInBlock(selection.getRow(end - 1)) + 1;
-    int[] rows = selection.getRows();
-    if (endRow - firstRow == end - start) {
-      readValues(bytes, block, firstRow, endRow, offset, target, start - firstRow, true);
-    } else if (endRow - firstRow < (end - start) * UNPACKED_ROWS_PER_READ) {
-      int[] values = selection.getBlockScratch(endRow);
-      readValues(bytes, block, firstRow & -VectorKernels.LANES, endRow, offset, values, 0, true);
-      VectorKernels.gatherInts(values, firstRow - rows[start], rows, start, end, target);
-    } else if (getKind(bytes, block) == LINEAR) {
-      gatherLinearValues(bytes, block, rows, start, end, offset, target);
-    } else {
-      for (int index = start; index < end; index++) {
-        target[index] = offset + getValue(bytes, block, getRowInBlock(rows[index]));
+    int blockRow = selection.getRow(start) & -EncodedColumn.BLOCK_ROW_COUNT;
+    int firstRow = (selection.getRow(start) - blockRow) & -VectorKernels.LANES;
+    // The vectors end before this index's row, so each of their stores fits in the target.
+    int lastIndex = Math.clamp(target.length - (long) VectorKernels.LANES, start, end - 1);
+    int endRow = (selection.getRow(lastIndex) - blockRow) & -VectorKernels.LANES;
+    int index = start;
+    if (firstRow < endRow) {
+      long[] words = selection.getBitmap().getWords();
+      int wordShift = selection.getBitmap().getWordIndex(blockRow);
+      if (getKind(bytes, block) == LINEAR) {
+        index =
+            BitPacking.compressValues(
+                bytes,
+                locateResiduals(bytes, block),
+                getWidth(bytes, block),
+                getBase(bytes, block) + offset,
+                getParameter(bytes, block),
+                words,
+                wordShift,
+                firstRow,
+                endRow,
+                target,
+                start);
+      } else {
+        int[] values = selection.getBlockScratch(endRow);
+        readValues(bytes, block, firstRow, endRow, offset, values, 0, true);
+        index =
+            VectorKernels.compressValues(values, words, wordShift, firstRow, endRow, target, start);
       }
+    }
+    if (index < end) {
+      gatherValues(bytes, block, selection.getRows(), index, end, offset, target);
     }
   }
 
@@ -182,19 +215,31 @@ final class IntBlock {
     return row & (EncodedColumn.BLOCK_ROW_COUNT - 1);
   }
 
-  private static void gatherLinearValues(
+  /**
+   * Reads the rows at the indexes {@code [start, end)} until the block ends, and returns that
+   * index.
+   */
+  @CanIgnoreReturnValue
+  private static int gatherValues(
       byte[] bytes, int block, int[] rows, int start, int end, int offset, int[] target) {
-    int residuals = locateResiduals(bytes, block);
-    int width = getWidth(bytes, block);
-    int base = getBase(bytes, block) + offset;
-    for (int index = start; index < end; index++) {
-      target[index] =
-          base + BitPacking.getResidual(bytes, residuals, width, getRowInBlock(rows[index]));
+    int lastRow = rows[start] | (EncodedColumn.BLOCK_ROW_COUNT - 1);
+    int index = start;
+    if (getKind(bytes, block) == LINEAR) {
+      int residuals = locateResiduals(bytes, block);
+      int width = getWidth(bytes, block);
+      int base = getBase(bytes, block) + offset;
+      int slope = getParameter(bytes, block);
+      for (; index < end && rows[index] <= lastRow; index++) {
+        int row = getRowInBlock(rows[index]);
+        int value = base + BitPacking.getResidual(bytes, residuals, width, row);
+        target[index] = slope == 0 ? value : value + (int) BitPacking.computeTrend(slope, row);
+      }
+    } else {
+      for (; index < end && rows[index] <= lastRow; index++) {
+        target[index] = offset + getValue(bytes, block, getRowInBlock(rows[index]));
+      }
     }
-    int slope = getParameter(bytes, block);
-    for (int index = start; slope != 0 && index < end; index++) {
-      target[index] += (int) BitPacking.computeTrend(slope, getRowInBlock(rows[index]));
-    }
+    return index;
   }
 
   private static long sumStoredValues(byte[] bytes, int block, int start, int end) {

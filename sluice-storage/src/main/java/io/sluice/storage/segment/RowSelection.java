@@ -8,10 +8,16 @@ import java.util.Arrays;
  */
 public final class RowSelection {
   private static final int[] NO_INTS = {};
+  private static final byte[] NO_BYTES = {};
 
   private int[] rows = NO_INTS;
   private int[] scratch = NO_INTS;
   private int[] blockScratch = NO_INTS;
+  private byte[] matches = NO_BYTES;
+
+  /** Has the rows of the list if it is valid. */
+  private SelectionBitmap bitmap = new SelectionBitmap();
+
   private boolean isRange = true;
   private int firstRow;
   private int rowCount;
@@ -88,6 +94,7 @@ public final class RowSelection {
     }
     isRange = false;
     rowCount = count;
+    bitmap.invalidate();
   }
 
   /** Moves all rows of {@code source}, which follow these, to the end. */
@@ -96,12 +103,22 @@ public final class RowSelection {
       int[] spareRows = rows;
       rows = source.rows;
       source.rows = spareRows;
+      SelectionBitmap spareBitmap = bitmap;
+      bitmap = source.bitmap;
+      source.bitmap = spareBitmap;
       isRange = source.isRange;
       firstRow = source.firstRow;
     } else if (source.rowCount > 0) {
       convertToList(rowCount + source.rowCount);
       source.convertToList(source.rowCount);
       System.arraycopy(source.rows, 0, rows, rowCount, source.rowCount);
+      if (bitmap.isValid()
+          && source.bitmap.isValid()
+          && SelectionBitmap.isDense(rows[0], source.getLastRow(), rowCount + source.rowCount)) {
+        bitmap.appendRows(source.bitmap);
+      } else {
+        bitmap.invalidate();
+      }
     }
     rowCount += source.rowCount;
     source.clear();
@@ -116,24 +133,49 @@ public final class RowSelection {
     return rows;
   }
 
+  /** Returns whether a non-empty list is read faster by its bitmap than row by row. */
+  boolean isDense() {
+    return SelectionBitmap.isDense(getFirstRow(), getLastRow(), rowCount);
+  }
+
+  /** Returns the rows of a non-empty list as bits. */
+  SelectionBitmap getBitmap() {
+    if (!bitmap.isValid()) {
+      bitmap.resetToList(rows, rowCount);
+    }
+    return bitmap;
+  }
+
   /** Keeps the rows whose entry in {@code codes} lies in {@code [low, high]}. */
   void retainCodeRange(int[] codes, int low, int high) {
-    if (isRange) {
-      ensureRowCapacity(rowCount);
-      int count = VectorKernels.selectRange(codes, rowCount, low, high, firstRow, rows);
-      isRange = count == rowCount;
-      rowCount = count;
-    } else {
-      rowCount = VectorKernels.retainRange(codes, rowCount, low, high, rows);
+    if (matches.length < rowCount / Byte.SIZE + 2 * Long.BYTES) {
+      matches = new byte[getCapacity(rowCount) / Byte.SIZE + 2 * Long.BYTES];
     }
+    ensureRowCapacity(rowCount);
+    int count =
+        isRange
+            ? VectorKernels.selectRange(codes, rowCount, low, high, firstRow, rows, matches)
+            : VectorKernels.retainRange(codes, rowCount, low, high, rows, matches);
+    if (count == rowCount) {
+      return;
+    }
+    if (count == 0 || !SelectionBitmap.isDense(rows[0], rows[count - 1], count)) {
+      bitmap.invalidate();
+    } else if (isRange) {
+      bitmap.resetToRange(firstRow, getLastRow());
+    }
+    bitmap.retainMatches(matches);
+    isRange = false;
+    rowCount = count;
   }
 
   private void convertToList(int capacity) {
     ensureRowCapacity(capacity);
-    for (int index = 0; isRange && index < rowCount; index++) {
-      rows[index] = firstRow + index;
+    if (isRange) {
+      RowPlacement.fillAscending(rows, 0, firstRow, rowCount);
+      bitmap.resetToRange(firstRow, getLastRow());
+      isRange = false;
     }
-    isRange = false;
   }
 
   private void ensureRowCapacity(int capacity) {

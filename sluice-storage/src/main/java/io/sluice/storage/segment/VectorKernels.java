@@ -17,24 +17,37 @@ final class VectorKernels {
   static final boolean IS_ENABLED = IntVector.SPECIES_PREFERRED.vectorBitSize() >= 256;
   private static final int BITS = IntVector.SPECIES_PREFERRED.vectorBitSize() >= 512 ? 512 : 256;
   static final int LANES = BITS / Integer.SIZE;
+  static final long LANE_MASK = (1L << LANES) - 1;
   static final VectorSpecies<Integer> INTS = createSpecies(int.class, BITS);
   static final int[] LANE_INDEXES = IntStream.range(0, LANES).toArray();
 
   private VectorKernels() {}
 
-  /** Sets {@code target[index]} to {@code source[shift + rows[index]]} in {@code [start, end)}. */
-  static void gatherInts(int[] source, int shift, int[] rows, int start, int end, int[] target) {
-    int index = start;
-    for (; IS_ENABLED && index <= end - LANES; index += LANES) {
-      IntVector.fromArray(INTS, source, shift, rows, index).intoArray(target, index);
+  /**
+   * Appends the {@code values} of the selected rows in {@code [start, end)}, which are multiples of
+   * {@link #LANES}, at {@code target[index]}, and returns the next index. Stores whole vectors.
+   *
+   * @param wordShift the index in {@code bitmap} of the word that has row 0
+   */
+  static int compressValues(
+      int[] values, long[] bitmap, int wordShift, int start, int end, int[] target, int index) {
+    int next = index;
+    for (int row = start; row < end; row += LANES) {
+      long bits = (bitmap[wordShift + (row >>> 6)] >>> row) & LANE_MASK;
+      IntVector.fromArray(INTS, values, row)
+          .compress(VectorMask.fromLong(INTS, bits))
+          .intoArray(target, next);
+      next += Long.bitCount(bits);
     }
-    for (; index < end; index++) {
-      target[index] = source[shift + rows[index]];
-    }
+    return next;
   }
 
-  /** Writes {@code start + index} for each code in {@code [low, high]} and returns their count. */
-  static int selectRange(int[] codes, int count, int low, int high, int start, int[] rows) {
+  /**
+   * Writes {@code start + index} for each code in {@code [low, high]} and returns their count. Also
+   * writes a bit for each code to {@code matchBits}, which is padded.
+   */
+  static int selectRange(
+      int[] codes, int count, int low, int high, int start, int[] rows, byte[] matchBits) {
     int selectedCount = 0;
     int index = 0;
     for (; IS_ENABLED && index <= count - LANES; index += LANES) {
@@ -42,30 +55,44 @@ final class VectorKernels {
           IntVector.fromArray(INTS, codes, index).sub(low).compare(ULE, high - low);
       IntVector candidates = IntVector.fromArray(INTS, LANE_INDEXES, 0).add(start + index);
       candidates.compress(matches).intoArray(rows, selectedCount);
-      selectedCount += matches.trueCount();
+      int bits = (int) matches.toLong();
+      BitPacking.writeInt(matchBits, index >>> 3, bits);
+      selectedCount += Integer.bitCount(bits);
     }
     for (; index < count; index++) {
       rows[selectedCount] = start + index;
-      selectedCount += ~((codes[index] - low) | (high - codes[index])) >>> 31;
+      selectedCount += matchCode(codes, index, low, high, matchBits);
     }
     return selectedCount;
   }
 
-  /** Keeps each row whose code is in {@code [low, high]} and returns their count. */
-  static int retainRange(int[] codes, int count, int low, int high, int[] rows) {
+  /** Like {@link #selectRange}, but keeps the elements of {@code rows}. */
+  static int retainRange(int[] codes, int count, int low, int high, int[] rows, byte[] matchBits) {
     int selectedCount = 0;
     int index = 0;
     for (; IS_ENABLED && index <= count - LANES; index += LANES) {
       VectorMask<Integer> matches =
           IntVector.fromArray(INTS, codes, index).sub(low).compare(ULE, high - low);
       IntVector.fromArray(INTS, rows, index).compress(matches).intoArray(rows, selectedCount);
-      selectedCount += matches.trueCount();
+      int bits = (int) matches.toLong();
+      BitPacking.writeInt(matchBits, index >>> 3, bits);
+      selectedCount += Integer.bitCount(bits);
     }
     for (; index < count; index++) {
       rows[selectedCount] = rows[index];
-      selectedCount += ~((codes[index] - low) | (high - codes[index])) >>> 31;
+      selectedCount += matchCode(codes, index, low, high, matchBits);
     }
     return selectedCount;
+  }
+
+  /** Writes and returns the bit of one code. Only vector kernels use the written bits. */
+  private static int matchCode(int[] codes, int index, int low, int high, byte[] matchBits) {
+    int bit = ~((codes[index] - low) | (high - codes[index])) >>> 31;
+    if (IS_ENABLED) {
+      int precedingBits = matchBits[index >>> 3] & ((1 << (index & 7)) - 1);
+      matchBits[index >>> 3] = (byte) (precedingBits | (bit << (index & 7)));
+    }
+    return bit;
   }
 
   /** Replaces each code, which is below 32, with that bit of {@code bits}. */

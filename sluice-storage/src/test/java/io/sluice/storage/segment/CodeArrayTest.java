@@ -3,7 +3,9 @@ package io.sluice.storage.segment;
 import static io.sluice.storage.segment.EncodedColumn.BLOCK_ROW_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -65,6 +67,53 @@ class CodeArrayTest {
 
     assertThat((double) (Byte.SIZE * codes.getRetainedBytes()) / rowCount)
         .isLessThan(maxBitsPerRow);
+  }
+
+  /** Narrows and merges selections as a scan does, which maintains their bitmaps. */
+  @ParameterizedTest
+  @EnumSource(Distribution.class)
+  void readsRowsThatFiltersHaveSelected(Distribution distribution) {
+    int rowCount = 60_000;
+    int[] all = generateCodes(distribution, 19, rowCount);
+    CodeArray codes = new CodeArray(all, rowCount, Integer.MAX_VALUE);
+    int[] percents = random.ints(rowCount, 0, 100).toArray();
+    CodeArray percentCodes = new CodeArray(percents, rowCount, 99);
+    RowSelection block = new RowSelection();
+    RowSelection output = new RowSelection();
+    List<Integer> expected = new ArrayList<>();
+    for (int pass = 0; pass < 10; pass++) {
+      for (int start = 0, end; start < rowCount; start = end) {
+        end = Math.min(rowCount, start + 1 + (random.nextInt(3000) >> random.nextInt(6)));
+        block.resetToRange(start, end - start);
+        int[] rows = IntStream.range(start, end).toArray();
+        for (int step = random.nextInt(4); step > 0 && rows.length > 0; step--) {
+          int[] previous = rows;
+          int low = random.nextInt(40);
+          int high = low + random.nextInt(70);
+          int[] indexes =
+              IntStream.range(0, rows.length)
+                  .filter(index ->
+                      percents[previous[index]] >= low && percents[previous[index]] <= high)
+                  .toArray();
+          rows = Arrays.stream(indexes).map(index -> previous[index]).toArray();
+          if (random.nextInt(4) == 0) {
+            block.retainIndexes(indexes, indexes.length);
+          } else {
+            CodeFilters.createRangeFilter(percentCodes, low, high).narrowSelection(block);
+          }
+        }
+        Arrays.stream(rows).forEach(row -> expected.add(all[row]));
+        output.moveRowsFrom(block);
+        if (end == rowCount || random.nextInt(3) == 0) {
+          int[] actual = new int[output.getRowCount() + random.nextInt(20)];
+          codes.readCodes(output, 0, actual);
+          assertThat(Arrays.stream(actual, 0, output.getRowCount()).boxed().toList())
+              .isEqualTo(expected);
+          output.clear();
+          expected.clear();
+        }
+      }
+    }
   }
 
   private static void assertReadsRange(CodeArray codes, int[] all, int start, int end) {
