@@ -1,5 +1,7 @@
 package io.sluice.expression;
 
+import static io.sluice.plan.Expressions.convertType;
+
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Layout;
 import io.sluice.function.CallFusion;
@@ -267,11 +269,5 @@ public final class ExpressionCompiler {
 
   private static boolean areSpeculable(List<CompiledExpression> expressions) {
     return expressions.stream().allMatch(CompiledExpression::isSpeculable);
-  }
-
-  private static Expression convertType(Expression expression, DataType type) {
-    return expression.type().equals(type)
-        ? expression
-        : Expressions.createCall(FunctionNames.CAST, type, expression);
   }
 }

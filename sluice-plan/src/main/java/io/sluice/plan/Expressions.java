@@ -37,6 +37,11 @@ public final class Expressions {
     return new Call(name, List.of(arguments), type);
   }
 
+  /** Returns {@code value}, with a cast unless it has {@code type}. */
+  public static Expression convertType(Expression value, DataType type) {
+    return value.type().equals(type) ? value : createCall(FunctionNames.CAST, type, value);
+  }
+
   /** Creates a call that returns a boolean. */
   public static Call createPredicate(String name, Expression... arguments) {
     return createCall(name, DataType.BOOLEAN, arguments);

@@ -20,6 +20,12 @@ public final class FunctionNames {
   /** The value, then one or more candidates of the same type. */
   public static final String IN = "in";
 
+  /**
+   * IN for rows: the field count, the fields, and then the row-independent fields of each
+   * candidate, which have the same types.
+   */
+  public static final String ROW_IN = "row.in";
+
   /** Converts its argument to the type of the call. */
   public static final String CAST = "cast";
 

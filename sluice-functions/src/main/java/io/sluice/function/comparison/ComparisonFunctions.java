@@ -23,6 +23,9 @@ import java.util.stream.IntStream;
 
 /** Comparisons, NULL tests, and the functions that choose among their arguments. */
 public final class ComparisonFunctions {
+  /** Each candidate of {@link FunctionNames#ROW_IN} is in up to 2 to this power hash tables. */
+  public static final int MAX_ROW_IN_FIELD_COUNT = 8;
+
   private static final Set<String> COMPARISON_NAMES =
       Set.of("=", "<>", "<", "<=", ">", ">=", FunctionNames.IS_NOT_DISTINCT_FROM, FunctionNames.IN);
 
@@ -41,6 +44,7 @@ public final class ComparisonFunctions {
           () -> new ComparisonKernel(comparison));
     }
     addSpeculable(registry, "in(T, T...) bool", false, InKernel::new);
+    addSpeculable(registry, FunctionNames.ROW_IN + "(int4, any...) bool", false, RowInKernel::new);
     addSpeculable(registry, "not(bool) bool", true, () -> ComparisonFunctions::negateRows);
     addSpeculable(registry, "is_null(any) bool", false, () -> call -> testNulls(call, 1));
     addSpeculable(registry, "is_not_null(any) bool", false, () -> call -> testNulls(call, 0));

@@ -31,10 +31,10 @@ public final class ValueSet {
   ValueSet(DataType type, FlatVector values) {
     this.type = type;
     this.values = values;
-    this.hashed = type.hasBitwiseEquality() && type.kind() != TypeKind.ARRAY;
+    this.hashed = canHash(type) && !type.isFloatingPoint();
     int rowCount = values.getRowCount();
     this.hasNull = values.mayHaveNulls() && IntStream.range(0, rowCount).anyMatch(values::isNull);
-    if (!hashed && !type.isFloatingPoint()) {
+    if (!canHash(type)) {
       this.slots = new int[0];
       this.sortedRows =
           IntStream.range(0, rowCount)
@@ -120,7 +120,7 @@ public final class ValueSet {
   /** Returns the slot that holds the value, or the empty slot where it belongs. */
   private int findSlot(FlatVector column, int row) {
     int mask = slots.length - 1;
-    int slot = (int) hashRow(column, row) & mask;
+    int slot = (int) hashRow(type, column, row) & mask;
     while (slots[slot] != 0
         && ValueOrder.compareRows(type, column, row, values, slots[slot] - 1) != 0) {
       slot = (slot + 1) & mask;
@@ -128,7 +128,12 @@ public final class ValueSet {
     return slot;
   }
 
-  private long hashRow(FlatVector column, int row) {
+  /** Returns whether {@link #hashRow} is equal for all equal values of {@code type}. */
+  static boolean canHash(DataType type) {
+    return type.isFloatingPoint() || (type.hasBitwiseEquality() && type.kind() != TypeKind.ARRAY);
+  }
+
+  static long hashRow(DataType type, FlatVector column, int row) {
     if (type.isFloatingPoint()) {
       return VectorHasher.hashLong(
           ValueOrder.getDoubleSortKey(((Int64Vector) column).getLong(row)));

@@ -244,7 +244,7 @@ public final class Invocation {
   }
 
   /** Reserves a workspace of {@code byteCount} bytes, which replaces any earlier one. */
-  void reserveWorkspace(long byteCount) {
+  public void reserveWorkspace(long byteCount) {
     if (byteCount > workspaceBytes) {
       long addedBytes = Math.max(byteCount - workspaceBytes, workspaceBytes / 4);
       budget.addCacheBytes(addedBytes);

@@ -61,9 +61,8 @@ record LogicRecord(
             : sortIfUnordered(expectedLines);
     List<String> actual;
     String detail = "";
-    try (Statement statement = connection.createStatement()) {
-      statement.setEscapeProcessing(false);
-      actual = statement.execute(sql) ? readLines(statement.getResultSet()) : List.of();
+    try {
+      actual = runStatement(connection);
     } catch (SQLException e) {
       actual = List.of("error " + e.getSQLState());
       detail = " " + e.getMessage();
@@ -73,6 +72,14 @@ record LogicRecord(
         : Optional.of(
             "%s%n%s%nexpected: %s%nactual:   %s%s%n"
                 .formatted(location, sql, expected, actual, detail));
+  }
+
+  /** Returns the result in the format of {@code expectedLines}. */
+  List<String> runStatement(Connection connection) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.setEscapeProcessing(false);
+      return statement.execute(sql) ? readLines(statement.getResultSet()) : List.of();
+    }
   }
 
   private List<String> readLines(ResultSet rows) throws SQLException {

@@ -1,5 +1,7 @@
 package io.sluice.sql.optimizer;
 
+import static io.sluice.plan.Expressions.convertType;
+
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.TypeKind;
 import io.sluice.function.aggregate.AggregateCatalog;
@@ -126,11 +128,5 @@ final class AggregateSplit {
             allocator.allocateColumn(type),
             new AggregateCall(name, arguments, false, filter, List.of(), type)));
     return calls.getLast().column();
-  }
-
-  private static Expression convertType(Expression value, DataType type) {
-    return value.type().equals(type)
-        ? value
-        : Expressions.createCall(FunctionNames.CAST, type, value);
   }
 }

@@ -82,6 +82,7 @@ public final class LogicalOptimizer {
     optimized = DistinctSeparation.separateCalls(optimized, allocator, estimator);
     optimized = EagerAggregation.aggregateEagerly(optimized, allocator, estimator);
     optimized = new SemiJoinReduction(estimator, allocator).reduceAggregates(optimized);
-    return orderer.orderJoins(orderer.placeSemiJoins(optimized));
+    return MembershipTests.convertDisjunctions(
+        orderer.orderJoins(orderer.placeSemiJoins(optimized)));
   }
 }

@@ -151,6 +151,22 @@ public final class Predicates {
         && arguments.stream().anyMatch(argument -> propagatesNulls(argument, columns));
   }
 
+  /** Returns whether {@code call} is a numeric cast that accepts every value of its argument. */
+  static boolean isTotalCast(Call call) {
+    if (!call.name().equals(FunctionNames.CAST)) {
+      return false;
+    }
+    DataType source = call.getArgument(0).type();
+    DataType target = call.type();
+    return isDecimalWidening(call)
+        || (target.equals(DataType.DOUBLE)
+            && source.isNumeric()
+            && source.kind() != TypeKind.NUMERIC)
+        || (source.isInteger()
+            && target.isInteger()
+            && source.kind().compareTo(target.kind()) <= 0);
+  }
+
   private static boolean isDecimalWidening(Call call) {
     if (!call.name().equals(FunctionNames.CAST)) {
       return false;
