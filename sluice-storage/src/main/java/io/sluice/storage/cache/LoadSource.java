@@ -53,21 +53,24 @@ final class LoadSource {
     this.maxSliceBytes = maxSliceBytes;
   }
 
-  /** Returns a source that has fetched the first missing columns, or null if none is missing. */
+  /** Returns a source that has fetched the missing columns, or null if none is missing. */
   @Nullable RowSource prefetchSource(LoadBudget budget) {
     // The tenant column is missing where the segment's rows have yet to be located.
-    for (CachedColumn column :
+    List<CachedColumn> columns =
         Stream.concat(
                 Stream.of(group.getTable().listOrderColumns().getFirst()), load.columns().stream())
-            .toList()) {
-      List<SegmentKey> keys = load.keys().stream().filter(key -> !isCached(key, column)).toList();
-      if (!keys.isEmpty()) {
-        RowSource source = openSource(budget);
-        source.prefetchColumn(keys, column.getIndex());
-        return source;
-      }
+            .filter(column -> !load.keys().stream().allMatch(key -> isCached(key, column)))
+            .toList();
+    List<SegmentKey> keys =
+        load.keys().stream()
+            .filter(key -> !columns.stream().allMatch(column -> isCached(key, column)))
+            .toList();
+    if (keys.isEmpty()) {
+      return null;
     }
-    return null;
+    RowSource source = openSource(budget);
+    source.prefetchColumn(keys, columns.getFirst().getIndex());
+    return source;
   }
 
   /** Extracts of a small group read each of its files once, instead of once for each column. */
@@ -123,7 +126,7 @@ final class LoadSource {
         : SliceFetcher.CopyMode.IF_CACHED;
   }
 
-  /** Adds the columns that all of {@code keys} lack, as far as their slices fit in memory. */
+  /** Adds the columns that any of {@code keys} lacks, as far as their slices fit in memory. */
   private List<Integer> planBatch(Collection<SegmentKey> keys, int columnIndex) {
 
     CachedColumn required = group.getTable().getColumn(columnIndex);
@@ -140,7 +143,7 @@ final class LoadSource {
       if ((cause.isBackground()
               || (!column.isDerived()
                   && rowCount * CachedColumn.estimateRowBytes(List.copyOf(batch)) < maxSliceBytes))
-          && keys.stream().noneMatch(key -> isCached(key, column))) {
+          && (keys.isEmpty() || !keys.stream().allMatch(key -> isCached(key, column)))) {
         batch.add(column);
       }
     }
