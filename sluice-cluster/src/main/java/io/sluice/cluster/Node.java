@@ -132,14 +132,16 @@ public final class Node implements NodeMonitor {
 
   @Override
   public Health getHealth() {
+    int fillPercent = sessions.measureUsage().getFillPercent();
     if (coordinator == null) {
-      return new Health(sessions.isReady(), false, 0);
+      return new Health(sessions.isReady(), false, 0, fillPercent);
     }
     Health health = coordinator.getHealth();
     return new Health(
         sessions.hasWarmedUp() && health.isReady(),
         health.isCatalogLoaded(),
-        health.activeWorkerCount());
+        health.activeWorkerCount(),
+        fillPercent);
   }
 
   @Override

@@ -11,8 +11,9 @@ public interface NodeMonitor {
    *     ready as a coordinator once its worker has warmed up.
    * @param isCatalogLoaded whether this coordinator has listed the tables at least once
    * @param activeWorkerCount the workers to which this coordinator sends queries
+   * @param fillPercent see {@link NodeSnapshot}
    */
-  record Health(boolean isReady, boolean isCatalogLoaded, int activeWorkerCount) {}
+  record Health(boolean isReady, boolean isCatalogLoaded, int activeWorkerCount, int fillPercent) {}
 
   /** One Prometheus sample. It is a counter if its name ends in {@code _total}, else a gauge. */
   record Metric(String name, String help, double value, Map<String, String> labels) {

@@ -8,6 +8,7 @@ package io.sluice.cluster.api;
  * @param queryMemoryBytes the part of {@code memoryUsedBytes} that is not cache
  * @param cpuMillis the CPU time of the process since it started
  * @param peerCount the nodes to which it has an open link
+ * @param fillPercent how far a worker has loaded the hot columns of its units
  */
 public record NodeSnapshot(
     String nodeId,
@@ -22,4 +23,5 @@ public record NodeSnapshot(
     double cpuMillis,
     int processThreadCount,
     int peerCount,
-    long sentMessageCount) {}
+    long sentMessageCount,
+    int fillPercent) {}

@@ -238,6 +238,7 @@ final class ClusterInspector {
         usage.process().cpuNanos() / 1e6,
         usage.process().threadCount(),
         usage.process().peerCount(),
-        usage.process().sentMessageCount());
+        usage.process().sentMessageCount(),
+        usage.getFillPercent());
   }
 }

@@ -172,7 +172,7 @@ public final class Coordinator implements QueryService {
     ClusterView view = context.membership().getView();
     int workerCount = view.hasActiveWorker() ? view.workers().getWorkerCount() : 0;
     return new NodeMonitor.Health(
-        workerCount > 0 && !context.queries().isDraining(), true, workerCount);
+        workerCount > 0 && !context.queries().isDraining(), true, workerCount, 100);
   }
 
   public List<NodeMonitor.Metric> collectMetrics() {

@@ -27,12 +27,15 @@ import org.slf4j.LoggerFactory;
 final class OwnershipTracker {
   private static final Logger LOGGER = LoggerFactory.getLogger(OwnershipTracker.class);
 
-  /** 10 minutes. */
+  /** 10 minutes, in which no worker that the map waits for has made progress. */
   private static final int ACTIVATION_TIMEOUT_TICKS = 12_000;
 
   private PlacementMap activeMap = PlacementMap.EMPTY;
   private PlacementMap latestMap = PlacementMap.EMPTY;
   private int pendingTickCount;
+
+  /** The summed fill shares of the workers that the latest map was waiting for at the last tick. */
+  private double pendingFillShare;
 
   /** Null if the view or a map has changed since it was computed. */
   private @Nullable Map<Member, OwnedRows> ownedRows;
@@ -62,11 +65,19 @@ final class OwnershipTracker {
 
   /** Counts a tick, and returns whether the latest map has become active. */
   boolean tryActivateMap(ClusterView view) {
-    if (activeMap == latestMap
-        || (++pendingTickCount < ACTIVATION_TIMEOUT_TICKS
-            && !view.members().stream()
-                .allMatch(member ->
-                    member.hasReachedState(findOwnedRows(member, view), getRequiredState())))) {
+    if (activeMap == latestMap) {
+      return false;
+    }
+    List<Member> loadingWorkers =
+        view.members().stream()
+            .filter(
+                member -> !member.hasReachedState(findOwnedRows(member, view), getRequiredState()))
+            .toList();
+    double fillShare =
+        loadingWorkers.stream().mapToDouble(worker -> worker.getUsage().fillShare()).sum();
+    pendingTickCount = fillShare > pendingFillShare ? 0 : pendingTickCount + 1;
+    pendingFillShare = fillShare;
+    if (!loadingWorkers.isEmpty() && pendingTickCount < ACTIVATION_TIMEOUT_TICKS) {
       return false;
     }
     LOGGER.info("Queries follow placement map {}", latestMap.getVersion());

@@ -7,10 +7,20 @@ import io.sluice.cluster.config.ProcessUsage;
  * The resources that a node uses, for all coordinators together.
  *
  * @param queryBytes the part of {@code usedBytes} that is not cache
+ * @param fillShare how far the worker has loaded its units, from 0 to 1
  */
 public record NodeUsage(
-    long usedBytes, long peakBytes, long queryBytes, long liveInstanceCount, ProcessUsage process) {
-  public static final NodeUsage NONE = new NodeUsage(0, 0, 0, 0, ProcessUsage.NONE);
+    long usedBytes,
+    long peakBytes,
+    long queryBytes,
+    long liveInstanceCount,
+    double fillShare,
+    ProcessUsage process) {
+  public static final NodeUsage NONE = new NodeUsage(0, 0, 0, 0, 0, ProcessUsage.NONE);
+
+  public int getFillPercent() {
+    return (int) (100 * fillShare);
+  }
 
   static NodeUsage decode(ByteBuf input) {
     return new NodeUsage(
@@ -18,6 +28,7 @@ public record NodeUsage(
         input.readLong(),
         input.readLong(),
         input.readLong(),
+        input.readDouble(),
         ProcessUsage.decode(input));
   }
 
@@ -26,7 +37,8 @@ public record NodeUsage(
         .writeLong(usedBytes)
         .writeLong(peakBytes)
         .writeLong(queryBytes)
-        .writeLong(liveInstanceCount);
+        .writeLong(liveInstanceCount)
+        .writeDouble(fillShare);
     process.encode(output);
   }
 }

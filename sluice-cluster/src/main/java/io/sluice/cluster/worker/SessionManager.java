@@ -120,6 +120,7 @@ public final class SessionManager {
         pool.getPeakBytes(),
         pool.getQueryBytes(),
         liveInstanceCount.sum(),
+        segmentCache == null ? 1 : segmentCache.getWarmUp().getFillShare(),
         runtime.processUsage().get());
   }
 

@@ -109,6 +109,7 @@ final class RequestRouter {
       boolean ready,
       boolean catalogLoaded,
       int activeWorkerCount,
+      int fillPercent,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String clusterId) {}
 
   private void sendHealth(boolean requiresReadiness, Response response) {
@@ -124,6 +125,7 @@ final class RequestRouter {
             health.isReady(),
             health.isCatalogLoaded(),
             health.activeWorkerCount(),
+            health.fillPercent(),
             System.getProperty(NodeOptions.CLUSTER_ID_PROPERTY)));
   }
 

@@ -7,6 +7,7 @@ import io.sluice.cluster.api.Inspection;
 import io.sluice.cluster.api.InstanceWait;
 import io.sluice.cluster.api.LostNode;
 import io.sluice.cluster.api.NodeMonitor;
+import io.sluice.cluster.api.NodeMonitor.Metric;
 import io.sluice.cluster.api.NodeSnapshot;
 import io.sluice.cluster.api.QueryHandle;
 import io.sluice.cluster.api.QueryListener;
@@ -307,7 +308,7 @@ public final class ScriptedQueryService implements QueryService, NodeMonitor {
 
   @Override
   public Health getHealth() {
-    return new Health(true, true, 1);
+    return new Health(true, true, 1, 100);
   }
 
   @Override

@@ -211,7 +211,7 @@ final class BackgroundQueue {
     return joinFutures(steps.stream().map(Step::end));
   }
 
-  /** Sets whether the worker has no queries to make room for, so that loads use all threads. */
+  /** Sets whether the worker is warming up, so that loads use all threads. */
   synchronized void setUnrestricted(boolean isUnrestricted) {
     this.isUnrestricted = isUnrestricted;
   }

@@ -26,6 +26,11 @@ final class Ownership {
     return hasChanged;
   }
 
+  boolean hasRows() {
+    OwnedRows.Units units = rows.first();
+    return !units.buckets().isEmpty() || !units.shards().isEmpty();
+  }
+
   /** Returns a new set of the buckets of {@code table} that this worker owns, first or second. */
   BitSet listBuckets(TableDefinition table, boolean isStandby) {
     OwnedRows current = rows;

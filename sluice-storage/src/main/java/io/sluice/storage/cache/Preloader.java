@@ -2,6 +2,7 @@ package io.sluice.storage.cache;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.storage.cache.BackgroundQueue.LoadPriority;
+import io.sluice.storage.segment.BucketDirectory;
 import io.sluice.storage.source.FilePart;
 import io.sluice.storage.source.Manifest;
 import io.sluice.storage.source.ShardFilter;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
@@ -43,6 +45,10 @@ public final class Preloader {
   private static final class Target {
     Manifest manifest;
     final BitSet columns = new BitSet();
+    final FillProgress progress = new FillProgress();
+
+    /** The rows of the manifest. */
+    long rowCount;
 
     /** Identifies the latest pass. The remaining steps of earlier ones do nothing. */
     int passNumber;
@@ -164,6 +170,19 @@ public final class Preloader {
     }
   }
 
+  /**
+   * Returns the share, from 0 to 1, of the hot columns of all owned units whose loads have ended.
+   */
+  public synchronized double computeFillShare() {
+    double missingRowCount = 0;
+    long rowCount = 1;
+    for (Target target : targets.values()) {
+      missingRowCount += (1 - target.progress.getLoadedShare()) * (double) target.rowCount;
+      rowCount += target.rowCount;
+    }
+    return 1 - missingRowCount / (double) rowCount;
+  }
+
   /** Starts a pass for columns that queries keep missing in some version of {@code manifest}. */
   void addHotColumns(Manifest manifest, BitSet columns) {
     requestPass(updateTarget(manifest, columns, false));
@@ -183,6 +202,11 @@ public final class Preloader {
               .findAny();
     }
     manifest.ifPresent(table::findCover);
+  }
+
+  /** Forgets the passes that ended because the worker had no units yet. */
+  synchronized void resetProgress() {
+    targets.values().forEach(target -> target.progress.clear());
   }
 
   /** Starts a pass over all targets. */
@@ -264,6 +288,7 @@ public final class Preloader {
     }
     target.manifest = isLatest ? manifest : target.manifest;
     target.columns.or(columns);
+    target.rowCount = target.manifest.parts().stream().mapToLong(FilePart::rowCount).sum();
     if (targets.size() > MAX_TARGET_COUNT) {
       removeTarget(targets.sequencedKeySet().getFirst());
     }
@@ -323,29 +348,63 @@ public final class Preloader {
     }
     LongPredicate mayLoad = bytes -> isCurrent(target, passNumber) && hasCapacity(priority, bytes);
     if (manifest.table().getLayout().tenantColumnIndex() < 0 || !mayLoad.test(0)) {
+      if (isCurrent(target, passNumber)) {
+        recordProgress(target, priority, 0, 0);
+      }
       return BackgroundQueue.DONE;
     }
     LoadCause cause = priority.isOverflow() ? LoadCause.OVERFLOW : LoadCause.PRELOAD;
-    List<SegmentLoad> loads =
+    List<SegmentLoad> ownedRows =
         cache.listActiveShards(manifest).stream()
-            .flatMap(shard -> planShardLoads(shard, columnIndexes, priority))
+            .flatMap(shard -> listOwnedRows(shard, columnIndexes, priority))
+            .toList();
+    List<SegmentLoad> loads =
+        ownedRows.stream()
+            .flatMap(rows ->
+                (priority.isOverflow()
+                        ? loader.planUnstoredLoads(rows.group(), rows.buckets(), rows.columns())
+                        : loader.planMissingLoads(
+                            rows.group(), rows.buckets(), rows.columns(), cause))
+                    .stream())
             // Large tenants share few row groups with others, and their streams cost the most.
             .sorted(Comparator.comparingInt(load -> load.keys().size()))
             .toList();
     long missingBytes = SegmentLoad.estimateResultBytes(loads);
     int nextStalledCount = missingBytes < previousBytes ? 0 : stalledPassCount + 1;
+    long totalBytes =
+        ownedRows.stream()
+            .mapToLong(rows ->
+                CachedColumn.estimateRowBytes(rows.columns())
+                    * rows.group().listEntries(rows.buckets()).stream()
+                        .mapToLong(BucketDirectory.Entry::rowCount)
+                        .sum())
+            .sum();
+    AtomicLong remainingBytes = new AtomicLong(missingBytes);
+    // Under memory pressure, a group whose segments are all on disk would be evicted meanwhile.
+    List<FileGroup> pinnedGroups =
+        loads.stream().map(SegmentLoad::group).distinct().filter(FileGroup::tryPin).toList();
     CompletableFuture<Void> end =
         submitLoads(
-            priority,
-            loads,
-            cause,
-            load ->
-                !load.group().isRetired()
-                    && mayLoad.test(
-                        load.estimateScratchBytes()
-                            + SegmentLoad.estimateResultBytes(List.of(load))));
+                priority,
+                loads,
+                cause,
+                load -> {
+                  long resultBytes = SegmentLoad.estimateResultBytes(List.of(load));
+                  if (load.group().isRetired()
+                      || !mayLoad.test(load.estimateScratchBytes() + resultBytes)) {
+                    return false;
+                  }
+                  recordProgress(
+                      target, priority, remainingBytes.getAndAdd(-resultBytes), totalBytes);
+                  return true;
+                })
+            .thenRun(() -> pinnedGroups.forEach(FileGroup::releasePin));
     if (!priority.isOverflow() || loads.isEmpty() || nextStalledCount == MAX_STALLED_PASS_COUNT) {
-      return end;
+      return end.thenRun(() -> {
+        if (isCurrent(target, passNumber)) {
+          recordProgress(target, priority, 0, 0);
+        }
+      });
     }
     return end.thenCompose(_ ->
         steps.submitLater(
@@ -354,7 +413,16 @@ public final class Preloader {
             () -> planPass(target, passNumber, priority, missingBytes, nextStalledCount)));
   }
 
-  private Stream<SegmentLoad> planShardLoads(
+  /** With a disk tier, its passes determine the progress. They end after those for memory. */
+  private void recordProgress(
+      Target target, LoadPriority priority, long missingBytes, long totalBytes) {
+    if (priority.isOverflow() == cache.hasDiskTier()) {
+      target.progress.setMissingBytes(priority.isStandby(), missingBytes, totalBytes);
+    }
+  }
+
+  /** Returns, for each group of {@code manifest}, all buckets and columns that a pass covers. */
+  private Stream<SegmentLoad> listOwnedRows(
       Manifest manifest, BitSet columnIndexes, LoadPriority priority) {
     BitSet buckets = ownership.listBuckets(manifest.table(), priority.isStandby());
     if (buckets.isEmpty()) {
@@ -364,11 +432,7 @@ public final class Preloader {
     List<CachedColumn> columns = table.listColumns(columnIndexes);
     return table.openCover(manifest).views().reversed().stream()
         .map(GroupView::getGroup)
-        .flatMap(group ->
-            (priority.isOverflow()
-                    ? loader.planUnstoredLoads(group, buckets, columns)
-                    : loader.planMissingLoads(group, buckets, columns, LoadCause.PRELOAD))
-                .stream());
+        .map(group -> SegmentLoad.forBuckets(group, buckets, columns));
   }
 
   private CompletableFuture<Void> releaseForMerge(Target target, int passNumber) {

@@ -89,8 +89,8 @@ public final class SegmentCache {
     this.loader =
         new SegmentLoader(
             queue, extractServer, steps, ownership, getStallMonitor(), this::hasDictionary);
-    this.warmUp = new WarmUp(steps, clock);
     this.preloader = new Preloader(this, loader, steps, ownership);
+    this.warmUp = new WarmUp(steps, clock, preloader::computeFillShare);
     this.replacer = new GroupReplacer(this, resources, steps, ownership);
     this.merges = new MergeScheduler(this, resources, steps, ownership);
   }
@@ -168,7 +168,11 @@ public final class SegmentCache {
    * Sets the rows that are loaded ahead of their queries. They do not limit what a scan may read.
    */
   public void setOwnership(OwnedRows rows) {
+    boolean hadRows = ownership.hasRows();
     if (ownership.setRows(rows)) {
+      if (!hadRows) {
+        preloader.resetProgress();
+      }
       steps.pauseStandby(STANDBY_DELAY);
       preloader.repeatPasses();
     }

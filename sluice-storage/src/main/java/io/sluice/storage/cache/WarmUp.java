@@ -3,6 +3,7 @@ package io.sluice.storage.cache;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.runtime.io.Clock;
 import java.util.concurrent.TimeUnit;
+import java.util.function.DoubleSupplier;
 import java.util.function.LongSupplier;
 
 /**
@@ -10,8 +11,8 @@ import java.util.function.LongSupplier;
  * without coordinators never starts a warm-up.
  */
 public final class WarmUp {
-  /** A worker that is still loading gets queries after this long. */
-  private static final long LOAD_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(2);
+  /** Loads that make no progress for this long no longer delay queries or readiness. */
+  private static final long STALL_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(2);
 
   /** A worker is ready once its compilers have worked for less than this share of an interval. */
   private static final double MAX_COMPILATION_SHARE = 0.2;
@@ -20,15 +21,29 @@ public final class WarmUp {
   private static final int MAX_COMPILATION_INTERVAL_COUNT = 9;
 
   private enum State {
-    /** Waits for the worker's buckets and a coordinator's advice, and then for their loads. */
+    /**
+     * Waits for the worker's buckets and a coordinator's advice, and then until the units of which
+     * it is the first owner are in memory or on disk.
+     */
     LOADING,
     /** Runs queries, since only they make the JVM compile the operators. */
     COMPILING,
+
+    /** Stores its other units, so that a rolling restart may then stop their first owners. */
+    REPLICATING,
+
     READY
   }
 
   private final BackgroundQueue steps;
   private final Clock clock;
+  private final DoubleSupplier fillShare;
+
+  @GuardedBy("this")
+  private double previousFillShare;
+
+  @GuardedBy("this")
+  private long progressNanos;
 
   @GuardedBy("this")
   private State state = State.READY;
@@ -54,7 +69,8 @@ public final class WarmUp {
   @GuardedBy("this")
   private int intervalCount;
 
-  WarmUp(BackgroundQueue steps, Clock clock) {
+  WarmUp(BackgroundQueue steps, Clock clock, DoubleSupplier fillShare) {
+    this.fillShare = fillShare;
     this.steps = steps;
     this.clock = clock;
   }
@@ -64,6 +80,7 @@ public final class WarmUp {
     this.compilationMillis = compilationMillis;
     state = State.LOADING;
     stateStartNanos = clock.getNanos();
+    progressNanos = stateStartNanos;
 
     steps.setUnrestricted(true);
   }
@@ -72,6 +89,11 @@ public final class WarmUp {
   public synchronized void recordAdvice(boolean namesHotColumns) {
     hasAdvice = true;
     hasHotColumns |= namesHotColumns;
+  }
+
+  /** Like {@link Preloader#computeFillShare}, but 0 while the worker does not know what to load. */
+  public synchronized double getFillShare() {
+    return state == State.LOADING && !(hasAdvice && hasBuckets) ? 0 : fillShare.getAsDouble();
   }
 
   public synchronized boolean isLoading() {
@@ -89,26 +111,49 @@ public final class WarmUp {
 
   @GuardedBy("this")
   private State advanceState() {
+    if (state == State.READY) {
+      return state;
+    }
     long elapsedNanos = clock.getNanos() - stateStartNanos;
     boolean isLoaded =
         hasAdvice
             && (!hasHotColumns
                 || (hasBuckets
                     && !steps.isBusy(BackgroundQueue.LoadPriority.OWNED)
+                    && !steps.isBusy(BackgroundQueue.LoadPriority.OVERFLOW)
                     && !steps.isBusy(BackgroundQueue.LoadPriority.STANDBY)));
-    if (state == State.LOADING && (isLoaded || elapsedNanos > LOAD_TIMEOUT_NANOS)) {
+    boolean isStalled = checkStalled();
+    if (state == State.LOADING && (isLoaded || isStalled)) {
       state = hasHotColumns ? State.COMPILING : State.READY;
       stateStartNanos += elapsedNanos;
       previousCompilationMillis = compilationMillis.getAsLong();
-      steps.setUnrestricted(false);
+
     } else if (state == State.COMPILING && elapsedNanos > COMPILATION_INTERVAL_NANOS) {
       long addedMillis = compilationMillis.getAsLong() - previousCompilationMillis;
       boolean isCompiled =
           TimeUnit.MILLISECONDS.toNanos(addedMillis) < MAX_COMPILATION_SHARE * elapsedNanos;
-      state = isCompiled || ++intervalCount == MAX_COMPILATION_INTERVAL_COUNT ? State.READY : state;
+      state =
+          isCompiled || ++intervalCount == MAX_COMPILATION_INTERVAL_COUNT
+              ? State.REPLICATING
+              : state;
       stateStartNanos += elapsedNanos;
       previousCompilationMillis += addedMillis;
     }
+    if (state == State.REPLICATING
+        && (isStalled || !steps.isBusy(BackgroundQueue.LoadPriority.STANDBY_OVERFLOW))) {
+      state = State.READY;
+    }
+    steps.setUnrestricted(state != State.READY);
     return state;
+  }
+
+  @GuardedBy("this")
+  private boolean checkStalled() {
+    double share = fillShare.getAsDouble();
+    if (share > previousFillShare) {
+      progressNanos = clock.getNanos();
+    }
+    previousFillShare = share;
+    return clock.getNanos() - progressNanos > STALL_TIMEOUT_NANOS;
   }
 }

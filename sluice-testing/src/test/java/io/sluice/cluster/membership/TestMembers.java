@@ -39,7 +39,7 @@ public final class TestMembers {
   }
 
   public static void setUptime(Member worker, long uptimeMillis) {
-    NodeUsage usage = new NodeUsage(0, 0, 0, 0, new ProcessUsage(uptimeMillis, 0, 0, 0, 0));
+    NodeUsage usage = new NodeUsage(0, 0, 0, 0, 1, new ProcessUsage(uptimeMillis, 0, 0, 0, 0));
     worker.recordStatus(
         new StatusMessage(
             worker.getSessionId(), false, false, PreloadState.STORED, 0, null, usage, List.of()),
