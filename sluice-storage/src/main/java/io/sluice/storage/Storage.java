@@ -49,7 +49,11 @@ public final class Storage implements AutoCloseable {
     this.diskTier =
         directory == null || config.diskCacheBytes() == 0
             ? null
-            : new DiskTier(directory, config.diskCacheBytes(), pool.getCapacityBytes());
+            : new DiskTier(
+                directory,
+                config.diskCacheBytes(),
+                pool.getCapacityBytes(),
+                config.readsDiskCacheDirectly());
     this.segmentCache = new SegmentCache(footers, diskTier, pool, clock, ioExecutor, timer);
   }
 

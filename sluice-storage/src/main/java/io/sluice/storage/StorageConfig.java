@@ -17,10 +17,12 @@ public record StorageConfig(
     S3Config s3,
     @Nullable Path diskCacheDirectory,
     long diskCacheBytes,
+    boolean readsDiskCacheDirectly,
     boolean guessesIcebergVersion) {
 
   /** Returns the configuration of a local directory that is cached only in memory. */
   public static StorageConfig forDirectory(String directory) {
-    return new StorageConfig(directory, new S3Config(null, null, false, null), null, 0, false);
+    return new StorageConfig(
+        directory, new S3Config(null, null, false, null), null, 0, false, false);
   }
 }

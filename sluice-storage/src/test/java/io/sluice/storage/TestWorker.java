@@ -80,6 +80,7 @@ public final class TestWorker implements Clock {
         StorageConfig.forDirectory(dataDirectory).s3(),
         cacheDirectory,
         diskBytes,
+        false,
         true);
   }
 

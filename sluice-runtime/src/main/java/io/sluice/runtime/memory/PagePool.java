@@ -9,9 +9,9 @@ import org.jspecify.annotations.Nullable;
  * Recycles primitive arrays of {@link #PAGE_BYTES}, so that bulk state causes no allocation and the
  * collector has nothing to copy. Thread-safe.
  *
- * <p>Arrays of longs and ints may also be larger by a power of two, up to {@link #MAX_ARRAY_BYTES}.
- * The caller reserves the size of each array that it holds. The contents of an acquired page are
- * arbitrary. Free pages count as an evictable cache.
+ * <p>Arrays may also be larger by a power of two, up to {@link #MAX_ARRAY_BYTES}. The caller
+ * reserves the size of each array that it holds. The contents of an acquired page are arbitrary.
+ * Free pages count as an evictable cache.
  */
 public final class PagePool {
   public static final int PAGE_BYTES = 64 << 10;
@@ -27,7 +27,7 @@ public final class PagePool {
   private final List<ArrayDeque<long[]>> longArrays = createSizeClasses();
 
   private final List<ArrayDeque<int[]>> intArrays = createSizeClasses();
-  private final ArrayDeque<byte[]> bytePages = new ArrayDeque<>();
+  private final List<ArrayDeque<byte[]>> byteArrays = createSizeClasses();
 
   PagePool(CacheMemory memory, long maxFreeBytes) {
     this.memory = memory;
@@ -58,8 +58,13 @@ public final class PagePool {
   }
 
   public byte[] acquireBytes() {
-    byte[] page = pollArray(bytePages, PAGE_BYTES);
-    return page != null ? page : new byte[PAGE_BYTES];
+    return acquireBytes(PAGE_BYTES);
+  }
+
+  /** Returns an array of {@code length}, which is a page's length times a power of two. */
+  public byte[] acquireBytes(int length) {
+    byte[] array = pollArray(byteArrays.get(getSizeClass(length, PAGE_BYTES)), length);
+    return array != null ? array : new byte[length];
   }
 
   /** Takes back an array that nothing refers to any longer. One of another size is ignored. */
@@ -80,15 +85,16 @@ public final class PagePool {
 
   /** Takes back an array that nothing refers to any longer. One of another size is ignored. */
   public void releasePage(byte[] page) {
-    if (page.length == PAGE_BYTES) {
-      offerArray(bytePages, page, PAGE_BYTES);
+    if (isPooledSize(page.length)) {
+      offerArray(byteArrays.get(getSizeClass(page.length, PAGE_BYTES)), page, page.length);
     }
   }
 
   long evictPages(long bytes, boolean includeProtected) {
-    long evictedBytes = evictArrays(bytePages, PAGE_BYTES, bytes);
+    long evictedBytes = 0;
     for (int sizeClass = 0; sizeClass < longArrays.size(); sizeClass++) {
       long arrayBytes = (long) PAGE_BYTES << sizeClass;
+      evictedBytes += evictArrays(byteArrays.get(sizeClass), arrayBytes, bytes - evictedBytes);
       evictedBytes += evictArrays(longArrays.get(sizeClass), arrayBytes, bytes - evictedBytes);
       evictedBytes += evictArrays(intArrays.get(sizeClass), arrayBytes, bytes - evictedBytes);
     }

@@ -1,6 +1,7 @@
 package io.sluice.server.config;
 
 import io.sluice.storage.StorageConfig;
+import io.sluice.storage.disk.DiskTier;
 import io.sluice.storage.store.S3Config;
 import java.io.IOException;
 import java.net.URI;
@@ -56,6 +57,16 @@ public final class StorageOptions {
           "Segments on a worker's disk. Default: 8 times --memory, or 1/3 of the free space.")
   @Nullable ByteSize diskCacheSize;
 
+  /**
+   * Saves the kernel's copy and reclaim of each page. It is off by default, because memory that the
+   * node leaves free then caches the disk tier. Turn it on if the nodes have nearly all of the
+   * machine's memory (journal/paged-reads.md).
+   */
+  @Option(
+      names = "--disk-cache-direct-reads",
+      description = "Reads segments from disk past the kernel's page cache.")
+  boolean readsDiskCacheDirectly;
+
   /** Creates the configuration of a node; only a worker has a disk tier. */
   public StorageConfig createStorageConfig(NodeOptions node) throws IOException {
     Path directory = node.stateDirectory.resolve("cache");
@@ -67,11 +78,15 @@ public final class StorageOptions {
                 (Files.getFileStore(node.stateDirectory).getUsableSpace()
                         + countFileBytes(directory))
                     / FREE_SPACE_DIVISOR);
+    if (readsDiskCacheDirectly && node.role.isWorker()) {
+      checkDirectReads(directory);
+    }
     return new StorageConfig(
         node.common.getDataLocation(),
         new S3Config(s3Endpoint, s3Region, usesInstanceRole, null),
         node.role.isWorker() ? directory : null,
         diskCacheBytes,
+        readsDiskCacheDirectly,
         guessesIcebergVersion);
   }
 
@@ -80,6 +95,15 @@ public final class StorageOptions {
     try (Stream<Path> paths =
         Files.isDirectory(directory) ? Files.list(directory) : Stream.empty()) {
       return paths.mapToLong(path -> path.toFile().length()).sum();
+    }
+  }
+
+  private static void checkDirectReads(Path directory) {
+    try {
+      DiskTier.checkDirectReads(directory);
+    } catch (IOException | UnsupportedOperationException failure) {
+      throw new ConfigurationException(
+          "--disk-cache-direct-reads fails in directory=%s: %s".formatted(directory, failure));
     }
   }
 }

@@ -1,15 +1,19 @@
 package io.sluice.storage.cache;
 
 import io.sluice.storage.disk.DiskTier;
+import io.sluice.storage.disk.ReadBuffer;
 import io.sluice.storage.disk.RecordKey;
-import io.sluice.storage.disk.RecordSelector;
+import io.sluice.storage.disk.RecordReader;
 import io.sluice.storage.segment.BucketDirectory;
+import io.sluice.storage.segment.ColumnHead;
 import io.sluice.storage.segment.DictionaryDomain;
 import io.sluice.storage.segment.EncodedColumn;
 import io.sluice.storage.segment.Interval;
 import io.sluice.storage.segment.SegmentCodec;
+import io.sluice.storage.store.ScopedBudget;
 import io.sluice.storage.store.ScratchBudget;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -21,31 +25,24 @@ final class ColumnRecord {
   private static final int NO_GENERATION = -1;
   private static final int PREFIX_BYTES = Integer.BYTES + Long.BYTES;
 
-  /** Reading fewer rows costs less than the second read that would skip them. */
-  private static final int MIN_SKIPPED_ROW_COUNT = 16 * 1024;
+  /** Reading fewer bytes costs less than the second read that would skip them. */
+  private static final int MIN_SKIPPED_BYTES = 16 * 1024;
+
+  /** A head of at most this size is covered by the reservation of the read buffer. */
+  private static final int UNRESERVED_HEAD_BYTES = 4 * 1024;
 
   private final DiskTier diskTier;
   private final BucketDirectory.Entry entry;
   private final CachedColumn column;
   private final RecordKey key;
 
-  private record RowSelector(int rowCount, Interval rows) implements RecordSelector {
-    @Override
-    public int countHeadBytes(int contentBytes) {
-      long headRowCount = rows.start() < MIN_SKIPPED_ROW_COUNT ? rows.end() : 0;
-      return (int)
-          Math.min(
-              contentBytes,
-              PREFIX_BYTES
-                  + SegmentCodec.countHeadBytes(rowCount)
-                  + contentBytes * headRowCount / rowCount);
-    }
+  /** Null if the column is not stored. */
+  private final @Nullable RecordReader record;
 
-    @Override
-    public Interval locateBody(ByteBuffer content) {
-      return SegmentCodec.locateRows(content, PREFIX_BYTES, rowCount, rows);
-    }
-  }
+  /** Null until it has been read. */
+  private @Nullable ColumnHead head;
+
+  private int bodyOffset;
 
   ColumnRecord(
       DiskTier diskTier, FileGroup group, BucketDirectory.Entry entry, CachedColumn column) {
@@ -53,6 +50,7 @@ final class ColumnRecord {
     this.entry = entry;
     this.column = column;
     this.key = group.createRecordKey(entry.key(), column);
+    this.record = diskTier.findRecord(key);
   }
 
   ColumnRecord(DiskTier diskTier, Segment segment, CachedColumn column) {
@@ -65,7 +63,7 @@ final class ColumnRecord {
 
   /** Returns the size of the record, or 0 if none is stored. */
   int countStoredBytes() {
-    return diskTier.countRecordBytes(key);
+    return record == null ? 0 : record.getLength();
   }
 
   /**
@@ -73,7 +71,7 @@ final class ColumnRecord {
    * it uses.
    */
   void writeColumn(Segment segment, LoadBudget budget) {
-    if (diskTier.hasRecord(key)) {
+    if (record != null) {
       return;
     }
     try (ScratchBudget scratch = new ScratchBudget(budget)) {
@@ -96,47 +94,102 @@ final class ColumnRecord {
   }
 
   /**
-   * Returns a column in which at least {@code rows} may be read, or null if no usable one is
-   * stored.
+   * Returns the column with an array of its own, or null if no usable one is stored.
    *
    * @param dictionaryHolder takes over a pin of the column's dictionary
    */
   @Nullable EncodedColumn readColumn(
-      Interval rows, Consumer<SharedDictionary> dictionaryHolder, LoadBudget budget) {
-    EncodedColumn stored =
-        diskTier.readRecord(
-            key,
-            new RowSelector(entry.rowCount(), rows),
-            budget,
-            input -> decodeColumn(input, rows, dictionaryHolder, budget));
-    if (stored == null || (column.isReferencedKey() && DictionaryDomain.mayBeKey(stored))) {
-      diskTier.removeRecord(key);
+      Consumer<SharedDictionary> dictionaryHolder, LoadBudget budget) {
+    Interval rows = new Interval(0, entry.rowCount());
+    ColumnHead opened = readHead(rows, dictionaryHolder, budget);
+    if (opened == null || record == null) {
       return null;
     }
-    return stored;
+    int length = opened.locateRows(rows).getLength();
+    try (ScopedBudget scratch = new ScopedBudget(budget)) {
+      byte[] body = scratch.allocateBytes(length + ColumnHead.PADDING_BYTES);
+      return record.tryRead(bodyOffset, length, 0, body, 0) ? opened.wrapBody(body, 0, rows) : null;
+    }
   }
 
-  private @Nullable EncodedColumn decodeColumn(
-      ByteBuffer input,
-      Interval rows,
-      Consumer<SharedDictionary> dictionaryHolder,
-      LoadBudget budget) {
-    int generation = input.getInt();
-    long checkpoint = input.getLong();
-    DictionaryDomain domain = null;
-    if (generation != NO_GENERATION) {
-      SharedDictionary dictionary =
-          column
-              .getFamily()
-              .pinDictionary(new SharedDictionary.Key(entry.key(), generation), budget);
-      dictionaryHolder.accept(dictionary);
-      if (!dictionary.getChain().hasCheckpoint(checkpoint)) {
+  /** Reads {@code rows} after the head. Returns null if the record has been lost. */
+  @Nullable EncodedColumn readRows(Interval rows, ReadBuffer buffer) {
+    return record == null || head == null
+        ? null
+        : buffer.readColumn(record, bodyOffset, head, rows);
+  }
+
+  @Nullable ColumnHead findHead() {
+    return head;
+  }
+
+  /** Returns the bytes that the holder of the head has to reserve. */
+  long countHeadBytes() {
+    return bodyOffset <= UNRESERVED_HEAD_BYTES ? 0 : bodyOffset;
+  }
+
+  /**
+   * Returns the head, or null if no usable column is stored. The same read takes {@code nextRows}
+   * if they are near.
+   */
+  @Nullable ColumnHead readHead(
+      Interval nextRows, Consumer<SharedDictionary> dictionaryHolder, LoadBudget budget) {
+    ByteBuffer prefix =
+        ByteBuffer.allocate(PREFIX_BYTES + Integer.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+    int readAheadOffset =
+        PREFIX_BYTES
+            + SegmentCodec.countHeadBytes(entry.rowCount())
+            + (estimateOffset(nextRows.start()) < MIN_SKIPPED_BYTES
+                ? estimateOffset(nextRows.end())
+                : 0);
+    if (record == null || !record.tryRead(0, prefix.limit(), readAheadOffset, prefix.array(), 0)) {
+      return null;
+    }
+    int generation = prefix.getInt();
+    long checkpoint = prefix.getLong();
+    int length = prefix.getInt();
+    try (ScratchBudget scratch = new ScratchBudget(budget)) {
+      bodyOffset = PREFIX_BYTES + length;
+      scratch.reserve(countHeadBytes());
+      byte[] bytes = countHeadBytes() == 0 ? new byte[length] : scratch.allocateBytes(length);
+      if (!record.tryRead(PREFIX_BYTES, length, readAheadOffset, bytes, 0)) {
         return null;
       }
-
-      domain = dictionary.getDomain();
+      SharedDictionary dictionary = null;
+      if (generation != NO_GENERATION) {
+        dictionary =
+            column
+                .getFamily()
+                .pinDictionary(new SharedDictionary.Key(entry.key(), generation), budget);
+        dictionaryHolder.accept(dictionary);
+      }
+      head =
+          dictionary == null || dictionary.getChain().hasCheckpoint(checkpoint)
+              ? decodeHead(bytes, dictionary)
+              : null;
     }
-    return SegmentCodec.decodeColumn(
-        input, column.getFamily().getType(), entry.rowCount(), rows, domain);
+    if (head == null) {
+      diskTier.removeRecord(key);
+    }
+    return head;
+  }
+
+  /**
+   * Returns null for a column without a dictionary that has become a join key since it was stored.
+   */
+  private @Nullable ColumnHead decodeHead(byte[] bytes, @Nullable SharedDictionary dictionary) {
+    ColumnHead decoded =
+        SegmentCodec.decodeHead(
+            ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN),
+            column.getFamily().getType(),
+            entry.rowCount(),
+            dictionary == null ? null : dictionary.getDomain());
+    return column.isReferencedKey() && DictionaryDomain.mayBeKey(decoded.wrapNoRows())
+        ? null
+        : decoded;
+  }
+
+  private int estimateOffset(int row) {
+    return (int) ((long) countStoredBytes() * row / entry.rowCount());
   }
 }

@@ -5,7 +5,6 @@ import io.sluice.storage.disk.DiskTier;
 import io.sluice.storage.segment.ColumnTarget;
 import io.sluice.storage.segment.DictionaryDomain;
 import io.sluice.storage.segment.EncodedColumn;
-import io.sluice.storage.segment.Interval;
 import io.sluice.storage.segment.SegmentBuilder;
 import io.sluice.storage.segment.SegmentKey;
 import java.util.List;
@@ -109,8 +108,7 @@ final class ColumnStore implements ColumnTarget {
       return false;
     }
     EncodedColumn stored =
-        new ColumnRecord(diskTier, segment, column)
-            .readColumn(new Interval(0, segment.getRowCount()), segment::attachDictionary, budget);
+        new ColumnRecord(diskTier, segment, column).readColumn(segment::attachDictionary, budget);
     if (stored != null) {
       publishColumn(segment, stored);
     }

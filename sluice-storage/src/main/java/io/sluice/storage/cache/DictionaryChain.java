@@ -5,7 +5,6 @@ import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.VectorHasher;
 import io.sluice.storage.disk.DiskTier;
 import io.sluice.storage.disk.RecordKey;
-import io.sluice.storage.disk.RecordSelector;
 import io.sluice.storage.segment.DictionaryDomain;
 import io.sluice.storage.segment.SegmentCodec;
 import io.sluice.storage.store.MemoryBudget;
@@ -60,10 +59,7 @@ final class DictionaryChain {
     List<FlatVector> vectors = new ArrayList<>();
     while (diskTier != null
         && diskTier.readRecord(
-                createRecordKey(boundaries.getLast()),
-                RecordSelector.ALL,
-                scratch,
-                this::decodeIncrement)
+                createRecordKey(boundaries.getLast()), scratch, this::decodeIncrement)
             instanceof Increment next) {
       scratch.reserve(2 * next.entries().getRetainedBytes());
       vectors.add(next.entries());

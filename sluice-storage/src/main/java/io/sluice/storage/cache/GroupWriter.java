@@ -5,7 +5,6 @@ import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.storage.disk.DiskTier;
 import io.sluice.storage.disk.RecordKey;
-import io.sluice.storage.disk.RecordSelector;
 import io.sluice.storage.segment.BucketDirectory;
 import io.sluice.storage.segment.SegmentBuilder;
 import io.sluice.storage.segment.SegmentCodec;
@@ -233,8 +232,6 @@ final class GroupWriter implements AutoCloseable {
 
   private <T> @Nullable T readRecord(
       Supplier<RecordKey> key, Function<ByteBuffer, @Nullable T> decoder) {
-    return diskTier == null
-        ? null
-        : diskTier.readRecord(key.get(), RecordSelector.ALL, budget, decoder);
+    return diskTier == null ? null : diskTier.readRecord(key.get(), budget, decoder);
   }
 }

@@ -80,6 +80,8 @@ final class LoadBudget implements MemoryBudget, AutoCloseable {
 
   @Override
   public synchronized void close() {
-    queue.release(grantedBytes);
+    if (grantedBytes != 0) {
+      queue.release(grantedBytes);
+    }
   }
 }

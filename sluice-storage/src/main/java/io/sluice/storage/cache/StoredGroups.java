@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.storage.disk.DiskTier;
 import io.sluice.storage.disk.RecordKey;
-import io.sluice.storage.disk.RecordSelector;
 import io.sluice.storage.source.FilePart;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -59,8 +58,7 @@ final class StoredGroups {
           continue;
         }
         long[] partIds =
-            diskTier.readRecord(
-                RecordKey.forParts(groupId), RecordSelector.ALL, budget, StoredGroups::decodeIds);
+            diskTier.readRecord(RecordKey.forParts(groupId), budget, StoredGroups::decodeIds);
         putGroup(groupId, Objects.requireNonNullElse(partIds, new long[] {groupId}));
       }
     }

@@ -4,10 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import io.sluice.columnar.Value;
 import io.sluice.runtime.memory.MemoryGrant;
-import io.sluice.runtime.memory.PagePool;
 import io.sluice.storage.disk.DiskTier;
-import io.sluice.storage.disk.RecordSelector;
+import io.sluice.storage.disk.ReadBuffer;
 import io.sluice.storage.segment.BucketDirectory;
+import io.sluice.storage.segment.ColumnHead;
 import io.sluice.storage.segment.EncodedColumn;
 import io.sluice.storage.segment.Interval;
 import io.sluice.storage.segment.RowMask;
@@ -136,36 +136,31 @@ public final class StoredSegment extends CacheItem {
   }
 
   /**
-   * Returns those blocks of {@code rows} in which the column at {@code position} may lie in {@code
-   * range}, if it is the time column.
+   * Returns {@code rows} without the blocks at their ends in which the time column at {@code
+   * position} is outside {@code range}.
    */
   public Interval narrowRows(int position, Int64Range range, Interval rows, MemoryGrant grant) {
     if (!columns.get(position).isTimeColumn()) {
       return rows;
+    } else if (residentColumns[position] instanceof EncodedColumn column) {
+      return column.findRows(range, rows);
     }
-    EncodedColumn column = readColumn(position, new Interval(0, 0), grant);
-    if (column == null || !column.isSorted()) {
-      return rows;
-    }
-    int start = rows.start();
-    int end = rows.end();
-    while (start < end && column.getUpperBound(start, start) < range.low()) {
-      start = Math.min(end, (start | (EncodedColumn.BLOCK_ROW_COUNT - 1)) + 1);
-    }
-    while (start < end && column.getLowerBound(end - 1, end - 1) > range.high()) {
-      end = Math.max(start, (end - 1) & -EncodedColumn.BLOCK_ROW_COUNT);
-    }
-    return new Interval(start, end);
+    ColumnHead head = readHead(requireNonNull(records[position]), new Interval(0, 0), grant);
+    return head == null ? rows : head.narrowRows(rows, range.low(), range.high());
   }
 
   /**
-   * Returns columns in which {@code rows} may be read while {@code grant} is open, or null if a
-   * record is lost.
+   * Returns columns in which {@code rows} may be read while {@code buffer} has a reference, or null
+   * if a record is lost.
    */
-  public EncodedColumn @Nullable [] readRows(Interval rows, MemoryGrant grant) {
+  public EncodedColumn @Nullable [] readRows(Interval rows, ReadBuffer buffer) {
     EncodedColumn[] encoded = new EncodedColumn[columns.size()];
     for (int position = 0; position < encoded.length; position++) {
-      EncodedColumn column = readColumn(position, rows, grant);
+      EncodedColumn column = residentColumns[position];
+      if (records[position] instanceof ColumnRecord record
+          && readHead(record, rows, buffer.getGrant()) != null) {
+        column = record.readRows(rows, buffer);
+      }
       if (column == null) {
         return null;
       }
@@ -186,25 +181,19 @@ public final class StoredSegment extends CacheItem {
     return evictedBytes;
   }
 
-  private @Nullable EncodedColumn readColumn(int position, Interval rows, MemoryGrant grant) {
-    ColumnRecord record = records[position];
-    if (record == null || residentColumns[position] != null) {
-      return residentColumns[position];
+  private @Nullable ColumnHead readHead(ColumnRecord record, Interval nextRows, MemoryGrant grant) {
+    if (record.findHead() != null) {
+      return record.findHead();
     }
     try (LoadBudget budget = new LoadBudget(queue, grant)) {
-      EncodedColumn column = record.readColumn(rows, this::holdDictionary, budget);
-      if (column != null && SegmentCodec.isDecodedWhole(column)) {
-        budget.reserveForItem(column.getRetainedBytes(), this);
-        residentColumns[position] = column;
-      }
-      grant.reserve(
-          Math.min(PagePool.PAGE_BYTES * 16L, column == null ? 0 : column.getRetainedBytes()));
-      return column;
+      ColumnHead head = record.readHead(nextRows, this::holdDictionary, budget);
+      budget.reserveForItem(record.countHeadBytes(), this);
+      return head;
     }
   }
 
   private void holdDictionary(SharedDictionary dictionary) {
-    if (admission == Admission.BY_VALUE && !dictionaries.contains(dictionary)) {
+    if (admission == Admission.BY_VALUE) {
       dictionary.recordMiss();
     }
     dictionaries.add(dictionary);
@@ -309,10 +298,7 @@ public final class StoredSegment extends CacheItem {
       try (LoadBudget budget = new LoadBudget(queue, grant)) {
         SourceRows rows =
             diskTier.readRecord(
-                group.createRecordKey(entry.key(), null),
-                RecordSelector.ALL,
-                budget,
-                SegmentCodec::decodeRows);
+                group.createRecordKey(entry.key(), null), budget, SegmentCodec::decodeRows);
         if (rows == null) {
           return false;
         }

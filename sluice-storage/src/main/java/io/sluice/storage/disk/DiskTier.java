@@ -6,6 +6,7 @@ import io.sluice.storage.store.MemoryBudget;
 import io.sluice.storage.store.ScratchBudget;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
@@ -62,6 +63,7 @@ public final class DiskTier implements AutoCloseable {
   private final Path directory;
   private final long capacityBytes;
   private final long fileBytes;
+  private final boolean readsDirectly;
   private final RecordIndex index;
   private final NavigableMap<Long, LogFile> files = new ConcurrentSkipListMap<>();
   private final AtomicLong usedBytes = new AtomicLong();
@@ -77,7 +79,8 @@ public final class DiskTier implements AutoCloseable {
   private long freedBytesSinceSweep;
 
   /** Opens or creates the tier in {@code directory}, which no other process uses. */
-  public DiskTier(Path directory, long capacityBytes, long poolBytes) {
+  public DiskTier(Path directory, long capacityBytes, long poolBytes, boolean readsDirectly) {
+    this.readsDirectly = readsDirectly;
     this.directory = directory;
     this.capacityBytes = capacityBytes;
     this.fileBytes =
@@ -93,6 +96,18 @@ public final class DiskTier implements AutoCloseable {
       LOGGER.warn("cannot read the disk cache: " + failure);
     }
     enforceCapacity();
+  }
+
+  /** Throws if the file system of {@code directory} does not support direct reads. */
+  public static void checkDirectReads(Path directory) throws IOException {
+    Path path =
+        Files.write(Files.createDirectories(directory).resolve("probe" + EXTENSION), new byte[1]);
+    LogFile file = new LogFile(path, 0, true);
+    try {
+      file.readAligned(0, TransferBuffer.allocateAligned(TransferBuffer.ALIGNMENT_BYTES), 1);
+    } finally {
+      file.closeFile(true);
+    }
   }
 
   /** Deletes the tier that an earlier process has left in {@code directory}. */
@@ -148,42 +163,44 @@ public final class DiskTier implements AutoCloseable {
 
   /** Returns whether a record is probably stored. */
   public boolean hasRecord(RecordKey key) {
-    return countRecordBytes(key) > 0;
+    return findRecord(key) != null;
   }
 
-  /** Returns the size of a record that is probably stored, or else 0. Does not block. */
-  public int countRecordBytes(RecordKey key) {
+  /** Returns the reader of a record that is probably stored, or else null. Does not block. */
+  public @Nullable RecordReader findRecord(RecordKey key) {
     RecordIndex.Extent extent = index.findExtent(key.computeHash());
-    return extent == null || findFile(extent) == null ? 0 : extent.length();
+    LogFile file = findFile(extent);
+    return extent == null || file == null ? null : new RecordReader(this, file, key, extent);
   }
 
   /**
-   * Returns the result of {@code decoder} for the selected content of a record, or null if it is
-   * not stored.
+   * Returns the result of {@code decoder} for the content of a record, or null if it is not stored.
    */
   public <T> @Nullable T readRecord(
-      RecordKey key,
-      RecordSelector selector,
-      MemoryBudget budget,
-      Function<ByteBuffer, @Nullable T> decoder) {
-    RecordIndex.Extent extent = index.findExtent(key.computeHash());
-    LogFile file = findFile(extent);
-    if (extent == null || file == null) {
+      RecordKey key, MemoryBudget budget, Function<ByteBuffer, @Nullable T> decoder) {
+    RecordReader record = findRecord(key);
+    if (record == null) {
       return null;
     }
     try (ScratchBudget scratch = new ScratchBudget(budget)) {
       // Covers the decoded form, until the caller has reserved it.
-      scratch.reserve(extent.length());
-      RecordReader reader = new RecordReader(file, extent, scratch.allocateBytes(extent.length()));
-      ByteBuffer content = reader.readContent(key, selector);
-      readBytes.add(reader.getReadBytes());
-      return content == null ? null : decoder.apply(content);
-    } catch (IOException failure) {
-      // The file may just have been deleted. Deleting a damaged one here would wait for a writer.
-      LOGGER.debug("discarding a cache record: " + failure);
-      forgetRecord(key.groupId(), key.computeHash(), extent);
-      return null;
+      scratch.reserve(record.getLength());
+      byte[] content = scratch.allocateBytes(record.getLength());
+      return record.tryRead(0, record.getLength(), 0, content, 0)
+          ? decoder.apply(
+              ByteBuffer.wrap(content, 0, record.getLength()).order(ByteOrder.LITTLE_ENDIAN))
+          : null;
     }
+  }
+
+  void addReadBytes(int byteCount) {
+    readBytes.add(byteCount);
+  }
+
+  /** The file may just have been deleted. Deleting a damaged one here would wait for a writer. */
+  void discardRecord(RecordKey key, RecordIndex.Extent extent, IOException failure) {
+    LOGGER.debug("discarding a cache record: " + failure);
+    forgetRecord(key.groupId(), key.computeHash(), extent);
   }
 
   /**
@@ -340,7 +357,8 @@ public final class DiskTier implements AutoCloseable {
   private LogFile prepareFile() throws IOException {
     if (openFile == null || openFile.getSize() >= fileBytes) {
       String name = FILE_PREFIX + HexFormat.of().toHexDigits(endPosition) + EXTENSION;
-      openFile = new LogFile(Files.createDirectories(directory).resolve(name), endPosition);
+      openFile =
+          new LogFile(Files.createDirectories(directory).resolve(name), endPosition, readsDirectly);
       files.put(endPosition, openFile);
     }
     return openFile;
@@ -374,7 +392,7 @@ public final class DiskTier implements AutoCloseable {
       Files.delete(path);
       return;
     }
-    LogFile file = new LogFile(path, startPosition);
+    LogFile file = new LogFile(path, startPosition, readsDirectly);
     files.put(startPosition, file);
     endPosition = startPosition;
     advanceLog(file.getSize());

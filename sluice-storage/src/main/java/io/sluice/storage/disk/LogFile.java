@@ -1,5 +1,6 @@
 package io.sluice.storage.disk;
 
+import com.sun.nio.file.ExtendedOpenOption;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -36,17 +37,25 @@ final class LogFile {
 
   private final Path path;
   private final FileChannel channel;
+
+  /** The same channel, unless reads bypass the kernel's page cache. */
+  private final FileChannel readChannel;
+
   private final long startPosition;
   private final Map<Long, Long> byteCountsByGroup = new ConcurrentHashMap<>();
   private final AtomicLong size = new AtomicLong();
 
   /** Opens or creates the file whose first byte has {@code startPosition} in the log. */
-  LogFile(Path path, long startPosition) throws IOException {
+  LogFile(Path path, long startPosition, boolean readsDirectly) throws IOException {
     this.path = path;
     this.startPosition = startPosition;
     this.channel =
         FileChannel.open(
             path, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
+    this.readChannel =
+        readsDirectly
+            ? FileChannel.open(path, StandardOpenOption.READ, ExtendedOpenOption.DIRECT)
+            : channel;
     size.set(channel.size());
   }
 
@@ -173,13 +182,26 @@ final class LogFile {
 
   void closeFile(boolean isDeleted) throws IOException {
     channel.close();
+    readChannel.close();
     if (isDeleted) {
       Files.deleteIfExists(path);
     }
   }
 
+  /**
+   * Reads at least {@code minByteCount} bytes into the empty {@code buffer}. It and {@code offset}
+   * are aligned for direct reads.
+   */
+  void readAligned(long offset, ByteBuffer buffer, int minByteCount) throws IOException {
+    while (buffer.position() < minByteCount) {
+      if (readChannel.read(buffer, offset + buffer.position()) < 0) {
+        throw new EOFException("file ends within length=" + minByteCount + " at offset=" + offset);
+      }
+    }
+  }
+
   /** Fills {@code buffer}, whose index 0 corresponds to {@code offset}, and flips it. */
-  void readFully(long offset, ByteBuffer buffer) throws IOException {
+  private void readFully(long offset, ByteBuffer buffer) throws IOException {
     while (buffer.hasRemaining()) {
       int byteCount = channel.read(sliceTransfer(buffer), offset + buffer.position());
       if (byteCount < 0) {

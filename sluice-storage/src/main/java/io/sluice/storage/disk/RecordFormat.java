@@ -61,7 +61,7 @@ final class RecordFormat {
 
   private static int computeChecksum(ByteBuffer buffer, int start, int end) {
     CRC32C checksum = new CRC32C();
-    checksum.update(buffer.array(), buffer.arrayOffset() + start, end - start);
+    checksum.update(buffer.slice(start, end - start));
     return (int) checksum.getValue();
   }
 }

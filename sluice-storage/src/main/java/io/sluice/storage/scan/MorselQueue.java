@@ -1,6 +1,7 @@
 package io.sluice.storage.scan;
 
 import io.sluice.runtime.scheduler.Waker;
+import io.sluice.storage.disk.ReadBuffer;
 import io.sluice.storage.segment.EncodedColumn;
 import io.sluice.storage.segment.SegmentKey;
 import java.util.ArrayDeque;

@@ -76,26 +76,12 @@ public final class ScanConditions {
   void narrowRun(RowRun run) {
     Interval rows = new Interval(run.startRow, run.endRow);
     for (int position = 0; position < ranges.length; position++) {
-      rows = narrowRows(position, run.getColumns()[position], rows);
+      if (ranges[position] instanceof Int64Range range) {
+        rows = run.getColumns()[position].findRows(range, rows);
+      }
     }
     run.startRow = rows.start();
     run.endRow = rows.end();
-  }
-
-  /**
-   * Returns those of {@code rows} in the range of the scan column at {@code position}, if it is
-   * sorted.
-   */
-  private Interval narrowRows(int position, EncodedColumn column, Interval rows) {
-    Int64Range range = ranges[position];
-    if (range == null || !column.isSorted()) {
-      return rows;
-    }
-    int start =
-        range.low() > Long.MIN_VALUE
-            ? column.findFirstRowAbove(range.low() - 1, rows.start(), rows.end())
-            : rows.start();
-    return new Interval(start, column.findFirstRowAbove(range.high(), start, rows.end()));
   }
 
   /** Returns the range to which the scan column at {@code position} is restricted, if any. */

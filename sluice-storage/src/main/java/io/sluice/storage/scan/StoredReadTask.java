@@ -5,6 +5,7 @@ import io.sluice.runtime.error.SqlState;
 import io.sluice.runtime.memory.MemoryGrant;
 import io.sluice.storage.cache.CachedColumn;
 import io.sluice.storage.cache.StoredSegment;
+import io.sluice.storage.disk.ReadBuffer;
 import io.sluice.storage.segment.EncodedColumn;
 import io.sluice.storage.segment.Interval;
 import io.sluice.storage.source.Int64Range;
@@ -67,7 +68,8 @@ final class StoredReadTask implements ColdTask {
       releaseBuffers();
       return;
     }
-    ReadBuffer buffer = new ReadBuffer(grant, bufferBytes);
+    ReadBuffer buffer =
+        new ReadBuffer(context.memory().getPool().getPagePool(), grant, bufferBytes);
     try {
       while (buffer.hasRoom() && hasNextRead()) {
         if (!tryReadWindow(reads.element(), buffer, output)) {
@@ -98,7 +100,7 @@ final class StoredReadTask implements ColdTask {
         throw failure;
       }
     } finally {
-      buffer.finishFilling();
+      buffer.releaseReference();
     }
     if (hasNextRead()) {
       output.addTasks(List.of(this));
@@ -162,7 +164,7 @@ final class StoredReadTask implements ColdTask {
     Interval window = selectWindow(rows, buffer.countFreeBytes() / stored.estimateRowBytes());
     if (window.getLength() > 0) {
       long previousBytes = buffer.getUsedBytes();
-      EncodedColumn[] columns = stored.readRows(window, buffer.getGrant());
+      EncodedColumn[] columns = stored.readRows(window, buffer);
       if (columns == null) {
         return false;
       }

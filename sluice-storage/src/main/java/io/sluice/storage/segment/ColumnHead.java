@@ -42,7 +42,7 @@ public final class ColumnHead {
    * from {@code low} to {@code high}. The column must have integers.
    */
   public Interval narrowRows(Interval rows, long low, long high) {
-    EncodedColumn column = wrapBody(EMPTY_BODY, 0, new Interval(0, 0));
+    EncodedColumn column = wrapNoRows();
     int start = rows.start();
     int end = rows.end();
     while (start < end && excludesBlock(column, start, low, high)) {
@@ -52,6 +52,11 @@ public final class ColumnHead {
       end = Math.max(start, (end - 1) & -EncodedColumn.BLOCK_ROW_COUNT);
     }
     return new Interval(start, end);
+  }
+
+  /** Returns a column that has the bounds and properties, and no row that may be read. */
+  public EncodedColumn wrapNoRows() {
+    return wrapBody(EMPTY_BODY, 0, new Interval(0, 0));
   }
 
   static Interval getBlocks(Interval rows) {

@@ -55,6 +55,20 @@ public abstract sealed class EncodedColumn permits PackedColumn, DictionaryColum
     return Long.BYTES;
   }
 
+  /**
+   * Returns those of {@code rows} that lie in {@code range} if the column is sorted, or else all.
+   */
+  public final Interval findRows(Int64Range range, Interval rows) {
+    if (!isSorted()) {
+      return rows;
+    }
+    int start =
+        range.low() > Long.MIN_VALUE
+            ? findFirstRowAbove(range.low() - 1, rows.start(), rows.end())
+            : rows.start();
+    return new Interval(start, findFirstRowAbove(range.high(), start, rows.end()));
+  }
+
   /** In a sorted column, returns the first row in {@code [start, end]} above {@code value}. */
   public final int findFirstRowAbove(long value, int start, int end) {
     // The block bounds answer without touching the values, which are probably not in CPU caches.

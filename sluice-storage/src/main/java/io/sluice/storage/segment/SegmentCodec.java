@@ -87,18 +87,6 @@ public final class SegmentCodec {
     return HEADER_BYTES + 3 * Integer.BYTES * ColumnBody.countBlocks(rowCount);
   }
 
-  /**
-   * Returns the bytes that {@code rows} need of the column at {@code offset}, besides the first
-   * {@link #countHeadBytes}.
-   */
-  public static Interval locateRows(ByteBuffer input, int offset, int rowCount, Interval rows) {
-    int headBytes = input.getInt(offset);
-    Interval blocks = ColumnHead.getBlocks(rows);
-    int start = headBytes + input.getInt(offset + Integer.BYTES * (1 + blocks.start()));
-    int end = headBytes + input.getInt(offset + Integer.BYTES * (1 + blocks.end()));
-    return new Interval(offset + (headBytes > countHeadBytes(rowCount) ? 0 : start), offset + end);
-  }
-
   /** Copies at least {@code rows} of a column. {@code domain} is required if the column had one. */
   public static EncodedColumn decodeColumn(
       ByteBuffer input,
@@ -173,13 +161,5 @@ public final class SegmentCodec {
 
   public static FlatVector decodeVector(ByteBuffer input, DataType type) {
     return (FlatVector) BatchCodec.decodeBatch(input, List.of(type)).getColumn(0);
-  }
-
-  /**
-   * Returns whether {@link #decodeColumn} gives all rows of {@code column}, whichever are
-   * requested.
-   */
-  public static boolean isDecodedWhole(EncodedColumn column) {
-    return column instanceof PlainColumn;
   }
 }

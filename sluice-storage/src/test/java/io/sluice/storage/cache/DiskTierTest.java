@@ -155,7 +155,7 @@ class DiskTierTest {
   @Test
   void boundsPartIdsOfStoredGroupsAndForgetsDisplacedOnes() throws IOException {
     int partCount = 4096;
-    try (DiskTier tier = new DiskTier(directory.resolve("cache"), 1 << 30, POOL_BYTES)) {
+    try (DiskTier tier = new DiskTier(directory.resolve("cache"), 1 << 30, POOL_BYTES, false)) {
       for (int groupId = 1; groupId <= 100; groupId++) {
         tier.writeRecord(
             RecordKey.forParts(groupId),

@@ -1,13 +1,21 @@
 package io.sluice.storage.scan;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.sluice.columnar.Layout;
 import io.sluice.columnar.Value;
 import io.sluice.plan.ScanPredicate.Comparison;
 import io.sluice.runtime.memory.MemoryAccount;
 import io.sluice.storage.DuckDbFiles;
+import io.sluice.storage.StorageConfig;
 import io.sluice.storage.TestWorker;
 import io.sluice.storage.catalog.TableSnapshot;
+import io.sluice.storage.disk.DiskTier;
+import io.sluice.storage.disk.ReadBuffer;
+import io.sluice.storage.segment.ColumnBuffer;
+import io.sluice.storage.segment.EncodedColumn;
+import io.sluice.storage.segment.RowSelection;
 import io.sluice.storage.source.ColumnConstraint;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -124,6 +132,37 @@ class StoredReadTest {
     }
     finishScans(List.of(reader));
     assertThat(worker.getCache().getReadBytes()).isPositive();
+  }
+
+  @Test
+  void failsAReaderThatOutlivesItsRun() {
+    ScanReader reader = startScan();
+    EncodedColumn column = reader.cursor.getRun().getColumns()[3];
+    RowSelection rows = new RowSelection();
+    rows.resetToRange(reader.cursor.getStartRow(), 1);
+    reader.scan.closeCursor(reader.cursor);
+    finishScans(List.of(new ScanReader(2)));
+    assertThatThrownBy(() -> column.readRows(rows, new ColumnBuffer(Layout.INT64)).getValue(0))
+        .isInstanceOf(IndexOutOfBoundsException.class);
+  }
+
+  @Test
+  void readsPastThePageCache() throws IOException {
+    worker.getStorage().close();
+    DiskTier.checkDirectReads(cacheDirectory);
+    String location = dataDirectory.toString();
+    worker =
+        new TestWorker(
+            new StorageConfig(
+                location,
+                StorageConfig.forDirectory(location).s3(),
+                cacheDirectory,
+                1 << 30,
+                true,
+                false),
+            POOL_BYTES);
+    finishScans(List.of(new ScanReader(-1)));
+    assertThat(worker.getCache().getReadBytes()).isZero();
   }
 
   private ScanReader startScan() {

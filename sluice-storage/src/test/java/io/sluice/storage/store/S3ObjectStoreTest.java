@@ -95,6 +95,7 @@ class S3ObjectStoreTest {
   private static TestWorker createWorker(String prefix, String secretKey, long poolBytes) {
     String location = "s3://" + SeaweedServer.BUCKET + "/" + prefix;
     return new TestWorker(
-        new StorageConfig(location, server.createConfig(secretKey), null, 0, false), poolBytes);
+        new StorageConfig(location, server.createConfig(secretKey), null, 0, false, false),
+        poolBytes);
   }
 }
