@@ -57,7 +57,7 @@ abstract sealed class CacheItem
     return !isPinned();
   }
 
-  final long getReservedBytes() {
+  public final long getReservedBytes() {
     return reservedBytes.get();
   }
 

@@ -1,5 +1,6 @@
 package io.sluice.storage.scan;
 
+import io.sluice.runtime.memory.QueryMemory;
 import io.sluice.columnar.Value;
 import io.sluice.plan.ScanPredicate;
 import io.sluice.storage.cache.CachedColumn;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param isSelective whether the scan protects its segments from eviction
  * @param nanos the time of the scan's start
  */
-record RunPinner(CachedTable table, List<CachedColumn> columns, boolean isSelective, long nanos) {
+record RunPinner(CachedTable table, List<CachedColumn> columns, boolean isSelective, long nanos, QueryMemory memory) {
   /** Passes on the requested rows, if there are any. Returns false if they are not in memory. */
   boolean tryPinRun(GroupView view, SegmentRequest request, Consumer<RowRun> output) {
     FileGroup group = view.getGroup();
@@ -54,14 +55,15 @@ record RunPinner(CachedTable table, List<CachedColumn> columns, boolean isSelect
           new RowRun(
               createRows(view, segment, request.tenant()),
               segment.getRowCount(),
-              segment::releasePin));
+              chargePin(segment.getReservedBytes(), segment::releasePin)));
     }
     return true;
   }
 
-  RowRun.Rows createRows(
-      GroupView view,
-      Segment.Identity segment,
+  /** Counts {@code bytes} of the cache toward the query until the returned action has run {@code unpinAction}. */
+Runnable chargePin(long bytes, Runnable unpinAction) { memory.addPinnedBytes(bytes); return () -> { unpinAction.run(); memory.addPinnedBytes(-bytes); }; }
+
+RowRun.Rows createRows(GroupView view, Segment.Identity segment,
       @Nullable Value tenant,
       EncodedColumn[] encoded,
       @Nullable RowMask mask) {
