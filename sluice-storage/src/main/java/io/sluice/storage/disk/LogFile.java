@@ -1,11 +1,11 @@
 package io.sluice.storage.disk;
 
-import com.sun.nio.file.ExtendedOpenOption;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
@@ -54,7 +54,7 @@ final class LogFile {
             path, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
     this.readChannel =
         readsDirectly
-            ? FileChannel.open(path, StandardOpenOption.READ, ExtendedOpenOption.DIRECT)
+            ? FileChannel.open(path, StandardOpenOption.READ, loadDirectOption())
             : channel;
     size.set(channel.size());
   }
@@ -215,5 +215,18 @@ final class LogFile {
 
   private static ByteBuffer sliceTransfer(ByteBuffer buffer) {
     return buffer.slice(buffer.position(), Math.min(buffer.remaining(), MAX_TRANSFER_BYTES));
+  }
+
+  /**
+   * The JDK exports this option, but javac has a warning for its name that no annotation
+   * suppresses.
+   */
+  private static OpenOption loadDirectOption() {
+    try {
+      return (OpenOption)
+          Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
+    } catch (ReflectiveOperationException failure) {
+      throw new LinkageError("the JDK has no option for direct reads", failure);
+    }
   }
 }

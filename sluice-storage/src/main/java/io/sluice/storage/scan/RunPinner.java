@@ -1,8 +1,8 @@
 package io.sluice.storage.scan;
 
-import io.sluice.runtime.memory.QueryMemory;
 import io.sluice.columnar.Value;
 import io.sluice.plan.ScanPredicate;
+import io.sluice.runtime.memory.QueryMemory;
 import io.sluice.storage.cache.CachedColumn;
 import io.sluice.storage.cache.CachedTable;
 import io.sluice.storage.cache.FileGroup;
@@ -25,7 +25,12 @@ import org.jspecify.annotations.Nullable;
  * @param isSelective whether the scan protects its segments from eviction
  * @param nanos the time of the scan's start
  */
-record RunPinner(CachedTable table, List<CachedColumn> columns, boolean isSelective, long nanos, QueryMemory memory) {
+record RunPinner(
+    CachedTable table,
+    List<CachedColumn> columns,
+    boolean isSelective,
+    long nanos,
+    QueryMemory memory) {
   /** Passes on the requested rows, if there are any. Returns false if they are not in memory. */
   boolean tryPinRun(GroupView view, SegmentRequest request, Consumer<RowRun> output) {
     FileGroup group = view.getGroup();
@@ -60,10 +65,21 @@ record RunPinner(CachedTable table, List<CachedColumn> columns, boolean isSelect
     return true;
   }
 
-  /** Counts {@code bytes} of the cache toward the query until the returned action has run {@code unpinAction}. */
-Runnable chargePin(long bytes, Runnable unpinAction) { memory.addPinnedBytes(bytes); return () -> { unpinAction.run(); memory.addPinnedBytes(-bytes); }; }
+  /**
+   * Counts {@code bytes} of the cache toward the query until the returned action has run {@code
+   * unpinAction}.
+   */
+  Runnable chargePin(long bytes, Runnable unpinAction) {
+    memory.addPinnedBytes(bytes);
+    return () -> {
+      unpinAction.run();
+      memory.addPinnedBytes(-bytes);
+    };
+  }
 
-RowRun.Rows createRows(GroupView view, Segment.Identity segment,
+  RowRun.Rows createRows(
+      GroupView view,
+      Segment.Identity segment,
       @Nullable Value tenant,
       EncodedColumn[] encoded,
       @Nullable RowMask mask) {

@@ -179,7 +179,12 @@ final class StoredReadTask implements ColdTask {
                   columns,
                   stored.findMask()),
               read.entry().rowCount(),
-              pinner.chargePin(stored.countResidentBytes(), () -> { buffer.releaseReference(); stored.releaseReference(); }));
+              pinner.chargePin(
+                  stored.countResidentBytes(),
+                  () -> {
+                    buffer.releaseReference();
+                    stored.releaseReference();
+                  }));
       run.startRow = window.start();
       run.endRow = window.end();
       if (remainingRows == null) {

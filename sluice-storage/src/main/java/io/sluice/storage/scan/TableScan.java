@@ -109,7 +109,11 @@ public final class TableScan {
           split.getTable().getId(),
           _ ->
               new RunPinner(
-                  table, table.resolveColumns(conditions.getColumns(), nanos), isSelective, nanos, memory));
+                  table,
+                  table.resolveColumns(conditions.getColumns(), nanos),
+                  isSelective,
+                  nanos,
+                  memory));
     }
     this.finder = new CachedRunFinder(splits, pinners, isDescending, new MissHandler());
     this.morsels = new MorselQueue(finder, conditions, isDescending);
