@@ -1,7 +1,7 @@
-# A wide struct in many files ends a coordinator (open)
+# A wide struct in many files ended coordinators and workers
 
 - **Found by.** A model that tested the recent fixes independently.
-- **Symptom.** One file with a struct of 1,000 members, beside 2,000 files with one member, ends a starting coordinator of 64 MB with `OutOfMemoryError`.
-- **Cause.** From the stack trace: `ParquetSource.openRanges` reserves 192 bytes for each top-level column of a file, but retains a projection for each member.
-- **Fix.** None was tried. The reservation would have to count members.
-- **Test.** `regression/crashes/wide_struct_exhausts_coordinator_heap.py`, which is expected to fail.
+- **Symptom.** One file with a struct of 1,000 members ended a coordinator of 64 MB beside 2,000 files with one member, and workers of 1 GB beside 20,000.
+- **Cause.** Each open file had a projection for each member of the table's type, and none was counted.
+- **Fix.** [Metadata is shared and weighed](../metadata-memory.md).
+- **Tests.** `ParquetSourceTest`, and `wide_struct_exhausts_coordinator_heap.py` and `large_metadata_exhausts_heap.py` in `regression/crashes`.

@@ -18,7 +18,8 @@ record CatalogFile(
     long footerHash,
     FileOverlay overlay,
     long rowCount,
-    int leafCount,
+    long schemaBytes,
+    long bytesPerRowGroup,
     int[] rowGroupRowCounts,
     int[] rowGroupWeights) {
 
@@ -31,14 +32,22 @@ record CatalogFile(
         footer.hash(),
         FileOverlay.NONE,
         footer.rowGroups().stream().mapToLong(RowGroup::rowCount).sum(),
-        footer.getLeafCount(),
+        footer.schema().estimateRetainedBytes(),
+        footer.estimateRowGroupBytes() / Math.max(1, footer.rowGroups().size()),
         footer.rowGroups().stream().mapToInt(RowGroup::rowCount).toArray(),
         footer.rowGroups().stream().mapToInt(CatalogFile::getWeight).toArray());
   }
 
   CatalogFile withOverlay(FileOverlay newOverlay) {
     return new CatalogFile(
-        object, footerHash, newOverlay, rowCount, leafCount, rowGroupRowCounts, rowGroupWeights);
+        object,
+        footerHash,
+        newOverlay,
+        rowCount,
+        schemaBytes,
+        bytesPerRowGroup,
+        rowGroupRowCounts,
+        rowGroupWeights);
   }
 
   int countRows(int firstRowGroup, int endRowGroup) {
@@ -54,7 +63,14 @@ record CatalogFile(
   }
 
   RowGroupRange selectRowGroups(int firstRowGroup, int endRowGroup) {
-    return new RowGroupRange(object, footerHash, firstRowGroup, endRowGroup, overlay);
+    return new RowGroupRange(
+        object,
+        footerHash,
+        firstRowGroup,
+        endRowGroup,
+        schemaBytes,
+        bytesPerRowGroup * (endRowGroup - firstRowGroup),
+        overlay);
   }
 
   private static int getWeight(RowGroup rowGroup) {

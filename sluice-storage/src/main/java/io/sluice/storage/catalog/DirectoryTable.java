@@ -125,13 +125,13 @@ final class DirectoryTable {
    * Reads the changed files, and keeps those that need another listing in {@code observedFiles}.
    */
   private void readChanges(Set<ListedFile<FileState>> observedFiles) {
-    releaseUnusedSchemas();
+    releaseUnusedFooters();
     listing.updateFiles(files -> readFiles(files, observedFiles), this::handleRemoval);
   }
 
   private void handleRemoval() {
     isStateStale = true;
-    releaseUnusedSchemas();
+    releaseUnusedFooters();
   }
 
   /**
@@ -174,6 +174,8 @@ final class DirectoryTable {
     AtomicBoolean hasReplacement = new AtomicBoolean();
     files
         .filter(this::needsReading)
+        // A read reserves its footer, which the next refresh must release even if no read succeeds.
+        .peek(_ -> isStateStale = true)
         .gather(
             Gatherers.mapConcurrent(
                 TableFile.CONCURRENT_FOOTER_READS,
@@ -292,9 +294,9 @@ final class DirectoryTable {
     }
   }
 
-  private void releaseUnusedSchemas() {
+  private void releaseUnusedFooters() {
     if (isStateStale) {
-      context.reservation().retainSchemas(streamIncludedFiles());
+      context.reservation().retainFooters(streamIncludedFiles());
     }
   }
 

@@ -27,6 +27,9 @@ final class FileReservation {
   /** The listing, the descriptor and the messages to workers each have a copy of a location. */
   private static final int BYTES_PER_LOCATION_BYTE = 5;
 
+  /** The size and the tenant and time bounds of each row group after a file's first. */
+  private static final int BYTES_PER_ROW_GROUP = 96;
+
   private static final int BYTES_PER_DELETE = 160;
   private static final int BYTES_PER_BOUND = 96;
   private static final int BYTES_PER_SUMMARY = 512;
@@ -38,6 +41,7 @@ final class FileReservation {
   private final PinnedMemory memory;
   private final SchemaSet schemas = new SchemaSet();
   private long fileCount;
+  private long rowGroupCount;
   private long deleteCount;
   private long boundCount;
   private long summaryCount;
@@ -99,27 +103,30 @@ final class FileReservation {
   }
 
   /**
-   * Reserves the interned {@code schema}, unless another file has it. After a refusal, {@link
-   * #retainSchemas} must precede the next setter.
+   * Reserves the row groups of {@code file}, and its schema unless another file has it. After a
+   * refusal, {@link #retainFooters} must precede the next setter.
    */
-  synchronized void addSchema(FileSchema schema) {
-    schemas.addSchema(schema);
+  synchronized void addFooter(TableFile.Parsed file) {
+    schemas.addSchema(file.schema());
+    rowGroupCount += file.summary().rowGroupRowCounts().length;
     resizeMemory(fileCount, deleteCount, boundCount, summaryCount);
   }
 
-  /** Forgets the schemas that none of {@code files} has. The next setter releases their memory. */
-  synchronized void retainSchemas(Stream<TableFile> files) {
+  /** Forgets the footers of all but {@code files}. The next setter releases their memory. */
+  synchronized void retainFooters(Stream<TableFile> files) {
     Set<FileSchema> retained = Collections.newSetFromMap(new IdentityHashMap<>());
+    rowGroupCount = 0;
     files.forEach(file -> {
       if (file instanceof TableFile.Parsed parsed) {
         retained.add(parsed.schema());
+        rowGroupCount += parsed.summary().rowGroupRowCounts().length;
       }
     });
     schemas.retainSchemas(retained);
   }
 
   synchronized void releaseMemory() {
-    retainSchemas(Stream.empty());
+    retainFooters(Stream.empty());
     metadataBytes = 0;
     longLocationBytes = 0;
     resizeMemory(0, 0, 0, 0);
@@ -131,6 +138,7 @@ final class FileReservation {
         newBoundCount * BYTES_PER_BOUND
             + newSummaryCount * BYTES_PER_SUMMARY
             + schemas.getByteCount()
+            + Math.max(0, rowGroupCount - newFileCount) * BYTES_PER_ROW_GROUP
             + metadataBytes;
     if (!memory.tryResize(
         newFileCount * BYTES_PER_FILE

@@ -123,7 +123,7 @@ final class IcebergTable {
         unreadFiles.add(file);
       }
     }
-    context.reservation().retainSchemas(files.values().stream());
+    context.reservation().retainFooters(files.values().stream());
     try {
       unreadFiles.stream()
           .gather(
@@ -132,7 +132,7 @@ final class IcebergTable {
                   file -> Map.entry(file, readFile(file, previousFiles.get(file.object())))))
           .forEach(result -> files.put(result.getKey(), result.getValue()));
     } catch (QueryException refusal) {
-      context.reservation().retainSchemas(knownFiles.values().stream());
+      context.reservation().retainFooters(knownFiles.values().stream());
       throw refusal;
     }
     checkDeleteFiles(files, previousFiles, schema);

@@ -41,11 +41,8 @@ final class ManifestPacker {
   /** Bounds the work for each new version of a manifest. */
   private static final int MAX_PART_COUNT = 2048;
 
-  /**
-   * Bounds the memory of a manifest's footers, which nodes hold together. Each column of a part has
-   * one entry, and one more for each row group.
-   */
-  private static final int MAX_ENTRY_COUNT = 128 * 1024;
+  /** Bounds the memory of a manifest's footers, which nodes hold together. */
+  private static final int MAX_OPEN_BYTES = 24 << 20;
 
   /** A manifest that has shrunk to this share of the limits hands its files to the open one. */
   private static final double MIN_FILL = 0.125;
@@ -67,7 +64,7 @@ final class ManifestPacker {
     final long key;
     final List<Member> members = new ArrayList<>();
     long weight;
-    long entryCount;
+    long openBytes;
 
     /** Covers the first {@link #indexedCount} members. */
     @Nullable RowGroupIndex index;
@@ -139,10 +136,11 @@ final class ManifestPacker {
     if (openManifest.members.removeIf(member -> member.entry().listingNumber != listingNumber)) {
       openManifest.weight =
           openManifest.members.stream().mapToLong(member -> member.file().getWeight()).sum();
-      openManifest.entryCount = openManifest.members.stream().mapToLong(this::countEntries).sum();
+      openManifest.openBytes =
+          openManifest.members.stream().mapToLong(this::estimateOpenBytes).sum();
       openManifest.index = null;
       openManifest.summary = null;
-      if (getFill(openManifest.weight, openManifest.members.size(), openManifest.entryCount)
+      if (getFill(openManifest.weight, openManifest.members.size(), openManifest.openBytes)
               < MIN_FILL
           && (openManifest.members.isEmpty() || !openOpenManifests.containsValue(openManifest))) {
         openManifest.members.forEach(member -> unpacked.add(member.entry()));
@@ -180,13 +178,13 @@ final class ManifestPacker {
                           && getFill(
                                   open.weight + weight,
                                   open.members.size() + 1,
-                                  open.entryCount + countEntries(member))
+                                  open.openBytes + estimateOpenBytes(member))
                               <= 1
                       ? open
                       : createOpenManifest(member));
       openManifest.members.add(member);
       openManifest.weight += weight;
-      openManifest.entryCount += countEntries(member);
+      openManifest.openBytes += estimateOpenBytes(member);
       openManifest.summary = null;
     }
   }
@@ -226,15 +224,18 @@ final class ManifestPacker {
     }
   }
 
-  private long countEntries(Member member) {
-    return (1L + member.endRowGroup() - member.firstRowGroup())
-        * Math.max(member.file().leafCount(), table.getLayout().columns().size());
+  private long estimateOpenBytes(Member member) {
+    return member.file().schemaBytes()
+        + member
+            .file()
+            .selectRowGroups(member.firstRowGroup(), member.endRowGroup())
+            .estimateOpenBytes(table.getLayout().columns().size());
   }
 
-  private double getFill(long weight, int partCount, long entryCount) {
+  private double getFill(long weight, int partCount, long openBytes) {
     return Math.max(
         Math.max((double) weight / targetWeight, (double) partCount / MAX_PART_COUNT),
-        (double) entryCount / MAX_ENTRY_COUNT);
+        (double) openBytes / MAX_OPEN_BYTES);
   }
 
   /** Coordinators that begin a manifest with the same part give it the same key. */

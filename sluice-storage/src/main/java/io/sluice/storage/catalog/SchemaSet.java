@@ -11,8 +11,8 @@ final class SchemaSet {
   private static final int BYTES_PER_SCHEMA = 384;
   private static final int BYTES_PER_REFERENCE = 8;
 
-  /** A leaf with its name and type, and its entries in the interner and in this set. */
-  private static final int BYTES_PER_LEAF = 288;
+  /** A column's entries in the interner and in this set. */
+  private static final int BYTES_PER_COLUMN = 64;
 
   private final Set<FileSchema> schemas = Collections.newSetFromMap(new IdentityHashMap<>());
   private final Set<ParquetField.Member> members =
@@ -24,7 +24,7 @@ final class SchemaSet {
       byteCount += BYTES_PER_SCHEMA + (long) BYTES_PER_REFERENCE * schema.root().members().size();
       for (ParquetField.Member member : schema.root().members()) {
         if (members.add(member)) {
-          byteCount += (long) BYTES_PER_LEAF * member.field().listLeaves().size();
+          byteCount += BYTES_PER_COLUMN + member.estimateRetainedBytes();
         }
       }
     }

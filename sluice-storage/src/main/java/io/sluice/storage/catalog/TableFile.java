@@ -31,9 +31,10 @@ sealed interface TableFile {
     ParquetFooter footer =
         ThrottlingTimeout.runWithTimeout(
             THROTTLING_TIMEOUT, () -> context.footers().getFooter(object));
-    FileSchema schema = FileSchema.summarizeFooter(footer);
-    context.reservation().addSchema(schema);
-    return new Parsed(CatalogFile.summarizeFooter(object, footer), schema);
+    Parsed file =
+        new Parsed(CatalogFile.summarizeFooter(object, footer), FileSchema.summarizeFooter(footer));
+    context.reservation().addFooter(file);
+    return file;
   }
 
   /** Throws {@code failure} if it is a lack of memory, which fails the refresh and not one file. */

@@ -98,7 +98,7 @@ final class TableStateBuilder {
       files.forEach(file -> defectsByFile.put(file, nextDefectsByFile.get(file)));
     }
     TableDefects tableDefects = new TableDefects(columns, defects);
-    reservation.retainSchemas(Stream.concat(files.stream(), upcomingFiles.stream()));
+    reservation.retainFooters(Stream.concat(files.stream(), upcomingFiles.stream()));
     reservation.setBoundCount((long) tableDefects.getFileCount() * columns.size());
     List<CatalogFile> upcoming =
         upcomingFiles.stream()

@@ -4,6 +4,7 @@ import io.sluice.columnar.DataType;
 import io.sluice.columnar.Value;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +48,7 @@ public sealed interface FieldProjection {
     }
   }
 
-  /** A struct member that the file lacks. */
+  /** The non-NULL default of a struct member that the file lacks. */
   record Constant(DataType type, Value value) implements FieldProjection {
     @Override
     public List<ParquetField.Primitive> listLeaves() {
@@ -55,8 +56,12 @@ public sealed interface FieldProjection {
     }
   }
 
-  /** A struct with the table's {@code members}. If all are constant, one leaf is read for NULLs. */
-  record Struct(ParquetField.Struct field, SequencedMap<String, FieldProjection> members)
+  /**
+   * A struct with the table's member {@code names}, which all files share. Those without an entry
+   * in {@code members} are NULL. If none is stored, one leaf is read for the struct's own NULLs.
+   */
+  record Struct(
+      ParquetField.Struct field, Set<String> names, SequencedMap<String, FieldProjection> members)
       implements FieldProjection {
     @Override
     public DataType type() {

@@ -162,7 +162,10 @@ final class FooterParser {
       case BOOLEAN -> physical.appendValue(Value.fromBoolean(bytes.length > 0 && bytes[0] != 0));
       case INT32 -> ((Int64Vector) physical).appendLong(LittleEndian.readInt(bytes, 0));
       case INT64 -> ((Int64Vector) physical).appendLong(LittleEndian.readLong(bytes, 0));
-      default -> {
+      case FLOAT, DOUBLE, INT96 -> {
+        return Values.NULL;
+      }
+      case BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY -> {
         if (isMax && bytes.length > MAX_BOUND_BYTES) {
           return Values.NULL;
         }

@@ -165,10 +165,14 @@ final class NestedReader implements ColumnReader {
   private void writeStruct(FieldProjection.Struct struct, int depth) {
     boolean hasStoredMember = false;
     json.startObject();
-    for (Map.Entry<String, FieldProjection> member : struct.members().entrySet()) {
-      json.writeName(member.getKey());
-      writeJson(member.getValue(), depth);
-      hasStoredMember |= !(member.getValue() instanceof FieldProjection.Constant);
+    for (String name : struct.names()) {
+      json.writeName(name);
+      if (struct.members().get(name) instanceof FieldProjection member) {
+        writeJson(member, depth);
+        hasStoredMember |= !(member instanceof FieldProjection.Constant);
+      } else {
+        json.writeNull();
+      }
     }
     json.endObject();
     if (!hasStoredMember) {

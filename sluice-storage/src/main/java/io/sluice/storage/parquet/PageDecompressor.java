@@ -171,7 +171,9 @@ final class PageDecompressor {
         streamBudget.reserveAtLeast(ZSTD_STREAM_STATE_BYTES);
         yield new ZstdInputStream(compressed);
       }
-      default -> compressed;
+      case UNCOMPRESSED -> compressed;
+      case SNAPPY, LZ4, LZO ->
+          throw QueryException.createUnsupported("Parquet compression " + codec);
     };
   }
 

@@ -1,5 +1,6 @@
 package io.sluice.storage.parquet;
 
+import io.netty.buffer.ByteBufUtil;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.NestedType;
 import java.util.LinkedHashMap;
@@ -10,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A node of a file's schema, with Parquet's list and map conventions resolved. */
 public sealed interface ParquetField {
+  int BYTES_PER_FIELD = 256;
+
   /** Returns the definition level from which a value of this field is not NULL. */
   int definitionLevel();
 
@@ -50,8 +53,28 @@ public sealed interface ParquetField {
   /** Returns the leaf columns that store this field, in file order. */
   List<Primitive> listLeaves();
 
+  /** Returns the memory of this field and its parts, with their projections and table types. */
+  default long estimateRetainedBytes() {
+    return BYTES_PER_FIELD
+        + switch (this) {
+          case Primitive leaf ->
+              leaf.unsupportedFeature() == null ? 0 : leaf.unsupportedFeature().length();
+          case Struct struct ->
+              struct.members().stream().mapToLong(Member::estimateRetainedBytes).sum();
+          case Repeated repeated -> repeated.element().estimateRetainedBytes();
+        };
+  }
+
   /** A named child of the root or of a struct. {@code fieldId} is -1 if the file has none. */
-  record Member(String name, int fieldId, ParquetField field) {}
+  record Member(String name, int fieldId, ParquetField field) {
+    /** The table's descriptor and the messages to workers have copies of a name. */
+    private static final int BYTES_PER_NAME_BYTE = 6;
+
+    public long estimateRetainedBytes() {
+      return (long) BYTES_PER_NAME_BYTE * ByteBufUtil.utf8Bytes(name)
+          + field.estimateRetainedBytes();
+    }
+  }
 
   /**
    * A leaf column.

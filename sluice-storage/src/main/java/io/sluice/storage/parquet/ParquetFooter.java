@@ -10,14 +10,6 @@ import java.util.List;
  */
 public record ParquetFooter(
     ParquetField.Struct schema, List<RowGroup> rowGroups, long hash, long writerHash) {
-  private static final int BYTES_PER_CHUNK = 128;
-  private static final int BYTES_PER_COLUMN = 160;
-
-  /** Returns the number of leaf columns, or 1 for a file without rows. */
-  public int getLeafCount() {
-    return rowGroups.isEmpty() ? 1 : rowGroups.getFirst().chunks().length;
-  }
-
   /** Returns this footer without the statistics that can exclude rows. */
   public ParquetFooter withoutStatistics() {
     return new ParquetFooter(
@@ -25,6 +17,11 @@ public record ParquetFooter(
   }
 
   public long estimateRetainedBytes() {
-    return getLeafCount() * (BYTES_PER_COLUMN + (long) BYTES_PER_CHUNK * rowGroups.size());
+    return schema.estimateRetainedBytes() + estimateRowGroupBytes();
+  }
+
+  /** Returns the memory of all row groups. */
+  public long estimateRowGroupBytes() {
+    return rowGroups.stream().mapToLong(RowGroup::estimateRetainedBytes).sum();
   }
 }

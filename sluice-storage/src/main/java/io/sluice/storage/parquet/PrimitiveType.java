@@ -138,7 +138,15 @@ public record PrimitiveType(
             case SECONDS_TO_INTERVAL -> scaleToMicros(value, 1_000_000);
             case MILLIS_TO_MICROS, MILLIS_TO_INTERVAL -> scaleToMicros(value, 1000);
             case NANOS_TO_MICROS, NANOS_TO_INTERVAL -> Math.floorDiv(value, 1000);
-            default -> value;
+            case NONE, ALWAYS_NULL, UNSCALED_NANOS, UNSIGNED_INT64, MICROS_TO_INTERVAL -> value;
+            case INT96_TO_MICROS,
+                FLOAT16,
+                INTERVAL,
+                WIDE_DECIMAL,
+                UNSUPPORTED_SCALE,
+                BIG_ENDIAN_DECIMAL,
+                BIG_ENDIAN_UUID ->
+                throw createMismatch();
           };
     }
   }
@@ -183,8 +191,25 @@ public record PrimitiveType(
         appendBigEndian(data, offset, length, target);
       }
       case UNSUPPORTED_SCALE -> throw QueryException.createUnsupported("a decimal scale above 38");
-      default -> appendBigEndian(data, offset, length, target);
+      case BIG_ENDIAN_DECIMAL, BIG_ENDIAN_UUID -> appendBigEndian(data, offset, length, target);
+      case NONE,
+          ALWAYS_NULL,
+          UNSCALED_NANOS,
+          UNSIGNED_INT32,
+          UNSIGNED_INT64,
+          MILLIS_TO_MICROS,
+          NANOS_TO_MICROS,
+          SECONDS_TO_INTERVAL,
+          MILLIS_TO_INTERVAL,
+          MICROS_TO_INTERVAL,
+          NANOS_TO_INTERVAL ->
+          throw createMismatch();
     }
+  }
+
+  private MalformedParquetException createMismatch() {
+    return new MalformedParquetException(
+        "physical_type=%s cannot store type %s".formatted(physicalType, dataType));
   }
 
   private static void appendBigEndian(byte[] data, int offset, int length, FlatVector target) {

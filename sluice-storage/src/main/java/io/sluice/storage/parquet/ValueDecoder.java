@@ -142,9 +142,15 @@ final class ValueDecoder {
             case INT32 -> reader.readInteger();
             case FLOAT -> Double.doubleToRawLongBits(reader.readFloat());
             case DOUBLE -> Double.doubleToRawLongBits(reader.readDouble());
-            default -> reader.readLong();
+            case INT64 -> reader.readLong();
+            case BOOLEAN, INT96, BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY -> throw createEncodingMismatch();
           };
     }
+  }
+
+  private MalformedParquetException createEncodingMismatch() {
+    return new MalformedParquetException(
+        "the encoding of a page is invalid for physical_type=" + type.physicalType());
   }
 
   private void readBytes(int count, BytesVector target) {
@@ -173,7 +179,9 @@ final class ValueDecoder {
             case INT64 -> new ByteStreamSplitValuesReaderForLong();
             case FLOAT -> new ByteStreamSplitValuesReaderForFloat();
             case DOUBLE -> new ByteStreamSplitValuesReaderForDouble();
-            default -> new ByteStreamSplitValuesReaderForFLBA(type.byteLength());
+            case FIXED_LEN_BYTE_ARRAY, INT96 ->
+                new ByteStreamSplitValuesReaderForFLBA(type.byteLength());
+            case BOOLEAN, BYTE_ARRAY -> throw createEncodingMismatch();
           };
       default -> throw QueryException.createUnsupported("Parquet encoding " + encoding);
     };

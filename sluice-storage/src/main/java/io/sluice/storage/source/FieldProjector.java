@@ -1,5 +1,7 @@
 package io.sluice.storage.source;
 
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.NestedType;
 import io.sluice.columnar.Values;
@@ -8,12 +10,16 @@ import io.sluice.runtime.error.SqlState;
 import io.sluice.storage.parquet.FieldProjection;
 import io.sluice.storage.parquet.ParquetField;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +30,17 @@ import org.jspecify.annotations.Nullable;
  * @param hasOnlyNulls matches further fields that fit any type, and is asked only after a mismatch
  */
 record FieldProjector(String columnName, BitSet nullLeaves, Predicate<ParquetField> hasOnlyNulls) {
+  /** The member names of each table's struct by their folded form, while that type is in use. */
+  private static final LoadingCache<NestedType, Map<String, List<String>>> SPELLINGS =
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .weakKeys()
+          .build(struct ->
+              struct.fields().keySet().stream()
+                  .collect(
+                      Collectors.groupingBy(
+                          FileSchema::foldName, Collectors.toUnmodifiableList())));
+
   /** Returns null if some part of {@code field} cannot be read as that part of {@code target}. */
   @Nullable FieldProjection projectField(
       ParquetField field, NestedType target, @Nullable FieldIdentity identity) {
@@ -53,12 +70,8 @@ record FieldProjector(String columnName, BitSet nullLeaves, Predicate<ParquetFie
     if (projection != null || identity != null || field.listLeaves().isEmpty()) {
       return projection;
     }
-    // Doubles beside exact numbers make no member text, so this one may have values.
-    boolean hasDoubles =
-        field.listLeaves().stream().anyMatch(leaf -> leaf.getDataType().isFloatingPoint());
-    return hasDoubles && !lacksValues(field)
-        ? null
-        : new FieldProjection.OnlyNull(columnName, target.type(), field);
+    // A value fails only the scans that read this member.
+    return new FieldProjection.OnlyNull(columnName, target.type(), field);
   }
 
   private @Nullable FieldProjection projectLeaf(ParquetField.Primitive leaf, NestedType target) {
@@ -103,23 +116,25 @@ record FieldProjector(String columnName, BitSet nullLeaves, Predicate<ParquetFie
 
   private @Nullable FieldProjection projectStruct(
       ParquetField.Struct struct, NestedType target, @Nullable FieldIdentity identity) {
-    MemberIndex memberIndex = new MemberIndex(struct, target.fields().keySet());
+    Collection<String> names =
+        identity == null ? findStoredNames(struct, target) : target.fields().keySet();
+    MemberIndex memberIndex = new MemberIndex(struct, names);
     SequencedMap<String, FieldProjection> members = new LinkedHashMap<>();
     Set<String> readNames = new HashSet<>();
-    for (Map.Entry<String, NestedType> entry : target.fields().entrySet()) {
-      FieldIdentity child = identity == null ? null : identity.children().get(members.size());
-      int index = memberIndex.findMember(entry.getKey(), child);
-      FieldProjection member =
-          index < 0
-              ? new FieldProjection.Constant(
-                  entry.getValue().type(), child == null ? Values.NULL : child.defaultValue())
-              : projectMember(struct.members().get(index).field(), entry.getValue(), child);
-      if (member == null) {
-        return null;
-      }
-      members.put(entry.getKey(), member);
+    int targetIndex = 0;
+    for (String name : names) {
+      NestedType type = Objects.requireNonNull(target.fields().get(name));
+      FieldIdentity child = identity == null ? null : identity.children().get(targetIndex++);
+      int index = memberIndex.findMember(name, child);
       if (index >= 0) {
+        FieldProjection member = projectMember(struct.members().get(index).field(), type, child);
+        if (member == null) {
+          return null;
+        }
+        members.put(name, member);
         readNames.add(struct.members().get(index).name());
+      } else if (child != null && !child.defaultValue().isNull()) {
+        members.put(name, new FieldProjection.Constant(type.type(), child.defaultValue()));
       }
     }
     // Only a table format can drop a member. Otherwise the table's type has left this one out.
@@ -127,8 +142,21 @@ record FieldProjector(String columnName, BitSet nullLeaves, Predicate<ParquetFie
             || struct.members().stream()
                 .allMatch(
                     member -> readNames.contains(member.name()) || lacksValues(member.field()))
-        ? new FieldProjection.Struct(struct, members)
+        ? new FieldProjection.Struct(struct, target.fields().keySet(), members)
         : null;
+  }
+
+  /**
+   * Returns the names in {@code target} that {@code struct} has in any case, without a pass over
+   * all.
+   */
+  private static List<String> findStoredNames(ParquetField.Struct struct, NestedType target) {
+    Map<String, List<String>> spellings = SPELLINGS.get(target);
+    return struct.members().stream()
+        .flatMap(member ->
+            spellings.getOrDefault(FileSchema.foldName(member.name()), List.of()).stream())
+        .distinct()
+        .toList();
   }
 
   private @Nullable FieldProjection projectEmpty(ParquetField.Repeated field, NestedType target) {

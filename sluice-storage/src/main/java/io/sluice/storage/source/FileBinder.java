@@ -21,7 +21,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Finds a table's columns in its files: by name and partition directory below {@code location}, or
@@ -47,26 +46,29 @@ public record FileBinder(
     return trustsWriter(footer) ? footer : footer.withoutStatistics();
   }
 
-  /** Blocks to read the elements of another type that may all be NULL, as the catalog has. */
+  /** Binds one file. Blocks, like {@link SharedBindings#bindColumns}. */
   ColumnBinding[] bindColumns(
       StoredObject object, ParquetFooter footer, FileOverlay overlay, FooterCache footers) {
-    FileSchema schema = FileSchema.summarizeFooter(footer);
+    return new SharedBindings(this, footers, _ -> {}).bindColumns(object, footer, overlay);
+  }
+
+  ColumnBinding[] bindColumns(StoredObject object, FileSchema schema, FileOverlay overlay) {
     return bindColumns(
         object,
         schema,
         overlay,
-        field -> NullColumnProbe.hasOnlyNulls(field, object, footer, footers));
+        (columnIndex, memberIndex) ->
+            bindMember(schema, columnIndex, memberIndex, schema.nullFields()::contains));
   }
 
-  ColumnBinding[] bindColumns(StoredObject object, FileSchema schema, FileOverlay overlay) {
-    return bindColumns(object, schema, overlay, schema.nullFields()::contains);
+  /** Binds a table column to the member of a file's root that stores it. */
+  @FunctionalInterface
+  interface MemberBinder {
+    ColumnBinding bindMember(int columnIndex, int memberIndex);
   }
 
-  private ColumnBinding[] bindColumns(
-      StoredObject object,
-      FileSchema schema,
-      FileOverlay overlay,
-      Predicate<ParquetField> hasOnlyNulls) {
+  ColumnBinding[] bindColumns(
+      StoredObject object, FileSchema schema, FileOverlay overlay, MemberBinder memberBinder) {
     MemberIndex members =
         new MemberIndex(schema.root(), layout.columns().stream().map(Column::name).toList());
     if (!identities.isEmpty()
@@ -87,7 +89,7 @@ public record FileBinder(
               : members.findMember(column.name(), identity);
       bindings[index] =
           memberIndex >= 0
-              ? bindMember(schema, memberIndex, column, identity, hasOnlyNulls)
+              ? memberBinder.bindMember(index, memberIndex)
               : partitions.getOrDefault(
                   index,
                   new ColumnBinding.Constant(
@@ -142,6 +144,15 @@ public record FileBinder(
     return hashBytes(output);
   }
 
+  /** Returns a hash that is equal for binders that give each file equal bindings and statistics. */
+  long hashBindings() {
+    ByteBuf output = Unpooled.buffer();
+    WirePrimitives.writeList(
+        output, layout.columns(), column -> TableLayout.encodeColumn(output, column));
+    encode(output);
+    return hashBytes(output);
+  }
+
   /** Returns a hash of all that decides which rows of a file a segment has, and in which order. */
   long hashRowOrder() {
     ByteBuf output = Unpooled.buffer();
@@ -179,12 +190,10 @@ public record FileBinder(
     return VectorHasher.computeFingerprint(bytes.array(), bytes.arrayOffset(), bytes.writerIndex());
   }
 
-  private static ColumnBinding bindMember(
-      FileSchema schema,
-      int memberIndex,
-      Column column,
-      @Nullable FieldIdentity identity,
-      Predicate<ParquetField> hasOnlyNulls) {
+  ColumnBinding bindMember(
+      FileSchema schema, int columnIndex, int memberIndex, Predicate<ParquetField> hasOnlyNulls) {
+    Column column = layout.columns().get(columnIndex);
+    FieldIdentity identity = identities.isEmpty() ? null : identities.get(columnIndex);
     ParquetField field = schema.root().members().get(memberIndex).field();
     NestedType target =
         Objects.requireNonNullElse(column.nestedType(), NestedType.createPlain(column.type()));
@@ -202,7 +211,7 @@ public record FileBinder(
         column.type(),
         schema.nullMembers().get(memberIndex)
             ? null
-            : "column \"%s\" of type %s cannot hold the values of type %s"
+            : "column \"%s\" of type %.200s cannot hold the values of type %.200s"
                 .formatted(column.name(), target, field.buildNestedType()));
   }
 

@@ -25,6 +25,8 @@ public final class FooterCache {
   private final MemoryPool pool;
   private final CacheMemory memory;
   private final Cache<StoredObject, ParquetFooter> footers;
+  private final SharedInstances<BoundRanges.Key, BoundRanges> boundRanges = new SharedInstances<>();
+  private final SharedInstances<ParquetSource.Key, ParquetSource> sources = new SharedInstances<>();
   private final TransientMemory parseMemory;
   private final TransientMemory openMemory;
   private final ContradictionRegistry contradictions = new ContradictionRegistry();
@@ -50,6 +52,14 @@ public final class FooterCache {
 
   ContradictionRegistry getContradictions() {
     return contradictions;
+  }
+
+  SharedInstances<BoundRanges.Key, BoundRanges> getBoundRanges() {
+    return boundRanges;
+  }
+
+  SharedInstances<ParquetSource.Key, ParquetSource> getSources() {
+    return sources;
   }
 
   MemoryPool getPool() {
@@ -87,7 +97,7 @@ public final class FooterCache {
     memory.release(getWeight(requireNonNull(footer)));
   }
 
-  private long evictAll() {
+  long evictAll() {
     long reservedBytes = memory.getReservedBytes();
     footers.invalidateAll();
     return Math.max(0, reservedBytes - memory.getReservedBytes());

@@ -1,6 +1,5 @@
 package io.sluice.storage.source;
 
-import io.sluice.columnar.Column;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
@@ -8,96 +7,69 @@ import io.sluice.storage.parquet.ColumnCursor;
 import io.sluice.storage.parquet.ColumnReader;
 import io.sluice.storage.parquet.ParquetFile;
 import io.sluice.storage.parquet.ParquetFooter;
-import io.sluice.storage.parquet.RowGroup;
+import io.sluice.storage.source.BoundRanges.BoundFile;
+import io.sluice.storage.source.BoundRanges.BoundRowGroup;
 import io.sluice.storage.store.MemoryBudget;
 import io.sluice.storage.store.ObjectStore;
 import io.sluice.storage.store.ReadAhead;
 import io.sluice.storage.store.ScopedBudget;
 import io.sluice.storage.store.StoredObject;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
-import java.util.stream.Gatherers;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The stored rows of Parquet row groups, including those that delete files remove. */
 final class ParquetSource implements SourceData {
-  private static final int CONCURRENT_FOOTER_READS = 64;
-
-  /** A column of a file with its binding, or a chunk with its bounds. */
-  private static final int BYTES_PER_ENTRY = 192;
-
   private final ObjectStore store;
   private final ContradictionRegistry contradictions;
   private final String tableLocation;
-  private final boolean isRemote;
-  private final List<BoundRowGroup> rowGroups = new ArrayList<>();
+  private final TableLayout layout;
+  private final BoundRanges ranges;
   private final RowGroupIndex index;
-  private long retainedBytes;
+  private final long retainedBytes;
 
-  private record BoundFile(
-      RowGroupRange range, long writerHash, TableLayout layout, ColumnBinding[] bindings) {
-    ColumnBinding getBinding(int columnIndex) {
-      if (columnIndex < bindings.length) {
-        return bindings[columnIndex];
-      }
-      Column column = layout.getColumn(columnIndex);
-      return PathBinder.bindPath(bindings[layout.getColumnIndex(column.findBaseColumn())], column);
-    }
-  }
+  /** Binders are equal only if they number their derived columns alike. */
+  record Key(FileBinder binder, List<RowGroupRange> ranges) {}
 
-  private record BoundRowGroup(BoundFile file, RowGroup rowGroup) {
-    ChunkStatistics getStatistics(int column) {
-      return file.getBinding(column).getStatistics(rowGroup);
-    }
-  }
-
-  /** Reads the footers of {@code ranges}. Blocks. The caller reserves the result to retain it. */
+  /**
+   * Returns the instance that is in use on this node, or else blocks to read the footers of {@code
+   * ranges}. The caller reserves the result to retain it.
+   */
   static ParquetSource openRanges(
       FileBinder binder, List<RowGroupRange> ranges, FooterCache footers) {
-    long entryCount =
-        ranges.stream().mapToLong(range -> 1L + range.endRowGroup() - range.firstRowGroup()).sum()
-            * binder.layout().columns().size();
-    return footers
-        .getOpenMemory()
-        .runStep(
-            BYTES_PER_ENTRY * entryCount,
-            ranges.isEmpty() ? binder.location() : ranges.getFirst().object().location(),
-            () -> new ParquetSource(binder, ranges, footers));
+
+    Supplier<ParquetSource> opener =
+        () ->
+            footers
+                .getOpenMemory()
+                .runStep(
+                    BoundRanges.estimateOpenBytes(ranges, binder.layout().columns().size()),
+                    ranges.isEmpty() ? binder.location() : ranges.getFirst().object().location(),
+                    () -> new ParquetSource(binder, ranges, footers));
+    return footers.getSources().getInstance(new Key(binder, ranges), opener);
   }
 
-  private ParquetSource(FileBinder binder, List<RowGroupRange> ranges, FooterCache footers) {
+  private ParquetSource(FileBinder binder, List<RowGroupRange> unbound, FooterCache footers) {
     this.store = footers.getStore();
     this.contradictions = footers.getContradictions();
     this.tableLocation = binder.location();
-    this.isRemote = ranges.stream().allMatch(range -> store.isRemote(range.object().location()));
-    Function<RowGroupRange, ParquetFooter> reader = range -> readFooter(binder, range, footers);
-    List<ParquetFooter> rangeFooters =
-        isRemote
-            ? ranges.stream()
-                .gather(Gatherers.mapConcurrent(CONCURRENT_FOOTER_READS, reader))
-                .toList()
-            : ranges.stream().map(reader).toList();
-    for (int position = 0; position < ranges.size(); position++) {
-      RowGroupRange range = ranges.get(position);
-      ParquetFooter footer = rangeFooters.get(position);
-      addRowGroups(
-          new BoundFile(
-              range,
-              footer.writerHash(),
-              binder.layout(),
-              binder.bindColumns(range.object(), footer, range.overlay(), footers)),
-          footer);
-    }
+    this.layout = binder.layout();
+    this.ranges =
+        footers
+            .getBoundRanges()
+            .getInstance(
+                new BoundRanges.Key(binder.hashBindings(), unbound),
+                () -> BoundRanges.bindRanges(binder, unbound, footers));
+    List<BoundRowGroup> rowGroups = ranges.rowGroups();
     this.index =
         new RowGroupIndex(
-            binder.layout(),
+            layout,
             rowGroups.stream().mapToInt(bound -> bound.rowGroup().rowCount()).toArray(),
-            (rowGroup, column) -> rowGroups.get(rowGroup).getStatistics(column));
-    retainedBytes += index.estimateRetainedBytes();
+            (rowGroup, column) -> rowGroups.get(rowGroup).getStatistics(layout, column));
+    this.retainedBytes = ranges.retainedBytes() + index.estimateRetainedBytes();
   }
 
   @Override
@@ -107,7 +79,7 @@ final class ParquetSource implements SourceData {
 
   @Override
   public boolean isRemote() {
-    return isRemote;
+    return ranges.isRemote();
   }
 
   @Override
@@ -118,16 +90,6 @@ final class ParquetSource implements SourceData {
   @Override
   public SourceReader createReader(MemoryBudget budget) {
     return new Reader(budget);
-  }
-
-  private void addRowGroups(BoundFile file, ParquetFooter footer) {
-    for (RowGroup rowGroup :
-        footer.rowGroups().subList(file.range().firstRowGroup(), file.range().endRowGroup())) {
-      if (rowGroup.rowCount() > 0) {
-        rowGroups.add(new BoundRowGroup(file, rowGroup));
-        retainedBytes += footer.estimateRetainedBytes() / footer.rowGroups().size();
-      }
-    }
   }
 
   static ParquetFooter readFooter(FileBinder binder, RowGroupRange range, FooterCache footers) {
@@ -161,7 +123,7 @@ final class ParquetSource implements SourceData {
 
     @Override
     public void announceReads(BitSet expectedRowGroups, int... columnIndexes) {
-      if (isRemote) {
+      if (ranges.isRemote()) {
         expectedRowGroups.stream().forEach(rowGroup -> announceChunks(rowGroup, columnIndexes));
       }
     }
@@ -173,13 +135,13 @@ final class ParquetSource implements SourceData {
 
     @Override
     public ColumnCursor openColumn(int rowGroup, int columnIndex) {
-      BoundRowGroup bound = rowGroups.get(rowGroup);
+      BoundRowGroup bound = ranges.rowGroups().get(rowGroup);
       readAhead.advanceTo(retainsReads ? 0 : rowGroup);
       ParquetFile openFile = openFile(bound.file());
       ColumnReader reader =
           readers.computeIfAbsent(
               columnIndex,
-              _ -> bound.file().getBinding(columnIndex).createReader(openFile, fileBudget));
+              _ -> bound.file().getBinding(layout, columnIndex).createReader(openFile, fileBudget));
       reader.openRowGroup(bound.rowGroup());
       return new ColumnCursor() {
         @Override
@@ -212,11 +174,11 @@ final class ParquetSource implements SourceData {
     }
 
     private void announceChunks(int rowGroup, int[] columnIndexes) {
-      BoundRowGroup bound = rowGroups.get(rowGroup);
+      BoundRowGroup bound = ranges.rowGroups().get(rowGroup);
       for (int columnIndex : columnIndexes) {
         bound
             .file()
-            .getBinding(columnIndex)
+            .getBinding(layout, columnIndex)
             .announceChunks(readAhead, rowGroup, bound.file().range().object(), bound.rowGroup());
       }
     }

@@ -6,8 +6,9 @@ import io.sluice.columnar.DataType;
 import io.sluice.storage.parquet.FieldProjection;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the cheapest way to read a derived column from one file. */
@@ -59,12 +60,13 @@ final class PathBinder {
   private static FieldProjection pruneStructs(FieldProjection field, List<String> keys) {
     if (keys.isEmpty()
         || !(field instanceof FieldProjection.Struct struct
-            && struct.members().get(keys.getFirst()) instanceof FieldProjection member)) {
+            && struct.names().contains(keys.getFirst()))) {
       return field;
     }
-    return new FieldProjection.Struct(
-        struct.field(),
-        new LinkedHashMap<>(
-            Map.of(keys.getFirst(), pruneStructs(member, keys.subList(1, keys.size())))));
+    SequencedMap<String, FieldProjection> members = new LinkedHashMap<>();
+    if (struct.members().get(keys.getFirst()) instanceof FieldProjection member) {
+      members.put(keys.getFirst(), pruneStructs(member, keys.subList(1, keys.size())));
+    }
+    return new FieldProjection.Struct(struct.field(), Set.of(keys.getFirst()), members);
   }
 }

@@ -10,9 +10,28 @@ import java.util.List;
  * The row groups {@code [firstRowGroup, endRowGroup)} of one file.
  *
  * @param footerHash lets a worker verify that its copy of the file is the coordinator's
+ * @param schemaBytes the memory of the parsed schema
+ * @param rowGroupBytes the memory of these parsed row groups
  */
 public record RowGroupRange(
-    StoredObject object, long footerHash, int firstRowGroup, int endRowGroup, FileOverlay overlay) {
+    StoredObject object,
+    long footerHash,
+    int firstRowGroup,
+    int endRowGroup,
+    long schemaBytes,
+    long rowGroupBytes,
+    FileOverlay overlay) {
+  /** The binding of a table column in one file, or its bounds in one row group. */
+  private static final int BYTES_PER_COLUMN_ENTRY = 48;
+
+  /**
+   * Returns the memory of the open range, without its schema, in a table of {@code columnCount}
+   * columns.
+   */
+  public long estimateOpenBytes(int columnCount) {
+    return rowGroupBytes
+        + (1L + endRowGroup - firstRowGroup) * columnCount * BYTES_PER_COLUMN_ENTRY;
+  }
 
   RowGroupRange withDeletes(List<FileOverlay.DeleteFile> deletes) {
     return new RowGroupRange(
@@ -20,6 +39,8 @@ public record RowGroupRange(
         footerHash,
         firstRowGroup,
         endRowGroup,
+        schemaBytes,
+        rowGroupBytes,
         new FileOverlay(overlay.partitionValues(), deletes));
   }
 
@@ -31,6 +52,7 @@ public record RowGroupRange(
       output.writeLong(range.object.size());
       WirePrimitives.writeText(output, range.object.version());
       output.writeLong(range.footerHash).writeInt(range.firstRowGroup).writeInt(range.endRowGroup);
+      output.writeLong(range.schemaBytes).writeLong(range.rowGroupBytes);
       range.overlay.encode(output, range.object.location());
       previousLocation = range.object.location();
     }
@@ -49,6 +71,8 @@ public record RowGroupRange(
               input.readLong(),
               input.readInt(),
               input.readInt(),
+              input.readLong(),
+              input.readLong(),
               FileOverlay.decode(input, location)));
     }
     return ranges;

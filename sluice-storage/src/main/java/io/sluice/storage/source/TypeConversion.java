@@ -63,10 +63,13 @@ public record TypeConversion(DataType source, DataType target, Method method) {
         : Values.NULL;
   }
 
-  /** Returns the timestamp at which {@code epochDay} starts, or fails with 22003. */
-  public static Value convertDate(int epochDay) {
-    return new TypeConversion(DataType.DATE, DataType.TIMESTAMP, Method.DATE_TO_TIMESTAMP)
-        .convertValue(Value.fromLong(epochDay), "a partition or default");
+  /** Returns the timestamp at which {@code epochDay} starts. */
+  public static Value convertDate(long epochDay) {
+    int infinitySign = Dates.getInfinitySign(TypeKind.DATE, epochDay);
+    return Value.fromLong(
+        infinitySign == 0
+            ? epochDay * Intervals.MICROS_PER_DAY
+            : Dates.createInfinity(TypeKind.TIMESTAMP, infinitySign));
   }
 
   /**
@@ -134,7 +137,7 @@ public record TypeConversion(DataType source, DataType target, Method method) {
           convertToDouble(value) instanceof Value wide ? narrowToReal(wide) : null;
       case DOUBLE_TO_REAL -> narrowToReal(value);
       case FLOATING_POINT_TO_EXACT -> convertFloatingPoint(value.toDouble());
-      case DATE_TO_TIMESTAMP -> convertEpochDay(value.toLong());
+      case DATE_TO_TIMESTAMP -> convertDate(value.toLong());
       case BYTES_TO_UUID -> {
         ByteBuffer bytes = ByteBuffer.wrap(value.toBytes());
         yield bytes.remaining() == UUID_BYTES
@@ -177,16 +180,6 @@ public record TypeConversion(DataType source, DataType target, Method method) {
     int precision = source.kind() == TypeKind.REAL ? Float.PRECISION : Double.PRECISION;
     return number == Math.rint(number) && Math.getExponent(number) < precision
         ? convertUnscaled(BigInteger.valueOf((long) number))
-        : null;
-  }
-
-  private static @Nullable Value convertEpochDay(long epochDay) {
-    int infinitySign = Dates.getInfinitySign(TypeKind.DATE, epochDay);
-    if (infinitySign != 0) {
-      return Value.fromLong(Dates.createInfinity(TypeKind.TIMESTAMP, infinitySign));
-    }
-    return Math.abs(epochDay) <= Long.MAX_VALUE / Intervals.MICROS_PER_DAY
-        ? Value.fromLong(epochDay * Intervals.MICROS_PER_DAY)
         : null;
   }
 }

@@ -119,7 +119,13 @@ class PartDeletesTest extends CatalogFixture {
     FilePart part =
         TABLE.describeRange(
             new RowGroupRange(
-                new StoredObject("/t/data", 1, ""), 0, 0, 1, new FileOverlay(Map.of(), deletes)),
+                new StoredObject("/t/data", 1, ""),
+                0,
+                0,
+                1,
+                0,
+                0,
+                new FileOverlay(Map.of(), deletes)),
             ROW_COUNT);
     long[] deleteIds = TABLE.listDeleteIds(part);
     for (int index = 0; index < deleteIds.length; index++) {

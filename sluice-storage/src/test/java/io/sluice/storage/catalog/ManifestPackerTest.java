@@ -111,7 +111,8 @@ class ManifestPackerTest {
                     0,
                     FileOverlay.NONE,
                     1,
-                    1500,
+                    1500 * 256,
+                    1500 * 128,
                     new int[] {1},
                     new int[] {1}))
             .toList();
@@ -138,6 +139,13 @@ class ManifestPackerTest {
     StoredObject object =
         StoredObject.createImmutable("/data/t/" + (1_000_000 + number) + ".parquet", 1);
     return new CatalogFile(
-        object, 0, FileOverlay.NONE, Arrays.stream(rowCounts).sum(), 1, rowCounts, rowCounts);
+        object,
+        0,
+        FileOverlay.NONE,
+        Arrays.stream(rowCounts).sum(),
+        256,
+        128,
+        rowCounts,
+        rowCounts);
   }
 }

@@ -3,6 +3,7 @@ package io.sluice.storage.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.runtime.error.SqlState;
+import io.sluice.runtime.memory.PinnedMemory;
 import io.sluice.storage.CatalogFixture;
 import io.sluice.storage.TestWorker;
 import java.nio.file.Files;
@@ -36,15 +37,54 @@ class SchemaMemoryTest extends CatalogFixture {
     assertThat(refreshAndScan(catalog, "id")).containsExactly("0");
   }
 
+  /** Concurrent reads also reach this state if the first file in the listing is parsed last. */
+  @Test
+  void releasesSchemaOfRefreshInWhichNoReadSucceeded() throws Exception {
+    Path wide =
+        files.writeFile(
+            "t/a.parquet", "SELECT 1 AS id, {%s} AS wide".formatted(listMembers("own")));
+    PinnedMemory others = new PinnedMemory(worker.getPool());
+    assertThat(others.tryResize(others.getLimitBytes() * 31 / 32 - (32 << 10))).isTrue();
+    RefreshingCatalog catalog = openCatalog();
+    assertFailure(
+        () -> catalog.getSnapshot().selectSplits("t", List.of(), List.of()),
+        SqlState.OUT_OF_MEMORY,
+        "no memory for table");
+
+    Files.delete(wide);
+    files.writeFile("t/b.parquet", "SELECT 2 AS id");
+
+    assertThat(refreshAndScan(catalog, "id")).containsExactly("2");
+  }
+
+  @Test
+  void reservesRowGroups() throws Exception {
+    Path first =
+        files.writeFile(
+            "t/a.parquet", "SELECT 1 AS id FROM range(2048 * 100)", "ROW_GROUP_SIZE 2048");
+    PinnedMemory others = new PinnedMemory(worker.getPool());
+    assertThat(others.tryResize(others.getLimitBytes() * 31 / 32 - (32 << 10))).isTrue();
+    for (int index = 0; index < 9; index++) {
+      Files.copy(first, first.resolveSibling(index + ".parquet"));
+    }
+
+    assertFailure(
+        () -> openCatalog().getSnapshot().selectSplits("t", List.of(), List.of()),
+        SqlState.OUT_OF_MEMORY,
+        "no memory for table");
+  }
+
+  private static String listMembers(String prefix) {
+    return IntStream.range(0, 300)
+        .mapToObj(index -> "%s_%d: 1".formatted(prefix, index))
+        .collect(Collectors.joining(", "));
+  }
+
   /** Writes 60 files with one column of their own, and a struct whose 300 members have a prefix. */
   private List<Path> writeFiles(String prefixFormat) throws Exception {
     List<Path> paths = new ArrayList<>();
     for (int number = 0; number < 60; number++) {
-      String prefix = prefixFormat.formatted(number);
-      String members =
-          IntStream.range(0, 300)
-              .mapToObj(index -> "%s_%d: 1".formatted(prefix, index))
-              .collect(Collectors.joining(", "));
+      String members = listMembers(prefixFormat.formatted(number));
       paths.add(
           files.writeFile(
               "t/%02d.parquet".formatted(number),
