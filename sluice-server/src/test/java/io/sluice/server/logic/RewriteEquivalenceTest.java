@@ -1,5 +1,7 @@
 package io.sluice.server.logic;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -81,6 +83,79 @@ class RewriteEquivalenceTest {
     assertRewrite(
         "predicates=[n in",
         "SELECT n FROM numbers WHERE n = 1 OR n = 2 OR 3 = n OR n = 4 OR n = 5 OR n = 6 OR n = 7 OR n = 8");
+  }
+
+  @Test
+  void joinsEachRowWithOnlyItsNearestMatches() throws SQLException {
+    List<String> statements =
+        List.of(
+            "SELECT * FROM o LEFT JOIN LATERAL (SELECT r.n - o.n, r.t FROM r WHERE %s ORDER BY r.t %s LIMIT 1) l ON true",
+            "SELECT * FROM o, LATERAL (SELECT * FROM r WHERE %s ORDER BY r.t %s NULLS FIRST, r.n DESC LIMIT 1) l WHERE l.n > 50",
+            "SELECT n, (SELECT r.label FROM r WHERE %s ORDER BY r.t %s LIMIT 1) FROM o",
+            "SELECT DISTINCT ON (o.n / 2) o.n, r.n FROM o JOIN r ON %s ORDER BY o.n / 2, r.t %s",
+            "SELECT n, (SELECT %3$s(r.t) FROM r WHERE %1$s) FROM o");
+    List<String> keys = List.of("", "r.k = o.k AND ", "r.k IS NOT DISTINCT FROM o.k AND o.label = r.label AND ");
+    List<String> bounds = List.of("r.t < o.t", "r.t <= o.t", "r.t < o.t + 1 AND o.k * 4 <= r.t");
+    Random random = new Random(1);
+    for (int run = 0; run < 60; run++) {
+      boolean isLatest = random.nextBoolean();
+      String condition = chooseElement(keys, random) + chooseElement(bounds, random).replace('<', isLatest ? '<' : '>');
+      String statement =
+          statements.get(run % statements.size()).formatted(condition, isLatest ? "DESC" : "ASC", isLatest ? "max" : "min");
+      String type = chooseElement(List.of("int", "float8", "numeric"), random);
+      assertRewrite("Union", defineAsOfInputs(type, 400, 150) + statement);
+      compareResults(defineAsOfInputs(type, run % 2 * 400, (1 - run % 2) * 150) + statement);
+    }
+    assertRewrite(
+        "Union",
+        defineAsOfInputs("text", 400, 150)
+            + "SELECT DISTINCT ON (o.n) o.n, r.n FROM o LEFT JOIN r ON r.k = o.k AND r.t < o.t ORDER BY o.n, r.t DESC");
+  }
+
+  private static String defineAsOfInputs(String type, int innerRowCount, int outerRowCount) {
+    return """
+        WITH r AS (SELECT n, nullif(remainder, 2) k, label, nullif(n %% 31, 5)::%1$s t FROM numbers WHERE n <= %2$d),
+          o AS (SELECT n, nullif(n %% 9, 3)::bigint k, label, nullif(n %% 37, 7)::%1$s t FROM numbers WHERE n <= %3$d)
+        """.formatted(type, innerRowCount, outerRowCount);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "r.n < o.n ORDER BY r.n LIMIT 1",
+        "r.n < o.n ORDER BY r.n DESC LIMIT 2",
+        "r.n < o.n ORDER BY r.n DESC LIMIT 0",
+        "r.n < o.n ORDER BY r.n DESC LIMIT -1",
+        "r.n < o.n ORDER BY r.n DESC LIMIT 1 OFFSET 1",
+        "r.n < o.n AND r.n < o.remainder ORDER BY r.n DESC LIMIT 1",
+        "r.n < o.n AND r.label <> o.label ORDER BY r.n DESC LIMIT 1",
+        "r.n < o.n ORDER BY r.label, r.n DESC LIMIT 1",
+        "r.n < 99 / o.remainder ORDER BY r.n DESC LIMIT 1"
+      })
+  void keepsAllMatchesIfOthersThanTheNearestAreUsed(String clauses) throws SQLException {
+    assertNoRewrite(
+        "Union",
+        "SELECT o.n, l.n FROM numbers o LEFT JOIN LATERAL (SELECT n FROM numbers r WHERE %s) l ON true WHERE o.n < 99"
+            .formatted(clauses));
+  }
+
+  @Test
+  void computesTheBoundOnlyForRowsWithAKeyMatch() throws SQLException {
+    assertRewrite(
+        "Union",
+        """
+        SELECT n, (SELECT max(r.n) FROM numbers r WHERE r.remainder + 0 = 0 AND r.remainder = o.remainder
+          AND r.n < o.remainder * 2147483647 + o.n) FROM numbers o WHERE n < 99
+        """);
+  }
+
+  private static String chooseElement(List<String> elements, Random random) {
+    return elements.get(random.nextInt(elements.size()));
+  }
+
+  private static void assertNoRewrite(String planText, String sql) throws SQLException {
+    compareResults(sql);
+    assertThat(explainQuery(sql)).as(sql).doesNotContain(planText);
   }
 
   private static void assertRewrite(String expectedPlanText, String sql) throws SQLException {

@@ -1,5 +1,6 @@
 package io.sluice.sql.optimizer;
 
+import io.sluice.columnar.Value;
 import static io.sluice.plan.Expressions.combineConjuncts;
 import static io.sluice.plan.Expressions.createBigint;
 import static io.sluice.plan.Expressions.createCall;
@@ -327,6 +328,13 @@ final class DomainPushdown {
     Window window =
         Window.createRanking(
             input.plan(), input.getDomainColumns(), order, "row_number", rowNumber);
+    if (limit.offset() == null
+        && limit.limit() instanceof Expression.Constant(Value.Int64(long rowCount), _)
+        && rowCount >= 0) {
+      // Later rewrites recognize these forms, and avoid sorting all rows.
+      String comparison = rowCount == 1 ? FunctionNames.EQUAL : FunctionNames.LESS_OR_EQUAL;
+      return input.withPlan(new Filter(window, createPredicate(comparison, rowNumber, createBigint(rowCount))));
+    }
     Expression offset = checkRowCount("offset", limit.offset());
     Expression position = createCall("-", DataType.BIGINT, rowNumber, offset);
     return input.withPlan(

@@ -73,11 +73,11 @@ public final class LogicalOptimizer {
 
   private LogicalPlan optimizeJoins(LogicalPlan plan) {
     JoinOrderer orderer = new JoinOrderer(estimator);
-    LogicalPlan optimized =
-        orderer.placeSemiJoins(
-            orderer.postponeLeftJoins(
+    LogicalPlan optimized = 
                 ConditionalAggregation.convertToFilters(
-                    DefaultValueSums.separateDefaults(plan, allocator), allocator)));
+                    DefaultValueSums.separateDefaults(plan, allocator), allocator);
+    optimized = AsOfJoin.addNearestKeys(optimized, allocator, estimator);
+    optimized = orderer.placeSemiJoins(orderer.postponeLeftJoins(optimized));
     optimized = PartitionAggregation.joinPartitionTotals(optimized, allocator, estimator);
     optimized = DistinctSeparation.separateCalls(optimized, allocator, estimator);
     optimized = EagerAggregation.aggregateEagerly(optimized, allocator, estimator);

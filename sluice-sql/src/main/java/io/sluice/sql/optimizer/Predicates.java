@@ -167,7 +167,7 @@ public final class Predicates {
             && source.kind().compareTo(target.kind()) <= 0);
   }
 
-  private static boolean isDecimalWidening(Call call) {
+  static boolean isDecimalWidening(Call call) {
     if (!call.name().equals(FunctionNames.CAST)) {
       return false;
     }

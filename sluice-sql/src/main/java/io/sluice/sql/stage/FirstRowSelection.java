@@ -16,6 +16,7 @@ import io.sluice.sql.logical.LogicalPlan;
 import io.sluice.sql.logical.LogicalPlan.Window;
 import io.sluice.sql.optimizer.ColumnTest;
 import io.sluice.sql.optimizer.Plans;
+import io.sluice.sql.optimizer.RankPinning;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -47,9 +48,7 @@ final class FirstRowSelection {
     if (window.partitionKeys().isEmpty()
         || window.orderKeys().isEmpty()
         || ranks.size() > 1
-        || !ranks.getFirst().value().name().equals("row_number")
-        || Expressions.splitConjuncts(predicate).stream()
-            .noneMatch(conjunct -> equatesWithOne(conjunct, ranks.getFirst().column()))) {
+        || !RankPinning.keepsOnlyFirstRow(predicate, ranks.getFirst())) {
       return null;
     }
     List<ColumnReference> keys = window.partitionKeys().stream().distinct().toList();
@@ -79,16 +78,6 @@ final class FirstRowSelection {
       results.add(new Assignment<>(column, result));
     }
     return new LogicalPlan.Project(new LogicalPlan.Aggregate(window.input(), keys, calls), results);
-  }
-
-  private static boolean equatesWithOne(Expression conjunct, ColumnReference rank) {
-    return ColumnTest.matchConjunct(conjunct) instanceof ColumnTest test
-        && test.column().equals(rank)
-        && test.comparison() == ScanPredicate.Comparison.EQUAL
-        && test.operands().getFirst()
-            instanceof Expression.Constant(Value.Int64(long value), DataType type)
-        && type.isInteger()
-        && value == 1;
   }
 
   private static AggregateCall createSelection(ColumnReference column, List<SortKey> order) {
