@@ -1,7 +1,5 @@
 package io.sluice.server.logic;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -17,6 +15,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Compares rewritten plans with those of {@code sluice.optimizer_rewrites = off}, in several
@@ -94,14 +94,19 @@ class RewriteEquivalenceTest {
             "SELECT n, (SELECT r.label FROM r WHERE %s ORDER BY r.t %s LIMIT 1) FROM o",
             "SELECT DISTINCT ON (o.n / 2) o.n, r.n FROM o JOIN r ON %s ORDER BY o.n / 2, r.t %s",
             "SELECT n, (SELECT %3$s(r.t) FROM r WHERE %1$s) FROM o");
-    List<String> keys = List.of("", "r.k = o.k AND ", "r.k IS NOT DISTINCT FROM o.k AND o.label = r.label AND ");
+    List<String> keys =
+        List.of("", "r.k = o.k AND ", "r.k IS NOT DISTINCT FROM o.k AND o.label = r.label AND ");
     List<String> bounds = List.of("r.t < o.t", "r.t <= o.t", "r.t < o.t + 1 AND o.k * 4 <= r.t");
     Random random = new Random(1);
     for (int run = 0; run < 60; run++) {
       boolean isLatest = random.nextBoolean();
-      String condition = chooseElement(keys, random) + chooseElement(bounds, random).replace('<', isLatest ? '<' : '>');
+      String condition =
+          chooseElement(keys, random)
+              + chooseElement(bounds, random).replace('<', isLatest ? '<' : '>');
       String statement =
-          statements.get(run % statements.size()).formatted(condition, isLatest ? "DESC" : "ASC", isLatest ? "max" : "min");
+          statements
+              .get(run % statements.size())
+              .formatted(condition, isLatest ? "DESC" : "ASC", isLatest ? "max" : "min");
       String type = chooseElement(List.of("int", "float8", "numeric"), random);
       assertRewrite("Union", defineAsOfInputs(type, 400, 150) + statement);
       compareResults(defineAsOfInputs(type, run % 2 * 400, (1 - run % 2) * 150) + statement);
@@ -114,9 +119,10 @@ class RewriteEquivalenceTest {
 
   private static String defineAsOfInputs(String type, int innerRowCount, int outerRowCount) {
     return """
-        WITH r AS (SELECT n, nullif(remainder, 2) k, label, nullif(n %% 31, 5)::%1$s t FROM numbers WHERE n <= %2$d),
-          o AS (SELECT n, nullif(n %% 9, 3)::bigint k, label, nullif(n %% 37, 7)::%1$s t FROM numbers WHERE n <= %3$d)
-        """.formatted(type, innerRowCount, outerRowCount);
+    WITH r AS (SELECT n, nullif(remainder, 2) k, label, nullif(n %% 31, 5)::%1$s t FROM numbers WHERE n <= %2$d),
+      o AS (SELECT n, nullif(n %% 9, 3)::bigint k, label, nullif(n %% 37, 7)::%1$s t FROM numbers WHERE n <= %3$d)
+    """
+        .formatted(type, innerRowCount, outerRowCount);
   }
 
   @ParameterizedTest
@@ -147,6 +153,70 @@ class RewriteEquivalenceTest {
         SELECT n, (SELECT max(r.n) FROM numbers r WHERE r.remainder + 0 = 0 AND r.remainder = o.remainder
           AND r.n < o.remainder * 2147483647 + o.n) FROM numbers o WHERE n < 99
         """);
+  }
+
+  @Test
+  void aggregatesOverlappingPeriodsByCells() throws SQLException {
+    List<String> conditions =
+        List.of(
+            "t > d - 30 AND t <= d",
+            "t BETWEEN e AND d",
+            "d > t AND t >= e",
+            "t > e AND t < d",
+            "t <= d",
+            "t > d");
+    List<String> keyLists =
+        List.of("d", "id, e", "id % 5", "d, label", "v, id / 70", "label", "()");
+    List<String> callLists =
+        List.of(
+            "count(DISTINCT v)",
+            "count(DISTINCT label), count(DISTINCT v::float8)",
+            "count(DISTINCT v) FILTER (WHERE n < 30)",
+            "count(DISTINCT CASE WHEN n > 250 THEN v END), count(v)",
+            "sum(n), avg(v), sum(n / 7::float8), max(label), min(t)");
+    Random random = new Random(1);
+    for (int run = 0; run < 70; run++) {
+      String keys = keyLists.get(run % keyLists.size());
+      // The periods repeat, are empty or NULL, extend past the facts, and need three words.
+      assertRewrite(
+          "bit_xor",
+          """
+          WITH f AS (SELECT n, label, nullif(n * 7 %% 53, 1) v, %1$s + nullif(n %% 120, 9) t FROM numbers WHERE n + 0 <= %2$d),
+            p AS (SELECT i %% 150 id, %1$s + nullif(i %% 150, 20) d, %1$s + (i %% 150 - i %% 13 + 2) e FROM generate_series(1, %3$d) i)
+          SELECT %4$s FROM p %5$s JOIN f ON %6$s GROUP BY %7$s
+          """
+              .formatted(
+                  random.nextBoolean() ? "0" : "date '2026-01-01'",
+                  run % 11 == 0 ? 0 : 300,
+                  run % 13 == 6 ? 0 : 170,
+                  (keys.equals("()") ? "" : keys + ", ") + callLists.get(run % callLists.size()),
+                  random.nextBoolean() ? "LEFT" : "INNER",
+                  chooseElement(conditions, random),
+                  keys));
+    }
+  }
+
+  @Test
+  void aggregatesByCellsOnlyWhatTheJoinWouldCompute() throws SQLException {
+    assertRewrite(
+        "bit_xor",
+        createRollingQuery("count(*), count(DISTINCT label), sum(99 / (n - 41))", "", "d"));
+    assertThat(compareResults(createRollingQuery("sum(99 / (n - 40))", "", "d")))
+        .containsExactly("error 22012");
+    assertNoRewrite("bit_xor", createRollingQuery("count(*)", "LEFT", "d"));
+    assertNoRewrite("bit_xor", createRollingQuery("count(n)", "LEFT", "d, coalesce(label, '')"));
+    assertNoRewrite("bit_xor", createRollingQuery("count(DISTINCT n - d)", "", "d"));
+    assertRewrite(
+        "bit_xor",
+        """
+        SELECT p.end_time, count(DISTINCT n), count(*) FROM validities p JOIN (
+          SELECT n, (ARRAY['-infinity', 'infinity', '2026-01-01'])[n % 4]::timestamp t FROM numbers) f ON t <= p.end_time GROUP BY 1
+        """);
+  }
+
+  private static String createRollingQuery(String calls, String joinType, String keys) {
+    return "SELECT d, %s FROM generate_series(-3, 40) d %s JOIN numbers ON n > d - 9 AND n <= d GROUP BY %s"
+        .formatted(calls, joinType, keys);
   }
 
   private static String chooseElement(List<String> elements, Random random) {

@@ -55,7 +55,7 @@ final class AggregateSplit {
   }
 
   /** Returns the lower aggregate. {@code input} has the columns that the calls read. */
-  LogicalPlan addLowerAggregate(LogicalPlan input, List<ColumnReference> keys) {
+  Aggregate addLowerAggregate(LogicalPlan input, List<ColumnReference> keys) {
     return new Aggregate(input, keys, lowerCalls);
   }
 
@@ -120,13 +120,21 @@ final class AggregateSplit {
       String name,
       List<Expression> arguments,
       @Nullable ColumnReference filter) {
+    calls.add(assignCall(name, arguments, filter, allocator));
+    return calls.getLast().column();
+  }
+
+  /** Returns a call of the aggregate function {@code name} with a new result column. */
+  static Assignment<AggregateCall> assignCall(
+      String name,
+      List<Expression> arguments,
+      @Nullable ColumnReference filter,
+      ColumnAllocator allocator) {
     DataType type =
         AggregateCatalog.resolveSignature(name, Expressions.getTypes(arguments), List.of())
             .resultType();
-    calls.add(
-        new Assignment<>(
-            allocator.allocateColumn(type),
-            new AggregateCall(name, arguments, false, filter, List.of(), type)));
-    return calls.getLast().column();
+    return new Assignment<>(
+        allocator.allocateColumn(type),
+        new AggregateCall(name, arguments, false, filter, List.of(), type));
   }
 }

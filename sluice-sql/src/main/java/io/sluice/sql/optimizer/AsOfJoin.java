@@ -1,38 +1,40 @@
 package io.sluice.sql.optimizer;
 
-import io.sluice.plan.Expression.Call;
+import static io.sluice.plan.Expressions.combineConjuncts;
+import static io.sluice.plan.Expressions.createNull;
+import static io.sluice.plan.Expressions.createPredicate;
+import static io.sluice.plan.Expressions.splitConjuncts;
+
 import io.sluice.columnar.DataType;
 import io.sluice.plan.AggregateCall;
-import io.sluice.plan.Expression.ColumnReference;
 import io.sluice.plan.Expression;
+import io.sluice.plan.Expression.Call;
+import io.sluice.plan.Expression.ColumnReference;
 import io.sluice.plan.FunctionNames;
 import io.sluice.plan.JoinType;
 import io.sluice.plan.SortKey;
 import io.sluice.plan.WindowCall;
 import io.sluice.sql.logical.Assignment;
 import io.sluice.sql.logical.ColumnAllocator;
+import io.sluice.sql.logical.LogicalPlan;
 import io.sluice.sql.logical.LogicalPlan.Aggregate;
 import io.sluice.sql.logical.LogicalPlan.Filter;
 import io.sluice.sql.logical.LogicalPlan.Join;
 import io.sluice.sql.logical.LogicalPlan.Window;
-import io.sluice.sql.logical.LogicalPlan;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import static io.sluice.plan.Expressions.combineConjuncts;
-import static io.sluice.plan.Expressions.createNull;
-import static io.sluice.plan.Expressions.createPredicate;
-import static io.sluice.plan.Expressions.splitConjuncts;
+
 /**
- * Adds a key to a join with an inequality if only each row's nearest match is used, as in "the latest
- * reading before each event". Otherwise the join compares all pairs of rows with equal keys.
+ * Adds a key to a join with an inequality if only each row's nearest match is used, as in "the
+ * latest reading before each event". Otherwise the join compares all pairs of rows with equal keys.
  *
  * <p>The rows of both inputs are sorted together, and a running maximum or minimum gives each
- * <i>outer</i> row the nearest value of the <i>inner</i> input. The join then requires that value. Its
- * condition and its consumer stay, so they treat ties, NULLs and the opposite bound as before.
+ * <i>outer</i> row the nearest value of the <i>inner</i> input. The join then requires that value.
+ * Its condition and its consumer stay, so they treat ties, NULLs and the opposite bound as before.
  */
 final class AsOfJoin {
   /** Sorting a row costs about as much as comparing and discarding this many pairs. */
@@ -73,16 +75,19 @@ final class AsOfJoin {
     }
     LogicalPlan consumer = node instanceof Filter filter ? filter.input() : node;
     Map<ColumnReference, Expression> definitions = new HashMap<>();
-    if (!(Plans.collectDefinitions(consumer.getInputs().getFirst(), definitions) instanceof Join join)
+    if (!(Plans.collectDefinitions(consumer.getInputs().getFirst(), definitions)
+            instanceof Join join)
         || Plans.isNondeterministic(node)
         || Plans.dependsOnIteration(node)) {
       return node;
     }
     Expression value = Plans.substituteColumns(selection.value(), definitions);
-    AsOfJoin rewrite = new AsOfJoin(join, Plans.readsAny(value, join.right().getOutputs()), allocator);
+    AsOfJoin rewrite =
+        new AsOfJoin(join, Plans.readsAny(value, join.right().getOutputs()), allocator);
     Set<ColumnReference> outerColumns = Plans.getOutputSet(rewrite.outer);
     return selection.groupKeys().stream()
-                .allMatch(key -> Plans.readsOnly(Plans.substituteColumns(key, definitions), outerColumns))
+                .allMatch(
+                    key -> Plans.readsOnly(Plans.substituteColumns(key, definitions), outerColumns))
             && rewrite.matchCondition(value, selection.isMaximum()) instanceof Inequality bound
             && rewrite.isWorthSorting(estimator)
         ? PlanRewriter.replaceNode(node, join, rewrite.addNearestKey(bound))
@@ -100,15 +105,16 @@ final class AsOfJoin {
     if (node instanceof Aggregate aggregate && aggregate.calls().size() == 1) {
       AggregateCall call = aggregate.calls().getFirst().value();
       if (call.filter() == null && (call.name().equals("min") || call.name().equals("max"))) {
-        return new Selection(aggregate.keys(), call.arguments().getFirst(), call.name().equals("max"));
+        return new Selection(
+            aggregate.keys(), call.arguments().getFirst(), call.name().equals("max"));
       }
     }
     return null;
   }
 
   /**
-   * Collects the keys, and returns the bound that the extreme {@code value} approaches. Returns null
-   * unless there is exactly one, and all other conjuncts are keys or opposite bounds.
+   * Collects the keys, and returns the bound that the extreme {@code value} approaches. Returns
+   * null unless there is exactly one, and all other conjuncts are keys or opposite bounds.
    */
   private @Nullable Inequality matchCondition(Expression value, boolean isMaximum) {
     Set<ColumnReference> innerColumns = Plans.getOutputSet(inner);
@@ -119,7 +125,8 @@ final class AsOfJoin {
           && ComparedValues.haveCommonType(List.of(key.left(), key.right()))) {
         keys.add(key);
         keyConjuncts.add(conjunct);
-      } else if (Inequality.matchSides(conjunct, innerColumns, outerColumns) instanceof Inequality bound
+      } else if (Inequality.matchSides(conjunct, innerColumns, outerColumns)
+              instanceof Inequality bound
           && hasOrderOf(bound.value(), value)) {
         bounds.add(bound);
       } else {
@@ -144,12 +151,15 @@ final class AsOfJoin {
 
   private static boolean hasOrderOf(Expression operand, Expression value) {
     return operand.equals(value)
-        || (operand instanceof Call cast && Predicates.isDecimalWidening(cast) && cast.getArgument(0).equals(value));
+        || (operand instanceof Call cast
+            && Predicates.isDecimalWidening(cast)
+            && cast.getArgument(0).equals(value));
   }
 
   /**
-   * Footers give only upper bounds of distinct counts, and know no skew, so the estimate of pairs may
-   * be far too low. Keys are therefore also assumed to repeat in any outer table that is no dimension.
+   * Footers give only upper bounds of distinct counts, and know no skew, so the estimate of pairs
+   * may be far too low. Keys are therefore also assumed to repeat in any outer table that is no
+   * dimension.
    */
   private boolean isWorthSorting(CardinalityEstimator estimator) {
     List<ColumnReference> outerKeys =
@@ -172,7 +182,8 @@ final class AsOfJoin {
     List<Expression> outerSortValues = new ArrayList<>();
     for (Equality pair :
         Plans.concatenateLists(keys, List.of(new Equality(bound.value(), bound.bound(), false)))) {
-      List<Expression> operands = ComparedValues.convertToCommonType(List.of(pair.left(), pair.right()));
+      List<Expression> operands =
+          ComparedValues.convertToCommonType(List.of(pair.left(), pair.right()));
       innerSortValues.add(operands.getFirst());
       outerSortValues.add(operands.getLast());
     }
@@ -182,10 +193,12 @@ final class AsOfJoin {
     List<ColumnReference> carried = Plans.concatenateLists(List.of(innerValue), outer.getOutputs());
     List<Expression> innerRow = Plans.concatenateLists(innerSortValues, List.of(value));
     outer.getOutputs().forEach(column -> innerRow.add(createNull(column.type())));
-    List<Expression> outerRow = Plans.concatenateLists(outerSortValues, List.of(createNull(value.type())));
+    List<Expression> outerRow =
+        Plans.concatenateLists(outerSortValues, List.of(createNull(value.type())));
     outerRow.addAll(outer.getOutputs());
     LogicalPlan candidates =
-        PredicatePushdown.pushAgain(inner, List.of(createPredicate(FunctionNames.IS_NOT_NULL, bound.value())));
+        PredicatePushdown.pushAgain(
+            inner, List.of(createPredicate(FunctionNames.IS_NOT_NULL, bound.value())));
     boolean reducesInner = !keys.isEmpty() && !Reevaluation.needsSpool(outer);
     LogicalPlan rows =
         uniteCopies(
@@ -204,17 +217,26 @@ final class AsOfJoin {
     ColumnReference nearest = allocator.allocateColumn(value.type());
     WindowCall extremum =
         new WindowCall(
-            bound.isUpperBound() ? "max" : "min", List.of(innerValue), null, WindowCall.Frame.DEFAULT, value.type());
+            bound.isUpperBound() ? "max" : "min",
+            List.of(innerValue),
+            null,
+            WindowCall.Frame.DEFAULT,
+            value.type());
     LogicalPlan extended =
         new Filter(
             new Window(
-                rows, sortColumns.subList(0, keys.size()), order, List.of(), List.of(new Assignment<>(nearest, extremum))),
+                rows,
+                sortColumns.subList(0, keys.size()),
+                order,
+                List.of(),
+                List.of(new Assignment<>(nearest, extremum))),
             createPredicate(FunctionNames.IS_NULL, innerValue));
     return new Join(
         join.type(),
         isOuterLeft ? extended : inner,
         isOuterLeft ? inner : extended,
-        combineConjuncts(List.of(createPredicate(FunctionNames.EQUAL, value, nearest), join.condition())));
+        combineConjuncts(
+            List.of(createPredicate(FunctionNames.EQUAL, value, nearest), join.condition())));
   }
 
   private LogicalPlan selectKeyMatches(LogicalPlan input, LogicalPlan other) {
@@ -230,7 +252,9 @@ final class AsOfJoin {
       PlanCopy copy = PlanCopy.createCopy(inputs.get(index), allocator);
       List<Assignment<Expression>> assignments =
           rows.get(index).stream()
-              .map(value -> new Assignment<>(allocator.allocateColumn(value.type()), copy.translateExpression(value)))
+              .map(value ->
+                  new Assignment<>(
+                      allocator.allocateColumn(value.type()), copy.translateExpression(value)))
               .toList();
       copies.add(Plans.addProject(copy.plan(), assignments));
       inputColumns.add(assignments.stream().map(Assignment::column).toList());

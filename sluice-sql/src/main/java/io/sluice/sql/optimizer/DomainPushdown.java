@@ -1,12 +1,12 @@
 package io.sluice.sql.optimizer;
 
-import io.sluice.columnar.Value;
 import static io.sluice.plan.Expressions.combineConjuncts;
 import static io.sluice.plan.Expressions.createBigint;
 import static io.sluice.plan.Expressions.createCall;
 import static io.sluice.plan.Expressions.createPredicate;
 
 import io.sluice.columnar.DataType;
+import io.sluice.columnar.Value;
 import io.sluice.plan.AggregateCall;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.ColumnReference;
@@ -333,7 +333,8 @@ final class DomainPushdown {
         && rowCount >= 0) {
       // Later rewrites recognize these forms, and avoid sorting all rows.
       String comparison = rowCount == 1 ? FunctionNames.EQUAL : FunctionNames.LESS_OR_EQUAL;
-      return input.withPlan(new Filter(window, createPredicate(comparison, rowNumber, createBigint(rowCount))));
+      return input.withPlan(
+          new Filter(window, createPredicate(comparison, rowNumber, createBigint(rowCount))));
     }
     Expression offset = checkRowCount("offset", limit.offset());
     Expression position = createCall("-", DataType.BIGINT, rowNumber, offset);

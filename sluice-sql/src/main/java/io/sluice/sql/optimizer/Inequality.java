@@ -1,21 +1,24 @@
 package io.sluice.sql.optimizer;
 
+import static io.sluice.plan.Expressions.createPredicate;
+
 import io.sluice.columnar.DataType;
+import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.Call;
 import io.sluice.plan.Expression.ColumnReference;
-import io.sluice.plan.Expression;
 import io.sluice.plan.FunctionNames;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import static io.sluice.plan.Expressions.createPredicate;
+
 /**
  * A conjunct that limits a {@code value} over one side of a join by a {@code bound} over the other.
  *
  * @param isUpperBound whether it requires {@code value < bound} or {@code value <= bound}
  */
 record Inequality(Expression value, Expression bound, boolean isUpperBound, boolean isStrict) {
-  private static final Set<String> LESS_NAMES = Set.of(FunctionNames.LESS, FunctionNames.LESS_OR_EQUAL);
+  private static final Set<String> LESS_NAMES =
+      Set.of(FunctionNames.LESS, FunctionNames.LESS_OR_EQUAL);
   private static final Set<String> GREATER_NAMES =
       Set.of(FunctionNames.GREATER, FunctionNames.GREATER_OR_EQUAL);
 

@@ -73,9 +73,10 @@ public final class LogicalOptimizer {
 
   private LogicalPlan optimizeJoins(LogicalPlan plan) {
     JoinOrderer orderer = new JoinOrderer(estimator);
-    LogicalPlan optimized = 
-                ConditionalAggregation.convertToFilters(
-                    DefaultValueSums.separateDefaults(plan, allocator), allocator);
+    LogicalPlan optimized =
+        ConditionalAggregation.convertToFilters(
+            DefaultValueSums.separateDefaults(plan, allocator), allocator);
+    optimized = RollingAggregation.aggregateByCells(optimized, allocator, estimator);
     optimized = AsOfJoin.addNearestKeys(optimized, allocator, estimator);
     optimized = orderer.placeSemiJoins(orderer.postponeLeftJoins(optimized));
     optimized = PartitionAggregation.joinPartitionTotals(optimized, allocator, estimator);

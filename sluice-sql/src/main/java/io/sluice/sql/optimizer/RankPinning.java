@@ -1,14 +1,14 @@
 package io.sluice.sql.optimizer;
 
 import io.sluice.columnar.DataType;
+import io.sluice.columnar.Value;
+import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.ColumnReference;
+import io.sluice.plan.Expressions;
+import io.sluice.plan.FunctionNames;
 import io.sluice.plan.ScanPredicate;
 import io.sluice.plan.WindowCall;
 import io.sluice.sql.logical.Assignment;
-import io.sluice.columnar.Value;
-import io.sluice.plan.Expression;
-import io.sluice.plan.Expressions;
-import io.sluice.plan.FunctionNames;
 import io.sluice.sql.logical.LogicalPlan;
 import java.util.HashSet;
 import java.util.Set;
@@ -72,7 +72,8 @@ public final class RankPinning {
         && value == 1;
   }
 
-  private static LogicalPlan pinLimits(LogicalPlan plan, Function<Expression, @Nullable Value> constantReader) {
+  private static LogicalPlan pinLimits(
+      LogicalPlan plan, Function<Expression, @Nullable Value> constantReader) {
     LogicalPlan node = PlanRewriter.mapInputs(plan, input -> pinLimits(input, constantReader));
     return node instanceof LogicalPlan.Limit(LogicalPlan.Sort sort, var offset, Expression limit)
             && offset == null

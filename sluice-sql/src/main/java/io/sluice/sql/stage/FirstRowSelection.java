@@ -1,20 +1,16 @@
 package io.sluice.sql.stage;
 
-import io.sluice.columnar.DataType;
-import io.sluice.columnar.Value;
 import io.sluice.function.aggregate.AggregateCatalog;
 import io.sluice.plan.AggregateCall;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.ColumnReference;
 import io.sluice.plan.Expressions;
-import io.sluice.plan.ScanPredicate;
 import io.sluice.plan.SortKey;
 import io.sluice.plan.WindowCall;
 import io.sluice.sql.logical.Assignment;
 import io.sluice.sql.logical.ColumnAllocator;
 import io.sluice.sql.logical.LogicalPlan;
 import io.sluice.sql.logical.LogicalPlan.Window;
-import io.sluice.sql.optimizer.ColumnTest;
 import io.sluice.sql.optimizer.Plans;
 import io.sluice.sql.optimizer.RankPinning;
 import java.util.ArrayList;

@@ -1,0 +1,26 @@
+# Aggregates of overlapping periods
+
+**Problem.** "Distinct visitors of the preceding 30 days, for each day" is a range join, which returned each event once for each of its days. As a left join it also
+sorted all events, in one partition.
+
+A million events of 60 days, 157,000 visitors, 30 periods; warm, two threads of a busy machine; ms.
+
+| Query | Before | Cells | DuckDB |
+|---|---|---|---|
+| Distinct visitors, left join | 2,444 | 54 to 237 | 1,758 to 1,868 |
+| The same as a correlated subquery | 144 to 202 | 87 to 352 | 2,234 to 2,312 |
+| By device, with a count and a sum, `BETWEEN` on dates | 2,029 | 360 to 574 | 3,059 to 3,084 |
+| Only a sum | 880 to 920 | 41 to 168 | 236 to 244 |
+| The roofline: distinct visitors of each day, without a join | 10 to 15 | | 151 |
+
+**Decision.** `RollingAggregation` cuts the axis at the periods' bounds, and joins each event with its one cell. A cell has a bit for each group of periods that contains it.
+Each visitor's masks are united, and only the distinct masks meet the periods: 465 here. Bits belong to groups, not to periods, so repeated periods count a visitor once.
+Nothing assumes days or a fixed length, and all operators are existing ones.
+
+**Not built.** Grouping by day and visitor first removes few rows, since a visitor seldom returns on the same day. Merging each visitor's intervals with `lag` needs a sort of all events.
+
+**Wrong guess.** The pairs were thought to be the whole cost. The correlated form had the same 15 million pairs and took 0.15 s, because it probed with the events and kept their dictionary codes.
+
+**Cost.** Like join keys, the operands of the bounds and the periods' grouping keys are now computed for all rows, so an overflow in one fails the query even if that row has no match. Partial calls, such as a division, prevent the rewrite.
+
+**Remaining.** Joins that also have an equality, `count(*)` of a left join, percentiles, and `approx_count_distinct` keep the pairs.

@@ -1,0 +1,349 @@
+package io.sluice.sql.optimizer;
+
+import static io.sluice.plan.Expressions.combineConjuncts;
+import static io.sluice.plan.Expressions.createBigint;
+import static io.sluice.plan.Expressions.createCall;
+import static io.sluice.plan.Expressions.createPredicate;
+import static io.sluice.plan.Expressions.splitConjuncts;
+
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.Value;
+import io.sluice.columnar.text.TextParser;
+import io.sluice.plan.AggregateCall;
+import io.sluice.plan.Expression;
+import io.sluice.plan.Expression.ColumnReference;
+import io.sluice.plan.Expressions;
+import io.sluice.plan.FunctionNames;
+import io.sluice.plan.JoinType;
+import io.sluice.sql.logical.Assignment;
+import io.sluice.sql.logical.ColumnAllocator;
+import io.sluice.sql.logical.LogicalPlan;
+import io.sluice.sql.logical.LogicalPlan.Aggregate;
+import io.sluice.sql.logical.LogicalPlan.Join;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Aggregates a range join of facts with overlapping periods, as in "visitors of the preceding 30
+ * days, for each day", without a row for each pair. Facts are joined with {@link PeriodCells}
+ * instead.
+ *
+ * <p>Calls that can be split are computed for each cell, and then for each period. A distinct count
+ * unites the masks of each value, counts the values of each mask, and sums the counts for each bit.
+ * It reads its own copy of the facts.
+ */
+final class RollingAggregation {
+  private static final int MAX_DISTINCT_CALL_COUNT = 4;
+
+  /** The pairs with fewer periods cost less than the added operators. */
+  private static final double MIN_PERIOD_COUNT = 4;
+
+  private static final double MIN_FACTS_PER_PERIOD = 32;
+
+  private final Aggregate aggregate;
+  private final ColumnAllocator allocator;
+
+  /** The columns that projections above the join define, in terms of its outputs. */
+  private final Map<ColumnReference, Expression> definitions;
+
+  private final LogicalPlan facts;
+  private final LogicalPlan periods;
+  private final Set<ColumnReference> factColumns;
+  private final boolean keepsUnmatchedPeriods;
+  private final List<Inequality> bounds = new ArrayList<>();
+  private final List<ColumnReference> periodKeys = new ArrayList<>();
+  private final List<ColumnReference> factKeys = new ArrayList<>();
+
+  private RollingAggregation(
+      Aggregate aggregate,
+      Join join,
+      boolean factsAreLeft,
+      Map<ColumnReference, Expression> definitions,
+      ColumnAllocator allocator) {
+    this.aggregate = aggregate;
+    this.allocator = allocator;
+    this.definitions = definitions;
+    this.facts = factsAreLeft ? join.left() : join.right();
+    this.periods = factsAreLeft ? join.right() : join.left();
+    this.factColumns = Plans.getOutputSet(facts);
+    this.keepsUnmatchedPeriods = join.type() == (factsAreLeft ? JoinType.RIGHT : JoinType.LEFT);
+    Set<ColumnReference> periodColumns = Plans.getOutputSet(periods);
+    for (Expression conjunct : splitConjuncts(join.condition())) {
+      if (Inequality.matchSides(conjunct, factColumns, periodColumns) instanceof Inequality bound) {
+        bounds.add(bound);
+      }
+    }
+    for (ColumnReference key : new LinkedHashSet<>(aggregate.keys())) {
+      (Plans.readsOnly(resolveColumns(key), periodColumns) ? periodKeys : factKeys).add(key);
+    }
+  }
+
+  static LogicalPlan aggregateByCells(
+      LogicalPlan plan, ColumnAllocator allocator, CardinalityEstimator estimator) {
+    LogicalPlan node =
+        PlanRewriter.mapInputs(plan, input -> aggregateByCells(input, allocator, estimator));
+    Map<ColumnReference, Expression> definitions = new HashMap<>();
+    if (!(node instanceof Aggregate aggregate
+            && Plans.collectDefinitions(aggregate.input(), definitions) instanceof Join join)
+        || !Equality.listEqualities(join).isEmpty()) {
+      return node;
+    }
+    // The plan also serves longer time ranges than the sampled one.
+    boolean factsAreLeft =
+        estimator.estimateBaseRowCount(join.left()) > estimator.estimateBaseRowCount(join.right());
+    RollingAggregation rewrite =
+        new RollingAggregation(aggregate, join, factsAreLeft, definitions, allocator);
+    double periodCount = estimator.estimateRowCount(rewrite.periods);
+    return periodCount >= MIN_PERIOD_COUNT
+            && estimator.estimateBaseRowCount(rewrite.facts) >= MIN_FACTS_PER_PERIOD * periodCount
+            && rewrite.acceptsJoin(join)
+            && rewrite.acceptsAggregate()
+        ? rewrite.rewriteAggregate()
+        : node;
+  }
+
+  /**
+   * Like join keys, the operands of the bounds are computed for all rows, so none may be partial.
+   */
+  private boolean acceptsJoin(Join join) {
+    if ((join.type() != JoinType.INNER && !keepsUnmatchedPeriods)
+        || bounds.isEmpty()
+        || bounds.stream().map(Inequality::isUpperBound).distinct().count()
+            != splitConjuncts(join.condition()).size()
+        || PartialCalls.failsOnOrdinaryValues(join.condition())) {
+      return false;
+    }
+    Expression value = bounds.getFirst().value();
+    // Periods that a table stores with both bounds, such as tariffs, seldom overlap.
+    boolean hasStoredBounds =
+        bounds.stream()
+                .map(Inequality::bound)
+                .filter(
+                    Set.<Expression>copyOf(ScanColumn.collectColumns(periods).keySet())::contains)
+                .count()
+            == 2;
+    return value.equals(bounds.getLast().value())
+        && (value.type().isInteger() || value.type().isDateOrTimestamp())
+        && !hasStoredBounds;
+  }
+
+  private boolean acceptsAggregate() {
+    List<Assignment<AggregateCall>> distinctCalls = selectCalls(true);
+    return !Plans.isNondeterministic(aggregate)
+        && !Plans.dependsOnIteration(aggregate)
+        && !Reevaluation.needsSpool(periods)
+        && !Reevaluation.needsSpool(facts)
+        && aggregate.keys().stream().allMatch(key -> key.type().hasBitwiseEquality())
+        && periodKeys.stream()
+            .map(this::resolveColumns)
+            .noneMatch(PartialCalls::failsOnOrdinaryValues)
+        && factKeys.stream().allMatch(key -> readsOnlyFacts(key) && isNullWithoutFact(key))
+        && AggregateSplit.listOperands(aggregate).stream().allMatch(this::readsOnlyFacts)
+        && aggregate.calls().stream()
+            .allMatch(call ->
+                isNullWithoutFact(
+                    call.value().arguments().stream().findFirst().orElse(Expressions.TRUE)))
+        && AggregateSplit.canSplit(createAggregate(selectCalls(false)))
+        && distinctCalls.size() <= MAX_DISTINCT_CALL_COUNT
+        && distinctCalls.stream().map(Assignment::value).allMatch(this::canCountByMasks);
+  }
+
+  /** The argument becomes a grouping key, which is computed even if the query ignores the count. */
+  private boolean canCountByMasks(AggregateCall call) {
+    return call.name().equals("count")
+        && call.arguments().size() == 1
+        && call.arguments().getFirst() instanceof ColumnReference argument
+        && !PartialCalls.failsOnOrdinaryValues(resolveColumns(argument));
+  }
+
+  private boolean readsOnlyFacts(Expression expression) {
+    return Plans.readsOnly(resolveColumns(expression), factColumns);
+  }
+
+  /**
+   * Returns whether {@code expression} is NULL in all rows that the join adds for unmatched
+   * periods.
+   */
+  private boolean isNullWithoutFact(Expression expression) {
+    return !keepsUnmatchedPeriods
+        || Predicates.rejectsNulls(
+            createPredicate(FunctionNames.IS_NOT_NULL, resolveColumns(expression)), factColumns);
+  }
+
+  private LogicalPlan rewriteAggregate() {
+    List<Assignment<AggregateCall>> remaining = new ArrayList<>(selectCalls(true));
+    List<Assignment<Expression>> counts = new ArrayList<>();
+    boolean firstCountHasAllGroups =
+        selectCalls(false).isEmpty()
+            && !remaining.isEmpty()
+            && remaining.getFirst().value().filter() == null
+            && (factKeys.isEmpty() || !keepsUnmatchedPeriods);
+    LogicalPlan result =
+        firstCountHasAllGroups ? countByMasks(remaining.getFirst()) : splitByCells();
+    if (firstCountHasAllGroups) {
+      counts.add(assignCount(remaining.removeFirst(), result));
+    }
+    for (Assignment<AggregateCall> call : remaining) {
+      PlanCopy copy = PlanCopy.createCopy(countByMasks(call), allocator);
+      List<Expression> equalities =
+          aggregate.keys().stream()
+              .<Expression>map(key ->
+                  createPredicate(FunctionNames.IS_NOT_DISTINCT_FROM, key, copy.getColumn(key)))
+              .toList();
+      result = new Join(JoinType.LEFT, result, copy.plan(), combineConjuncts(equalities));
+      counts.add(assignCount(call, copy.plan()));
+    }
+    return Plans.addProject(result, counts);
+  }
+
+  private static Assignment<Expression> assignCount(
+      Assignment<AggregateCall> call, LogicalPlan sums) {
+    Expression count = Expressions.convertType(sums.getOutputs().getLast(), DataType.BIGINT);
+    return new Assignment<>(
+        call.column(), createCall(FunctionNames.COALESCE, DataType.BIGINT, count, createBigint(0)));
+  }
+
+  /** Returns all groups, with the results of the calls without DISTINCT. */
+  private LogicalPlan splitByCells() {
+    Aggregate splittable = createAggregate(selectCalls(false));
+    AggregateSplit split = new AggregateSplit(splittable, allocator);
+    CellJoin joined = joinCells(List.of(), AggregateSplit.listOperands(splittable));
+    Aggregate lower =
+        split.addLowerAggregate(
+            joined.plan(), Plans.concatenateLists(List.of(joined.cells().cellNumber()), factKeys));
+    // Any value of a cell matches the same periods as all others.
+    Assignment<AggregateCall> representative = assignCall("min", joined.value(), null);
+    LogicalPlan cellResults =
+        new Aggregate(
+            lower.input(),
+            lower.keys(),
+            Plans.concatenateLists(lower.calls(), List.of(representative)));
+    List<Expression> conjuncts =
+        bounds.stream()
+            .map(each -> each.withOperands(representative.column(), each.bound()).createTest())
+            .toList();
+    return split.addUpperAggregate(joinPeriods(cellResults, definePeriodKeys(), conjuncts));
+  }
+
+  /**
+   * Returns keys, and in the last column the result of the distinct count {@code call}, or NULL for
+   * 0.
+   */
+  private LogicalPlan countByMasks(Assignment<AggregateCall> call) {
+    ColumnReference argument = (ColumnReference) call.value().arguments().getFirst();
+    CellJoin joined =
+        joinCells(periodKeys, AggregateSplit.listOperands(createAggregate(List.of(call))));
+    ColumnReference wordIndex = joined.cells().wordIndex();
+    List<ColumnReference> keys = Plans.concatenateLists(List.of(wordIndex), factKeys);
+    Assignment<AggregateCall> mask =
+        assignCall("bit_or", joined.cells().mask(), call.value().filter());
+    LogicalPlan values =
+        new Aggregate(
+            joined.plan(),
+            Stream.concat(keys.stream(), Stream.of(argument)).distinct().toList(),
+            List.of(mask));
+    Assignment<AggregateCall> valueCount = assignCall("count", argument, null);
+    LogicalPlan masks =
+        new Aggregate(
+            values, Plans.concatenateLists(keys, List.of(mask.column())), List.of(valueCount));
+    PeriodCells.GroupBits bits =
+        PeriodCells.GroupBits.assignBits(definePeriodKeys(), periodKeys, allocator);
+    LogicalPlan groups =
+        new Aggregate(
+            bits.plan(),
+            Plans.concatenateLists(periodKeys, List.of(bits.wordIndex(), bits.bit())),
+            List.of());
+    List<Expression> conjuncts =
+        List.of(
+            createPredicate(FunctionNames.EQUAL, wordIndex, bits.wordIndex()),
+            createPredicate(
+                FunctionNames.NOT_EQUAL,
+                createCall("&", DataType.BIGINT, mask.column(), bits.bit()),
+                createBigint(0)));
+    return new Aggregate(
+        joinPeriods(masks, groups, conjuncts),
+        aggregate.keys(),
+        List.of(assignCall("sum", valueCount.column(), null)));
+  }
+
+  /** The facts with their cells, in which {@code value} lies. */
+  private record CellJoin(LogicalPlan plan, PeriodCells cells, ColumnReference value) {}
+
+  /**
+   * Also computes the facts' keys and {@code operands}, only for the facts that lie in a period.
+   */
+  private CellJoin joinCells(List<ColumnReference> groupKeys, Set<ColumnReference> operands) {
+    Expression source = bounds.getFirst().value();
+    ColumnReference value =
+        allocator.allocateColumn(source.type().isInteger() ? DataType.BIGINT : source.type());
+    PeriodCells cells =
+        PeriodCells.createCells(
+            definePeriodKeys(),
+            groupKeys,
+            getBound(value, false),
+            getBound(value, true),
+            allocator);
+    Join joined =
+        new Join(
+            JoinType.INNER,
+            Plans.addColumn(facts, value, Expressions.convertType(source, value.type())),
+            cells.plan(),
+            cells.condition());
+    Set<ColumnReference> columns = new LinkedHashSet<>(Plans.concatenateLists(factKeys, operands));
+    return new CellJoin(Plans.defineColumns(joined, columns, definitions), cells, value);
+  }
+
+  /** Returns a bound of the join as one of {@code value}, or else one that all values satisfy. */
+  private Inequality getBound(ColumnReference value, boolean isUpperBound) {
+    DataType type = value.type();
+    for (Inequality bound : bounds) {
+      if (bound.isUpperBound() == isUpperBound) {
+        return bound.withOperands(value, Expressions.convertType(bound.bound(), type));
+      }
+    }
+    Value extreme =
+        type.isInteger()
+            ? Value.fromLong(isUpperBound ? Long.MAX_VALUE : Long.MIN_VALUE)
+            : TextParser.parseValue(type, isUpperBound ? "infinity" : "-infinity", ZoneOffset.UTC);
+    return new Inequality(value, new Expression.Constant(extreme, type), isUpperBound, false);
+  }
+
+  private LogicalPlan definePeriodKeys() {
+    return Plans.defineColumns(periods, new LinkedHashSet<>(periodKeys), definitions);
+  }
+
+  private LogicalPlan joinPeriods(
+      LogicalPlan results, LogicalPlan periodRows, List<Expression> conjuncts) {
+    return new Join(
+        keepsUnmatchedPeriods ? JoinType.LEFT : JoinType.INNER,
+        periodRows,
+        results,
+        combineConjuncts(conjuncts));
+  }
+
+  private Assignment<AggregateCall> assignCall(
+      String name, Expression argument, @Nullable ColumnReference filter) {
+    return AggregateSplit.assignCall(name, List.of(argument), filter, allocator);
+  }
+
+  private List<Assignment<AggregateCall>> selectCalls(boolean isDistinct) {
+    return aggregate.calls().stream()
+        .filter(call -> call.value().distinct() == isDistinct)
+        .toList();
+  }
+
+  private Aggregate createAggregate(List<Assignment<AggregateCall>> calls) {
+    return new Aggregate(aggregate.input(), aggregate.keys(), calls);
+  }
+
+  private Expression resolveColumns(Expression expression) {
+    return Plans.substituteColumns(expression, definitions);
+  }
+}
