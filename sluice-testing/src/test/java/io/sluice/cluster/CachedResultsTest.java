@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.cluster.api.SessionState;
 import io.sluice.execution.operator.FastPath;
+import io.sluice.runtime.memory.CacheMemory;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -14,6 +16,7 @@ import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -77,7 +80,7 @@ class CachedResultsTest {
     for (int round = 0; round < 3; round++) {
       for (String statement : STATEMENTS) {
         for (int step = 0; step < 10; step++) {
-          checkStatement(cluster, statement, step % 4 / 3, random);
+          checkStatement(cluster, statement, step % 4 / 3, random, () -> {});
         }
       }
       tables.changeEvents();
@@ -91,6 +94,58 @@ class CachedResultsTest {
       initialCounts.forEach((counter, initialCount) ->
           assertThat(counter.getUseCount()).as(counter.name()).isGreaterThan(initialCount));
     }
+  }
+
+  @Test
+  void reusesStatesOfEvictedSegments(@TempDir Path directory) {
+    Random random = new Random(4);
+    ChangingCatalog tables = new ChangingCatalog(random);
+    SimulatedCluster cluster =
+        new SimulatedCluster(4)
+            .setCatalog(tables.getCatalog())
+            .setResources(44 << 20, 2, 64 << 10)
+            .setRowsPerPartition(100_000)
+            .setDiskTier(directory)
+            .startNodes(1, 0);
+    CacheMemory evictor = cluster.getProcess("c0").pool().registerCache((_, _) -> 0);
+    String statement = "SELECT page, count(*) FROM e GROUP BY 1 ORDER BY 1";
+    Runnable eviction = () -> evictSegments(cluster, evictor);
+    long initialSpanCount = FastPath.STORED_SPANS.getUseCount();
+
+    for (int step = 0; step < 6 * STATEMENTS.size(); step++) {
+      checkStatement(cluster, STATEMENTS.get(step / 6), 1, random, eviction);
+      if (step % 40 == 39) {
+        tables.changeEvents();
+        tables.replaceUsers();
+      }
+    }
+    long reusedRowCount = 0;
+    for (int step = 0; step < 12; step++) {
+      reusedRowCount = readMetric(cluster, "sluice_reused_rows_total");
+      checkStatement(cluster, statement, 1, random, eviction);
+    }
+
+    assertThat(FastPath.STORED_SPANS.getUseCount()).isGreaterThan(initialSpanCount);
+    assertThat(readMetric(cluster, "sluice_reused_rows_total") - reusedRowCount)
+        .isGreaterThan(5_000);
+    cluster.assertReleasedWithin(Duration.ofSeconds(5));
+  }
+
+  private static void evictSegments(SimulatedCluster cluster, CacheMemory evictor) {
+    cluster.getSimulation().runFor(Duration.ofMinutes(1));
+    while (readMetric(cluster, "sluice_cache_file_groups") > 0) {
+      assertThat(evictor.evictCaches(1)).isTrue();
+    }
+    // Another tenant restores the metadata, which real pressure evicts last.
+    cluster.runQuery("SELECT sum(amount) FROM events WHERE tenant_id = 0", 0);
+  }
+
+  private static long readMetric(SimulatedCluster cluster, String name) {
+    return cluster.getProcess("c0").node().collectMetrics().stream()
+        .filter(metric -> metric.name().equals(name))
+        .mapToLong(metric -> (long) metric.value())
+        .findFirst()
+        .orElseThrow();
   }
 
   @Test
@@ -137,7 +192,11 @@ class CachedResultsTest {
 
   /** The reference has no reuse, no limit, and a range predicate that prevents a cached table. */
   private static void checkStatement(
-      SimulatedCluster cluster, String statement, int tenantId, Random random) {
+      SimulatedCluster cluster,
+      String statement,
+      int tenantId,
+      Random random,
+      Runnable preparation) {
     LocalDateTime epoch = LocalDate.EPOCH.atStartOfDay();
     String tenant = "tenant_id = " + tenantId;
     String window =
@@ -164,6 +223,7 @@ class CachedResultsTest {
     List<String> expectedRows =
         reference.getRows().stream().limit(statement.endsWith(LIMIT) ? 7 : Long.MAX_VALUE).toList();
 
+    preparation.run();
     String sql = TABLES.formatted(tenant, window, "") + statement;
     assertThat(cluster.runQuery(sql, 0).getRows()).as(sql).isNotEmpty().isEqualTo(expectedRows);
   }

@@ -35,6 +35,7 @@ import io.sluice.storage.Storage;
 import io.sluice.storage.StorageConfig;
 import io.sluice.storage.catalog.Catalog;
 import io.sluice.storage.catalog.MemoryCatalog;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -59,12 +60,14 @@ public final class SimulatedCluster {
   private final Simulation simulation;
   private final List<NodeAddress> coordinatorAddresses = new ArrayList<>();
   private final Map<String, Incarnation> processes = new LinkedHashMap<>();
+
   private Catalog catalog = CATALOG;
   private QueryLimits limits = QueryLimits.DEFAULT;
   private TenantPolicy tenants = TenantPolicy.DEFAULT;
   private long poolBytes = 256 << 20;
 
   private int threadCount = 2;
+  private StorageConfig storageConfig = StorageConfig.forDirectory("simulated");
   private int rowsPerPartition = ROW_GROUP_SIZE;
   private int exchangeBufferBytes = 64 << 10;
 
@@ -97,6 +100,13 @@ public final class SimulatedCluster {
 
   public SimulatedCluster setRowsPerPartition(int rowsPerPartition) {
     this.rowsPerPartition = rowsPerPartition;
+    return this;
+  }
+
+  /** Gives the only worker a disk tier in the real {@code directory}. */
+  public SimulatedCluster setDiskTier(Path directory) {
+    storageConfig =
+        new StorageConfig("simulated", storageConfig.s3(), directory, 64 << 20, false, false);
     return this;
   }
 
@@ -232,6 +242,7 @@ public final class SimulatedCluster {
   private WorkerRuntime createWorkerRuntime(
       SimulatedNode host, MemoryPool pool, SpillSpace spillSpace) {
     IoExecutor ioExecutor = host.getIoExecutor();
+
     return new WorkerRuntime(
         host.getScheduler(),
         ioExecutor,
@@ -242,8 +253,7 @@ public final class SimulatedCluster {
             exchangeBufferBytes),
         spillSpace,
         new DiskProbe(host.getDisk(), action -> ioExecutor.execute(null, action)),
-        new Storage(StorageConfig.forDirectory("simulated"), pool, simulation, ioExecutor, host)
-            .getSegmentCache(),
+        new Storage(storageConfig, pool, simulation, ioExecutor, host).getSegmentCache(),
         new StateCache(pool, simulation, MIN_SPAN_ROW_COUNT));
   }
 

@@ -23,6 +23,7 @@ public enum FastPath {
   JOIN_TABLE_HITS,
   SWAPPED_JOINS,
   TOP_N_SKIPPED_GROUPS,
+  STORED_SPANS,
   BASE_STATE_GROUPS;
 
   @SuppressWarnings("ImmutableEnumChecker")

@@ -34,6 +34,9 @@ public final class Fragment implements MergingAggregation.Factory {
 
   private static final int MIN_JOINED_VERSION_REQUEST_COUNT = 8;
 
+  /** A shorter window is read from the disk tier faster than it is located and divided. */
+  private static final int MIN_LOCATED_SPAN_COUNT = 4;
+
   /** Creates the operator for the node at which facts or their states enter a subtree. */
   private interface FactSource {
     Operator createOperator(PlanNode node, OperatorContext context);
@@ -178,6 +181,20 @@ public final class Fragment implements MergingAggregation.Factory {
                 >= MIN_JOINED_VERSION_REQUEST_COUNT
         ? this
         : lowerFragment.chooseStateFragment(query, timePosition, cache);
+  }
+
+  /**
+   * Records an execution, and returns whether enough recent ones had its key to repay locating the
+   * rows in the disk tier.
+   */
+  boolean isRecurring(QueryContext query, int timePosition, StateCache cache) {
+    if (lowerFragment != null) {
+      return lowerFragment.isRecurring(query, timePosition, cache);
+    }
+    return estimateRowCount(query, factScan)
+            >= (long) MIN_LOCATED_SPAN_COUNT * cache.getMinSpanRowCount()
+        && cache.countRequest(~createKey(query, timePosition).hashCode())
+            >= getBenefit().getMinRequestCount();
   }
 
   /** Turns the {@code states} of a result of {@link #chooseStateFragment} into this fragment's. */

@@ -6,6 +6,7 @@ import io.sluice.execution.aggregate.StateBatch;
 import io.sluice.execution.aggregate.TopGroupFilter;
 import io.sluice.execution.operator.OperatorContext;
 import io.sluice.execution.operator.OperatorStatus;
+import io.sluice.runtime.scheduler.WaitReason;
 import org.jspecify.annotations.Nullable;
 
 /** An aggregation that merges the states of its scan's spans before it asks for the other rows. */
@@ -17,6 +18,7 @@ final class ReusingAggregateOperator implements MergingAggregation {
   private @Nullable TopGroupFilter topGroupFilter;
 
   private @Nullable TaskRunner runner;
+  private boolean hasPlannedTasks;
   private boolean hasMergedStates;
 
   ReusingAggregateOperator(Fragment fragment, StateCache cache, OperatorContext context) {
@@ -34,7 +36,14 @@ final class ReusingAggregateOperator implements MergingAggregation {
     }
     if (runner == null) {
       runner = new TaskRunner(fragment, cache, context, aggregation);
-      aggregation = runner.planTasks();
+    }
+    if (!hasPlannedTasks) {
+      MergingAggregation planned = runner.planTasks();
+      if (planned == null) {
+        return context.blockOn(WaitReason.STORAGE_READ);
+      }
+      hasPlannedTasks = true;
+      aggregation = planned;
       if (topGroupFilter != null) {
         aggregation.setTopGroupFilter(topGroupFilter);
       }

@@ -1,5 +1,6 @@
 package io.sluice.execution.reuse;
 
+import io.sluice.execution.operator.FastPath;
 import io.sluice.execution.operator.OperatorContext;
 import io.sluice.execution.operator.QueryContext;
 import io.sluice.execution.reuse.StateTask.Cached;
@@ -8,7 +9,11 @@ import io.sluice.execution.reuse.StateTask.FromStates;
 import io.sluice.storage.scan.RowRun;
 import io.sluice.storage.scan.TableScan;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Divides the cached rows of one execution's scan into spans, and decides for each whether its
@@ -40,6 +45,7 @@ final class SpanPlanner {
   private final int fragmentHashCode;
   private final int minRequestCount;
   private final List<StateTask> tasks = new ArrayList<>();
+  private final Set<Span> scannedSpans = Collections.newSetFromMap(new IdentityHashMap<>());
 
   private SpanPlanner(
       OperatorContext context, StateCache cache, TableScan scan, FragmentKey fragmentKey) {
@@ -79,21 +85,22 @@ final class SpanPlanner {
           .recordOutcome(context);
     }
     planner.planSpans(spans);
+    planner.returnOtherRows(runs, spans);
     return planner.tasks;
   }
 
   /**
-   * Adds the largest spans within {@code run}, and returns its other rows to the scan. A span
-   * starts at a multiple of its level's size, and has that size unless the segment ends first.
+   * Adds the largest spans within {@code run}. A span starts at a multiple of its level's size, and
+   * has that size unless the segment ends first.
    */
   private void divideRun(RowRun run, long minRowCount, List<Span> spans) {
-    int endRow = run.getEndRow();
+    int endRow = run.getInnerRows().end();
     Object identity =
         run.getRowCount() < minRowCount / 2
                 || run.getSortColumnPosition() != fragmentKey.timePosition()
             ? null
             : run.getIdentity();
-    int row = run.getStartRow();
+    int row = run.getInnerRows().start();
     if (identity != null) {
       long lastEndRow = endRow == run.getSegmentRowCount() ? Long.MAX_VALUE : endRow;
       long startRow = Math.ceilDiv(row, minRowCount) * minRowCount;
@@ -104,14 +111,32 @@ final class SpanPlanner {
             && startRow + size * LEVEL_RATIO <= lastEndRow) {
           size *= LEVEL_RATIO;
         }
-        scan.returnRows(run, row, (int) startRow);
+
         row = (int) Math.min(startRow + size, endRow);
         spans.add(
             new Span(run, new StateKey.Rows(identity, run.hashDomains(), (int) startRow, row)));
         startRow = row;
       }
     }
-    scan.returnRows(run, row, endRow);
+  }
+
+  /** Returns the rows without a task in maximal ranges, each of which may be one read. */
+  private void returnOtherRows(List<RowRun> runs, List<Span> spans) {
+    int spanIndex = 0;
+    for (RowRun run : runs) {
+      int row = run.getStartRow();
+      for (; spanIndex < spans.size() && spans.get(spanIndex).run() == run; spanIndex++) {
+        Span span = spans.get(spanIndex);
+        if (!scannedSpans.contains(span)) {
+          scan.returnRows(run, row, span.rows().startRow());
+          row = span.rows().endRow();
+          if (run.isLocated()) {
+            FastPath.STORED_SPANS.recordUse();
+          }
+        }
+      }
+      scan.returnRows(run, row, run.getEndRow());
+    }
   }
 
   /**
@@ -138,7 +163,13 @@ final class SpanPlanner {
   }
 
   private void planCore(List<Span> core) {
-    StateKey key = createKey(core.stream().map(Span::rows).toList());
+    // The order of the runs depends on which of them are in memory.
+    StateKey key =
+        createKey(
+            core.stream()
+                .map(Span::rows)
+                .sorted(Comparator.comparingInt(Object::hashCode))
+                .toList());
     PartialState state = cache.findState(key);
     if (state != null && !state.isRejected()) {
       tasks.add(new Cached(state));
@@ -166,7 +197,7 @@ final class SpanPlanner {
     } else {
       (state == null ? ReuseOutcome.TOO_FEW_REQUESTS : ReuseOutcome.STATE_TOO_LARGE)
           .recordOutcome(context);
-      scan.returnRows(span.run(), rows.startRow(), rows.endRow());
+      scannedSpans.add(span);
     }
   }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.execution.operator.OperatorContext;
 import io.sluice.execution.reuse.StateTask.FromRows;
+import io.sluice.storage.scan.MorselCursor;
 import io.sluice.storage.scan.RowRun;
 import io.sluice.storage.scan.TableScan;
 import io.sluice.storage.segment.DictionaryDomain;
@@ -29,17 +30,34 @@ final class TaskQueue {
   @GuardedBy("this")
   private @Nullable Fragment stateFragment;
 
+  /** Whether the runs include those of the disk tier. */
+  @GuardedBy("this")
+  private boolean isLocating;
+
   /**
    * Plans the tasks if the caller is the first, which precedes any read of {@code scan}. Returns
-   * those that only merge states: dividing them would only add partial results to merge.
+   * those that only merge states: dividing them would only add partial results to merge. Returns
+   * null while {@code cursor} waits for the disk tier.
    */
-  synchronized List<StateTask> planTasks(
-      Fragment fragment, OperatorContext context, StateCache cache, TableScan scan) {
+  synchronized @Nullable List<StateTask> planTasks(
+      Fragment fragment,
+      OperatorContext context,
+      StateCache cache,
+      TableScan scan,
+      MorselCursor cursor) {
     if (domains != null) {
       return List.of();
     }
+    isLocating =
+        isLocating || fragment.isRecurring(context.getQuery(), scan.getTimePosition(), cache);
+    List<RowRun> runs =
+        isLocating
+            ? scan.takeCachedAndStoredRuns(cursor, cache.getMinSpanRowCount())
+            : scan.takeCachedRuns();
+    if (runs == null) {
+      return null;
+    }
     domains = new HashMap<>();
-    List<RowRun> runs = scan.takeCachedRuns();
     int timePosition =
         runs.stream()
             .max(Comparator.comparingInt(RowRun::getRowCount))

@@ -93,9 +93,15 @@ final class TaskRunner {
     this.cursor = scan.openCursor(context.getWaker());
   }
 
-  /** Plans the tasks, and returns the aggregation to use from now on, which owns the original. */
-  MergingAggregation planTasks() {
-    List<StateTask> ownTasks = queue.planTasks(fragment, context, cache, scan);
+  /**
+   * Plans the tasks, and returns the aggregation to use from now on, which owns the original.
+   * Returns null if the instance must wait for storage.
+   */
+  @Nullable MergingAggregation planTasks() {
+    List<StateTask> ownTasks = queue.planTasks(fragment, context, cache, scan, cursor);
+    if (ownTasks == null) {
+      return null;
+    }
     reader = createReader();
     stateFragment = queue.getStateFragment();
     List<PartialState> states = new ArrayList<>(ownTasks.size());

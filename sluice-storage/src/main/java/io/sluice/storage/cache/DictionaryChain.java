@@ -88,6 +88,13 @@ final class DictionaryChain {
     return checkpoints[checkpoints.length - 1];
   }
 
+  /** Returns the checkpoint of exactly {@code entryCount} entries if it is the last, or else 0. */
+  synchronized long findLastCheckpoint(int entryCount) {
+    return boundaries.getLast().entryCount() == entryCount
+        ? checkpoints[checkpoints.length - 1]
+        : 0;
+  }
+
   boolean hasCheckpoint(long checkpoint) {
     return Arrays.stream(checkpoints).anyMatch(known -> known == checkpoint);
   }

@@ -6,6 +6,7 @@ import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.VectorHasher;
 import io.sluice.storage.disk.DiskTier;
 import io.sluice.storage.segment.DictionaryDomain;
+import io.sluice.storage.segment.DomainIds;
 import io.sluice.storage.segment.EncodedColumn;
 import io.sluice.storage.segment.SegmentKey;
 import io.sluice.storage.store.ScopedBudget;
@@ -51,7 +52,11 @@ final class SharedDictionary extends CacheItem {
     this.family = family;
     this.key = key;
     this.pins = new DictionaryPins(this, family.getResources().queue());
-    this.domain = new DictionaryDomain(entries, pins);
+    this.domain =
+        new DictionaryDomain(
+            entries,
+            pins,
+            DomainIds.takeId(hashUse() ^ chain.findLastCheckpoint(entries.getRowCount())));
     this.chain = chain;
   }
 
@@ -162,6 +167,10 @@ final class SharedDictionary extends CacheItem {
 
   @Override
   long detachItem() {
+    long checkpoint = chain.findLastCheckpoint(domain.getDictionary().getEntryCount());
+    if (checkpoint != 0) {
+      DomainIds.retireId(hashUse() ^ checkpoint, domain.getId());
+    }
     family.removeDictionary(this);
     return 0;
   }

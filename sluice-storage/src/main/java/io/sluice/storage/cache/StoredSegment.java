@@ -153,13 +153,32 @@ public final class StoredSegment extends CacheItem {
    * Returns columns in which {@code rows} may be read while {@code buffer} has a reference, or null
    * if a record is lost.
    */
-  public EncodedColumn @Nullable [] readRows(Interval rows, ReadBuffer buffer) {
+  public synchronized EncodedColumn @Nullable [] readRows(Interval rows, ReadBuffer buffer) {
     EncodedColumn[] encoded = new EncodedColumn[columns.size()];
     for (int position = 0; position < encoded.length; position++) {
       EncodedColumn column = residentColumns[position];
       if (records[position] instanceof ColumnRecord record
           && readHead(record, rows, buffer.getGrant()) != null) {
         column = record.readRows(rows, buffer);
+      }
+      if (column == null) {
+        return null;
+      }
+      encoded[position] = column;
+    }
+    return encoded;
+  }
+
+  /**
+   * Returns columns with their bounds and dictionaries, or null if a record is lost. Reads no row.
+   */
+  public EncodedColumn @Nullable [] readHeads(MemoryGrant grant) {
+    EncodedColumn[] encoded = new EncodedColumn[columns.size()];
+    for (int position = 0; position < encoded.length; position++) {
+      EncodedColumn column = residentColumns[position];
+      if (records[position] instanceof ColumnRecord record
+          && readHead(record, new Interval(0, 0), grant) instanceof ColumnHead head) {
+        column = head.wrapNoRows();
       }
       if (column == null) {
         return null;

@@ -107,6 +107,10 @@ final class CachedRunFinder {
     }
   }
 
+  int findTimePosition() {
+    return pinners.values().iterator().next().findTimePosition();
+  }
+
   CachedRunFinder createEmptyCopy() {
     return new CachedRunFinder(List.of(), pinners, isDescending, missListener);
   }

@@ -76,6 +76,19 @@ final class ColdReads {
     }
   }
 
+  /** Queues a {@link StoredRunLocator}. The runs that nobody takes from it end with the scan. */
+  StoredRunLocator queueLocator(List<GroupMiss> misses, int minRowCount, long maxPinnedBytes) {
+    for (GroupMiss miss : misses) {
+      if (StoredRunLocator.canLocate(miss)) {
+        scheduler.addEndAction(miss.view().getGroup().retainRecords());
+      }
+    }
+    StoredRunLocator locator = new StoredRunLocator(context, misses, minRowCount, maxPinnedBytes);
+    scheduler.addEndAction(() -> locator.takeRuns().forEach(RowRun::release));
+    scheduler.queueTask(locator);
+    return locator;
+  }
+
   /** Returns a task that gets the rows of {@code miss} from their files. */
   ColdTask createSourceTask(GroupMiss miss) {
     return output -> new MissResolver(this, miss).resolveMiss(miss, output);

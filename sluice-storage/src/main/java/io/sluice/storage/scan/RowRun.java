@@ -6,6 +6,7 @@ import io.sluice.columnar.VectorHasher;
 import io.sluice.storage.cache.Segment;
 import io.sluice.storage.segment.DictionaryDomain;
 import io.sluice.storage.segment.EncodedColumn;
+import io.sluice.storage.segment.Interval;
 import io.sluice.storage.segment.RowMask;
 import io.sluice.storage.segment.SegmentKey;
 import io.sluice.storage.source.ColumnConstraint;
@@ -43,6 +44,9 @@ public final class RowRun {
 
   int startRow;
   int endRow;
+
+  /** Set if the rows have yet to be read from the disk tier. No cursor gets such a run. */
+  StoredRunLocator.@Nullable Location location;
 
   /** The bytes that the run holds if it was read from the disk tier, or else 0. */
   long bufferBytes;
@@ -114,6 +118,16 @@ public final class RowRun {
 
   public int getEndRow() {
     return endRow;
+  }
+
+  /** Returns the rows of a taken run that are known to lie in the scan's time range. */
+  public Interval getInnerRows() {
+    return location == null ? new Interval(startRow, endRow) : location.innerRows();
+  }
+
+  /** Returns whether the rows of a taken run are only in the disk tier. */
+  public boolean isLocated() {
+    return location != null;
   }
 
   public int getSegmentRowCount() {

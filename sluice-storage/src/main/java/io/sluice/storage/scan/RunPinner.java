@@ -91,11 +91,15 @@ record RunPinner(
                 ScanPredicate.Comparison.EQUAL,
                 List.of(tenant))
             : null;
-    int timePosition = -1;
-    for (int position = 0; position < encoded.length; position++) {
-      timePosition = columns.get(position).isTimeColumn() ? position : timePosition;
+    return new RowRun.Rows(encoded, mask, constraint, segment, findTimePosition());
+  }
+
+  int findTimePosition() {
+    int position = columns.size() - 1;
+    while (position >= 0 && !columns.get(position).isTimeColumn()) {
+      position--;
     }
-    return new RowRun.Rows(encoded, mask, constraint, segment, timePosition);
+    return position;
   }
 
   private RowRun.Rows createRows(GroupView view, Segment segment, @Nullable Value tenant) {

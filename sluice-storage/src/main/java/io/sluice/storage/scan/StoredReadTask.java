@@ -50,6 +50,15 @@ final class StoredReadTask implements ColdTask {
     this.plan = plan;
   }
 
+  /** Creates the task that reads {@code rows} of a located run. */
+  StoredReadTask(ColdReads coldReads, StoredRunLocator.Location location, Interval rows) {
+    this(coldReads.getContext(), new StoredReadPlan(coldReads, List.of(), 1));
+    reads.add(location.read());
+    remainingRows = rows;
+    location.segment().addPin();
+    segment = location.segment();
+  }
+
   @Override
   public boolean isDiskRead() {
     return true;

@@ -10,6 +10,7 @@ import io.sluice.storage.cache.CachedTable;
 import io.sluice.storage.cache.Cover;
 import io.sluice.storage.cache.SegmentCache;
 import io.sluice.storage.catalog.Split;
+import io.sluice.storage.segment.Interval;
 import io.sluice.storage.source.Manifest;
 import io.sluice.storage.source.RowGroupIndex;
 import java.util.ArrayDeque;
@@ -63,6 +64,17 @@ public final class TableScan {
 
   @GuardedBy("this")
   private final List<RowRun> takenRuns = new ArrayList<>(0);
+
+  /** Set while runs are taken. No read may start before a locator, which ready runs would pause. */
+  @GuardedBy("this")
+  private @Nullable List<GroupMiss> deferredMisses;
+
+  @GuardedBy("this")
+  private @Nullable StoredRunLocator locator;
+
+  /** The rows of a range scan until it has a cursor, without which nothing would end their read. */
+  @GuardedBy("this")
+  private @Nullable RowRun unopenedRange;
 
   @GuardedBy("this")
   private boolean isClosed;
@@ -129,9 +141,9 @@ public final class TableScan {
     isDescending = false;
 
     estimatedRowCount = run.getRowCount();
+    unopenedRange = run;
     finder = emptyFinder;
     morsels = new MorselQueue(finder, conditions, false);
-    morsels.addRun(run);
   }
 
   public boolean isDescending() {
@@ -142,12 +154,21 @@ public final class TableScan {
     return estimatedRowCount;
   }
 
+  /** Returns the scan column by which segments are ordered, or -1. */
+  public synchronized int getTimePosition() {
+    return finder.findTimePosition();
+  }
+
   public ScanConditions getConditions() {
     return conditions;
   }
 
   /** Opens the cursor of one instance, which must close it. */
   public synchronized MorselCursor openCursor(Waker waker) {
+    if (unopenedRange != null) {
+      returnRows(unopenedRange, unopenedRange.startRow, unopenedRange.endRow);
+      unopenedRange = null;
+    }
     return morsels.openCursor(waker);
   }
 
@@ -178,10 +199,60 @@ public final class TableScan {
   }
 
   /**
-   * Removes cached runs, up to a bound, from a scan that has an open cursor and no morsel yet. They
-   * stay valid until {@link #releaseTakenRuns} or the scan's end.
+   * Removes the runs that are in memory, up to a bound, from a scan that has an open cursor and no
+   * morsel yet. They stay valid until {@link #releaseTakenRuns} or the scan's end.
    */
   public synchronized List<RowRun> takeCachedRuns() {
+    takeResidentRuns();
+    return List.copyOf(takenRuns);
+  }
+
+  /**
+   * Like {@link #takeCachedRuns}, and includes the segments of the disk tier that have {@code
+   * minStoredRowCount} rows. Of those, only returned rows and those of range scans are read.
+   *
+   * @return null until they are located, which wakes {@code cursor}
+   */
+  public @Nullable List<RowRun> takeCachedAndStoredRuns(
+      MorselCursor cursor, int minStoredRowCount) {
+    ReadScheduler scheduler;
+    synchronized (this) {
+      if (locator == null) {
+        List<GroupMiss> misses = new ArrayList<>(0);
+        deferredMisses = misses;
+        long remainingPinBytes = takeResidentRuns();
+        deferredMisses = null;
+        if (misses.stream().noneMatch(StoredRunLocator::canLocate)) {
+          queueMisses(misses);
+          return List.copyOf(takenRuns);
+        }
+        locator = openColdReads().queueLocator(misses, minStoredRowCount, remainingPinBytes);
+      }
+      scheduler = openColdReads().getScheduler();
+      cursor.isWaiting = scheduler.hasPendingTasks();
+      checkFailure();
+      if (!cursor.isWaiting) {
+        takenRuns.addAll(locator.takeRuns());
+        queueMisses(locator.listRemainingMisses());
+        return List.copyOf(takenRuns);
+      }
+    }
+    scheduler.startTasks();
+    return null;
+  }
+
+  @GuardedBy("this")
+  private void queueMisses(List<GroupMiss> misses) {
+    if (deferredMisses != null) {
+      deferredMisses.addAll(misses);
+    } else if (!misses.isEmpty()) {
+      openColdReads().queueMisses(misses, getCursorCount());
+    }
+  }
+
+  /** Returns how many more bytes taken runs may pin. */
+  @GuardedBy("this")
+  private long takeResidentRuns() {
     Deque<RowRun> runs = new ArrayDeque<>();
     long pinnedBytes = 0;
     while (!isClosed
@@ -198,12 +269,14 @@ public final class TableScan {
         pinnedBytes += run.getRetainedBytes();
       }
     }
-    return List.copyOf(takenRuns);
+    return cache.getCapacityBytes() / TAKEN_SHARE_DIVISOR - pinnedBytes;
   }
 
   /** Lets the cursors read the rows {@code [startRow, endRow)} of a taken run. */
   public synchronized void returnRows(RowRun run, int startRow, int endRow) {
-    if (startRow < endRow) {
+    if (startRow < endRow && run.location != null) {
+      queueStoredRows(run.location, new Interval(startRow, endRow));
+    } else if (startRow < endRow) {
       morsels.addRows(run, startRow, endRow);
     }
   }
@@ -213,10 +286,16 @@ public final class TableScan {
     takenRuns.clear();
   }
 
+  private synchronized void queueStoredRows(StoredRunLocator.Location location, Interval rows) {
+    ColdReads reads = openColdReads();
+    reads.getScheduler().queueTask(new StoredReadTask(reads, location, rows));
+  }
+
   /** Creates a scan of some rows of a taken run, which must end before this one. */
   public synchronized TableScan createRangeScan(RowRun run, int startRow, int endRow) {
     RowRun range = new RowRun(run.getRows(), endRow, () -> {});
     range.startRow = startRow;
+    range.location = run.location;
     return new TableScan(this, finder.createEmptyCopy(), range);
   }
 
@@ -307,7 +386,9 @@ public final class TableScan {
 
     @Override
     public void handleMisses(List<GroupMiss> misses) {
-      openColdReads().queueMisses(misses, getCursorCount());
+      synchronized (TableScan.this) {
+        queueMisses(misses);
+      }
     }
 
     /**

@@ -6,7 +6,6 @@ import io.sluice.columnar.Dictionary;
 import io.sluice.columnar.FlatVector;
 import io.sluice.storage.store.MemoryBudget;
 import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,9 +23,7 @@ public final class DictionaryDomain {
   /** Arrays that must grow get room for this fraction of their previous content in addition. */
   private static final int SLACK_DIVISOR = 8;
 
-  private static final AtomicLong LAST_ID = new AtomicLong(Dictionary.NO_DOMAIN);
-
-  private final long id = LAST_ID.incrementAndGet();
+  private final long id;
   private final Dictionary.Owner owner;
   private volatile Dictionary dictionary;
 
@@ -42,6 +39,12 @@ public final class DictionaryDomain {
 
   /** Creates a domain of the distinct {@code entries}, whose memory {@code owner} reserves. */
   public DictionaryDomain(FlatVector entries, Dictionary.Owner owner) {
+    this(entries, owner, DomainIds.createId());
+  }
+
+  /** Creates such a domain with an id from {@link DomainIds#takeId}. */
+  public DictionaryDomain(FlatVector entries, Dictionary.Owner owner, long id) {
+    this.id = id;
     this.owner = owner;
     this.entries = entries;
     this.capacity = entries.getRowCount();
@@ -63,7 +66,7 @@ public final class DictionaryDomain {
     return column instanceof PlainColumn && column.getMeanValueBytes() <= MAX_MEAN_VALUE_BYTES;
   }
 
-  /** Returns a number that no other domain in this process has. */
+  /** Returns a number that no other domain has, except an evicted one that this continues. */
   public long getId() {
     return id;
   }
