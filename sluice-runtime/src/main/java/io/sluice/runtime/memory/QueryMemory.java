@@ -175,11 +175,14 @@ public final class QueryMemory {
   }
 
   /**
-   * Frees what a query does not need while its consumer has stopped: its unused minimum, the
-   * buffers of its scans, and its spillable state. Returns the bytes that it will spill.
+   * Frees what a query does not need while its consumer has stopped: the buffers of its scans, its
+   * spillable state, and its unused minimum if the consumer is its client. Returns the bytes that
+   * it will spill.
    */
   public long requestIdleSpill() {
-    releaseMinimum();
+    if (owner.getPriority() == MemoryPriority.CLIENT_BLOCKED) {
+      releaseMinimum();
+    }
     listIdleListeners().forEach(Runnable::run);
     long spillableBytes = sumSpillableBytes();
     return pool.isSmall(spillableBytes) ? 0 : requestSpill(spillableBytes);
