@@ -35,10 +35,7 @@ public final class DictionaryVector extends ColumnVector {
    */
   public void selectRows(DictionaryVector source, int[] rows, int offset, int count) {
     int[] target = resetRows(source.dictionary, count);
-    int[] sourceCodes = source.codes;
-    for (int index = 0; index < count; index++) {
-      target[index] = sourceCodes[rows[offset + index]];
-    }
+    RowKernels.gatherInts(source.codes, rows, offset, count, target);
     setCodeBounds(source.minCode, source.maxCode);
   }
 

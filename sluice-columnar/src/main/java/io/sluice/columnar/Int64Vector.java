@@ -15,7 +15,7 @@ public final class Int64Vector extends FlatVector {
   private static final long[] EMPTY = {};
 
   /** Reading one deferred row costs as much as writing this many. */
-  private static final int MIN_ROWS_PER_SINGLE_READ = 8;
+  static final int MIN_ROWS_PER_SINGLE_READ = 8;
 
   private long[] values = EMPTY;
   private long lowerBound;

@@ -121,15 +121,26 @@ public final class RowKernels {
         IS_ENABLED && tableLength <= 2 * LANES && rowCount >= 8 * LANES
             ? permuteInts(Arrays.copyOf(table, 2 * LANES), indexes, bias, addend, rowCount, target)
             : 0;
-    gatherInts(table, indexes, bias, addend, row, rowCount, target);
+    gatherBiasedInts(table, indexes, bias, addend, row, rowCount, target);
   }
 
   /** Writes {@code table[indexes[row]]} for each row. {@code target} is not the table. */
   public static void gatherInts(int[] table, int[] indexes, int rowCount, int[] target) {
-    gatherInts(table, indexes, 0, 0, 0, rowCount, target);
+    gatherInts(table, indexes, 0, rowCount, target);
   }
 
-  private static void gatherInts(
+  /** Writes {@code table[indexes[offset + row]]} for each row. */
+  static void gatherInts(int[] table, int[] indexes, int offset, int rowCount, int[] target) {
+    int row = 0;
+    for (; IS_ENABLED && row <= rowCount - LANES; row += LANES) {
+      IntVector.fromArray(INTS, table, 0, indexes, offset + row).intoArray(target, row);
+    }
+    for (; row < rowCount; row++) {
+      target[row] = table[indexes[offset + row]];
+    }
+  }
+
+  private static void gatherBiasedInts(
       int[] table, int[] indexes, int bias, int addend, int startRow, int endRow, int[] target) {
     int row = startRow;
     for (; IS_ENABLED && row <= endRow - LANES; row += LANES) {

@@ -3,11 +3,12 @@ package io.sluice.columnar;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** A reusable buffer that selects rows of one column and keeps its dictionary encoding. */
+/** A reusable buffer that selects rows of one column and keeps its codes. */
 public final class RowSelector {
   private final Function<Layout, FlatVector> vectorFactory;
   private @Nullable FlatVector flat;
   private @Nullable DictionaryVector encoded;
+  private @Nullable PackedRows packedRows;
 
   public RowSelector() {
     this(Layout::createVector);
@@ -33,9 +34,36 @@ public final class RowSelector {
     if (flat == null) {
       flat = vectorFactory.apply(source.getLayout());
     }
+    if (source instanceof Int64Vector longs
+        && count >= longs.getRowCount() / Int64Vector.MIN_ROWS_PER_SINGLE_READ
+        && longs.findDeferredRows() instanceof PackedRows sourceRows
+        && !longs.mayHaveNulls()) {
+      return selectPackedRows(longs, sourceRows, rows, offset, count, (Int64Vector) flat);
+    }
     flat.clear();
     flat.appendRows(source, rows, offset, count);
     return flat;
+  }
+
+  private Int64Vector selectPackedRows(
+      Int64Vector source,
+      PackedRows sourceRows,
+      int[] rows,
+      int offset,
+      int count,
+      Int64Vector target) {
+    if (packedRows == null) {
+      packedRows = new PackedRows();
+    }
+    packedRows.setEncoding(
+        sourceRows.getBase(), sourceRows.getStep(), sourceRows.isFloatingPoint(), false);
+    RowKernels.gatherInts(sourceRows.getCodes(), rows, offset, count, packedRows.resetRows(count));
+    target.deferRows(count, packedRows);
+    target.setStep(source.getStep());
+    if (source.hasBounds()) {
+      target.setBounds(source.getLowerBound(), source.getUpperBound());
+    }
+    return target;
   }
 
   /** Creates one selector for each of {@code columnCount} columns. */

@@ -9,6 +9,8 @@ import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.PackedRows;
 import io.sluice.columnar.RowKernels;
 import io.sluice.columnar.TypeKind;
+import io.sluice.plan.Expression;
+import io.sluice.plan.FunctionNames;
 
 /** Keeps the 64-bit result for each code that has occurred, so other entries never raise errors. */
 final class CodeTableEvaluator extends PerCodeEvaluator {
@@ -17,6 +19,11 @@ final class CodeTableEvaluator extends PerCodeEvaluator {
 
   /** From this many rows for each entry, a complete table repays not looking for new codes. */
   private static final int MIN_ROWS_PER_COMPLETED_ENTRY = 8;
+
+  /**
+   * LIKE searches this many consecutive entries in the time that it takes to collect a single one.
+   */
+  private static final int MAX_SEARCHED_ENTRIES_PER_ROW = 4;
 
   /** The states of a code. The lowest bit is the value of a predicate. */
   private static final byte ABSENT = 0;
@@ -27,6 +34,7 @@ final class CodeTableEvaluator extends PerCodeEvaluator {
   private static final long[] NO_VALUES = {};
 
   private final boolean predicate;
+  private final boolean isSubstringSearch;
   private final Int64Vector result;
   private final PackedRows flags = new PackedRows();
   private byte[] states = NO_STATES;
@@ -45,6 +53,10 @@ final class CodeTableEvaluator extends PerCodeEvaluator {
       CompiledExpression expression, EvaluationContext context, CompiledExpression inner) {
     super(expression, context, inner);
     this.predicate = expression.getType().kind() == TypeKind.BOOLEAN;
+    this.isSubstringSearch =
+        expression.getSource() instanceof Expression.Call call
+            && (call.name().equals(FunctionNames.LIKE) || call.name().equals("ilike"))
+            && call.getArgument(0) instanceof Expression.ColumnReference;
     this.result = (Int64Vector) context.createBuffer(expression.getType());
   }
 
@@ -139,11 +151,14 @@ final class CodeTableEvaluator extends PerCodeEvaluator {
       values = predicate ? NO_VALUES : new long[entryCount];
     }
     if (completedCount < entryCount
-        && seenRowCount >= (long) MIN_ROWS_PER_COMPLETED_ENTRY * entryCount
+        && seenRowCount
+            >= (isSubstringSearch
+                ? entryCount / MAX_SEARCHED_ENTRIES_PER_ROW
+                : (long) MIN_ROWS_PER_COMPLETED_ENTRY * entryCount)
         && context.getResumableRowId() == EvaluationContext.NOT_RESUMABLE) {
       completeTable(dictionary);
     }
-    int newCount = listNewCodes(column);
+    int newCount = presentCount == entryCount ? 0 : listNewCodes(column);
     if (newCount > 0) {
       FlatVector entries = startEntries(dictionary);
       entries.appendRows(dictionary.getValues(), newCodes, 0, newCount);

@@ -35,6 +35,8 @@ public final class LikeKernel implements Kernel {
     boolean scalarPattern = call.isScalar(1) && call.isScalar(call.getArgumentCount() - 1);
     Row cursor = call.getRow();
     LikePattern pattern = null;
+    LiteralScanner scanner = null;
+    int candidateOffset = -1;
     for (int row = 0, count = call.getRowCount(); row < count; row++) {
       if (result.isNull(row)) {
         continue;
@@ -44,10 +46,14 @@ public final class LikeKernel implements Kernel {
         pattern = cursor.getPrepared(1, 2, LikePattern.class, compiler);
         call.chargeWork(
             pattern.estimateWork(scalarPattern ? texts.getDataLength() : cursor.getLength(0)));
+        scanner = scalarPattern && mask != 0 ? pattern.findScanner() : null;
       }
-      boolean matches =
-          pattern.matches(
-              texts.getData(), texts.getOffset(row & mask), texts.getOffset((row & mask) + 1));
+      int start = texts.getOffset(row & mask);
+      int end = texts.getOffset((row & mask) + 1);
+      if (scanner != null && candidateOffset < start) {
+        candidateOffset = scanner.findCandidate(texts.getData(), start, texts.getDataLength());
+      }
+      boolean matches = candidateOffset < end && pattern.matches(texts.getData(), start, end);
       target[row] = matches != negated ? 1 : 0;
     }
     result.setBounds(0, 1);

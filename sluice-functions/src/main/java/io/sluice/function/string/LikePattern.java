@@ -77,6 +77,7 @@ public final class LikePattern {
 
   private final Segment[] segments;
   private final int patternLength;
+  private final @Nullable LiteralScanner scanner;
   private final @Nullable TextBuffer lowercaseText;
 
   /** Compiles {@code pattern}; {@code escape} is one character, or empty for none. */
@@ -104,6 +105,8 @@ public final class LikePattern {
     }
     parsed.add(takeSegment(segment));
     this.segments = parsed.toArray(Segment[]::new);
+    byte[] literal = findLongestLiteral(segments);
+    this.scanner = literal.length == 0 ? null : new LiteralScanner(literal, ignoresCase);
     this.patternLength = characters.length;
     this.lowercaseText = ignoresCase ? row.startBuffer() : null;
   }
@@ -121,6 +124,13 @@ public final class LikePattern {
   /** Returns the worst-case steps of matching {@code byteCount} bytes. */
   public long estimateWork(long byteCount) {
     return byteCount * patternLength / 16;
+  }
+
+  /**
+   * Returns a scanner for the longest literal that every match contains, or null if there is none.
+   */
+  @Nullable LiteralScanner findScanner() {
+    return scanner;
   }
 
   public boolean matches(byte[] data, int start, int end) {
@@ -143,6 +153,21 @@ public final class LikePattern {
     }
     return position >= 0
         && (segments[last].bytes().length == 0 || segments[last].matchesEnd(data, position, end));
+  }
+
+  /** Ignores the first and the last segment, which are tested at a known position. */
+  private static byte[] findLongestLiteral(Segment[] segments) {
+    byte[] longest = {};
+    for (int index = 1; index < segments.length - 1; index++) {
+      byte[] bytes = segments[index].bytes();
+      for (int start = 0, end = 0; end <= bytes.length; end++) {
+        if (end == bytes.length || bytes[end] == ANY_CHARACTER) {
+          longest = end - start > longest.length ? Arrays.copyOfRange(bytes, start, end) : longest;
+          start = end + 1;
+        }
+      }
+    }
+    return longest;
   }
 
   private static Segment takeSegment(TextBuffer buffer) {

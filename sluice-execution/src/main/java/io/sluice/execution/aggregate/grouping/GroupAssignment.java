@@ -1,5 +1,6 @@
 package io.sluice.execution.aggregate.grouping;
 
+import io.sluice.columnar.RowKernels;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -92,11 +93,8 @@ public final class GroupAssignment {
   /** Becomes the assignment of the ascending {@code rows} of {@code source}. */
   void selectRows(GroupAssignment source, int[] rows, int count) {
     if (!source.hasRuns()) {
-      int[] sourceIds = source.groupIds;
       int[] ids = getOwnedIds(count);
-      for (int index = 0; index < count; index++) {
-        ids[index] = sourceIds[rows[index]];
-      }
+      RowKernels.gatherInts(source.groupIds, rows, count, ids);
       setGroupIds(ids, count, source.groupCount);
       return;
     }

@@ -2,8 +2,12 @@ package io.sluice.execution.aggregate.holistic;
 
 import io.sluice.columnar.RowKernels;
 import io.sluice.columnar.VectorHasher;
+import io.sluice.execution.operator.FastPath;
 import io.sluice.execution.state.StateArena;
 import java.util.Arrays;
+import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorMask;
+import jdk.incubator.vector.VectorSpecies;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class ElementSorter {
   private static final int MAX_INSERTION_SORT_LENGTH = 12;
+  private static final VectorSpecies<Long> LONGS = LongVector.SPECIES_PREFERRED;
+  private static final int MIN_BLOCK_LENGTH = 128;
+  private static final int MAX_BLOCK_LENGTH = 512;
 
   /** The cost of comparing two rows, in comparisons of words. */
   private static final int ROW_COMPARISON_COST = 16;
@@ -23,6 +30,7 @@ final class ElementSorter {
   private final boolean comparesWords;
   private final StateArena arena;
   private long[] elements = {};
+  private long[] block = {};
 
   /** The prefix of each element, unless those are words. */
   private long[] prefixes = {};
@@ -167,6 +175,8 @@ final class ElementSorter {
     int next = boundary;
     if (comparesWords && !collectingDuplicates) {
       long threshold = pivot;
+      partitionBlocks(limit);
+      next = boundary;
       for (int index = cursor; index < limit; index++) {
         long value = values[index];
         values[index] = values[next];
@@ -192,6 +202,39 @@ final class ElementSorter {
     }
     boundary = next;
     cursor = limit;
+  }
+
+  /** Partitions whole vectors of the words before {@code limit}, a block at a time. */
+  private void partitionBlocks(int limit) {
+    while (LONGS.vectorBitSize() >= 256 && limit - cursor >= MIN_BLOCK_LENGTH) {
+      FastPath.VECTOR_PARTITIONS.recordUse();
+      block = arena.ensureBuffer(block, 2 * MAX_BLOCK_LENGTH);
+      int count = LONGS.loopBound(Math.min(MAX_BLOCK_LENGTH, limit - cursor));
+      int lesserCount = splitWords(elements, cursor, count, pivot, block);
+      int movedCount = Math.min(lesserCount, cursor - boundary);
+      System.arraycopy(elements, boundary, elements, cursor + lesserCount - movedCount, movedCount);
+      System.arraycopy(block, 0, elements, boundary, lesserCount);
+      System.arraycopy(
+          block, MAX_BLOCK_LENGTH, elements, cursor + lesserCount, count - lesserCount);
+      boundary += lesserCount;
+      cursor += count;
+    }
+  }
+
+  /**
+   * Copies the words below {@code threshold} to the first half of {@code target} and the others to
+   * the second. Returns the number of the former.
+   */
+  private static int splitWords(long[] words, int start, int count, long threshold, long[] target) {
+    int lesserCount = 0;
+    for (int index = 0; index < count; index += LONGS.length()) {
+      LongVector values = LongVector.fromArray(LONGS, words, start + index);
+      VectorMask<Long> isLesser = values.lt(threshold);
+      values.compress(isLesser).intoArray(target, lesserCount);
+      values.compress(isLesser.not()).intoArray(target, MAX_BLOCK_LENGTH + index - lesserCount);
+      lesserCount += isLesser.trueCount();
+    }
+    return lesserCount;
   }
 
   private void finishPartition() {
