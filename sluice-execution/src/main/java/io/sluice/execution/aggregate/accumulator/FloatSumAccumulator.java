@@ -11,6 +11,7 @@ import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.decimal.MutableInt128;
 import io.sluice.execution.aggregate.grouping.GroupAssignment;
 import io.sluice.execution.operator.FastPath;
+import io.sluice.execution.operator.UsedPaths;
 import io.sluice.execution.state.StateArena;
 
 /**
@@ -20,6 +21,7 @@ import io.sluice.execution.state.StateArena;
 public final class FloatSumAccumulator extends FloatAccumulator {
   private final boolean average;
   private final boolean singlePrecision;
+  private final UsedPaths usedPaths = new UsedPaths();
   private final MutableInt128 runSum = new MutableInt128();
   private long[] residuals = {};
 
@@ -43,7 +45,7 @@ public final class FloatSumAccumulator extends FloatAccumulator {
   }
 
   private void addFractions(PackedRows rows, GroupAssignment runs) {
-    FastPath.DECIMAL_FRACTION_RUNS.recordUse();
+    usedPaths.recordUse(FastPath.DECIMAL_FRACTION_RUNS);
     residuals = arena.ensureBuffer(residuals, runs.getRowCount());
     PackedKernels.computeResiduals(rows, runs.getRowCount(), residuals);
     for (int run = 0; run < runs.getRunCount(); run++) {

@@ -10,6 +10,7 @@ import io.sluice.columnar.RowRuns;
 import io.sluice.execution.hash.SlotLayout;
 import io.sluice.execution.operator.FastPath;
 import io.sluice.execution.operator.QueryContext;
+import io.sluice.execution.operator.UsedPaths;
 import io.sluice.execution.state.StateArena;
 import java.util.Arrays;
 import java.util.List;
@@ -57,6 +58,7 @@ public final class DenseTable {
 
   private final DensePlan plan;
   private final StateArena arena;
+  private final UsedPaths usedPaths = new UsedPaths();
   private final long maxBytes;
   private final ColumnVector[] keys;
   private final MeasureInput[] inputs;
@@ -142,7 +144,7 @@ public final class DenseTable {
     bounds.recordWeight(
         updater.addRows(target, target.slots.computeSlots(keys, count, slotBuffer), count));
     rowCount += count;
-    (hasStates ? FastPath.DENSE_STATES : FastPath.DENSE_ROWS).recordUse();
+    usedPaths.recordUse(hasStates ? FastPath.DENSE_STATES : FastPath.DENSE_ROWS);
     return Outcome.ADDED;
   }
 

@@ -6,6 +6,7 @@ import io.sluice.columnar.PackedKernels;
 import io.sluice.columnar.RowKernels;
 import io.sluice.columnar.VectorRows;
 import io.sluice.execution.operator.FastPath;
+import io.sluice.execution.operator.UsedPaths;
 import io.sluice.execution.state.StateArena;
 import java.util.Arrays;
 import java.util.List;
@@ -19,12 +20,18 @@ final class WordUpdater {
   /** If most rows change an extremum, this many batches omit the vector test for such rows. */
   private static final int TEST_INTERVAL = 3;
 
+  /** Several arrays of this length stay in the L2 cache. */
+  private static final int MAX_CACHED_WORD_COUNT = 1 << 15;
+
   private final List<Measure> measures;
   private final MeasureInput[] inputs;
   private final StateArena arena;
+  private final UsedPaths usedPaths = new UsedPaths();
   private final int[] untestedBatchCounts;
   private long[] operands = {};
   private int[] scratch = {};
+  private int[] selectedSlots = {};
+  private int[] selectedCodes = {};
 
   WordUpdater(List<Measure> measures, MeasureInput[] inputs, StateArena arena) {
     this.measures = measures;
@@ -38,10 +45,10 @@ final class WordUpdater {
     FieldLayout fields = target.fields;
     for (int index = 0; index < inputs.length; index++) {
       if (inputs[index].mask != null) {
-        FastPath.DENSE_FILTERED_ROWS.recordUse();
+        usedPaths.recordUse(FastPath.DENSE_FILTERED_ROWS);
       }
       if (measures.get(index).kind() == Measure.Kind.DIGIT_SUM) {
-        FastPath.DENSE_DECIMAL_FRACTIONS.recordUse();
+        usedPaths.recordUse(FastPath.DENSE_DECIMAL_FRACTIONS);
       } else if (measures.get(index).isExtremum()) {
         updateExtremum(index, target.getArray(fields.getField(index).wordIndex()), slots, rowCount);
       }
@@ -80,7 +87,7 @@ final class WordUpdater {
           ? DenseKernels.addConstant(words, slots, rowCount, constant)
           : DenseKernels.addIncrements(words, slots, 0, rowCount, increments);
     }
-    FastPath.DENSE_MASKED_SUMS.recordUse();
+    usedPaths.recordUse(FastPath.DENSE_MASKED_SUMS);
     if (increments != null) {
       DenseKernels.addMaskedIncrements(words, slotCount, slots, rowCount, increments);
     }
@@ -154,11 +161,34 @@ final class WordUpdater {
     }
     long base = input.base ^ complement;
     long step = complement == 0 ? input.step : -input.step;
-    if (input.mask == null && untestedBatchCounts[measureIndex]-- == 0) {
-      FastPath.DENSE_TESTED_EXTREMA.recordUse();
+    if (count == rowCount) {
+      keepGreatestCodes(measureIndex, words, slots, codes, count, base, step);
+      return;
+    }
+    selectedSlots = arena.ensureBuffer(selectedSlots, count);
+    selectedCodes = arena.ensureBuffer(selectedCodes, count);
+    RowKernels.gatherInts(slots, rows, count, selectedSlots);
+    RowKernels.gatherInts(codes, rows, count, selectedCodes);
+    keepGreatestCodes(measureIndex, words, selectedSlots, selectedCodes, count, base, step);
+  }
+
+  /** The vector test also has more cache misses in flight than the scalar loop. */
+  private void keepGreatestCodes(
+      int measureIndex,
+      long[] words,
+      int[] slots,
+      int[] codes,
+      int rowCount,
+      long base,
+      long step) {
+    int[] rows = VectorRows.getIdentity();
+    int count = rowCount;
+    if (untestedBatchCounts[measureIndex]-- == 0) {
+      usedPaths.recordUse(FastPath.DENSE_TESTED_EXTREMA);
       rows = scratch;
       count = DenseKernels.listGreaterRows(words, slots, rowCount, rows, codes, base, step);
-      untestedBatchCounts[measureIndex] = count > rowCount / 2 ? TEST_INTERVAL : 0;
+      untestedBatchCounts[measureIndex] =
+          count > rowCount / 2 && words.length <= MAX_CACHED_WORD_COUNT ? TEST_INTERVAL : 0;
     }
     DenseKernels.keepGreatest(words, slots, rows, count, codes, base, step);
   }

@@ -3,6 +3,7 @@ package io.sluice.execution.aggregate.holistic;
 import io.sluice.columnar.RowKernels;
 import io.sluice.columnar.VectorHasher;
 import io.sluice.execution.operator.FastPath;
+import io.sluice.execution.operator.UsedPaths;
 import io.sluice.execution.state.StateArena;
 import java.util.Arrays;
 import jdk.incubator.vector.LongVector;
@@ -29,6 +30,7 @@ final class ElementSorter {
   private final ElementStore store;
   private final boolean comparesWords;
   private final StateArena arena;
+  private final UsedPaths usedPaths = new UsedPaths();
   private long[] elements = {};
   private long[] block = {};
 
@@ -207,7 +209,7 @@ final class ElementSorter {
   /** Partitions whole vectors of the words before {@code limit}, a block at a time. */
   private void partitionBlocks(int limit) {
     while (LONGS.vectorBitSize() >= 256 && limit - cursor >= MIN_BLOCK_LENGTH) {
-      FastPath.VECTOR_PARTITIONS.recordUse();
+      usedPaths.recordUse(FastPath.VECTOR_PARTITIONS);
       block = arena.ensureBuffer(block, 2 * MAX_BLOCK_LENGTH);
       int count = LONGS.loopBound(Math.min(MAX_BLOCK_LENGTH, limit - cursor));
       int lesserCount = splitWords(elements, cursor, count, pivot, block);
