@@ -151,6 +151,33 @@ public final class RowKernels {
     }
   }
 
+  /**
+   * Writes {@code addend} plus the field at each row's index. The fields fill {@code words} from
+   * their lowest bits, and {@code bitCount} is a power of two below 32. {@code target} is no other
+   * argument.
+   */
+  public static void gatherBitFields(
+      int[] words, int bitCount, int[] indexes, int rowCount, int addend, int[] target) {
+    int shift = Integer.numberOfTrailingZeros(bitCount);
+    int mask = (1 << bitCount) - 1;
+    for (int row = 0; row < rowCount; row++) {
+      target[row] = indexes[row] >>> (5 - shift);
+    }
+    int row = 0;
+    for (; IS_ENABLED && row <= rowCount - LANES; row += LANES) {
+      IntVector.fromArray(INTS, words, 0, target, row)
+          .lanewise(
+              VectorOperators.LSHR,
+              IntVector.fromArray(INTS, indexes, row).lanewise(VectorOperators.LSHL, shift))
+          .and(mask)
+          .add(addend)
+          .intoArray(target, row);
+    }
+    for (; row < rowCount; row++) {
+      target[row] = ((words[target[row]] >>> (indexes[row] << shift)) & mask) + addend;
+    }
+  }
+
   private static int permuteInts(
       int[] table, int[] indexes, int bias, int addend, int rowCount, int[] target) {
 

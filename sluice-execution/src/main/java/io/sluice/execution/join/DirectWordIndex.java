@@ -10,7 +10,7 @@ import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 
 /** An array with the row of each exact word, after one entry for {@link KeyEncoder#NO_WORD}. */
-final class DirectWordIndex implements WordIndex {
+final class DirectWordIndex implements SlotIndex {
   private static final VarHandle ROWS = MethodHandles.arrayElementVarHandle(int[].class);
 
   private final PagedInts rowsByWord;
@@ -49,11 +49,7 @@ final class DirectWordIndex implements WordIndex {
   }
 
   @Override
-  public void findRows(long[] words, int count, int[] rows, long[] scratch) {
-    int[][] pages = rowsByWord.getPages();
-    for (int index = 0; index < count; index++) {
-      int slot = (int) words[index] + 1;
-      rows[index] = pages[slot >>> PAGE_SHIFT][slot & PAGE_MASK];
-    }
+  public void convertSlots(int[] slots, int count) {
+    rowsByWord.gatherElements(slots, count, slots);
   }
 }

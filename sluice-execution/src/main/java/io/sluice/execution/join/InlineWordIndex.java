@@ -10,10 +10,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An index of unique, exact words that replaces the table: the row of word {@code w} is {@code w +
- * 1}, in narrow copies of the output columns. A probe reads one bit and one or two bytes for each
+ * 1}, in narrow copies of the output columns. A probe reads one bit and at most two bytes for each
  * column instead of two ints, which keeps a dimension of a million rows in the L2 cache.
  */
-final class InlineWordIndex implements WordIndex {
+final class InlineWordIndex implements SlotIndex {
   /** The copies are flat arrays, which are allocated in one step. */
   private static final int MAX_WORD_COUNT = 1 << 21;
 
@@ -42,7 +42,10 @@ final class InlineWordIndex implements WordIndex {
         columns,
         index ->
             new NarrowCodeColumn(
-                (DictionaryVector) template.getColumn(index), wordCount + 1, table.getArena()));
+                (DictionaryVector) template.getColumn(index),
+                wordCount + 1,
+                table.isConcurrent(),
+                table.getArena()));
     this.presentRows = new PagedBits(table.getArena(), table.isConcurrent());
     this.isFull = isFull;
     presentRows.scheduleAllocation(schedule, wordCount / Long.SIZE + 1);
@@ -84,7 +87,7 @@ final class InlineWordIndex implements WordIndex {
   @Override
   public void insertRows(long[] words, int count, int startRow, int[] replacedRows) {
     Batch codes = new RightColumns(sources).gatherRange(startRow, startRow + count, replacedRows);
-    int[] rows = convertWords(words, count, replacedRows);
+    int[] rows = SlotIndex.convertWords(words, count, replacedRows);
     for (int index = 0; index < columns.length; index++) {
       columns[index].scatterCodes((DictionaryVector) codes.getColumn(index), rows, count);
     }
@@ -92,22 +95,13 @@ final class InlineWordIndex implements WordIndex {
   }
 
   @Override
-  public void findRows(long[] words, int count, int[] rows, long[] scratch) {
+  public void convertSlots(int[] slots, int count) {
     if (!isFull) {
-      presentRows.retainSetBits(convertWords(words, count, rows), count);
+      presentRows.retainSetBits(slots, count);
       return;
     }
     for (int index = 0; index < count; index++) {
-      int word = (int) words[index];
-      rows[index] = (word + 1) | (word >> 31);
+      slots[index] |= (slots[index] - 1) >> 31;
     }
-  }
-
-  /** Maps {@link KeyEncoder#NO_WORD} to row 0, which is never present. */
-  private static int[] convertWords(long[] words, int count, int[] rows) {
-    for (int index = 0; index < count; index++) {
-      rows[index] = (int) words[index] + 1;
-    }
-    return rows;
   }
 }

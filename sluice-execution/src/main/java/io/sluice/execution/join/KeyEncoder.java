@@ -79,6 +79,16 @@ final class KeyEncoder {
     }
   }
 
+  /** Writes one more than the exact word of each value of the only key, none of which is NULL. */
+  void encodeSlots(int[] codes, int rowCount, int[] slots) {
+    int min = (int) minValues[0];
+    int maxOffset = (int) valueCounts[0] - 1;
+    for (int row = 0; row < rowCount; row++) {
+      int offset = codes[row] - min;
+      slots[row] = (offset | ((offset | (maxOffset - offset)) >> 31)) + 1;
+    }
+  }
+
   private long getRadix(int key) {
     return valueCounts[key] + (keys.get(key).nullsMatch() ? 1 : 0);
   }

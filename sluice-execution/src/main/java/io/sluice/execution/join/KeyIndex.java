@@ -5,7 +5,9 @@ import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DictionaryVector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.RowKernels;
+import io.sluice.execution.operator.FastPath;
 import io.sluice.execution.operator.QueryContext;
+import io.sluice.execution.operator.UsedPaths;
 import io.sluice.execution.rows.CodedColumn;
 import io.sluice.execution.rows.ReadableColumn;
 import io.sluice.execution.rows.RowStore;
@@ -222,6 +224,7 @@ final class KeyIndex implements JoinIndex {
   /** Looks up left keys that are codes of the indexed dictionary. */
   private final class CodeFinder implements Finder {
     private final StateArena arena;
+    private final UsedPaths usedPaths = new UsedPaths();
     private final Int64Vector codes = new Int64Vector();
     private final Batch keys = new Batch(0, new ColumnVector[] {codes});
     private long[] words = {};
@@ -234,8 +237,14 @@ final class KeyIndex implements JoinIndex {
     @Override
     public void findFirstRows(Batch left, int[] firstRows) {
       int rowCount = left.getRowCount();
-      CodedColumn.convertCodes(
-          (DictionaryVector) left.getColumn(leftKeyIndexes[0]), rowCount, codes);
+      DictionaryVector column = (DictionaryVector) left.getColumn(leftKeyIndexes[0]);
+      if (wordIndex instanceof SlotIndex slots && !column.mayHaveNulls()) {
+        usedPaths.recordUse(FastPath.JOIN_CODE_SLOTS);
+        encoder.encodeSlots(column.getCodes(), rowCount, firstRows);
+        slots.convertSlots(firstRows, rowCount);
+        return;
+      }
+      CodedColumn.convertCodes(column, rowCount, codes);
       keys.setRowCount(rowCount);
       words = arena.ensureBuffer(words, rowCount);
       if (wordIndex instanceof HashedWordIndex) {

@@ -3,26 +3,41 @@ package io.sluice.execution.join;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.Dictionary;
 import io.sluice.columnar.DictionaryVector;
+import io.sluice.columnar.RowKernels;
 import io.sluice.execution.rows.ReadableColumn;
 import io.sluice.execution.state.StateArena;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 
-/** Dictionary codes in one or two bytes each, which several threads may write at different rows. */
+/**
+ * Dictionary codes in 1, 2, 4, 8 or 16 bits each, which several threads may write at different
+ * rows.
+ */
 final class NarrowCodeColumn implements ReadableColumn {
+  private static final VarHandle WORDS = MethodHandles.arrayElementVarHandle(int[].class);
+
   private final Dictionary dictionary;
   private final int minCode;
   private final int maxCode;
-  private final byte[] bytes;
-  private final char[] chars;
+  private final boolean isConcurrent;
+  private final int bitCount;
+
+  /** The codes are packed into ints, because vectors gather nothing narrower. */
+  private final int[] words;
 
   /** Creates a column for codes with the dictionary and the bounds of {@code template}. */
-  NarrowCodeColumn(DictionaryVector template, int rowCount, StateArena arena) {
+  NarrowCodeColumn(
+      DictionaryVector template, int rowCount, boolean isConcurrent, StateArena arena) {
     this.dictionary = template.getDictionary();
     this.minCode = template.getMinCode();
     this.maxCode = template.getMaxCode();
-    boolean fitsInByte = maxCode - minCode < 1 << Byte.SIZE;
-    arena.reserveBytes((long) rowCount * (fitsInByte ? Byte.BYTES : Character.BYTES));
-    this.bytes = new byte[fitsInByte ? rowCount : 0];
-    this.chars = new char[fitsInByte ? 0 : rowCount];
+    this.isConcurrent = isConcurrent;
+    this.bitCount =
+        Integer.highestOneBit(
+            2 * (Integer.SIZE - Integer.numberOfLeadingZeros((maxCode - minCode) | 1)) - 1);
+    int wordCount = Math.ceilDiv(rowCount, Integer.SIZE / bitCount);
+    arena.reserveBytes((long) Integer.BYTES * wordCount);
+    this.words = new int[wordCount];
   }
 
   static boolean canStore(ColumnVector template) {
@@ -30,16 +45,19 @@ final class NarrowCodeColumn implements ReadableColumn {
         && encoded.getMaxCode() - encoded.getMinCode() <= Character.MAX_VALUE;
   }
 
-  /** Writes the codes of {@code source} to the rows {@code rows[0, count)}. */
+  /**
+   * Writes the codes of {@code source} to the rows {@code rows[0, count)}. A row that is written
+   * twice becomes invalid.
+   */
   void scatterCodes(DictionaryVector source, int[] rows, int count) {
     int[] codes = source.getCodes();
-    if (chars.length == 0) {
-      for (int index = 0; index < count; index++) {
-        bytes[rows[index]] = (byte) (codes[index] - minCode);
-      }
-    } else {
-      for (int index = 0; index < count; index++) {
-        chars[rows[index]] = (char) (codes[index] - minCode);
+    for (int index = 0; index < count; index++) {
+      int position = rows[index] * bitCount;
+      int bits = (codes[index] - minCode) << position;
+      if (isConcurrent) {
+        WORDS.getAndBitwiseOr(words, position / Integer.SIZE, bits);
+      } else {
+        words[position / Integer.SIZE] |= bits;
       }
     }
   }
@@ -59,14 +77,6 @@ final class NarrowCodeColumn implements ReadableColumn {
     DictionaryVector encoded = (DictionaryVector) target;
     int[] codes = encoded.resetRows(dictionary, count);
     encoded.setCodeBounds(minCode, maxCode);
-    if (chars.length == 0) {
-      for (int index = 0; index < count; index++) {
-        codes[index] = Byte.toUnsignedInt(bytes[rows[index]]) + minCode;
-      }
-    } else {
-      for (int index = 0; index < count; index++) {
-        codes[index] = chars[rows[index]] + minCode;
-      }
-    }
+    RowKernels.gatherBitFields(words, bitCount, rows, count, minCode, codes);
   }
 }

@@ -6,8 +6,7 @@ import io.sluice.execution.state.PagedLongs;
  * Maps each word of a {@link KeyEncoder} to the right row that was last inserted with it. Both
  * methods may overwrite {@code words}.
  */
-sealed interface WordIndex
-    permits InlineWordIndex, DirectWordIndex, DenseWordIndex, HashedWordIndex {
+sealed interface WordIndex permits SlotIndex, DenseWordIndex, HashedWordIndex {
   int NO_ROW = -1;
 
   /** The number of elements that one step of a build allocates. */

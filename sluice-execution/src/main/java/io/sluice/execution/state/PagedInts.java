@@ -1,5 +1,6 @@
 package io.sluice.execution.state;
 
+import io.sluice.columnar.RowKernels;
 import io.sluice.runtime.memory.PagePool;
 import java.util.Arrays;
 
@@ -76,10 +77,7 @@ public final class PagedInts {
   public void gatherElements(int[] indexes, int count, int[] target) {
     int[][] source = pages;
     if (capacity <= PAGE_LENGTH) {
-      int[] page = source[0];
-      for (int position = 0; position < count; position++) {
-        target[position] = page[indexes[position]];
-      }
+      RowKernels.gatherInts(source[0], indexes, count, target);
       return;
     }
     for (int position = 0; position < count; position++) {
