@@ -74,7 +74,8 @@ class CachedResultsTest {
                 FastPath.JOIN_TABLE_HITS,
                 FastPath.SWAPPED_JOINS,
                 FastPath.TOP_N_SKIPPED_GROUPS,
-                FastPath.BASE_STATE_GROUPS)
+                FastPath.BASE_STATE_GROUPS,
+                FastPath.BASE_STATE_PAIRS)
             .collect(Collectors.toMap(counter -> counter, FastPath::getUseCount));
 
     for (int round = 0; round < 3; round++) {

@@ -203,6 +203,16 @@ public final class AggregationPlan implements MergingAggregation.Factory {
         : -1;
   }
 
+  /** Returns the only column of the DISTINCT calls, if they just count its values, or else -1. */
+  public int findCountedColumn() {
+    return countsDistinctValues
+            && distinctInputs.length == 1
+            && distinctInputs[0].types().size() == 1
+            && distinctInputs[0].types().getFirst().hasBitwiseEquality()
+        ? distinctInputs[0].columnIndexes()[0]
+        : -1;
+  }
+
   /** Returns the index in {@link #distinctInputs} of the input that {@code callIndex} reads. */
   int getDistinctInputIndex(int callIndex) {
     return IntStream.range(0, distinctInputs.length)

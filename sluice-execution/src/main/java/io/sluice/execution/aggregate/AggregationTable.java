@@ -122,6 +122,9 @@ abstract sealed class AggregationTable permits CompleteTable, PartialTable {
     if (!hasPendingPairs && !assignGroups(rows, VectorRows.getIdentity())) {
       return false;
     }
+    if (state.isCounted() && !hasPendingPairs) {
+      ((CompleteTable) this).adjustDistinctCounts(state);
+    }
     if (state.distinctIndex() != StateBatch.CALL_STATES) {
       hasPendingPairs =
           !addDistinctInput(

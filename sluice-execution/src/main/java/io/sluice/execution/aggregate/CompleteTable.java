@@ -95,6 +95,35 @@ final class CompleteTable extends AggregationTable {
     return hasPendingBatch || super.hasPartialInput();
   }
 
+  /** Adds the counts of a counted state, or subtracts its values, which the set counts again. */
+  void adjustDistinctCounts(StateBatch state) {
+    Batch rows = state.rows();
+    int[] groupIds = grouper.getGroups().getGroupIds();
+    if (state.distinctIndex() == StateBatch.CALL_STATES) {
+      int call = plan.distinctInputs[0].callIndexes()[0];
+      long[] counts =
+          ((Int64Vector)
+                  aggregators[call]
+                      .getAccumulator()
+                      .flattenVector(rows.getColumn(plan.spilledStateIndexes[call])))
+              .getValues();
+      for (int row = 0; row < rows.getRowCount(); row++) {
+        addDistinctCount(0, groupIds[row], counts[row]);
+      }
+    } else {
+      ColumnVector values = rows.getColumn(keyCount);
+      boolean mayHaveNulls = values.mayHaveNulls();
+      int valueCount = 0;
+      for (int row = 0, lastRow = rows.getRowCount() - 1; row <= lastRow; row++) {
+        valueCount += mayHaveNulls && values.isNull(row) ? 0 : 1;
+        if (row == lastRow || groupIds[row + 1] != groupIds[row]) {
+          addDistinctCount(0, groupIds[row], -valueCount);
+          valueCount = 0;
+        }
+      }
+    }
+  }
+
   /** Completes the DISTINCT calls, unless the table is spilled instead. */
   boolean finishInput() {
     return advanceDistinctInputs(index -> distinctSets[index].finishInput());
@@ -207,10 +236,7 @@ final class CompleteTable extends AggregationTable {
     int column = keyCount;
     for (int call = 0; call < aggregators.length; call++) {
       FlatVector[] states = resetStateColumns(call);
-      if (omitDistinct
-          && plan.distinctCalls[call]
-          && plan.readsStates
-          && plan.countsDistinctValues) {
+      if (omitDistinct && plan.distinctCalls[call] && plan.countsDistinctValues) {
         GroupWords counts = countsWithoutPairs[plan.getDistinctInputIndex(call)];
         counts.ensureLength(startGroup + count);
         counts.copyRange(startGroup, count, ((Int64Vector) states[0]).resetRows(count), 0);

@@ -4,10 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.BytesVector;
+import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Dictionary;
 import io.sluice.columnar.DictionaryVector;
+import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.Layout;
+import io.sluice.columnar.RowKernels;
 import io.sluice.execution.operator.OperatorContext;
 import io.sluice.execution.operator.OperatorStatus;
 import io.sluice.execution.state.StateArena;
@@ -37,6 +40,8 @@ public final class StateBuilder implements MergingAggregation {
 
   private @Nullable Dictionary keyDictionary;
   private boolean isInputFinished;
+  private boolean hasCounts;
+  private long uncountedPairCount;
   private int emittedGroupCount;
   private int distinctIndex = StateBatch.CALL_STATES;
 
@@ -93,6 +98,14 @@ public final class StateBuilder implements MergingAggregation {
     return keyDictionary;
   }
 
+  /**
+   * After the output, returns whether it can be merged as {@linkplain StateBatch#isCounted counted}
+   * batches: it has the counts of DISTINCT values, and no pair twice.
+   */
+  public boolean isCounted() {
+    return hasCounts && uncountedPairCount == 0;
+  }
+
   public List<DataType> getOutputTypes() {
     return distinctIndex == StateBatch.CALL_STATES
         ? plan.stateRowTypes
@@ -105,49 +118,95 @@ public final class StateBuilder implements MergingAggregation {
     memory.releaseAll();
   }
 
-  private void collectKeys(Batch states) {
-    if (emittedGroupCount == 0
-        && plan.distinctInputs.length > 0
-        && Arrays.equals(plan.keyLayouts, new Layout[] {Layout.BYTES})
-        && !(states.getColumn(0) instanceof DictionaryVector encoded
-            && encoded.getDictionary().getDomainId() != Dictionary.NO_DOMAIN)) {
-      keyValues = new BytesVector();
+  /** Copies some keys if they need a dictionary, and returns whether nothing remains to do. */
+  private boolean tryCollectKeys() {
+    if (emittedGroupCount > 0
+        || keyDictionary != null
+        || plan.distinctInputs.length == 0
+        || !Arrays.equals(plan.keyLayouts, new Layout[] {Layout.BYTES})) {
+      return true;
+    }
+    int startGroup = keyValues == null ? 0 : keyValues.getRowCount();
+    int count = table.grouper.limitDecodedKeyCount(table.limitGroupCount(startGroup));
+    ColumnVector keys = table.readKeys(startGroup, count, 1)[0];
+    if (keyValues == null) {
+      if (keys instanceof DictionaryVector encoded
+          && encoded.getDictionary().getDomainId() != Dictionary.NO_DOMAIN) {
+        return true;
+      }
+      keyValues = arena.createBytesVector();
       arena.reserveBytes((long) Long.BYTES * table.getGroupCount());
-      keyValues.setGrowthListener((_, addedBytes) -> arena.reserveBytes(addedBytes));
     }
-    if (keyValues != null) {
-      keyValues.appendRange(states.getColumn(0), 0, states.getRowCount());
-    }
-  }
-
-  private void encodeKeys(Batch pairs) {
-    if (keyDictionary != null) {
-      DictionaryVector keys = new DictionaryVector();
-      int rowCount = pairs.getRowCount();
-      System.arraycopy(
-          table.getPairGroupIds(), 0, keys.resetRows(keyDictionary, rowCount), 0, rowCount);
-      pairs.setColumn(0, keys);
-    }
-  }
-
-  private OperatorStatus emitState() {
-    if (emittedGroupCount < table.getGroupCount()) {
-      output = table.readStates(emittedGroupCount, true);
-      collectKeys(output);
-      emittedGroupCount += output.getRowCount();
-      return OperatorStatus.HAS_OUTPUT;
-    }
-    if (keyValues != null && keyDictionary == null) {
+    keyValues.appendRange(keys, 0, count);
+    if (keyValues.getRowCount() == table.getGroupCount()) {
       // A cached state retains the dictionary, so its listener must not reference this builder.
       keyValues.setGrowthListener((_, _) -> {});
       keyDictionary = new Dictionary(keyValues, true);
     }
+    return false;
+  }
+
+  private long sumCounts(Batch states) {
+    int column = plan.spilledStateIndexes[plan.distinctInputs[0].callIndexes()[0]];
+    return RowKernels.sumValues(
+        ((Int64Vector) states.getColumn(column)).getValues(), 0, states.getRowCount(), 0);
+  }
+
+  private static int countValues(Batch pairs) {
+    ColumnVector values = pairs.getColumn(pairs.getColumnCount() - 1);
+    int valueCount = pairs.getRowCount();
+    for (int row = 0; values.mayHaveNulls() && row < pairs.getRowCount(); row++) {
+      valueCount -= values.isNull(row) ? 1 : 0;
+    }
+    return valueCount;
+  }
+
+  /**
+   * Replaces the key of {@code rows} with codes, and returns their array for the caller to fill.
+   */
+  private static int[] encodeKeys(Batch rows, Dictionary dictionary) {
+    DictionaryVector keys = new DictionaryVector();
+    int[] codes = keys.resetRows(dictionary, rows.getRowCount());
+    rows.setColumn(0, keys);
+    return codes;
+  }
+
+  private OperatorStatus emitState() {
+    boolean countsValues = plan.findCountedColumn() >= 0;
+    if (countsValues && !hasCounts) {
+      hasCounts = table.finishInput();
+      return OperatorStatus.IN_PROGRESS;
+    }
+    if (emittedGroupCount < table.getGroupCount()) {
+      if (!tryCollectKeys()) {
+        return OperatorStatus.IN_PROGRESS;
+      }
+      output = table.readStates(emittedGroupCount, !countsValues);
+      if (countsValues) {
+        uncountedPairCount -= sumCounts(output);
+      }
+      if (keyDictionary != null) {
+        RowKernels.fillAscending(
+            emittedGroupCount, output.getRowCount(), encodeKeys(output, keyDictionary));
+      }
+      emittedGroupCount += output.getRowCount();
+      return OperatorStatus.HAS_OUTPUT;
+    }
+
     for (distinctIndex = Math.max(distinctIndex, 0);
         distinctIndex < plan.distinctInputs.length;
         distinctIndex++) {
       output = table.readDistinctPairs(distinctIndex);
       if (output != null) {
-        encodeKeys(output);
+        uncountedPairCount += countValues(output);
+        if (keyDictionary != null) {
+          System.arraycopy(
+              table.getPairGroupIds(),
+              0,
+              encodeKeys(output, keyDictionary),
+              0,
+              output.getRowCount());
+        }
         return OperatorStatus.HAS_OUTPUT;
       }
     }

@@ -26,7 +26,8 @@ public enum FastPath {
   SWAPPED_JOINS,
   TOP_N_SKIPPED_GROUPS,
   STORED_SPANS,
-  BASE_STATE_GROUPS;
+  BASE_STATE_GROUPS,
+  BASE_STATE_PAIRS;
 
   @SuppressWarnings("ImmutableEnumChecker")
   private final LongAdder useCount = new LongAdder();

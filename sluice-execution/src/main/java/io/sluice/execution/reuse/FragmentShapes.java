@@ -1,5 +1,6 @@
 package io.sluice.execution.reuse;
 
+import io.sluice.columnar.TypeKind;
 import io.sluice.execution.operator.OperatorTree;
 import io.sluice.plan.JoinType;
 import io.sluice.plan.PlanNode;
@@ -7,12 +8,16 @@ import io.sluice.plan.PlanNode.AggregateStep;
 import io.sluice.plan.ScanPredicate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Recognizes the aggregations that can be computed from states over parts of one scan. */
 public final class FragmentShapes {
   /** A fragment's operators are compiled a second time, for each aggregation above them. */
   private static final int MAX_NODE_COUNT = 32;
+
+  private static final Set<TypeKind> TIME_KINDS =
+      Set.of(TypeKind.DATE, TypeKind.TIMESTAMP, TypeKind.TIMESTAMPTZ);
 
   private FragmentShapes() {}
 
@@ -29,7 +34,7 @@ public final class FragmentShapes {
     return scans.stream()
         .filter(scan -> !listRangePredicates(scan).isEmpty())
         .findFirst()
-        .orElse(scans.isEmpty() ? null : scans.getFirst());
+        .orElse(scans.isEmpty() || hasWindow(node) ? null : scans.getFirst());
   }
 
   /** Returns whether {@code root} is a small subtree whose rows follow from those of its scans. */
@@ -44,6 +49,17 @@ public final class FragmentShapes {
     return scan.predicates().stream()
         .filter(predicate -> predicate.comparison().isInequality())
         .toList();
+  }
+
+  /** States over a scan without the window would serve only its exact bounds. */
+  private static boolean hasWindow(PlanNode root) {
+    return OperatorTree.listNodes(root).stream()
+        .anyMatch(node ->
+            node instanceof PlanNode.Scan scan
+                && listRangePredicates(scan).stream()
+                    .anyMatch(predicate ->
+                        TIME_KINDS.contains(
+                            scan.columns().get(predicate.columnIndex()).type().kind())));
   }
 
   /** Returns whether the node's rows depend on nothing but its inputs' rows, in any order. */

@@ -13,10 +13,16 @@ final class PartialState implements CachedResult {
   private final long sourceRowCount;
   private final long sourceNanos;
   private final long retainedBytes;
+  private final boolean isCounted;
   private final boolean isRejected;
 
-  PartialState(List<Part> parts, long sourceRowCount, long sourceNanos, long retainedBytes) {
-    this(parts, sourceRowCount, sourceNanos, retainedBytes, false);
+  PartialState(
+      List<Part> parts,
+      long sourceRowCount,
+      long sourceNanos,
+      long retainedBytes,
+      boolean isCounted) {
+    this(parts, sourceRowCount, sourceNanos, retainedBytes, isCounted, false);
   }
 
   private PartialState(
@@ -24,7 +30,9 @@ final class PartialState implements CachedResult {
       long sourceRowCount,
       long sourceNanos,
       long retainedBytes,
+      boolean isCounted,
       boolean isRejected) {
+    this.isCounted = isCounted;
     this.parts = parts;
     this.rowCount = parts.stream().mapToLong(Part::rowCount).sum();
     this.sourceRowCount = sourceRowCount;
@@ -35,7 +43,7 @@ final class PartialState implements CachedResult {
 
   /** Creates the marker that keeps queries from computing a state that is not worth caching. */
   static PartialState createRejection(long sourceRowCount) {
-    return new PartialState(List.of(), sourceRowCount, 0, 0, true);
+    return new PartialState(List.of(), sourceRowCount, 0, 0, false, true);
   }
 
   long getRowCount() {
@@ -54,6 +62,11 @@ final class PartialState implements CachedResult {
   @Override
   public long getRetainedBytes() {
     return retainedBytes;
+  }
+
+  /** See {@link io.sluice.execution.aggregate.StateBuilder#isCounted}. */
+  boolean isCounted() {
+    return isCounted;
   }
 
   /** Returns the time that aggregating the rows took. */

@@ -26,9 +26,6 @@ final class SpanPlanner {
   /** Spans with less than this fraction of a window's rows are not part of its core. */
   private static final int CORE_SHARE_DIVISOR = 32;
 
-  /** A scan discards a row much faster than a state's row is decoded and discarded. */
-  private static final int FILTERED_SPAN_RATIO = LEVEL_RATIO * LEVEL_RATIO;
-
   /** Each computation builds the join tables, so a span has this fraction of their rows or more. */
   private static final int JOINED_SHARE_DIVISOR = 4;
 
@@ -70,9 +67,7 @@ final class SpanPlanner {
     QueryContext query = context.getQuery();
     SpanPlanner planner =
         new SpanPlanner(context, cache, scan, fragment.createKey(query, timePosition));
-    long minRowCount =
-        (long) cache.getMinSpanRowCount()
-            * (fragment.getGroupFilter() == null ? 1 : FILTERED_SPAN_RATIO);
+    long minRowCount = cache.getMinSpanRowCount();
     while (minRowCount < fragment.estimateJoinedRowCount(query) / JOINED_SHARE_DIVISOR) {
       minRowCount *= LEVEL_RATIO;
     }

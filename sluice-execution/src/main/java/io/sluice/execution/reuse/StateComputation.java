@@ -101,7 +101,8 @@ final class StateComputation {
             task instanceof StateTask.FromStates core
                 ? core.parts().stream().mapToLong(PartialState::getSourceNanos).sum()
                 : computeNanos,
-            memory.getReservedBytes());
+            memory.getReservedBytes(),
+            builder.isCounted());
   }
 
   void close() {
@@ -138,7 +139,7 @@ final class StateComputation {
     List<DataType> types = builder.getOutputTypes();
     List<CompactVector> columns = new ArrayList<>(types.size());
     Dictionary keys = builder.getKeyDictionary();
-    if (keys != null && distinctParts.isEmpty()) {
+    if (keys != null && callParts.isEmpty()) {
       memory.reserve(keys.getValues().getRetainedBytes());
     }
     for (int index = 0; index < types.size(); index++) {

@@ -38,10 +38,13 @@ final class StateReader {
     states.add(state.getParts().iterator());
   }
 
-  /** Returns the shared dictionary whose codes all of {@code parts} have in a column, or null. */
-  @Nullable DictionaryDomain findDomain(List<PartialState.Part> parts, int columnIndex) {
+  /** Returns the shared dictionary whose codes all parts of one kind have in a column, or null. */
+  @Nullable DictionaryDomain findDomain(PartialState state, int distinctIndex, int columnIndex) {
     long domainId = Dictionary.NO_DOMAIN;
-    for (PartialState.Part part : parts) {
+    for (PartialState.Part part : state.getParts()) {
+      if (part.distinctIndex() != distinctIndex) {
+        continue;
+      }
       if (!(part.columns().get(columnIndex) instanceof CompactVector.Codes codes)
           || (domainId != Dictionary.NO_DOMAIN && codes.domainId() != domainId)) {
         return null;

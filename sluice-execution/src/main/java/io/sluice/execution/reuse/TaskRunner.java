@@ -16,6 +16,7 @@ import io.sluice.execution.reuse.StateTask.FromRows;
 import io.sluice.execution.reuse.StateTask.FromStates;
 import io.sluice.execution.reuse.StateTask.Missing;
 import io.sluice.execution.scan.ScanInputs;
+import io.sluice.execution.state.StateArena;
 import io.sluice.expression.CompiledExpression;
 import io.sluice.runtime.scheduler.WaitReason;
 import io.sluice.storage.scan.MorselCursor;
@@ -172,11 +173,13 @@ final class TaskRunner {
 
   private void reuseLargestState(PartialState state) {
     recordReuse(state);
-    if (filter == null
-        && stateFragment == fragment
-        && BaseStateAggregation.tryWrapTable(fragment, aggregation, state, createReader(), context)
-            instanceof MergingAggregation wrapper) {
-      aggregation = wrapper;
+    StateArena arena =
+        new StateArena(context.createMemoryAccount(), query.getMemory().getPool().getPagePool());
+    if (stateFragment == fragment
+        && BaseState.tryDivideState(fragment, state, createReader(), cache, arena)
+            instanceof BaseState base) {
+      aggregation =
+          new BaseStateAggregation(fragment.getAggregation(), aggregation, base, arena, query);
     } else {
       getReader().addState(state);
     }
