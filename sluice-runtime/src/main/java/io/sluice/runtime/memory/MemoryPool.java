@@ -91,7 +91,7 @@ public final class MemoryPool {
     this.arbitrator = new MemoryArbitrator(this, clock, eventLoop);
     this.pagePool = new PagePool(new CacheMemory(this), capacityBytes / 8);
 
-    caches.add(pagePool::evictPages);
+    caches.add((bytes, _) -> pagePool.evictSurplusPages(bytes));
   }
 
   /**
@@ -308,7 +308,9 @@ public final class MemoryPool {
   }
 
   boolean evictCaches(long bytes, boolean mayEvictProtected) {
-    return evictEntries(bytes, false) || (mayEvictProtected && evictEntries(bytes, true));
+    return evictEntries(bytes, false)
+        || (mayEvictProtected && evictEntries(bytes, true))
+        || pagePool.evictPages(bytes) > 0;
   }
 
   private boolean evictEntries(long bytes, boolean includeProtected) {

@@ -20,6 +20,9 @@ public final class PagePool {
 
   public static final int MAX_ARRAY_BYTES = 16 << 20;
 
+  /** One part in this many of the limit is evicted only after all other caches. */
+  private static final int CIRCULATING_DIVISOR = 3;
+
   private final CacheMemory memory;
   private final long maxFreeBytes;
 
@@ -90,7 +93,16 @@ public final class PagePool {
     }
   }
 
-  long evictPages(long bytes, boolean includeProtected) {
+  /**
+   * Evicts only beyond the pages that circulate among short queries. Caches keep a pool full, so
+   * those would otherwise be allocated anew.
+   */
+  long evictSurplusPages(long bytes) {
+    return evictPages(
+        Math.min(bytes, memory.getReservedBytes() - maxFreeBytes / CIRCULATING_DIVISOR));
+  }
+
+  long evictPages(long bytes) {
     long evictedBytes = 0;
     for (int sizeClass = 0; sizeClass < longArrays.size(); sizeClass++) {
       long arrayBytes = (long) PAGE_BYTES << sizeClass;

@@ -172,7 +172,7 @@ public final class Segment extends CacheItem {
             Math.min(
                 minValue,
                 frequency
-                    * group.getTable().getColumn(index).estimateWeight(encoded.getRetainedBytes()));
+                    * group.getTable().getColumn(index).estimateWeight(countFreedBytes(encoded)));
       }
     }
     return minValue == Double.MAX_VALUE ? frequency : minValue;
@@ -190,7 +190,7 @@ public final class Segment extends CacheItem {
       if (encoded == null || index == group.getLayout().tenantColumnIndex()) {
         continue;
       }
-      if (frequency * group.getTable().getColumn(index).estimateWeight(encoded.getRetainedBytes())
+      if (frequency * group.getTable().getColumn(index).estimateWeight(countFreedBytes(encoded))
           > maxValue) {
         hasRemaining = true;
       } else {
@@ -230,5 +230,18 @@ public final class Segment extends CacheItem {
   private boolean usesDomain(DictionaryDomain domain) {
     return Arrays.stream(columns)
         .anyMatch(column -> column != null && column.getDomain() == domain);
+  }
+
+  /** Returns the size of {@code column} and its share of the dictionary that it keeps in memory. */
+  private synchronized long countFreedBytes(EncodedColumn column) {
+    for (SharedDictionary dictionary : dictionaries) {
+      if (dictionary.getDomain() == column.getDomain() && !dictionary.isLeased.get()) {
+        return column.getRetainedBytes()
+            + dictionary.getReservedBytes()
+                * getRowCount()
+                / Math.max(1, dictionary.getAttachedRowCount());
+      }
+    }
+    return column.getRetainedBytes();
   }
 }

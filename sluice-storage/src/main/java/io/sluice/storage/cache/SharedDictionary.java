@@ -23,10 +23,10 @@ final class SharedDictionary extends CacheItem {
   private static final int OVERHEAD_BYTES = 768;
 
   /**
-   * A scan reads about this many stored columns for each time that it would restore their
-   * dictionary.
+   * A restored byte costs this many times one of a column, which is read in part and into pooled
+   * memory.
    */
-  private static final double COLUMNS_PER_RESTORE = 2;
+  private static final double RESTORE_COST_FACTOR = 2;
 
   /** A tenant's dictionary is replaced by that of the next generation when it is full. */
   record Key(SegmentKey segmentKey, int generation) {}
@@ -161,7 +161,7 @@ final class SharedDictionary extends CacheItem {
   @Override
   double estimateValue() {
     return family.getResources().queue().getSketch().estimateFrequency(hashUse())
-        / COLUMNS_PER_RESTORE
+        * RESTORE_COST_FACTOR
         * estimateMissCost(getReservedBytes());
   }
 
