@@ -40,6 +40,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -60,7 +61,11 @@ public final class TestWorker implements Clock {
   }
 
   public TestWorker(StorageConfig config, long capacityBytes) {
-    this.pool = new MemoryPool(capacityBytes);
+    this(config, _ -> new MemoryPool(capacityBytes));
+  }
+
+  public TestWorker(StorageConfig config, Function<Clock, MemoryPool> poolFactory) {
+    this.pool = poolFactory.apply(this);
     this.storage =
         new Storage(
             config,

@@ -64,6 +64,12 @@ public final class MemoryGrant implements AutoCloseable {
     account.transferToCache(cache, bytes);
   }
 
+  /** Returns the bytes that are not in use to the query. */
+  public synchronized void releaseUnusedBytes() {
+    grantedBytes = 0;
+    release(0);
+  }
+
   public synchronized long getUsedBytes() {
     return usedBytes;
   }

@@ -90,6 +90,9 @@ public final class FileGroup extends CacheItem {
   /** Set while the group is an input of a merge, or is being loaded because it has arrived. */
   final AtomicBoolean isBusy = new AtomicBoolean();
 
+  /** Set while columns that only large scans read are waiting to be stored. */
+  final AtomicBoolean isStoreRequested = new AtomicBoolean();
+
   /** Whether the group was formed beside others, so that it is not merged before it is loaded. */
   volatile boolean isDivided;
 

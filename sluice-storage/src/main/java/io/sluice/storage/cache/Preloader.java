@@ -90,6 +90,27 @@ public final class Preloader {
     }
   }
 
+  /**
+   * Writes what the disk tier lacks of {@code columns} into its free space, when no other load
+   * waits.
+   */
+  public void requestStores(FileGroup group, BitSet buckets, List<CachedColumn> columns) {
+    LoadPriority priority = LoadPriority.STANDBY_OVERFLOW;
+    if (cache.hasFreeDiskSpace() && group.isStoreRequested.compareAndSet(false, true)) {
+      var _ =
+          steps
+              .submitLast(
+                  priority,
+                  () ->
+                      submitLoads(
+                          priority,
+                          loader.planUnstoredLoads(group, buckets, columns),
+                          LoadCause.OVERFLOW,
+                          _ -> !group.isRetired() && cache.hasFreeDiskSpace()))
+              .thenRun(() -> group.isStoreRequested.set(false));
+    }
+  }
+
   /** Makes {@code manifests} targets, and loads {@code columns} of them in that order. */
   public void addTargets(List<Manifest> manifests, BitSet columns) {
     for (Manifest manifest : manifests) {

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -52,7 +53,7 @@ public final class SegmentCache {
   private final MergeScheduler merges;
   private final GroupReplacer replacer;
   private final WarmUp warmUp;
-  private final StreamQueue streamQueue;
+
   private final AtomicInteger coldScanCount = new AtomicInteger();
   private final Map<Long, CachedTable> tables = new ConcurrentHashMap<>();
 
@@ -79,7 +80,7 @@ public final class SegmentCache {
     this.resources =
         new CacheResources(
             queue, diskTier, new StoredGroups(diskTier, queue), footers, clock, blockingTimer);
-    this.streamQueue = new StreamQueue(pool, blockingTimer);
+
     this.ownership = new Ownership(queue);
     this.extractServer = new ExtractServer(this, resources);
 
@@ -307,8 +308,11 @@ public final class SegmentCache {
     return resources.queue().getCapacityBytes();
   }
 
-  public StreamQueue getStreamQueue() {
-    return streamQueue;
+  /** Returns a future that completes after {@code delay}. */
+  public CompletableFuture<Void> createDelay(Duration delay) {
+    CompletableFuture<Void> end = new CompletableFuture<>();
+    resources.timer().scheduleAction(delay.toNanos(), () -> end.complete(null));
+    return end;
   }
 
   public Clock getClock() {

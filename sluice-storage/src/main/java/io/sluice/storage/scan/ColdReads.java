@@ -14,9 +14,9 @@ import org.jspecify.annotations.Nullable;
 final class ColdReads {
   private final ScanContext context;
   private final ReadScheduler scheduler;
-  private final SharedBudget streamBudget;
+
   private final StreamGate streamGate;
-  private final Runnable idleListener = this::releaseBuffers;
+  private final Runnable idleListener;
 
   /** Null unless the scan lists tenants and has to read files. */
   @GuardedBy("this")
@@ -25,18 +25,11 @@ final class ColdReads {
   @GuardedBy("this")
   private boolean isClosed;
 
-  ColdReads(ScanContext context, ReadScheduler scheduler, String tenant) {
+  ColdReads(ScanContext context, ReadScheduler scheduler) {
     this.context = context;
     this.scheduler = scheduler;
-    this.streamBudget = new SharedBudget(context.memory());
-    this.streamGate =
-        new StreamGate(
-            tenant,
-            context.memory(),
-            context.cache().getStreamQueue(),
-            context.cache().getClock(),
-            idleListener);
-    scheduler.addEndAction(streamBudget::close);
+    this.streamGate = new StreamGate(context.memory());
+    this.idleListener = scheduler::releaseBuffers;
     context.memory().addIdleListener(idleListener);
   }
 
@@ -46,10 +39,6 @@ final class ColdReads {
 
   ReadScheduler getScheduler() {
     return scheduler;
-  }
-
-  SharedBudget getStreamBudget() {
-    return streamBudget;
   }
 
   StreamGate getStreamGate() {
@@ -113,15 +102,10 @@ final class ColdReads {
       endedScan = tenantScan;
     }
     context.memory().removeIdleListener(idleListener);
-    streamGate.close();
-    streamBudget.refuseReservations();
+
     scheduler.close();
     if (endedScan != null) {
       endedScan.close();
     }
-  }
-
-  private void releaseBuffers() {
-    scheduler.releaseBuffers(streamGate::recordYield);
   }
 }

@@ -90,6 +90,9 @@ final class MissResolver {
   void resolveMiss(GroupMiss miss, ColdTask.Output output) {
     Plan plan = readGroup(() -> miss.listsTenants() ? planTenants(miss) : planBuckets(miss));
     if (plan == null) {
+      if (!miss.listsTenants() && group.getMissHistory().recordMiss(List.of(), columns)) {
+        cache.getPreloader().requestStores(group, miss.listBuckets(), columns);
+      }
       output.addTasks(planStreams(miss));
     } else if (plan.loads().size() == 1) {
       runLoad(plan.loads().getFirst(), plan.cause(), miss, output);
@@ -107,6 +110,7 @@ final class MissResolver {
     }
     boolean isClustered = group.openData().getIndex().isClustered();
     if (context.exceedsPool(columns)) {
+
       return null;
     }
     boolean isSelective = pinner.isSelective();
@@ -328,7 +332,7 @@ final class MissResolver {
     long footerBytes = group.findIndex() == index ? 0 : files.data().estimateRetainedBytes();
     List<ColdTask> tasks = new ArrayList<>();
     while (tasks.size() < taskCount) {
-      StreamBudget budget = new StreamBudget(reads.getStreamBudget());
+      StreamBudget budget = new StreamBudget(reads.getStreamGate());
       RowGroupStream stream =
           new RowGroupStream(
               files.data(),
@@ -338,7 +342,7 @@ final class MissResolver {
               budget,
               context.memory().getMaxBytes());
       stream.reserveBytes(footerBytes / taskCount);
-      tasks.add(new StreamTask(stream, queue, budget, reads.getStreamGate()));
+      tasks.add(new StreamTask(stream, queue, budget, reads.getStreamGate(), context));
     }
     return tasks;
   }

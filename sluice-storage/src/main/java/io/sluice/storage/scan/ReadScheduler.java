@@ -113,10 +113,8 @@ final class ReadScheduler {
     }
   }
 
-  /**
-   * Makes the queued tasks free their buffers, which other queries need, after {@code preparation}.
-   */
-  void releaseBuffers(Runnable preparation) {
+  /** Makes the queued tasks free their buffers, which other queries need. */
+  void releaseBuffers() {
     List<ColdTask> tasks;
     synchronized (this) {
       tasks = queuedTasks.stream().filter(ColdTask::hasBuffers).toList();
@@ -126,7 +124,7 @@ final class ReadScheduler {
       queuedTasks.removeAll(tasks);
       runningTaskCount++;
     }
-    submitTask(new BufferRelease(tasks, preparation), null);
+    submitTask(new BufferRelease(tasks), null);
   }
 
   /** Discards the tasks that have not started, and cancels the streams that run. Does not block. */
@@ -145,7 +143,7 @@ final class ReadScheduler {
     if (tasks.isEmpty()) {
       endTask(null);
     } else {
-      submitTask(new BufferRelease(tasks, () -> {}), null);
+      submitTask(new BufferRelease(tasks), null);
     }
   }
 
@@ -271,10 +269,10 @@ final class ReadScheduler {
   }
 
   /** Frees the buffers of {@code tasks}, and queues them again. */
-  private record BufferRelease(List<ColdTask> tasks, Runnable preparation) implements ColdTask {
+  private record BufferRelease(List<ColdTask> tasks) implements ColdTask {
     @Override
     public void run(Output output) {
-      preparation.run();
+
       tasks.forEach(ColdTask::releaseBuffers);
       output.addTasks(tasks);
     }

@@ -2,38 +2,62 @@ package io.sluice.storage.scan;
 
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
+import io.sluice.runtime.memory.MemoryGrant;
 import io.sluice.storage.store.MemoryBudget;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One stream's part of its scan's budget. It measures what a chunk needs, so that a stream that has
- * freed its buffers can reserve all of them before it continues. Used by one thread at a time.
+ * The memory of one stream, which it has from one grant at a time. It measures what a chunk needs,
+ * so that a stream that has freed its buffers can wait for all of them before it continues. Used by
+ * one thread at a time.
  */
 final class StreamBudget implements MemoryBudget {
-  private final SharedBudget parent;
+  private final StreamGate gate;
+
+  /** Null until the stream first runs. */
+  private @Nullable SharedGrant current;
+
   private long usedBytes;
 
-  /** Reserved in {@link #parent} and not used. Zero after {@link #releaseSpareBytes}. */
-  private long spareBytes;
+  /** What the stream may use before the grant grows. */
+  private long grantedBytes;
 
   /** The most that the last chunk has used or requested. */
   private long peakBytes;
 
-  private boolean hasStarted;
   private boolean isRefused;
 
-  StreamBudget(SharedBudget parent) {
-    this.parent = parent;
+  /** A grant that stays open for the stream and for each chunk that it holds. */
+  private record SharedGrant(MemoryGrant grant, AtomicInteger referenceCount) {
+    void releaseReference(long bytes) {
+      grant.release(bytes);
+      if (referenceCount.decrementAndGet() == 0) {
+        grant.close();
+      }
+    }
+  }
+
+  StreamBudget(StreamGate gate) {
+    this.gate = gate;
   }
 
   @Override
   public void reserve(long bytes) {
     peakBytes = Math.max(peakBytes, usedBytes + bytes);
-    if (hasStarted) {
-      reserveSpareBytes(bytes);
-      spareBytes -= bytes;
-    } else {
-      // Only a chunk is repeated after a refusal.
-      parent.reserve(bytes);
+    if (current != null) {
+      try {
+        if (usedBytes + bytes > grantedBytes
+            && gate.checkSpillMargin(usedBytes + bytes - Math.max(usedBytes, grantedBytes))
+                instanceof QueryException refusal) {
+          throw refusal;
+        }
+        current.grant().reserve(bytes);
+      } catch (QueryException failure) {
+        isRefused = failure.getSqlState() == SqlState.OUT_OF_MEMORY;
+        throw failure;
+      }
     }
     usedBytes += bytes;
   }
@@ -41,38 +65,39 @@ final class StreamBudget implements MemoryBudget {
   @Override
   public void release(long bytes) {
     usedBytes -= bytes;
-    spareBytes += bytes;
-  }
-
-  /** Makes sure that reservations of {@code bytes} in all succeed, or throws SQLSTATE 53200. */
-  void reserveSpareBytes(long bytes) {
-    if (bytes > spareBytes) {
-      try {
-        parent.reserveOutsideSpillMargin(bytes - spareBytes);
-      } catch (QueryException failure) {
-        isRefused = failure.getSqlState() == SqlState.OUT_OF_MEMORY;
-        throw failure;
-      }
-      spareBytes = bytes;
+    if (current != null) {
+      current.grant().release(bytes);
     }
   }
 
-  void releaseSpareBytes() {
-    parent.release(spareBytes);
-    spareBytes = 0;
+  /**
+   * Continues in {@code grant}, which has {@code bytes}. What the stream still uses moves there.
+   */
+  void replaceGrant(MemoryGrant grant, long bytes) {
+    close();
+    current = new SharedGrant(grant, new AtomicInteger(1));
+    grantedBytes = bytes;
+    grant.reserve(usedBytes);
+  }
+
+  void releaseUnusedBytes() {
+    grantedBytes = 0;
+    if (current != null) {
+      current.grant().releaseUnusedBytes();
+    }
   }
 
   /** Reserves {@code bytes} that outlive the stream, and returns the action that releases them. */
   Runnable reserveOutput(long bytes) {
     reserve(bytes);
     usedBytes -= bytes;
-    MemoryBudget owner = parent;
-    return () -> owner.release(bytes);
+    SharedGrant owner = Objects.requireNonNull(current);
+    owner.referenceCount().incrementAndGet();
+    return () -> owner.releaseReference(bytes);
   }
 
   void startChunk() {
     peakBytes = usedBytes;
-    hasStarted = true;
     isRefused = false;
   }
 
@@ -81,16 +106,14 @@ final class StreamBudget implements MemoryBudget {
     return isRefused;
   }
 
-  boolean hasStarted() {
-    return hasStarted;
-  }
-
   long getPeakBytes() {
     return peakBytes;
   }
 
-  /** Returns what the last chunk needed beyond the present reservation. */
-  long computeMissingBytes() {
-    return Math.max(0, peakBytes - usedBytes);
+  void close() {
+    if (current != null) {
+      current.releaseReference(usedBytes);
+      current = null;
+    }
   }
 }

@@ -1,7 +1,9 @@
 package io.sluice.storage.scan;
 
 import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.memory.MemoryGrant;
 import io.sluice.storage.segment.RowGroupStream;
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Queue;
@@ -9,13 +11,17 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Streams row groups from a queue that it shares with other tasks, one chunk in each run. If memory
- * is refused, it frees its buffers and repeats the chunk once the gate admits it.
+ * is refused, it frees its buffers and repeats the chunk once it has been granted what it needs.
  */
 final class StreamTask implements ColdTask {
+  private static final Duration SPILL_POLL_INTERVAL = Duration.ofMillis(100);
+
   private final RowGroupStream stream;
   private final Queue<BitSet> rowGroups;
   private final StreamBudget budget;
   private final StreamGate gate;
+  private final ScanContext context;
+  private boolean isOpen;
   private boolean hasBuffers;
 
   /**
@@ -23,7 +29,13 @@ final class StreamTask implements ColdTask {
    *
    * @param budget the budget of {@code stream}
    */
-  StreamTask(RowGroupStream stream, Queue<BitSet> rowGroups, StreamBudget budget, StreamGate gate) {
+  StreamTask(
+      RowGroupStream stream,
+      Queue<BitSet> rowGroups,
+      StreamBudget budget,
+      StreamGate gate,
+      ScanContext context) {
+    this.context = context;
     this.stream = stream;
     this.rowGroups = rowGroups;
     this.budget = budget;
@@ -36,26 +48,21 @@ final class StreamTask implements ColdTask {
       closeStream();
       return;
     }
-    hasBuffers = true;
-    if (!gate.isOpen(budget)) {
-      CompletableFuture<Void> admission = gate.requestBuffers(budget, this::isFinished);
-      if (!admission.isDone() || !gate.isOpen(budget)) {
-        output.addTaskAfter(admission, this);
-        return;
-      }
+    if (!hasBuffers && !tryObtainBuffers(output)) {
+      return;
     }
     budget.startChunk();
     try {
       readChunk(output);
-      budget.releaseSpareBytes();
-      if (gate.recordChunk(budget)) {
-        releaseBuffers();
-      }
+      budget.releaseUnusedBytes();
     } catch (QueryException failure) {
       if (!budget.isRefused()) {
         throw failure;
       }
-      gate.recordRefusal(budget, failure);
+      if (budget.getPeakBytes() > context.memory().getMaxBytes()) {
+        throw failure;
+      }
+      gate.recordRefusal();
       releaseBuffers();
     }
     output.addTasks(List.of(this));
@@ -68,10 +75,9 @@ final class StreamTask implements ColdTask {
 
   @Override
   public void releaseBuffers() {
-    hasBuffers = false;
     stream.releaseBuffers();
-    budget.releaseSpareBytes();
-    gate.closeStream(budget);
+    budget.releaseUnusedBytes();
+    leaveGate();
   }
 
   @Override
@@ -111,8 +117,37 @@ final class StreamTask implements ColdTask {
     try {
       stream.close();
     } finally {
-      budget.releaseSpareBytes();
-      gate.closeStream(budget);
+      budget.close();
+      leaveGate();
+    }
+  }
+
+  /** Returns false if the task has to wait, and then runs again. */
+  private boolean tryObtainBuffers(Output output) {
+    long bytes = budget.getPeakBytes();
+    if (!isOpen) {
+      CompletableFuture<Void> retry =
+          gate.checkSpillMargin(bytes) != null
+              ? context.cache().createDelay(SPILL_POLL_INTERVAL)
+              : gate.tryOpenStream();
+      if (retry != null) {
+        output.addTaskAfter(retry, this);
+        return false;
+      }
+      isOpen = true;
+    }
+    if (output.takeGrant(bytes) instanceof MemoryGrant grant) {
+      budget.replaceGrant(grant, bytes);
+      hasBuffers = true;
+    }
+    return hasBuffers;
+  }
+
+  private void leaveGate() {
+    hasBuffers = false;
+    if (isOpen) {
+      isOpen = false;
+      gate.closeStream();
     }
   }
 }

@@ -356,8 +356,7 @@ public final class TableScan {
           new ColdReads(
               new ScanContext(
                   cache, conditions, memory, isDescending, estimatedRowCount, getTaskLimit()),
-              scheduler,
-              taskGroup == null ? "" : taskGroup.getTenant());
+              scheduler);
     }
     return coldReads;
   }

@@ -165,6 +165,19 @@ class StoredReadTest {
     assertThat(worker.getCache().getReadBytes()).isZero();
   }
 
+  @Test
+  void storesTheColumnsOfARepeatedScanThatExceedsThePool() {
+    worker.getStorage().close();
+    worker = startWorker(cacheDirectory.resolve("empty"), 4 * POOL_BYTES);
+    for (int scan = 0; scan < 2; scan++) {
+      finishScans(List.of(new ScanReader(-1)));
+      worker.runOperations();
+    }
+    long readBytes = worker.getCache().getReadBytes();
+    finishScans(List.of(new ScanReader(-1)));
+    assertThat(worker.getCache().getReadBytes()).isEqualTo(readBytes);
+  }
+
   private ScanReader startScan() {
     ScanReader reader = new ScanReader(-1);
     runUntil(() -> !reader.ids.isEmpty(), List.of(reader));

@@ -7,9 +7,14 @@ import io.sluice.columnar.Value;
 import io.sluice.plan.ScanPredicate.Comparison;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
+import io.sluice.runtime.io.EventLoop;
 import io.sluice.runtime.memory.MemoryAccount;
+import io.sluice.runtime.memory.MemoryOwner;
+import io.sluice.runtime.memory.MemoryPool;
+import io.sluice.runtime.memory.MemoryPriority;
 import io.sluice.runtime.memory.QueryMemory;
 import io.sluice.storage.DuckDbFiles;
+import io.sluice.storage.StorageConfig;
 import io.sluice.storage.TestWorker;
 import io.sluice.storage.catalog.TableSnapshot;
 import io.sluice.storage.source.ColumnConstraint;
@@ -21,6 +26,7 @@ import java.util.Random;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -28,7 +34,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The pool has room for about two streams of the table. */
-class StreamGateTest {
+class StreamMemoryTest {
   private static final long POOL_BYTES = 12 << 20;
   private static final int ROW_COUNT = 120_000;
   private static final int MAX_STEP_COUNT = 100_000;
@@ -36,7 +42,13 @@ class StreamGateTest {
   @TempDir static Path directory;
   private static TableSnapshot table;
 
-  private final TestWorker worker = new TestWorker(directory.toString(), POOL_BYTES);
+  private final List<Runnable> arbitratorTimers = new ArrayList<>();
+  private final TestWorker worker =
+      new TestWorker(
+          StorageConfig.forDirectory(directory.toString()),
+          clock -> new MemoryPool(POOL_BYTES, clock, new DirectEventLoop()));
+  private List<Reader> activeReaders = List.of();
+  private int attemptCount;
   private final Random random = new Random(1);
 
   @BeforeAll
@@ -150,9 +162,9 @@ class StreamGateTest {
 
   @Test
   void failsIfMemoryIsNotReleased() {
+    Reader reader = new Reader(false);
     MemoryAccount other = worker.getPool().createQueryMemory().createAccount();
     other.reserve(POOL_BYTES - (1 << 20));
-    Reader reader = new Reader(false);
     assertThatThrownBy(() -> runUntil(() -> reader.isFinished, List.of(reader)))
         .isInstanceOfSatisfying(
             QueryException.class,
@@ -165,7 +177,13 @@ class StreamGateTest {
   @Test
   void closingEndsTheWait() {
     List<Reader> readers = Stream.generate(() -> new Reader(false)).limit(8).toList();
-    runUntil(() -> worker.getCache().getStreamQueue().hasWaiters(), readers);
+    runUntil(
+        () ->
+            readers.stream().anyMatch(reader -> !reader.rows.isEmpty())
+                && readers.stream().filter(reader -> reader.isBlocked).count() > 4,
+        readers);
+    worker.runOperations();
+    assertThat(readers).anyMatch(reader -> reader.isBlocked);
     readers.forEach(Reader::close);
     checkReleased();
   }
@@ -173,21 +191,26 @@ class StreamGateTest {
   private void checkReleased() {
     worker.runOperations();
     assertThat(worker.getPool().getQueryBytes()).isZero();
-    assertThat(worker.getCache().getStreamQueue().hasWaiters()).isFalse();
+    runArbitratorTimers();
+    assertThat(arbitratorTimers).as("timers of waiting requests").isEmpty();
   }
 
   private void runUntil(BooleanSupplier condition, List<Reader> readers) {
+    activeReaders = readers;
     for (int step = 0; !condition.getAsBoolean(); step++) {
       assertThat(step).isLessThan(MAX_STEP_COUNT);
       readers.get(random.nextInt(readers.size())).readMorsel();
       worker.runRandomOperation(random);
       worker.advanceTime(Duration.ofMillis(10));
+      runArbitratorTimers();
     }
   }
 
   /** A scan with one cursor, which advances after blocking only if it was woken. */
-  private final class Reader {
+  private final class Reader implements MemoryOwner {
+    private final int arrivalOrder = ++attemptCount;
     private final QueryMemory memory;
+    private final boolean ownsMemory;
     private final boolean selectsTenant;
     private final TableScan scan;
     private final MorselCursor cursor;
@@ -196,11 +219,18 @@ class StreamGateTest {
     private boolean isFinished;
 
     Reader(boolean selectsTenant) {
-      this(selectsTenant, worker.getPool().createQueryMemory());
+      this(selectsTenant, null);
     }
 
-    Reader(boolean selectsTenant, QueryMemory memory) {
-      this.memory = memory;
+    Reader(boolean selectsTenant, @Nullable QueryMemory sharedMemory) {
+      this.memory =
+          sharedMemory != null
+              ? sharedMemory
+              : worker.getPool().createAttemptMemory(this, Long.MAX_VALUE, null);
+      this.ownsMemory = sharedMemory == null;
+      if (ownsMemory) {
+        var _ = memory.requestAdmission(0);
+      }
       this.selectsTenant = selectsTenant;
       List<ColumnConstraint> constraints =
           selectsTenant
@@ -228,7 +258,41 @@ class StreamGateTest {
     void close() {
       isFinished = true;
       scan.closeCursor(cursor);
+      if (ownsMemory) {
+        memory.close();
+      }
     }
+
+    @Override
+    public String getTenant() {
+      return "";
+    }
+
+    @Override
+    public long getArrivalOrder() {
+      return arrivalOrder;
+    }
+
+    @Override
+    public MemoryPriority getPriority() {
+      return isIdle() ? MemoryPriority.CLIENT_BLOCKED : MemoryPriority.MEDIUM;
+    }
+
+    @Override
+    public boolean isDelivering() {
+      return !rows.isEmpty();
+    }
+
+    @Override
+    public boolean isIdle() {
+      return !activeReaders.contains(this) && !rows.isEmpty();
+    }
+
+    @Override
+    public void requestRevocation() {}
+
+    @Override
+    public void abortAttempt() {}
 
     void checkRows() {
       assertThat(
@@ -238,6 +302,25 @@ class StreamGateTest {
                   .toArray())
           .isEqualTo(
               IntStream.range(0, ROW_COUNT).filter(id -> !selectsTenant || id % 3 == 1).toArray());
+    }
+  }
+
+  private void runArbitratorTimers() {
+    List<Runnable> actions = List.copyOf(arbitratorTimers);
+    arbitratorTimers.clear();
+    actions.forEach(Runnable::run);
+  }
+
+  private final class DirectEventLoop implements EventLoop {
+    @Override
+    public void execute(Runnable action) {
+      action.run();
+    }
+
+    @Override
+    public Timeout scheduleAction(long delayNanos, Runnable action) {
+      arbitratorTimers.add(action);
+      return () -> {};
     }
   }
 }
