@@ -1,12 +1,13 @@
 package io.sluice.storage.disk;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import java.util.Arrays;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A set-associative table from the hash of a record's key to its place in the log. A full set
- * forgets its oldest record, so the table's size is fixed. Thread-safe.
+ * forgets its oldest record, so the table's size is bounded. Thread-safe.
  */
 final class RecordIndex {
   /** With fewer ways, many sets overflow while the table is half empty. */
@@ -20,48 +21,52 @@ final class RecordIndex {
    */
   record Extent(long position, int length, int dictionaryTag) {}
 
+  /** An entry is a hash, a position, and a length beside a dictionary tag. */
+  private static final int ENTRY_WORD_COUNT = 3;
+
+  private static final long[] EMPTY_SET = {};
+
+  /**
+   * Each set is as long as its entries, so the index takes memory only for the records that exist.
+   */
+  @GuardedBy("this")
+  private final long[][] sets;
+
   private final int setCount;
-
-  @GuardedBy("this")
-  private final long[] hashes;
-
-  @GuardedBy("this")
-  private final long[] endPositions;
-
-  @GuardedBy("this")
-  private final int[] lengths;
-
-  @GuardedBy("this")
-  private final int[] dictionaryTags;
 
   RecordIndex(int capacity) {
     this.setCount = Math.ceilDiv(capacity, WAY_COUNT);
-    this.hashes = new long[setCount * WAY_COUNT];
-    this.endPositions = new long[hashes.length];
-    this.lengths = new int[hashes.length];
-    this.dictionaryTags = new int[hashes.length];
+    this.sets = new long[setCount][];
+    Arrays.fill(sets, EMPTY_SET);
   }
 
   synchronized @Nullable Extent findExtent(long hash) {
-    int slot = findSlot(hash);
-    return hashes[slot] == hash ? getExtent(slot) : null;
+    long[] set = sets[getSetIndex(hash)];
+    int offset = findEntry(set, hash);
+    return offset < set.length ? getExtent(set, offset) : null;
   }
 
   synchronized void putExtent(long hash, Extent extent) {
-    int slot = findSlot(hash);
-    hashes[slot] = hash;
-    endPositions[slot] = extent.position() + extent.length();
-    lengths[slot] = extent.length();
-    dictionaryTags[slot] = extent.dictionaryTag();
+    long[] set = sets[getSetIndex(hash)];
+    int offset = findEntry(set, hash);
+    if (offset == WAY_COUNT * ENTRY_WORD_COUNT) {
+      offset = findOldestEntry(set);
+    } else if (offset == set.length) {
+      set = Arrays.copyOf(set, set.length + ENTRY_WORD_COUNT);
+      sets[getSetIndex(hash)] = set;
+    }
+    set[offset] = hash;
+    set[offset + 1] = extent.position();
+    set[offset + 2] = ((long) extent.dictionaryTag() << Integer.SIZE) | extent.length();
   }
 
   /** Forgets the record of {@code hash}, unless it has moved away from {@code extent}. */
   synchronized void removeExtent(long hash, @Nullable Extent extent) {
     if (extent != null && extent.equals(findExtent(hash))) {
-      int slot = findSlot(hash);
-      hashes[slot] = 0;
-      endPositions[slot] = 0;
-      dictionaryTags[slot] = DiskTier.NO_DICTIONARY;
+      long[] set = sets[getSetIndex(hash)];
+      int lastOffset = set.length - ENTRY_WORD_COUNT;
+      System.arraycopy(set, lastOffset, set, findEntry(set, hash), ENTRY_WORD_COUNT);
+      sets[getSetIndex(hash)] = Arrays.copyOf(set, lastOffset);
     }
   }
 
@@ -69,35 +74,42 @@ final class RecordIndex {
    * Passes the extent and the hash of each record with a dictionary tag, locking one set at a time.
    */
   void visitTaggedRecords(ObjLongConsumer<Extent> visitor) {
-    for (int set = 0; set < setCount; set++) {
+    for (int index = 0; index < setCount; index++) {
       synchronized (this) {
-        for (int slot = set * WAY_COUNT; slot < (set + 1) * WAY_COUNT; slot++) {
-          if (dictionaryTags[slot] != DiskTier.NO_DICTIONARY) {
-            visitor.accept(getExtent(slot), hashes[slot]);
+        long[] set = sets[index];
+        for (int offset = 0; offset < set.length; offset += ENTRY_WORD_COUNT) {
+          Extent extent = getExtent(set, offset);
+          if (extent.dictionaryTag() != DiskTier.NO_DICTIONARY) {
+            visitor.accept(extent, set[offset]);
           }
         }
       }
     }
   }
 
-  @GuardedBy("this")
-  private Extent getExtent(int slot) {
-    return new Extent(endPositions[slot] - lengths[slot], lengths[slot], dictionaryTags[slot]);
+  private int getSetIndex(long hash) {
+    return (int) Math.unsignedMultiplyHigh(hash, setCount);
   }
 
-  /** Returns the slot of {@code hash}, or else the oldest one of its set. */
-  @GuardedBy("this")
-  private int findSlot(long hash) {
-    int firstSlot = WAY_COUNT * (int) Math.unsignedMultiplyHigh(hash, setCount);
-    for (int slot = firstSlot; slot < firstSlot + WAY_COUNT; slot++) {
-      if (hashes[slot] == hash) {
-        return slot;
-      }
+  private static Extent getExtent(long[] set, int offset) {
+    return new Extent(
+        set[offset + 1], (int) set[offset + 2], (int) (set[offset + 2] >> Integer.SIZE));
+  }
+
+  /** Returns the offset of the entry of {@code hash}, or else the length of {@code set}. */
+  private static int findEntry(long[] set, long hash) {
+    int offset = 0;
+    while (offset < set.length && set[offset] != hash) {
+      offset += ENTRY_WORD_COUNT;
     }
-    int oldestSlot = firstSlot;
-    for (int slot = firstSlot; slot < firstSlot + WAY_COUNT; slot++) {
-      oldestSlot = endPositions[slot] < endPositions[oldestSlot] ? slot : oldestSlot;
+    return offset;
+  }
+
+  private static int findOldestEntry(long[] set) {
+    int oldestOffset = 0;
+    for (int offset = 0; offset < set.length; offset += ENTRY_WORD_COUNT) {
+      oldestOffset = set[offset + 1] < set[oldestOffset + 1] ? offset : oldestOffset;
     }
-    return oldestSlot;
+    return oldestOffset;
   }
 }
