@@ -1,5 +1,6 @@
 package io.sluice.storage.segment;
 
+import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Dictionary;
 import io.sluice.columnar.FlatVector;
@@ -108,10 +109,8 @@ final class ColumnEncoder {
     if (entryIndexes != null && staged.hasDictionaryEntries()) {
       CodeArray packed = new CodeArray(entryIndexes, rowCount, entries.getRowCount() - 1);
       return new DictionaryColumn(packed, new Dictionary(entries, false));
-    } else if (entries instanceof Int64Vector integers && !type.isFloatingPoint()) {
-      return new PlainColumn(integers, false);
     }
-    return new PlainColumn(entries);
+    return new PlainColumn(type, entries);
   }
 
   /** Encodes {@code rowCount} rows that all have {@code value}. */
@@ -131,10 +130,19 @@ final class ColumnEncoder {
    * @param isKey whether staged entries get a dictionary even if they do not repeat
    */
   EncodedColumn encodeForCache(int start, int end, boolean isKey) {
+    return encodeRows(start, end, isKey, true);
+  }
+
+  /** Encodes rows that are decoded only once, which does not repay compressing their strings. */
+  EncodedColumn encodeForExtract(int start, int end) {
+    return encodeRows(start, end, false, false);
+  }
+
+  private EncodedColumn encodeRows(int start, int end, boolean isKey, boolean compressesStrings) {
     int[] entryIndexes = staged.entryIndexes();
     return entryIndexes == null
         ? encodeNumbers((Int64Vector) staged.entries(), start, end)
-        : encodeEntries(entryIndexes, start, end, isKey);
+        : encodeEntries(entryIndexes, start, end, isKey, compressesStrings);
   }
 
   private EncodedColumn encodeNumbers(Int64Vector numbers, int start, int end) {
@@ -143,14 +151,11 @@ final class ColumnEncoder {
     if (packed != null) {
       return packed;
     }
-    Int64Vector copy = new Int64Vector();
-    copy.appendRange(numbers, start, end - start);
-    return type.isFloatingPoint()
-        ? new PlainColumn(copy)
-        : new PlainColumn(copy, packer.isSorted());
+    boolean isSorted = !type.isFloatingPoint() && packer.isSorted();
+    return WideColumn.encodeRows(type, numbers, new Interval(start, end), isSorted, budget);
   }
 
-  private EncodedColumn encodeEntries(int[] entryIndexes, int start, int end, boolean isKey) {
+  private EncodedColumn encodeEntries(int[] entryIndexes, int start, int end, boolean isKey, boolean compressesStrings) {
     int rowCount = end - start;
     if (packDecimals(entryIndexes, start, rowCount) instanceof PackedColumn packed) {
       return packed;
@@ -164,7 +169,7 @@ final class ColumnEncoder {
     int distinctCount = usedCount == 0 ? rowCount : internUsedEntries(usedCount);
     hasPreviousRepeated = distinctCount < MAX_DISTINCT_SMALL_SHARE * rowCount;
     if (distinctCount > Math.max(1, maxShare * rowCount)) {
-      return encodeDistinctValues(entryIndexes, start, rowCount);
+      return encodeDistinctValues(entryIndexes, start, rowCount, compressesStrings);
     }
     FlatVector entries = type.createVector();
     entries.appendRange(interner.getValues(), 0, interner.getValues().getRowCount());
@@ -227,7 +232,10 @@ final class ColumnEncoder {
     return usedCount;
   }
 
-  private EncodedColumn encodeDistinctValues(int[] entryIndexes, int start, int rowCount) {
+  private EncodedColumn encodeDistinctValues(int[] entryIndexes, int start, int rowCount, boolean compressesStrings) {
+    if (staged.entries() instanceof BytesVector strings) {
+      return StringColumn.encodeRows(strings, entryIndexes, new Interval(start, start + rowCount), compressesStrings, budget);
+    }
     try (ScratchBudget scratch = new ScratchBudget(budget)) {
       FlatVector values =
           type.getLayout() == Layout.INT64
@@ -236,7 +244,7 @@ final class ColumnEncoder {
       values.appendRows(staged.entries(), entryIndexes, start, rowCount);
       return values instanceof Int64Vector integers
           ? encodeNumbers(integers, 0, rowCount)
-          : new PlainColumn(values);
+          : WideColumn.encodeRows(type, values, new Interval(0, rowCount), false, budget);
     }
   }
 

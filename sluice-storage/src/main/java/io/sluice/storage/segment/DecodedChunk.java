@@ -272,7 +272,7 @@ public final class DecodedChunk {
           column,
           storeBlocks(slice ->
               ExtractCodec.encodeColumn(
-                  encoder.encodeForCache(offsets[slice], offsets[slice + 1], false), scratch)));
+                  encoder.encodeForExtract(offsets[slice], offsets[slice + 1]), scratch)));
     }
   }
 

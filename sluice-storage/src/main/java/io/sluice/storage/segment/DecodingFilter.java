@@ -1,5 +1,6 @@
 package io.sluice.storage.segment;
 
+import io.sluice.storage.source.Int64Range;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int128Vector;
@@ -36,6 +37,33 @@ final class DecodingFilter implements RowFilter {
             : null;
   }
 
+  /** Keeps the rows whose integer lies in {@code range}, skipping blocks by their bounds. */
+  static RowFilter createRangeFilter(EncodedColumn column, Int64Range range) {
+    ColumnBuffer buffer = new ColumnBuffer(Layout.INT64);
+    return selection -> {
+      long min = column.getLowerBound(selection.getFirstRow(), selection.getLastRow());
+      long max = column.getUpperBound(selection.getFirstRow(), selection.getLastRow());
+      if (max < range.low() || min > range.high()) {
+        selection.clear();
+      } else if (min < range.low() || max > range.high() || column.mayHaveNulls()) {
+        Int64Vector values = (Int64Vector) column.readRows(selection, buffer);
+        long[] words = values.getValues();
+        int[] matches = selection.getScratch();
+        for (int row = 0; row < values.getRowCount(); row++) {
+          matches[row] = range.containsValue(words[row]) && !values.isNull(row) ? 1 : 0;
+        }
+        selection.retainCodeRange(matches, 1, 1);
+      }
+    };
+  }
+
+  /** Returns whether {@code constraint} tests if a value has, or lacks, the bits of one operand. */
+  static boolean comparesBits(ColumnConstraint constraint) {
+    return (constraint.isEnumeration() || constraint.getComparison() == Comparison.NOT_EQUAL)
+        && constraint.getOperands().getRowCount() == 1
+        && constraint.getColumn().type().hasBitwiseEquality();
+  }
+
   @Override
   public void narrowSelection(RowSelection selection) {
     if (excludesBounds(selection.getFirstRow(), selection.getLastRow())) {
@@ -51,6 +79,12 @@ final class DecodingFilter implements RowFilter {
           matches, 0, rowCount, constraint.getComparison() == Comparison.IS_NOT_NULL ? 1 : 0);
     } else if (operandKeys != null && findKeys(values) instanceof long[] keys) {
       compareKeys(keys, operandKeys, rowCount, matches);
+    } else if (comparesBits(constraint)) {
+      FlatVector operands = constraint.getOperands();
+      boolean expectsEqual = constraint.isEnumeration();
+      for (int row = 0; row < rowCount; row++) {
+        matches[row] = ValueInterner.areEqual(values, row, operands, 0) == expectsEqual ? 1 : 0;
+      }
     } else {
       for (int row = 0; row < rowCount; row++) {
         matches[row] = constraint.matchesRow(values, row) ? 1 : 0;

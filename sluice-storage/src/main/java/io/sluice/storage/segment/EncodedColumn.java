@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * One column of a segment. Immutable and thread-safe. Methods that take or return integers apply
  * only to types of {@link Layout#INT64} other than floating point.
  */
-public abstract sealed class EncodedColumn permits PackedColumn, DictionaryColumn, PlainColumn {
+public abstract sealed class EncodedColumn permits PackedColumn, DictionaryColumn, WideColumn, StringColumn, PlainColumn {
   /** Bounds are kept for each aligned run of this many rows. */
   public static final int BLOCK_ROW_COUNT = Batch.MAX_ROW_COUNT;
 
@@ -28,10 +28,14 @@ public abstract sealed class EncodedColumn permits PackedColumn, DictionaryColum
   public abstract long getRetainedBytes();
 
   /** Creates the filter that keeps the rows which satisfy {@code constraint}. */
-  public abstract RowFilter createFilter(ColumnConstraint constraint);
+  public RowFilter createFilter(ColumnConstraint constraint) {
+ return new DecodingFilter(this, constraint);
+}
 
   /** Creates the filter that keeps the rows whose integer value lies in {@code range}. */
-  public abstract RowFilter createFilter(Int64Range range);
+  public RowFilter createFilter(Int64Range range) {
+ return DecodingFilter.createRangeFilter(this, range);
+}
 
   public abstract boolean mayHaveNulls();
 

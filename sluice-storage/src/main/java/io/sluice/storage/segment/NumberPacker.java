@@ -33,6 +33,17 @@ final class NumberPacker {
     measureRange();
   }
 
+  /** Returns the greatest common divisor, with one division if that is the positive {@code divisor}. */
+  static long computeCommonDivisor(long value, long divisor) {
+    long result = divisor;
+    for (long remainder = value % divisor; remainder != 0; ) {
+      long next = result % remainder;
+      result = remainder;
+      remainder = next;
+    }
+    return result;
+  }
+
   boolean isSorted() {
     int row = start + 1;
     while (row < end && values[row - 1] <= values[row]) {
@@ -124,11 +135,7 @@ final class NumberPacker {
     long step = max - min;
     int stride = Math.max(1, (end - start) / SAMPLE_ROW_COUNT);
     for (int row = start; row < end && step > 1; row += stride) {
-      for (long remainder = values[row] - min; remainder != 0; ) {
-        long next = step % remainder;
-        step = remainder;
-        remainder = next;
-      }
+      step = computeCommonDivisor(values[row] - min, step);
     }
     return step;
   }

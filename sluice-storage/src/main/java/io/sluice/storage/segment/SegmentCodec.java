@@ -22,13 +22,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SegmentCodec {
   /** Changes with these encodings, {@link BatchCodec}, and the division and order of rows. */
-  public static final int FORMAT_VERSION = 13;
+  public static final int FORMAT_VERSION = 14;
 
   private static final int HEADER_BYTES = 64;
   private static final byte PACKED_KIND = 0;
   private static final byte OWN_DICTIONARY_KIND = 1;
   private static final byte SHARED_DICTIONARY_KIND = 2;
-  private static final byte PLAIN_KIND = 3;
+  private static final byte WIDE_KIND = 3;
+  private static final byte STRING_KIND = 4;
 
   private SegmentCodec() {}
 
@@ -55,10 +56,8 @@ public final class SegmentCodec {
   public static void encodeColumn(EncodedColumn column, ByteBuffer output) {
     int start = output.position();
     output.putInt(0);
-    ColumnBody body = column.findBody();
-    if (body != null) {
-      body.encodeOffsets(output);
-    }
+    ColumnBody body = requireNonNull(column.findBody(), "body of a cached column");
+    body.encodeOffsets(output);
     switch (column) {
       case PackedColumn packed -> packed.encodeHead(output.put(PACKED_KIND));
       case DictionaryColumn encoded when encoded.getDomain() == null -> {
@@ -70,21 +69,17 @@ public final class SegmentCodec {
         output.putInt(encoded.getFirstCode()).putInt(encoded.getMeanValueBytes());
         encoded.getCodes().encodeHead(output);
       }
-      case PlainColumn plain -> {
-        encodeInts(new int[ColumnBody.countBlocks(plain.getValues().getRowCount()) + 1], output);
-        encodeVector(
-            plain.getValues(), output.put(PLAIN_KIND).put((byte) (plain.isSorted() ? 1 : 0)));
-      }
+      case WideColumn wide -> wide.encodeHead(output.put(WIDE_KIND));
+      case StringColumn strings -> strings.encodeHead(output.put(STRING_KIND));
+      case PlainColumn _ -> throw new IllegalArgumentException("a streamed column has no head");
     }
     output.putInt(start, output.position() - start);
-    if (body != null) {
-      body.encodeBlocks(output);
-    }
+    body.encodeBlocks(output);
   }
 
-  /** Returns a bound on the length of a column's head, unless that has values. */
+  /** Returns a bound on the length of a column's head, unless that has a dictionary or symbols. */
   public static int countHeadBytes(int rowCount) {
-    return HEADER_BYTES + 3 * Integer.BYTES * ColumnBody.countBlocks(rowCount);
+    return HEADER_BYTES + (Integer.BYTES + 2 * Long.BYTES) * ColumnBody.countBlocks(rowCount);
   }
 
   /** Copies at least {@code rows} of a column. {@code domain} is required if the column had one. */
@@ -130,15 +125,8 @@ public final class SegmentCodec {
         yield CodeArray.decodeHead(input, rowCount)
             .andThen(codes -> new DictionaryColumn(codes, firstCode, shared, meanValueBytes));
       }
-      case PLAIN_KIND -> {
-        boolean isSorted = input.get() != 0;
-        FlatVector values = decodeVector(input, type);
-        EncodedColumn column =
-            values instanceof Int64Vector integers && !type.isFloatingPoint()
-                ? new PlainColumn(integers, isSorted)
-                : new PlainColumn(values);
-        yield _ -> column;
-      }
+      case WIDE_KIND -> WideColumn.decodeHead(input, type, rowCount);
+      case STRING_KIND -> StringColumn.decodeHead(input);
       default -> throw new IllegalArgumentException("unknown column kind " + kind);
     };
   }

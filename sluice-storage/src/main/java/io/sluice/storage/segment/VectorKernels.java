@@ -1,5 +1,6 @@
 package io.sluice.storage.segment;
 
+import jdk.incubator.vector.LongVector;
 import static jdk.incubator.vector.VectorOperators.ULE;
 
 import java.util.stream.IntStream;
@@ -19,6 +20,8 @@ final class VectorKernels {
   static final int LANES = BITS / Integer.SIZE;
   static final long LANE_MASK = (1L << LANES) - 1;
   static final VectorSpecies<Integer> INTS = createSpecies(int.class, BITS);
+  private static final VectorSpecies<Integer> HALF_INTS = createSpecies(int.class, BITS / 2);
+  private static final VectorSpecies<Long> LONGS = createSpecies(long.class, BITS);
   static final int[] LANE_INDEXES = IntStream.range(0, LANES).toArray();
 
   private VectorKernels() {}
@@ -93,6 +96,22 @@ final class VectorKernels {
       matchBits[index >>> 3] = (byte) (precedingBits | (bit << (index & 7)));
     }
     return bit;
+  }
+
+  /** Does {@link LongBlock#joinWords} for whole vectors, and returns the first remaining index. */
+  static int joinWords(int[] highs, int[] lows, int start, int end, long base, long step, int shift, long[] target, int offset) {
+    int index = start;
+    for (; IS_ENABLED && index <= end - LANES / 2; index += LANES / 2) {
+      IntVector high = IntVector.fromArray(HALF_INTS, highs, index);
+      IntVector low = IntVector.fromArray(HALF_INTS, lows, index);
+      ((LongVector) high.convertShape(VectorOperators.ZERO_EXTEND_I2L, LONGS, 0))
+          .lanewise(VectorOperators.LSHL, shift)
+          .add(low.convertShape(VectorOperators.ZERO_EXTEND_I2L, LONGS, 0))
+          .mul(step)
+          .add(base)
+          .intoArray(target, offset + index);
+    }
+    return index;
   }
 
   /** Replaces each code, which is below 32, with that bit of {@code bits}. */

@@ -95,7 +95,7 @@ class EncodedColumnTest {
               () ->
                   Value.fromLong(Double.doubleToLongBits(doubles[random.nextInt(doubles.length)])));
       EncodedColumn column =
-          type.isInteger() ? new PlainColumn((Int64Vector) values, false) : new PlainColumn(values);
+          new PlainColumn(type, values);
       for (int operandRow = 30; operandRow < 50; operandRow++) {
         ColumnConstraint constraint =
             new ColumnConstraint(

@@ -26,6 +26,6 @@ class SegmentCodecTest {
     }
 
     assertThat(List.of(SegmentCodec.FORMAT_VERSION, output.flip().hashCode()))
-        .containsExactly(13, -801067611);
+        .containsExactly(14, -801067611);
   }
 }

@@ -1,0 +1,184 @@
+package io.sluice.storage.segment;
+
+import io.sluice.columnar.Int64Vector;
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.Int128Vector;
+import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.Layout;
+import io.sluice.columnar.ColumnVector;
+import io.sluice.storage.store.MemoryBudget;
+import io.sluice.storage.source.Int64Range;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * Values of 64 or 128 bits that neither repeat nor fit in the codes of a {@link PackedColumn}. A
+ * block has an {@link IntBlock} that is 1 for NULL, and a {@link LongBlock} for each word of a value.
+ */
+final class WideColumn extends EncodedColumn {
+  /** Those of the first word. */
+  private final BlockBounds bounds;
+
+  private final boolean isInteger;
+  private final boolean isSorted;
+  private final boolean hasNulls;
+  private final int wordCount;
+  private final ColumnBody body;
+
+  private WideColumn(DataType type, BlockBounds bounds, boolean isSorted, boolean hasNulls, ColumnBody body) {
+    this.bounds = bounds;
+    this.wordCount = type.getLayout() == Layout.INT64 ? 1 : 2;
+    this.isInteger = wordCount == 1 && !type.isFloatingPoint();
+    this.isSorted = isSorted;
+    this.hasNulls = hasNulls;
+    this.body = body;
+  }
+
+  /** Encodes the non-empty {@code rows} of {@code values}. */
+  static WideColumn encodeRows(DataType type, FlatVector values, Interval rows, boolean isSorted, MemoryBudget budget) {
+    int rowCount = rows.getLength();
+    List<long[]> words = listWords(values);
+    List<BlockBounds> bounds = words.stream().map(array -> BlockBounds.measureWords(array, rows.start(), rowCount)).toList();
+    int[] highs = new int[Math.min(rowCount, BLOCK_ROW_COUNT)];
+    int[] lows = new int[highs.length];
+    int nullCount = 0;
+    try (BodyWriter writer = new BodyWriter(rowCount, budget)) {
+      for (int row = 0; row < rowCount; row += BLOCK_ROW_COUNT) {
+        int start = rows.start() + row;
+        int count = Math.min(BLOCK_ROW_COUNT, rowCount - row);
+        for (int index = 0; index < count; index++) {
+          lows[index] = values.isNull(start + index) ? 1 : 0;
+          nullCount += lows[index];
+        }
+        writer.appendInts(lows, count);
+        for (int word = 0; word < words.size(); word++) {
+          var range = new Int64Range(bounds.get(word).getMin(row, row), bounds.get(word).getMax(row, row));
+          LongBlock.writeWords(words.get(word), start, count, range, highs, lows, writer);
+        }
+        writer.finishBlock();
+      }
+      return new WideColumn(type, bounds.getFirst(), isSorted, nullCount > 0, writer.createBody());
+    }
+  }
+
+  static Function<ColumnBody, EncodedColumn> decodeHead(ByteBuffer input, DataType type, int rowCount) {
+    boolean isSorted = input.get() != 0;
+    boolean hasNulls = input.get() != 0;
+    BlockBounds bounds = BlockBounds.decode(input, rowCount);
+    return body -> new WideColumn(type, bounds, isSorted, hasNulls, body);
+  }
+
+  void encodeHead(ByteBuffer output) {
+    bounds.encode(output.put((byte) (isSorted ? 1 : 0)).put((byte) (hasNulls ? 1 : 0)));
+  }
+
+  @Override
+  public ColumnVector readRows(RowSelection selection, ColumnBuffer buffer) {
+    int count = selection.getRowCount();
+    FlatVector vector = buffer.getFlatVector();
+    vector.clear();
+    int firstTargetRow = vector.extendRows(count);
+    List<long[]> words = listWords(vector);
+    byte[] bytes = body.getBytes();
+    int[] highs = buffer.getPackedRows().resetRows(count);
+    int[] lows = selection.getScratch();
+    for (int start = 0, end = 0; start < count; start = end) {
+      int block = body.locateBlock(selection.getRow(start));
+      if (!IntBlock.isZero(bytes, block)) {
+        end = IntBlock.readSelection(bytes, block, selection, start, 0, lows);
+        setNulls(lows, start, end, vector, firstTargetRow);
+      }
+      block = IntBlock.locateEnd(bytes, block);
+      for (long[] target : words) {
+        IntBlock.readSelection(bytes, LongBlock.locateHighs(block), selection, start, 0, highs);
+        end = IntBlock.readSelection(bytes, LongBlock.locateLows(bytes, block), selection, start, 0, lows);
+        LongBlock.joinWords(bytes, block, highs, lows, start, end, target, firstTargetRow, true);
+        block = LongBlock.locateEnd(bytes, block);
+      }
+    }
+    if (isInteger) {
+      int firstRow = selection.getFirstRow();
+      int lastRow = selection.getLastRow();
+      ((Int64Vector) vector).setBounds(getLowerBound(firstRow, lastRow), getUpperBound(firstRow, lastRow));
+    }
+    return vector;
+  }
+
+  @Override
+  public boolean mayHaveNulls() {
+    return hasNulls;
+  }
+
+  @Override
+  public long getLowerBound(int firstRow, int lastRow) {
+    return bounds.getMin(firstRow, lastRow);
+  }
+
+  @Override
+  public long getUpperBound(int firstRow, int lastRow) {
+    return bounds.getMax(firstRow, lastRow);
+  }
+
+  @Override
+  public boolean isSorted() {
+    return isSorted;
+  }
+
+  @Override
+  public int getMeanValueBytes() {
+    return Long.BYTES * wordCount;
+  }
+
+  @Override
+  public long getRetainedBytes() {
+    return OVERHEAD_BYTES + bounds.getRetainedBytes() + body.getRetainedBytes();
+  }
+
+  @Override
+  ColumnBody findBody() {
+    return body;
+  }
+
+  @Override
+  void appendValues(int rowCount, FlatVector target) {
+    int firstTargetRow = target.extendRows(rowCount);
+    byte[] bytes = body.getBytes();
+    int[] highs = new int[Math.min(rowCount, BLOCK_ROW_COUNT)];
+    int[] lows = new int[highs.length];
+    for (int row = 0; row < rowCount; row += BLOCK_ROW_COUNT) {
+      int count = Math.min(BLOCK_ROW_COUNT, rowCount - row);
+      int block = body.locateBlock(row);
+      if (!IntBlock.isZero(bytes, block)) {
+        IntBlock.readValues(bytes, block, 0, count, 0, lows, 0, false);
+        setNulls(lows, 0, count, target, firstTargetRow + row);
+      }
+      block = IntBlock.locateEnd(bytes, block);
+      for (long[] words : listWords(target)) {
+        IntBlock.readValues(bytes, LongBlock.locateHighs(block), 0, count, 0, highs, 0, false);
+        IntBlock.readValues(bytes, LongBlock.locateLows(bytes, block), 0, count, 0, lows, 0, false);
+        LongBlock.joinWords(bytes, block, highs, lows, 0, count, words, firstTargetRow + row, false);
+        block = LongBlock.locateEnd(bytes, block);
+      }
+    }
+  }
+
+  @Override
+  long getInteger(int row) {
+    byte[] bytes = body.getBytes();
+    return LongBlock.getWord(bytes, IntBlock.locateEnd(bytes, body.locateBlock(row)), IntBlock.getRowInBlock(row));
+  }
+
+  private static List<long[]> listWords(FlatVector values) {
+    return values instanceof Int128Vector wide
+        ? List.of(wide.getHighWords(), wide.getLowWords())
+        : List.of(((Int64Vector) values).getValues());
+  }
+
+  private static void setNulls(int[] flags, int start, int end, FlatVector target, int offset) {
+    boolean[] nulls = target.getWritableNulls();
+    for (int index = start; index < end; index++) {
+      nulls[offset + index] = flags[index] != 0;
+    }
+  }
+}
