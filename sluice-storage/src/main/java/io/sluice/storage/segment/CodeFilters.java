@@ -31,9 +31,14 @@ final class CodeFilters {
    * Keeps the rows whose code satisfies {@code test}, as at most {@code maxAcceptedCount} codes do.
    */
   static RowFilter createCodeFilter(CodeArray codes, IntPredicate test, int maxAcceptedCount) {
-    return codes.getMaxCode() < Integer.SIZE
+    return hasFewCodes(codes)
         ? createBitFilter(codes, test)
         : new MemoizingCodeFilter(codes, test, maxAcceptedCount);
+  }
+
+  /** Returns whether an int has a bit for every code. */
+  static boolean hasFewCodes(CodeArray codes) {
+    return codes.getMaxCode() < Integer.SIZE;
   }
 
   private static RowFilter createBitFilter(CodeArray codes, IntPredicate test) {

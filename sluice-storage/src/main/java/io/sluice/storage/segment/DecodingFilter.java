@@ -57,8 +57,13 @@ final class DecodingFilter implements RowFilter {
     };
   }
 
+  /** Returns whether {@code constraint} accepts only the bits of its single operand. */
+  static boolean testsEquality(ColumnConstraint constraint) {
+    return constraint.isEnumeration() && comparesBits(constraint);
+  }
+
   /** Returns whether {@code constraint} tests if a value has, or lacks, the bits of one operand. */
-  static boolean comparesBits(ColumnConstraint constraint) {
+  private static boolean comparesBits(ColumnConstraint constraint) {
     return (constraint.isEnumeration() || constraint.getComparison() == Comparison.NOT_EQUAL)
         && constraint.getOperands().getRowCount() == 1
         && constraint.getColumn().type().hasBitwiseEquality();

@@ -98,6 +98,9 @@ final class DictionaryColumn extends EncodedColumn {
   @Override
   public RowFilter createFilter(ColumnConstraint constraint) {
     FlatVector entries = getEntries();
+    if (DecodingFilter.testsEquality(constraint) && isSearchable()) {
+      return new EntryLookupFilter(codes, entries, firstCode, constraint.getOperands());
+    }
     return CodeFilters.createCodeFilter(
         codes,
         code -> constraint.matchesRow(entries, firstCode + code),
@@ -107,12 +110,15 @@ final class DictionaryColumn extends EncodedColumn {
   @Override
   public RowFilter createFilter(Int64Range range) {
     Int64Vector entries = (Int64Vector) getEntries();
+    if (range.low() == range.high() && isSearchable()) {
+      return new EntryLookupFilter(codes, entries, firstCode, new Int64Vector(new long[] {range.low()}));
+    }
     return CodeFilters.createCodeFilter(
         codes,
         code ->
             !entries.isNull(firstCode + code)
                 && range.containsValue(entries.getLong(firstCode + code)),
-        isDistinct() && range.low() == range.high() ? 1 : Integer.MAX_VALUE);
+        Integer.MAX_VALUE);
   }
 
   @Override
@@ -157,6 +163,11 @@ final class DictionaryColumn extends EncodedColumn {
     int[] entryRows = new int[rowCount];
     codes.copyCodes(rowCount, firstCode, entryRows, 0);
     target.appendRows(getEntries(), entryRows, 0, rowCount);
+  }
+
+  /** Returns whether one entry is found by a search, instead of a test of every code. */
+  private boolean isSearchable() {
+    return isDistinct() && !CodeFilters.hasFewCodes(codes);
   }
 
   private boolean isDistinct() {

@@ -49,6 +49,11 @@ final class LongBlock {
     return IntBlock.locateEnd(bytes, locateLows(bytes, block));
   }
 
+  /** Returns the high part that {@code word} has if the block contains it. */
+  static int computeHigh(byte[] bytes, int block, long word) {
+    return (int) (((word - getBase(bytes, block)) / getStep(bytes, block)) >>> bytes[block + SHIFT_OFFSET]);
+  }
+
   static long getWord(byte[] bytes, int block, int row) {
     int high = IntBlock.getValue(bytes, locateHighs(block), row);
     int low = IntBlock.getValue(bytes, locateLows(bytes, block), row);

@@ -110,8 +110,7 @@ final class StringColumn extends EncodedColumn {
       return createLengthFilter(NULL_LENGTH, NULL_LENGTH);
     } else if (constraint.getComparison() == Comparison.IS_NOT_NULL) {
       return createLengthFilter(0, Integer.MAX_VALUE - 1);
-    } else if (constraint.isEnumeration()
-        && DecodingFilter.comparesBits(constraint)
+    } else if (DecodingFilter.testsEquality(constraint)
         && ((BytesVector) constraint.getOperands()).getLength(0) <= MAX_PIECE_BYTES) {
       return createEqualityFilter(constraint.getOperands().getValue(0).toBytes());
     }
@@ -187,7 +186,7 @@ final class StringColumn extends EncodedColumn {
       if (matcher == null) {
         target.put(data, position, length);
       } else {
-        target.position(matcher.compressBytes(data, position, position + length, target.array(), target.position()));
+        matcher.compressBytes(data, position, position + length, target);
       }
     }
   }

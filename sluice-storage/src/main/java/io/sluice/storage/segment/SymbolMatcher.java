@@ -1,5 +1,6 @@
 package io.sluice.storage.segment;
 
+import java.nio.ByteBuffer;
 import static io.sluice.storage.segment.SymbolTable.ESCAPE_CODE;
 
 import java.util.Arrays;
@@ -86,12 +87,10 @@ final class SymbolMatcher {
     return maxLength > 1 ? pairMatches[(int) word & 0xFFFF] : byteMatches[(int) word & 0xFF];
   }
 
-  /**
-   * Writes the codes of {@code source[start, end)} at {@code target[position]}, which has room for
-   * twice as many bytes, and returns the position after them.
-   */
-  int compressBytes(byte[] source, int start, int end, byte[] target, int position) {
-    int next = position;
+  /** Appends the codes of {@code source[start, end)}. {@code output} has room for twice the bytes. */
+  void compressBytes(byte[] source, int start, int end, ByteBuffer output) {
+    byte[] target = output.array();
+    int next = output.arrayOffset() + output.position();
     for (int index = start; index < end; ) {
       int match = findMatch(SymbolTable.readWord(source, index), end - index);
       target[next++] = (byte) match;
@@ -100,7 +99,7 @@ final class SymbolMatcher {
       }
       index += getLength(match);
     }
-    return next;
+    output.position(next - output.arrayOffset());
   }
 
   private void indexSymbols(int length, short[] matches) {

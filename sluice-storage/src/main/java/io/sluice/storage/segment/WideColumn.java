@@ -1,5 +1,6 @@
 package io.sluice.storage.segment;
 
+import io.sluice.storage.source.ColumnConstraint;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Int128Vector;
@@ -106,6 +107,20 @@ final class WideColumn extends EncodedColumn {
   }
 
   @Override
+  public RowFilter createFilter(ColumnConstraint constraint) {
+    RowFilter filter = super.createFilter(constraint);
+    return DecodingFilter.testsEquality(constraint)
+        ? addPrefilter(listWords(constraint.getOperands()).getLast()[0], filter)
+        : filter;
+  }
+
+  @Override
+  public RowFilter createFilter(Int64Range range) {
+    RowFilter filter = super.createFilter(range);
+    return range.low() == range.high() ? addPrefilter(range.low(), filter) : filter;
+  }
+
+  @Override
   public boolean mayHaveNulls() {
     return hasNulls;
   }
@@ -167,6 +182,29 @@ final class WideColumn extends EncodedColumn {
   long getInteger(int row) {
     byte[] bytes = body.getBytes();
     return LongBlock.getWord(bytes, IntBlock.locateEnd(bytes, body.locateBlock(row)), IntBlock.getRowInBlock(row));
+  }
+
+  /** Passes to {@code filter} only the rows whose last word has the high part of {@code word}. */
+  private RowFilter addPrefilter(long word, RowFilter filter) {
+    return selection -> {
+      int row = selection.getFirstRow();
+      if (selection.findBlockEnd(0) < selection.getRowCount()) {
+        // Each block has a high part of its own.
+        filter.narrowSelection(selection);
+      } else if (wordCount == 1 && (word < bounds.getMin(row, row) || word > bounds.getMax(row, row))) {
+        selection.clear();
+      } else {
+        byte[] bytes = body.getBytes();
+        int firstBlock = IntBlock.locateEnd(bytes, body.locateBlock(row));
+        int block = wordCount == 1 ? firstBlock : LongBlock.locateEnd(bytes, firstBlock);
+        int[] differences = selection.getScratch();
+        IntBlock.readSelection(bytes, LongBlock.locateHighs(block), selection, 0, -LongBlock.computeHigh(bytes, block, word), differences);
+        selection.retainCodeRange(differences, 0, 0);
+        if (selection.getRowCount() > 0) {
+          filter.narrowSelection(selection);
+        }
+      }
+    };
   }
 
   private static List<long[]> listWords(FlatVector values) {

@@ -1,5 +1,7 @@
 package io.sluice.storage.segment;
 
+import java.util.function.Supplier;
+import java.util.Collections;
 import java.util.Random;
 import org.junit.jupiter.params.provider.EnumSource;
 import io.sluice.columnar.Int64Vector;
@@ -27,7 +29,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.function.BiFunction;
 
-/** Compares encoded columns, also serialized and merged ones, with the values that they hold. */
+/** Compares encoded columns, also serialized ones, with the values that they hold. */
 class ColumnPropertyTest {
   private static final int[] ROW_COUNTS = {1, 77, BLOCK_ROW_COUNT, 2 * BLOCK_ROW_COUNT + 301};
 
@@ -41,6 +43,9 @@ class ColumnPropertyTest {
     UUIDS(DataType.UUID, 16.2, (random, _) -> new Value.Int128(random.nextLong(), random.nextLong())),
     SEQUENTIAL_UUIDS(DataType.UUID, 0.8, (_, row) -> new Value.Int128(-7, row - 100L)),
     FEW_STRINGS(DataType.TEXT, 0.6, (random, _) -> Value.fromText("value " + random.nextInt(12))),
+    CLUSTERED_STRINGS(DataType.TEXT, 3.5, (random, row) -> Value.fromText(row < 9 ? "" : "visit " + (row / 8 + random.nextInt(5)))),
+    CLUSTERED_INTEGERS(DataType.BIGINT, 2, (random, row) -> Value.fromLong((row / 8 + random.nextLong(5)) * 0x9E3779B97F4A7C15L)),
+    REPEATED_UUIDS(DataType.UUID, 2.5, (random, _) -> new Value.Int128(random.nextInt(30), random.nextInt(30))),
     IDENTIFIERS(DataType.TEXT, 13, (random, _) -> Value.fromText("txn_" + Long.toHexString(random.nextLong()))),
     MESSAGES(DataType.TEXT, 17, (random, row) -> Value.fromText(row % 90 == 0 ? "" : "Die Anfrage für Konto " + random.nextInt(100_000_000) + " wurde abgelehnt")),
     RANDOM_BYTES(DataType.BYTEA, 22, (random, _) -> generateBytes(random, random.nextInt(40), 256)),
@@ -66,7 +71,7 @@ class ColumnPropertyTest {
     for (int rowCount : ROW_COUNTS) {
       for (double nullShare : new double[] {0, 0.02, 0.9, 1}) {
         FlatVector values = generateValues(content, rowCount, nullShare);
-        EncodedColumn column = encodeValues(content.type, values);
+        EncodedColumn column = encodeValues(content, values);
         Interval allRows = new Interval(0, rowCount);
         assertReadsRows(content.type, column, values, allRows);
 
@@ -88,7 +93,7 @@ class ColumnPropertyTest {
   @EnumSource(Content.class)
   void compressesValues(Content content) {
     int rowCount = 8 * BLOCK_ROW_COUNT;
-    EncodedColumn column = encodeValues(content.type, generateValues(content, rowCount, 0));
+    EncodedColumn column = encodeValues(content, generateValues(content, rowCount, 0));
 
     assertThat((double) column.getRetainedBytes() / rowCount).isLessThan(content.maxBytesPerRow);
     assertThat((long) serializeColumn(column).remaining()).isLessThan(column.getRetainedBytes());
@@ -99,7 +104,7 @@ class ColumnPropertyTest {
   @EnumSource(Content.class)
   void refusesAbsentBlocksAndDetachedBuffers(Content content) {
     int rowCount = 3 * BLOCK_ROW_COUNT;
-    EncodedColumn whole = encodeValues(content.type, generateValues(content, rowCount, 0));
+    EncodedColumn whole = encodeValues(content, generateValues(content, rowCount, 0));
     EncodedColumn column = wrapRows(content.type, whole, rowCount, new Interval(3000, 3001));
 
     for (int row : new int[] {BLOCK_ROW_COUNT - 1, 2 * BLOCK_ROW_COUNT}) {
@@ -111,11 +116,31 @@ class ColumnPropertyTest {
         .isInstanceOf(IndexOutOfBoundsException.class);
   }
 
+  /** The column has one block, and reading another would throw. */
+  @ParameterizedTest
+  @EnumSource(names = {"CLUSTERED_STRINGS", "CLUSTERED_INTEGERS", "MILLISECONDS"})
+  void readsOnlyTheBlockOfAnIdentifier(Content content) {
+    int rowCount = 5 * BLOCK_ROW_COUNT;
+    FlatVector values = generateValues(content, rowCount, 0);
+    Value operand = values.getValue(5000);
+    RowFilter filter = wrapRows(content.type, encodeValues(content, values), rowCount, new Interval(5000, 5001))
+        .createFilter(new ColumnConstraint(new Column("value", content.type), ScanPredicate.Comparison.EQUAL, List.of(operand)));
+    RowSelection selection = new RowSelection();
+    int matchCount = 0;
+    for (int start = 0; start < rowCount; start += BLOCK_ROW_COUNT) {
+      selection.resetToRange(start, BLOCK_ROW_COUNT);
+      filter.narrowSelection(selection);
+      matchCount += selection.getRowCount();
+    }
+
+    assertThat(matchCount).isEqualTo(Collections.frequency(listValues(values), operand));
+  }
+
   @Test
   void narrowsRowsByTheHeadAlone() {
     int rowCount = 5 * BLOCK_ROW_COUNT;
     Int64Vector times = (Int64Vector) generateValues(Content.MILLISECONDS, rowCount, 0);
-    ColumnHead head = SegmentCodec.decodeHead(serializeColumn(encodeValues(DataType.BIGINT, times)), DataType.BIGINT, rowCount, null);
+    ColumnHead head = SegmentCodec.decodeHead(serializeColumn(encodeValues(Content.MILLISECONDS, times)), DataType.BIGINT, rowCount, null);
     Interval rows = new Interval(5, rowCount - 5);
 
     assertThat(head.narrowRows(rows, Long.MIN_VALUE, Long.MAX_VALUE)).isEqualTo(rows);
@@ -134,23 +159,31 @@ class ColumnPropertyTest {
         List<Value> operands = random.ints(operandCount, 0, rows.length).mapToObj(index -> values.getValue(rows[index])).toList();
         if (!operands.contains(Values.NULL)) {
           ColumnConstraint constraint = new ColumnConstraint(new Column("value", type), comparison, operands);
-          assertSelectsRows(column.createFilter(constraint), rows, row -> constraint.matchesRow(values, row));
+          assertSelectsRows(() -> column.createFilter(constraint), rows, row -> constraint.matchesRow(values, row));
         }
       }
       if (type.isInteger()) {
         long[] words = ((Int64Vector) values).getValues();
         long[] limits = random.ints(2, 0, values.getRowCount()).mapToLong(row -> words[row]).sorted().toArray();
-        Int64Range accepted = new Int64Range(limits[0], limits[1]);
-        assertSelectsRows(column.createFilter(accepted), rows, row -> !values.isNull(row) && accepted.containsValue(words[row]));
+        for (long high : limits) {
+          Int64Range accepted = new Int64Range(limits[0], high);
+          assertSelectsRows(() -> column.createFilter(accepted), rows, row -> !values.isNull(row) && accepted.containsValue(words[row]));
+        }
       }
     }
   }
 
-  private static void assertSelectsRows(RowFilter filter, int[] rows, IntPredicate isExpected) {
-    RowSelection selection = selectRows(rows);
-    filter.narrowSelection(selection);
-    assertThat(IntStream.range(0, selection.getRowCount()).map(selection::getRow).toArray())
-        .isEqualTo(Arrays.stream(rows).filter(isExpected).toArray());
+  private static void assertSelectsRows(Supplier<RowFilter> filterFactory, int[] rows, IntPredicate isExpected) {
+    for (int batchSize : new int[] {23, rows.length}) {
+      RowFilter filter = filterFactory.get();
+      IntStream.Builder actual = IntStream.builder();
+      for (int start = 0; start < rows.length; start += batchSize) {
+        RowSelection selection = selectRows(Arrays.copyOfRange(rows, start, Math.min(rows.length, start + batchSize)));
+        filter.narrowSelection(selection);
+        IntStream.range(0, selection.getRowCount()).map(selection::getRow).forEach(actual);
+      }
+      assertThat(actual.build().toArray()).isEqualTo(Arrays.stream(rows).filter(isExpected).toArray());
+    }
   }
 
   /** Returns a column over only the bytes of {@code rows}, amid random ones. */
@@ -183,12 +216,13 @@ class ColumnPropertyTest {
   }
 
   /** Encodes {@code values} as the second segment of a staged column. */
-  private static EncodedColumn encodeValues(DataType type, FlatVector values) {
+  private static EncodedColumn encodeValues(Content content, FlatVector values) {
+ DataType type = content.type;
     int rowCount = values.getRowCount();
     FlatVector entries = type.createVector();
     entries.appendRange(values, 0, 1);
     entries.appendRange(values, 0, rowCount);
-    int[] entryIndexes = type.getLayout() == Layout.INT64 ? null : IntStream.rangeClosed(0, rowCount).toArray();
+    int[] entryIndexes = type.getLayout() == Layout.INT64 && content != Content.CLUSTERED_INTEGERS ? null : IntStream.rangeClosed(0, rowCount).toArray();
     return new ColumnEncoder(type, new StagedColumn(entries, entryIndexes, false), rowCount, new UnlimitedBudget())
         .encodeForCache(1, rowCount + 1, false);
   }
