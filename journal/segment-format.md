@@ -46,7 +46,8 @@ The cache accounted for 6,706 MB, and the heap held 6,648 MB after a collection,
 take 5.3 GB. The roofline at 10 GB/s is 0.1 ns per byte, so scans were 1.3 to 16 times above it on this loaded machine. In a profile of
 the light mix the scan operator had 12% of the samples, and split selection 0.4%, so I did not tune the kernels further.
 
-Codes are whole bytes, not bit-packed: widening is one instruction, and a sparse selection can gather single rows.
+Codes were whole bytes, not bit-packed: widening is one instruction, and a sparse selection can gather single rows.
+[Bit-packed blocks](segment-encodings.md) later replaced them.
 
 ## One dictionary for each tenant and column name
 

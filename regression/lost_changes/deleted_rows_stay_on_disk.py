@@ -7,6 +7,7 @@ import os
 import shutil
 import signal
 import time
+import random
 from pathlib import Path
 
 import pyarrow as pa
@@ -32,15 +33,17 @@ def find_violations() -> list[str]:
     with create_temp_directory() as data:
         for name in ("events", "plans"):
             (data / name).mkdir()
-        emails = [f"{MARKER}{index}@example.com" for index in range(ROW_COUNT)]
-        pq.write_table(pa.table({"tenant_id": [1] * ROW_COUNT, "email": emails}), data / "events" / "a.parquet")
+        # The random bytes keep the column uncompressed, so that every stored value shows the marker.
+        generator = random.Random(1)
+        tokens = [MARKER.encode() + generator.randbytes(64) for _ in range(ROW_COUNT)]
+        pq.write_table(pa.table({"tenant_id": [1] * ROW_COUNT, "token": tokens}), data / "events" / "a.parquet")
         pq.write_table(pa.table({"name": ["free"]}), data / "plans" / "a.parquet")
         if not IS_CONTROL:
             (data / "lake" / "_delta_log").mkdir(parents=True)
         with Cluster(data, "--workers", "1", "--memory", "512MB", "--refresh-interval", "500ms") as cluster:
 
             def is_stored() -> bool:
-                cluster.run_query("SELECT max(email) FROM events WHERE tenant_id = 1")
+                cluster.run_query("SELECT max(length(token)) FROM events WHERE tenant_id = 1")
                 return count_stored_values(cluster.state_directory) >= ROW_COUNT
 
             if not wait_until(is_stored, 60):

@@ -4,6 +4,7 @@ CONTROL=1 reads them before the commit.
 """
 
 import contextlib
+import random
 import time
 from pathlib import Path
 
@@ -15,7 +16,7 @@ ROW_COUNT = 150_000
 MARKER = "deleted-customer-"
 # The coordinator retains a removed file for 15 s.
 RETENTION_SECONDS = 18
-QUERY = "SELECT max(email) FROM events WHERE tenant_id = 1"
+QUERY = "SELECT max(length(token)) FROM events WHERE tenant_id = 1"
 
 
 def is_stored(state_directory: Path) -> bool:
@@ -28,7 +29,10 @@ def find_violations() -> list[str]:
     with create_temp_directory() as directory:
         catalog = SqlCatalog("test", uri=f"sqlite:///{directory}/catalog.db", warehouse=f"file://{directory}")
         catalog.create_namespace("db")
-        rows = pa.table({"tenant_id": [1] * ROW_COUNT, "email": [f"{MARKER}{index}" for index in range(ROW_COUNT)]})
+        # The random bytes keep the column uncompressed, so that every stored value shows the marker.
+        generator = random.Random(1)
+        tokens = [MARKER.encode() + generator.randbytes(64) for _ in range(ROW_COUNT)]
+        rows = pa.table({"tenant_id": [1] * ROW_COUNT, "token": tokens})
         table = catalog.create_table("db.events", rows.schema, f"file://{directory}/data/events")
         table.append(rows)
         with (Cluster(directory / "data", "--workers", "1", "--memory", "512MB", "--refresh-interval", "500ms") as cluster,

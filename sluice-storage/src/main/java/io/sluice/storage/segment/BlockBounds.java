@@ -20,7 +20,9 @@ final class BlockBounds {
     for (int row = 0; row < rowCount; row += EncodedColumn.BLOCK_ROW_COUNT) {
       long min = Long.MAX_VALUE;
       long max = Long.MIN_VALUE;
-      for (int index = start + row, end = start + ColumnBody.getBlockEnd(row, rowCount); index < end; index++) {
+      for (int index = start + row, end = start + ColumnBody.getBlockEnd(row, rowCount);
+          index < end;
+          index++) {
         min = Math.min(min, words[index]);
         max = Math.max(max, words[index]);
       }

@@ -155,7 +155,8 @@ final class ColumnEncoder {
     return WideColumn.encodeRows(type, numbers, new Interval(start, end), isSorted, budget);
   }
 
-  private EncodedColumn encodeEntries(int[] entryIndexes, int start, int end, boolean isKey, boolean compressesStrings) {
+  private EncodedColumn encodeEntries(
+      int[] entryIndexes, int start, int end, boolean isKey, boolean compressesStrings) {
     int rowCount = end - start;
     if (packDecimals(entryIndexes, start, rowCount) instanceof PackedColumn packed) {
       return packed;
@@ -232,9 +233,11 @@ final class ColumnEncoder {
     return usedCount;
   }
 
-  private EncodedColumn encodeDistinctValues(int[] entryIndexes, int start, int rowCount, boolean compressesStrings) {
+  private EncodedColumn encodeDistinctValues(
+      int[] entryIndexes, int start, int rowCount, boolean compressesStrings) {
     if (staged.entries() instanceof BytesVector strings) {
-      return StringColumn.encodeRows(strings, entryIndexes, new Interval(start, start + rowCount), compressesStrings, budget);
+      return StringColumn.encodeRows(
+          strings, entryIndexes, new Interval(start, start + rowCount), compressesStrings, budget);
     }
     try (ScratchBudget scratch = new ScratchBudget(budget)) {
       FlatVector values =

@@ -1,6 +1,5 @@
 package io.sluice.storage.segment;
 
-import io.sluice.storage.source.Int64Range;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int128Vector;
@@ -10,6 +9,7 @@ import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.order.ValueOrder;
 import io.sluice.plan.ScanPredicate.Comparison;
 import io.sluice.storage.source.ColumnConstraint;
+import io.sluice.storage.source.Int64Range;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

@@ -111,7 +111,8 @@ final class DictionaryColumn extends EncodedColumn {
   public RowFilter createFilter(Int64Range range) {
     Int64Vector entries = (Int64Vector) getEntries();
     if (range.low() == range.high() && isSearchable()) {
-      return new EntryLookupFilter(codes, entries, firstCode, new Int64Vector(new long[] {range.low()}));
+      return new EntryLookupFilter(
+          codes, entries, firstCode, new Int64Vector(new long[] {range.low()}));
     }
     return CodeFilters.createCodeFilter(
         codes,

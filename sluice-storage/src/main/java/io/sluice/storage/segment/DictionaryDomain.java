@@ -63,7 +63,8 @@ public final class DictionaryDomain {
 
   /** Returns whether {@code column} has no dictionary, and values as short as identifiers are. */
   public static boolean mayBeKey(EncodedColumn column) {
-    return (column instanceof WideColumn || column instanceof StringColumn) && column.getMeanValueBytes() <= MAX_MEAN_VALUE_BYTES;
+    return (column instanceof WideColumn || column instanceof StringColumn)
+        && column.getMeanValueBytes() <= MAX_MEAN_VALUE_BYTES;
   }
 
   /** Returns a number that no other domain has, except an evicted one that this continues. */

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * One column of a segment. Immutable and thread-safe. Methods that take or return integers apply
  * only to types of {@link Layout#INT64} other than floating point.
  */
-public abstract sealed class EncodedColumn permits PackedColumn, DictionaryColumn, WideColumn, StringColumn, PlainColumn {
+public abstract sealed class EncodedColumn
+    permits PackedColumn, DictionaryColumn, WideColumn, StringColumn, PlainColumn {
   /** Bounds are kept for each aligned run of this many rows. */
   public static final int BLOCK_ROW_COUNT = Batch.MAX_ROW_COUNT;
 
@@ -29,13 +30,13 @@ public abstract sealed class EncodedColumn permits PackedColumn, DictionaryColum
 
   /** Creates the filter that keeps the rows which satisfy {@code constraint}. */
   public RowFilter createFilter(ColumnConstraint constraint) {
- return new DecodingFilter(this, constraint);
-}
+    return new DecodingFilter(this, constraint);
+  }
 
   /** Creates the filter that keeps the rows whose integer value lies in {@code range}. */
   public RowFilter createFilter(Int64Range range) {
- return DecodingFilter.createRangeFilter(this, range);
-}
+    return DecodingFilter.createRangeFilter(this, range);
+  }
 
   public abstract boolean mayHaveNulls();
 

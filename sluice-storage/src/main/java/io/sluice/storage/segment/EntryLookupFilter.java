@@ -1,14 +1,16 @@
 package io.sluice.storage.segment;
 
+import io.sluice.columnar.BytesVector;
+import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int128Vector;
 import io.sluice.columnar.Int64Vector;
-import org.jspecify.annotations.Nullable;
-import io.sluice.columnar.FlatVector;
-import io.sluice.columnar.BytesVector;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
 /**
- * Keeps the rows whose dictionary entry has the bits of an operand. It searches the distinct entries
- * within the blocks' code bounds, so it reads no block whose bounds exclude the operand's code.
+ * Keeps the rows whose dictionary entry has the bits of an operand. It searches the distinct
+ * entries within the blocks' code bounds, so it reads no block whose bounds exclude the operand's
+ * code.
  */
 final class EntryLookupFilter implements RowFilter {
   /** Testing one row's entry costs about as much as searching this many consecutive entries. */
@@ -52,7 +54,8 @@ final class EntryLookupFilter implements RowFilter {
     seenRowCount += selection.getRowCount();
     if (extended.getLength() <= ENTRIES_PER_ROW * seenRowCount) {
       searchedCodes = extended;
-      return Math.max(findCode(extended.start(), known.start()), findCode(known.end(), extended.end()));
+      return Math.max(
+          findCode(extended.start(), known.start()), findCode(known.end(), extended.end()));
     }
     int[] rowCodes = selection.getScratch();
     codes.readCodes(selection, 0, rowCodes);
@@ -80,8 +83,10 @@ final class EntryLookupFilter implements RowFilter {
   /** Returns the first entry from {@code start} on that passes a cheap test, or {@code end}. */
   private int findCandidate(int start, int end) {
     return switch (entries) {
-      case Int64Vector longs -> findWord(longs.getValues(), start, end, ((Int64Vector) operand).getLong(0));
-      case Int128Vector wide -> findWord(wide.getLowWords(), start, end, ((Int128Vector) operand).getLowWords()[0]);
+      case Int64Vector longs ->
+          findWord(longs.getValues(), start, end, ((Int64Vector) operand).getLong(0));
+      case Int128Vector wide ->
+          findWord(wide.getLowWords(), start, end, ((Int128Vector) operand).getLowWords()[0]);
       case BytesVector strings -> findSuffix(strings, start, end, (BytesVector) operand);
     };
   }
@@ -99,7 +104,8 @@ final class EntryLookupFilter implements RowFilter {
     int length = expected.getLength(0);
     int suffixOffset = Math.max(0, length - Long.BYTES);
     long mask = length == 0 ? 0 : SymbolTable.truncateWord(-1, length - suffixOffset);
-    long suffix = SymbolTable.readWord(expected.getData(), expected.getOffset(0) + suffixOffset) & mask;
+    long suffix =
+        SymbolTable.readWord(expected.getData(), expected.getOffset(0) + suffixOffset) & mask;
     byte[] data = strings.getData();
     int[] offsets = strings.getOffsets();
     int index = start;

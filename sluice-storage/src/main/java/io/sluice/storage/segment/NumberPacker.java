@@ -33,7 +33,9 @@ final class NumberPacker {
     measureRange();
   }
 
-  /** Returns the greatest common divisor, with one division if that is the positive {@code divisor}. */
+  /**
+   * Returns the greatest common divisor, with one division if that is the positive {@code divisor}.
+   */
   static long computeCommonDivisor(long value, long divisor) {
     long result = divisor;
     for (long remainder = value % divisor; remainder != 0; ) {

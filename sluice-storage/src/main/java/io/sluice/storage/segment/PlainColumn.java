@@ -1,13 +1,11 @@
 package io.sluice.storage.segment;
 
-import io.sluice.columnar.DataType;
 import static java.util.Objects.requireNonNull;
+
 import io.sluice.columnar.ColumnVector;
+import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int64Vector;
-import io.sluice.plan.ScanPredicate.Comparison;
-import io.sluice.storage.source.ColumnConstraint;
-import io.sluice.storage.source.Int64Range;
 import org.jspecify.annotations.Nullable;
 
 /** Decoded values for a single scan, which does not repay any encoding. It is never cached. */
@@ -66,7 +64,9 @@ final class PlainColumn extends EncodedColumn {
 
   @Override
   public long getRetainedBytes() {
-    return OVERHEAD_BYTES + values.getRetainedBytes() + (bounds == null ? 0 : bounds.getRetainedBytes());
+    return OVERHEAD_BYTES
+        + values.getRetainedBytes()
+        + (bounds == null ? 0 : bounds.getRetainedBytes());
   }
 
   @Override

@@ -8,7 +8,6 @@ import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Dictionary;
 import io.sluice.columnar.FlatVector;
-import io.sluice.columnar.Int64Vector;
 import io.sluice.storage.store.MemoryBudget;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;

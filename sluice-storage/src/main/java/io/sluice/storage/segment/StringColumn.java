@@ -1,13 +1,13 @@
 package io.sluice.storage.segment;
 
-import io.sluice.plan.ScanPredicate.Comparison;
-import io.sluice.storage.source.ColumnConstraint;
-import io.sluice.storage.store.MemoryBudget;
-import io.sluice.columnar.ColumnVector;
-import io.sluice.columnar.FlatVector;
 import static io.sluice.storage.segment.IntBlock.getRowInBlock;
 
 import io.sluice.columnar.BytesVector;
+import io.sluice.columnar.ColumnVector;
+import io.sluice.columnar.FlatVector;
+import io.sluice.plan.ScanPredicate.Comparison;
+import io.sluice.storage.source.ColumnConstraint;
+import io.sluice.storage.store.MemoryBudget;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.function.Function;
@@ -54,11 +54,19 @@ final class StringColumn extends EncodedColumn {
       dataBytes += strings.getLength(rows[index]);
       hasNulls |= strings.isNull(rows[index]);
     }
-    SymbolMatcher matcher = compresses ? SymbolTrainer.chooseSymbols(strings, rows, indexes, dataBytes) : null;
+    SymbolMatcher matcher =
+        compresses ? SymbolTrainer.chooseSymbols(strings, rows, indexes, dataBytes) : null;
     try (BodyWriter writer = new BodyWriter(rowCount, budget)) {
       int[] scratch = new int[Math.min(rowCount, BLOCK_ROW_COUNT)];
       for (int start = indexes.start(); start < indexes.end(); start += BLOCK_ROW_COUNT) {
-        writeBlock(strings, rows, start, Math.min(BLOCK_ROW_COUNT, indexes.end() - start), matcher, scratch, writer);
+        writeBlock(
+            strings,
+            rows,
+            start,
+            Math.min(BLOCK_ROW_COUNT, indexes.end() - start),
+            matcher,
+            scratch,
+            writer);
       }
       return new StringColumn(
           matcher == null ? NO_SYMBOLS : matcher.createTable(),
@@ -95,7 +103,9 @@ final class StringColumn extends EncodedColumn {
         int offset = IntBlock.getValue(bytes, locateOffsets(block), getRowInBlock(row));
         copyData(locateData(block) + offset, vector, start, end);
       } else {
-        end = IntBlock.readSelection(bytes, locateOffsets(block), selection, start, locateData(block), positions);
+        end =
+            IntBlock.readSelection(
+                bytes, locateOffsets(block), selection, start, locateData(block), positions);
         for (int index = start; index < end; index++) {
           copyData(positions[index], vector, index, index + 1);
         }
@@ -148,7 +158,11 @@ final class StringColumn extends EncodedColumn {
     int start = vector.getRowCount();
     appendLengths(lengths, rowCount, vector);
     for (int row = 0; row < rowCount; row += BLOCK_ROW_COUNT) {
-      copyData(locateData(body.locateBlock(row)), vector, start + row, start + ColumnBody.getBlockEnd(row, rowCount));
+      copyData(
+          locateData(body.locateBlock(row)),
+          vector,
+          start + row,
+          start + ColumnBody.getBlockEnd(row, rowCount));
     }
   }
 
@@ -158,7 +172,13 @@ final class StringColumn extends EncodedColumn {
   }
 
   private static void writeBlock(
-      BytesVector strings, int[] rows, int start, int count, @Nullable SymbolMatcher matcher, int[] scratch, BodyWriter writer) {
+      BytesVector strings,
+      int[] rows,
+      int start,
+      int count,
+      @Nullable SymbolMatcher matcher,
+      int[] scratch,
+      BodyWriter writer) {
     ByteBuffer header = writer.reserveBytes(Integer.BYTES);
     int headerPosition = header.position();
     header.putInt(0);
@@ -167,7 +187,12 @@ final class StringColumn extends EncodedColumn {
       int row = rows[start + index];
       int offset = strings.getOffset(row);
       scratch[index] = writer.getByteCount() - dataStart;
-      writeString(strings.getData(), offset, offset + (strings.isNull(row) ? 0 : strings.getLength(row)), matcher, writer);
+      writeString(
+          strings.getData(),
+          offset,
+          offset + (strings.isNull(row) ? 0 : strings.getLength(row)),
+          matcher,
+          writer);
     }
     header.putInt(headerPosition, writer.getByteCount() - dataStart);
     writer.appendInts(scratch, count);
@@ -179,7 +204,8 @@ final class StringColumn extends EncodedColumn {
     writer.finishBlock();
   }
 
-  private static void writeString(byte[] data, int start, int end, @Nullable SymbolMatcher matcher, BodyWriter writer) {
+  private static void writeString(
+      byte[] data, int start, int end, @Nullable SymbolMatcher matcher, BodyWriter writer) {
     for (int position = start, length; position < end; position += length) {
       length = Math.min(MAX_PIECE_BYTES, end - position);
       ByteBuffer target = writer.reserveBytes(2 * length);
@@ -212,7 +238,10 @@ final class StringColumn extends EncodedColumn {
     }
   }
 
-  /** Writes the bytes of the rows {@code [start, end)} of {@code vector}, which are stored from {@code position} on. */
+  /**
+   * Writes the bytes of the rows {@code [start, end)} of {@code vector}, which are stored from
+   * {@code position} on.
+   */
   private void copyData(int position, BytesVector vector, int start, int end) {
     int offset = vector.getOffset(start);
     int endOffset = vector.getOffset(end);
@@ -227,13 +256,21 @@ final class StringColumn extends EncodedColumn {
   private int[] readLengths(RowSelection selection, int offset) {
     int[] lengths = selection.getScratch();
     for (int index = 0; index < selection.getRowCount(); ) {
-      index = IntBlock.readSelection(body.getBytes(), locateLengths(selection.getRow(index)), selection, index, offset, lengths);
+      index =
+          IntBlock.readSelection(
+              body.getBytes(),
+              locateLengths(selection.getRow(index)),
+              selection,
+              index,
+              offset,
+              lengths);
     }
     return lengths;
   }
 
   private RowFilter createLengthFilter(int minLength, int maxLength) {
-    return selection -> selection.retainCodeRange(readLengths(selection, 1), minLength + 1, maxLength + 1);
+    return selection ->
+        selection.retainCodeRange(readLengths(selection, 1), minLength + 1, maxLength + 1);
   }
 
   /** Compares the stored bytes of each row with those of {@code operand}. */
@@ -242,7 +279,8 @@ final class StringColumn extends EncodedColumn {
     // Identifiers often share a prefix, so the test that rejects most rows is of the last bytes.
     int suffixOffset = Math.max(0, expected.length - Long.BYTES);
     long suffix = SymbolTable.readWord(expected, suffixOffset);
-    long mask = expected.length == 0 ? 0 : SymbolTable.truncateWord(-1, expected.length - suffixOffset);
+    long mask =
+        expected.length == 0 ? 0 : SymbolTable.truncateWord(-1, expected.length - suffixOffset);
     return selection -> {
       byte[] bytes = body.getBytes();
       int[] scratch = selection.getScratch();
@@ -250,12 +288,15 @@ final class StringColumn extends EncodedColumn {
       for (int start = 0, end; start < selection.getRowCount(); start = end) {
         int block = body.locateBlock(selection.getRow(start));
         int maxPosition = locateOffsets(block) - expected.length;
-        end = IntBlock.readSelection(bytes, locateOffsets(block), selection, start, locateData(block), scratch);
+        end =
+            IntBlock.readSelection(
+                bytes, locateOffsets(block), selection, start, locateData(block), scratch);
         for (int index = start; index < end; index++) {
           int position = scratch[index];
           if (position <= maxPosition
               && (BitPacking.readLong(bytes, position + suffixOffset) & mask) == suffix
-              && Arrays.equals(bytes, position, position + expected.length, expected, 0, expected.length)
+              && Arrays.equals(
+                  bytes, position, position + expected.length, expected, 0, expected.length)
               && getLength(selection.getRow(index)) == operand.length) {
             scratch[matchCount++] = index;
           }

@@ -1,8 +1,8 @@
 package io.sluice.storage.segment;
 
-import java.nio.ByteBuffer;
 import static io.sluice.storage.segment.SymbolTable.ESCAPE_CODE;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /** Collects the symbols of a {@link SymbolTable}, and finds the longest one at a position. */
@@ -81,13 +81,17 @@ final class SymbolMatcher {
     int slot = getSlot(word);
     int longMatch = longMatches[slot];
     int length = getLength(longMatch);
-    if (SymbolTable.truncateWord(word, length) == longWords[slot] && length > 0 && length <= maxLength) {
+    if (SymbolTable.truncateWord(word, length) == longWords[slot]
+        && length > 0
+        && length <= maxLength) {
       return longMatch;
     }
     return maxLength > 1 ? pairMatches[(int) word & 0xFFFF] : byteMatches[(int) word & 0xFF];
   }
 
-  /** Appends the codes of {@code source[start, end)}. {@code output} has room for twice the bytes. */
+  /**
+   * Appends the codes of {@code source[start, end)}. {@code output} has room for twice the bytes.
+   */
   void compressBytes(byte[] source, int start, int end, ByteBuffer output) {
     byte[] target = output.array();
     int next = output.arrayOffset() + output.position();

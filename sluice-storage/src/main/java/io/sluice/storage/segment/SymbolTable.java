@@ -56,8 +56,8 @@ final class SymbolTable {
   }
 
   /**
-   * Fills {@code target[start, end)} with whole strings, whose codes start at {@code codes[position]}.
-   * May overwrite 7 bytes after them.
+   * Fills {@code target[start, end)} with whole strings, whose codes start at {@code
+   * codes[position]}. May overwrite 7 bytes after them.
    */
   void decompressCodes(byte[] codes, int position, byte[] target, int start, int end) {
     long[] symbolWords = words;
@@ -73,7 +73,9 @@ final class SymbolTable {
     }
   }
 
-  /** Returns the codes of one string. It tests every symbol, and so needs no {@link SymbolMatcher}. */
+  /**
+   * Returns the codes of one string. It tests every symbol, and so needs no {@link SymbolMatcher}.
+   */
   byte[] compressString(byte[] string) {
     byte[] codes = new byte[2 * string.length];
     int codeCount = 0;
@@ -83,7 +85,9 @@ final class SymbolTable {
       int bestLength = 0;
       for (int code = 0; code < lengths.length; code++) {
         int length = lengths[code];
-        if (truncateWord(word, length) == words[code] && length > bestLength && length <= string.length - position) {
+        if (truncateWord(word, length) == words[code]
+            && length > bestLength
+            && length <= string.length - position) {
           bestCode = code;
           bestLength = length;
         }

@@ -50,18 +50,21 @@ final class SymbolTrainer {
   }
 
   /**
-   * Returns the symbols for the {@code rows} of {@code strings} at {@code indexes}, which have {@code
-   * dataBytes} in all, or null if they should stay uncompressed.
+   * Returns the symbols for the {@code rows} of {@code strings} at {@code indexes}, which have
+   * {@code dataBytes} in all, or null if they should stay uncompressed.
    */
-  static @Nullable SymbolMatcher chooseSymbols(BytesVector strings, int[] rows, Interval indexes, long dataBytes) {
+  static @Nullable SymbolMatcher chooseSymbols(
+      BytesVector strings, int[] rows, Interval indexes, long dataBytes) {
     if (dataBytes < MIN_DATA_BYTES) {
       return null;
     }
-    int sampleBytes = Math.clamp(dataBytes / DATA_BYTES_PER_SAMPLE_BYTE, MIN_SAMPLE_BYTES, MAX_SAMPLE_BYTES);
+    int sampleBytes =
+        Math.clamp(dataBytes / DATA_BYTES_PER_SAMPLE_BYTE, MIN_SAMPLE_BYTES, MAX_SAMPLE_BYTES);
     SymbolTrainer trainer = new SymbolTrainer(strings, rows, indexes, sampleBytes);
     double sizeShare = 1;
     for (int round = 1; round <= ROUND_COUNT; round++) {
-      sizeShare = trainer.countSample(sampleBytes * (round + 1) / (ROUND_COUNT + 1), round < ROUND_COUNT);
+      sizeShare =
+          trainer.countSample(sampleBytes * (round + 1) / (ROUND_COUNT + 1), round < ROUND_COUNT);
       trainer.replaceSymbols();
     }
     return sizeShare <= MAX_SIZE_SHARE ? trainer.matcher : null;
@@ -103,7 +106,9 @@ final class SymbolTrainer {
     return codeCount;
   }
 
-  /** Counts the first {@code length} of {@code bytes}, unless they are new and the table is full. */
+  /**
+   * Counts the first {@code length} of {@code bytes}, unless they are new and the table is full.
+   */
   private void countCandidate(long bytes, int length) {
     long word = SymbolTable.truncateWord(bytes, length);
     int mask = words.length - 1;

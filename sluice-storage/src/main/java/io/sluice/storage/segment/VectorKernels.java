@@ -1,10 +1,10 @@
 package io.sluice.storage.segment;
 
-import jdk.incubator.vector.LongVector;
 import static jdk.incubator.vector.VectorOperators.ULE;
 
 import java.util.stream.IntStream;
 import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorShape;
@@ -99,7 +99,16 @@ final class VectorKernels {
   }
 
   /** Does {@link LongBlock#joinWords} for whole vectors, and returns the first remaining index. */
-  static int joinWords(int[] highs, int[] lows, int start, int end, long base, long step, int shift, long[] target, int offset) {
+  static int joinWords(
+      int[] highs,
+      int[] lows,
+      int start,
+      int end,
+      long base,
+      long step,
+      int shift,
+      long[] target,
+      int offset) {
     int index = start;
     for (; IS_ENABLED && index <= end - LANES / 2; index += LANES / 2) {
       IntVector high = IntVector.fromArray(HALF_INTS, highs, index);

@@ -1,21 +1,22 @@
 package io.sluice.storage.segment;
 
-import io.sluice.storage.source.ColumnConstraint;
-import io.sluice.columnar.Int64Vector;
-import io.sluice.columnar.DataType;
-import io.sluice.columnar.Int128Vector;
-import io.sluice.columnar.FlatVector;
-import io.sluice.columnar.Layout;
 import io.sluice.columnar.ColumnVector;
-import io.sluice.storage.store.MemoryBudget;
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.Int128Vector;
+import io.sluice.columnar.Int64Vector;
+import io.sluice.columnar.Layout;
+import io.sluice.storage.source.ColumnConstraint;
 import io.sluice.storage.source.Int64Range;
+import io.sluice.storage.store.MemoryBudget;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Function;
 
 /**
  * Values of 64 or 128 bits that neither repeat nor fit in the codes of a {@link PackedColumn}. A
- * block has an {@link IntBlock} that is 1 for NULL, and a {@link LongBlock} for each word of a value.
+ * block has an {@link IntBlock} that is 1 for NULL, and a {@link LongBlock} for each word of a
+ * value.
  */
 final class WideColumn extends EncodedColumn {
   /** Those of the first word. */
@@ -27,7 +28,8 @@ final class WideColumn extends EncodedColumn {
   private final int wordCount;
   private final ColumnBody body;
 
-  private WideColumn(DataType type, BlockBounds bounds, boolean isSorted, boolean hasNulls, ColumnBody body) {
+  private WideColumn(
+      DataType type, BlockBounds bounds, boolean isSorted, boolean hasNulls, ColumnBody body) {
     this.bounds = bounds;
     this.wordCount = type.getLayout() == Layout.INT64 ? 1 : 2;
     this.isInteger = wordCount == 1 && !type.isFloatingPoint();
@@ -37,10 +39,14 @@ final class WideColumn extends EncodedColumn {
   }
 
   /** Encodes the non-empty {@code rows} of {@code values}. */
-  static WideColumn encodeRows(DataType type, FlatVector values, Interval rows, boolean isSorted, MemoryBudget budget) {
+  static WideColumn encodeRows(
+      DataType type, FlatVector values, Interval rows, boolean isSorted, MemoryBudget budget) {
     int rowCount = rows.getLength();
     List<long[]> words = listWords(values);
-    List<BlockBounds> bounds = words.stream().map(array -> BlockBounds.measureWords(array, rows.start(), rowCount)).toList();
+    List<BlockBounds> bounds =
+        words.stream()
+            .map(array -> BlockBounds.measureWords(array, rows.start(), rowCount))
+            .toList();
     int[] highs = new int[Math.min(rowCount, BLOCK_ROW_COUNT)];
     int[] lows = new int[highs.length];
     int nullCount = 0;
@@ -54,7 +60,8 @@ final class WideColumn extends EncodedColumn {
         }
         writer.appendInts(lows, count);
         for (int word = 0; word < words.size(); word++) {
-          var range = new Int64Range(bounds.get(word).getMin(row, row), bounds.get(word).getMax(row, row));
+          var range =
+              new Int64Range(bounds.get(word).getMin(row, row), bounds.get(word).getMax(row, row));
           LongBlock.writeWords(words.get(word), start, count, range, highs, lows, writer);
         }
         writer.finishBlock();
@@ -63,7 +70,8 @@ final class WideColumn extends EncodedColumn {
     }
   }
 
-  static Function<ColumnBody, EncodedColumn> decodeHead(ByteBuffer input, DataType type, int rowCount) {
+  static Function<ColumnBody, EncodedColumn> decodeHead(
+      ByteBuffer input, DataType type, int rowCount) {
     boolean isSorted = input.get() != 0;
     boolean hasNulls = input.get() != 0;
     BlockBounds bounds = BlockBounds.decode(input, rowCount);
@@ -93,7 +101,9 @@ final class WideColumn extends EncodedColumn {
       block = IntBlock.locateEnd(bytes, block);
       for (long[] target : words) {
         IntBlock.readSelection(bytes, LongBlock.locateHighs(block), selection, start, 0, highs);
-        end = IntBlock.readSelection(bytes, LongBlock.locateLows(bytes, block), selection, start, 0, lows);
+        end =
+            IntBlock.readSelection(
+                bytes, LongBlock.locateLows(bytes, block), selection, start, 0, lows);
         LongBlock.joinWords(bytes, block, highs, lows, start, end, target, firstTargetRow, true);
         block = LongBlock.locateEnd(bytes, block);
       }
@@ -101,7 +111,8 @@ final class WideColumn extends EncodedColumn {
     if (isInteger) {
       int firstRow = selection.getFirstRow();
       int lastRow = selection.getLastRow();
-      ((Int64Vector) vector).setBounds(getLowerBound(firstRow, lastRow), getUpperBound(firstRow, lastRow));
+      ((Int64Vector) vector)
+          .setBounds(getLowerBound(firstRow, lastRow), getUpperBound(firstRow, lastRow));
     }
     return vector;
   }
@@ -172,7 +183,8 @@ final class WideColumn extends EncodedColumn {
       for (long[] words : listWords(target)) {
         IntBlock.readValues(bytes, LongBlock.locateHighs(block), 0, count, 0, highs, 0, false);
         IntBlock.readValues(bytes, LongBlock.locateLows(bytes, block), 0, count, 0, lows, 0, false);
-        LongBlock.joinWords(bytes, block, highs, lows, 0, count, words, firstTargetRow + row, false);
+        LongBlock.joinWords(
+            bytes, block, highs, lows, 0, count, words, firstTargetRow + row, false);
         block = LongBlock.locateEnd(bytes, block);
       }
     }
@@ -181,7 +193,8 @@ final class WideColumn extends EncodedColumn {
   @Override
   long getInteger(int row) {
     byte[] bytes = body.getBytes();
-    return LongBlock.getWord(bytes, IntBlock.locateEnd(bytes, body.locateBlock(row)), IntBlock.getRowInBlock(row));
+    return LongBlock.getWord(
+        bytes, IntBlock.locateEnd(bytes, body.locateBlock(row)), IntBlock.getRowInBlock(row));
   }
 
   /** Passes to {@code filter} only the rows whose last word has the high part of {@code word}. */
@@ -191,14 +204,21 @@ final class WideColumn extends EncodedColumn {
       if (selection.findBlockEnd(0) < selection.getRowCount()) {
         // Each block has a high part of its own.
         filter.narrowSelection(selection);
-      } else if (wordCount == 1 && (word < bounds.getMin(row, row) || word > bounds.getMax(row, row))) {
+      } else if (wordCount == 1
+          && (word < bounds.getMin(row, row) || word > bounds.getMax(row, row))) {
         selection.clear();
       } else {
         byte[] bytes = body.getBytes();
         int firstBlock = IntBlock.locateEnd(bytes, body.locateBlock(row));
         int block = wordCount == 1 ? firstBlock : LongBlock.locateEnd(bytes, firstBlock);
         int[] differences = selection.getScratch();
-        IntBlock.readSelection(bytes, LongBlock.locateHighs(block), selection, 0, -LongBlock.computeHigh(bytes, block, word), differences);
+        IntBlock.readSelection(
+            bytes,
+            LongBlock.locateHighs(block),
+            selection,
+            0,
+            -LongBlock.computeHigh(bytes, block, word),
+            differences);
         selection.retainCodeRange(differences, 0, 0);
         if (selection.getRowCount() > 0) {
           filter.narrowSelection(selection);

@@ -116,9 +116,12 @@ class DiskTierTest {
   @Test
   void erasesDeletedRowsFromFileThatOtherRecordsKeep() throws Exception {
     TestWorker worker = fillDiskTier(1 << 30);
+    // The random bytes keep the column uncompressed, so that every stored value shows the prefix.
     TableSnapshot small =
         addFile(
-            "small", "SELECT i % 2 AS tenant_id, 'secret-' || i AS secret FROM range(9000) t(i)");
+            "small",
+            "SELECT i % 2 AS tenant_id, 'secret-'::BLOB || unhex(sha256(i::VARCHAR)) AS secret"
+                + " FROM range(9000) t(i)");
     worker.readTable(small);
     worker.runOperations();
     assertThat(readCacheFiles()).contains("secret-");

@@ -1,33 +1,33 @@
 package io.sluice.storage.segment;
 
-import java.util.function.Supplier;
-import java.util.Collections;
-import java.util.Random;
-import org.junit.jupiter.params.provider.EnumSource;
-import io.sluice.columnar.Int64Vector;
-import io.sluice.columnar.DataType;
-import io.sluice.plan.ScanPredicate;
-import java.util.List;
-import io.sluice.columnar.FlatVector;
-import io.sluice.storage.source.ColumnConstraint;
-import io.sluice.columnar.Column;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.sluice.columnar.Values;
-import java.nio.ByteBuffer;
-import io.sluice.columnar.Layout;
-import io.sluice.columnar.ColumnVector;
-import io.sluice.storage.store.UnlimitedBudget;
-import io.sluice.columnar.Value;
-import io.sluice.storage.source.Int64Range;
-import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
-import java.util.Arrays;
 import static io.sluice.storage.segment.EncodedColumn.BLOCK_ROW_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.sluice.columnar.Column;
+import io.sluice.columnar.ColumnVector;
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.Int64Vector;
+import io.sluice.columnar.Layout;
+import io.sluice.columnar.Value;
+import io.sluice.columnar.Values;
+import io.sluice.plan.ScanPredicate;
+import io.sluice.storage.source.ColumnConstraint;
+import io.sluice.storage.source.Int64Range;
+import io.sluice.storage.store.UnlimitedBudget;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
 import java.util.function.BiFunction;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Compares encoded columns, also serialized ones, with the values that they hold. */
 class ColumnPropertyTest {
@@ -35,22 +35,61 @@ class ColumnPropertyTest {
 
   @SuppressWarnings("ImmutableEnumChecker")
   enum Content {
-    NARROW_INTEGERS(DataType.BIGINT, 1.3, (random, _) -> Value.fromLong(random.nextInt(1000) - 500)),
-    MILLISECONDS(DataType.BIGINT, 3.8, (random, row) -> Value.fromLong(1000 * (row * 2_000_000L + random.nextInt(2_000_000)))),
-    WIDE_INTEGERS(DataType.BIGINT, 5.1, (random, _) -> Value.fromLong(random.nextLong(1L << 40) - (1L << 39))),
-    ALL_INTEGERS(DataType.BIGINT, 8.1, (random, row) -> Value.fromLong(row < 2 ? Long.MAX_VALUE + row : random.nextLong())),
+    NARROW_INTEGERS(
+        DataType.BIGINT, 1.3, (random, _) -> Value.fromLong(random.nextInt(1000) - 500)),
+    MILLISECONDS(
+        DataType.BIGINT,
+        3.8,
+        (random, row) -> Value.fromLong(1000 * (row * 2_000_000L + random.nextInt(2_000_000)))),
+    WIDE_INTEGERS(
+        DataType.BIGINT,
+        5.1,
+        (random, _) -> Value.fromLong(random.nextLong(1L << 40) - (1L << 39))),
+    ALL_INTEGERS(
+        DataType.BIGINT,
+        8.1,
+        (random, row) -> Value.fromLong(row < 2 ? Long.MAX_VALUE + row : random.nextLong())),
     DOUBLE_BITS(DataType.DOUBLE, 8.1, (random, _) -> Value.fromLong(random.nextLong())),
-    UUIDS(DataType.UUID, 16.2, (random, _) -> new Value.Int128(random.nextLong(), random.nextLong())),
+    UUIDS(
+        DataType.UUID, 16.2, (random, _) -> new Value.Int128(random.nextLong(), random.nextLong())),
     SEQUENTIAL_UUIDS(DataType.UUID, 0.8, (_, row) -> new Value.Int128(-7, row - 100L)),
     FEW_STRINGS(DataType.TEXT, 0.6, (random, _) -> Value.fromText("value " + random.nextInt(12))),
-    CLUSTERED_STRINGS(DataType.TEXT, 3.5, (random, row) -> Value.fromText(row < 9 ? "" : "visit " + (row / 8 + random.nextInt(5)))),
-    CLUSTERED_INTEGERS(DataType.BIGINT, 2, (random, row) -> Value.fromLong((row / 8 + random.nextLong(5)) * 0x9E3779B97F4A7C15L)),
-    REPEATED_UUIDS(DataType.UUID, 2.5, (random, _) -> new Value.Int128(random.nextInt(30), random.nextInt(30))),
-    IDENTIFIERS(DataType.TEXT, 13, (random, _) -> Value.fromText("txn_" + Long.toHexString(random.nextLong()))),
-    MESSAGES(DataType.TEXT, 17, (random, row) -> Value.fromText(row % 90 == 0 ? "" : "Die Anfrage für Konto " + random.nextInt(100_000_000) + " wurde abgelehnt")),
+    CLUSTERED_STRINGS(
+        DataType.TEXT,
+        3.5,
+        (random, row) -> Value.fromText(row < 9 ? "" : "visit " + (row / 8 + random.nextInt(5)))),
+    CLUSTERED_INTEGERS(
+        DataType.BIGINT,
+        2,
+        (random, row) -> Value.fromLong((row / 8 + random.nextLong(5)) * 0x9E3779B97F4A7C15L)),
+    REPEATED_UUIDS(
+        DataType.UUID,
+        2.5,
+        (random, _) -> new Value.Int128(random.nextInt(30), random.nextInt(30))),
+    IDENTIFIERS(
+        DataType.TEXT,
+        13,
+        (random, _) -> Value.fromText("txn_" + Long.toHexString(random.nextLong()))),
+    MESSAGES(
+        DataType.TEXT,
+        17,
+        (random, row) ->
+            Value.fromText(
+                row % 90 == 0
+                    ? ""
+                    : "Die Anfrage für Konto " + random.nextInt(100_000_000) + " wurde abgelehnt")),
     RANDOM_BYTES(DataType.BYTEA, 22, (random, _) -> generateBytes(random, random.nextInt(40), 256)),
-    /** Has the bytes of the escape code and of a symbol's padding, and strings of several pieces. */
-    EXTREME_BYTES(DataType.BYTEA, 28, (random, row) -> generateBytes(random, row % 500 == 0 ? 9000 : row % 200 == 1 ? 1 : 12 + random.nextInt(60), row % 50 == 3 ? 256 : 3));
+    /**
+     * Has the bytes of the escape code and of a symbol's padding, and strings of several pieces.
+     */
+    EXTREME_BYTES(
+        DataType.BYTEA,
+        28,
+        (random, row) ->
+            generateBytes(
+                random,
+                row % 500 == 0 ? 9000 : row % 200 == 1 ? 1 : 12 + random.nextInt(60),
+                row % 50 == 3 ? 256 : 3));
 
     private final DataType type;
     private final double maxBytesPerRow;
@@ -78,7 +117,8 @@ class ColumnPropertyTest {
         ByteBuffer input = serializeColumn(column);
         FlatVector appended = content.type.createVector();
         appended.appendNull();
-        SegmentCodec.decodeColumn(input, content.type, rowCount, allRows, null).appendValues(rowCount, appended);
+        SegmentCodec.decodeColumn(input, content.type, rowCount, allRows, null)
+            .appendValues(rowCount, appended);
         assertThat(listValues(appended).subList(1, rowCount + 1)).isEqualTo(listValues(values));
         assertThat(input.remaining()).isZero();
 
@@ -123,8 +163,13 @@ class ColumnPropertyTest {
     int rowCount = 5 * BLOCK_ROW_COUNT;
     FlatVector values = generateValues(content, rowCount, 0);
     Value operand = values.getValue(5000);
-    RowFilter filter = wrapRows(content.type, encodeValues(content, values), rowCount, new Interval(5000, 5001))
-        .createFilter(new ColumnConstraint(new Column("value", content.type), ScanPredicate.Comparison.EQUAL, List.of(operand)));
+    RowFilter filter =
+        wrapRows(content.type, encodeValues(content, values), rowCount, new Interval(5000, 5001))
+            .createFilter(
+                new ColumnConstraint(
+                    new Column("value", content.type),
+                    ScanPredicate.Comparison.EQUAL,
+                    List.of(operand)));
     RowSelection selection = new RowSelection();
     int matchCount = 0;
     for (int start = 0; start < rowCount; start += BLOCK_ROW_COUNT) {
@@ -140,49 +185,78 @@ class ColumnPropertyTest {
   void narrowsRowsByTheHeadAlone() {
     int rowCount = 5 * BLOCK_ROW_COUNT;
     Int64Vector times = (Int64Vector) generateValues(Content.MILLISECONDS, rowCount, 0);
-    ColumnHead head = SegmentCodec.decodeHead(serializeColumn(encodeValues(Content.MILLISECONDS, times)), DataType.BIGINT, rowCount, null);
+    ColumnHead head =
+        SegmentCodec.decodeHead(
+            serializeColumn(encodeValues(Content.MILLISECONDS, times)),
+            DataType.BIGINT,
+            rowCount,
+            null);
     Interval rows = new Interval(5, rowCount - 5);
 
     assertThat(head.narrowRows(rows, Long.MIN_VALUE, Long.MAX_VALUE)).isEqualTo(rows);
     assertThat(head.narrowRows(rows, Long.MIN_VALUE, -1).getLength()).isZero();
-    assertThat(head.narrowRows(rows, times.getLong(2 * BLOCK_ROW_COUNT - 1), times.getLong(3 * BLOCK_ROW_COUNT)))
+    assertThat(
+            head.narrowRows(
+                rows, times.getLong(2 * BLOCK_ROW_COUNT - 1), times.getLong(3 * BLOCK_ROW_COUNT)))
         .isEqualTo(new Interval(BLOCK_ROW_COUNT, 4 * BLOCK_ROW_COUNT));
   }
 
-  private void assertReadsRows(DataType type, EncodedColumn column, FlatVector values, Interval range) {
+  private void assertReadsRows(
+      DataType type, EncodedColumn column, FlatVector values, Interval range) {
     for (int meanGap : new int[] {1, 2, 40}) {
-      int[] rows = IntStream.range(range.start(), range.end())
-          .filter(row -> row == range.start() || random.nextInt(meanGap) == 0).toArray();
-      assertThat(readValues(type, column, selectRows(rows))).isEqualTo(Arrays.stream(rows).mapToObj(values::getValue).toList());
+      int[] rows =
+          IntStream.range(range.start(), range.end())
+              .filter(row -> row == range.start() || random.nextInt(meanGap) == 0)
+              .toArray();
+      assertThat(readValues(type, column, selectRows(rows)))
+          .isEqualTo(Arrays.stream(rows).mapToObj(values::getValue).toList());
       for (ScanPredicate.Comparison comparison : ScanPredicate.Comparison.values()) {
-        int operandCount = comparison.name().endsWith("NULL") ? 0 : comparison == ScanPredicate.Comparison.IN ? 3 : 1;
-        List<Value> operands = random.ints(operandCount, 0, rows.length).mapToObj(index -> values.getValue(rows[index])).toList();
+        int operandCount =
+            comparison.name().endsWith("NULL")
+                ? 0
+                : comparison == ScanPredicate.Comparison.IN ? 3 : 1;
+        List<Value> operands =
+            random
+                .ints(operandCount, 0, rows.length)
+                .mapToObj(index -> values.getValue(rows[index]))
+                .toList();
         if (!operands.contains(Values.NULL)) {
-          ColumnConstraint constraint = new ColumnConstraint(new Column("value", type), comparison, operands);
-          assertSelectsRows(() -> column.createFilter(constraint), rows, row -> constraint.matchesRow(values, row));
+          ColumnConstraint constraint =
+              new ColumnConstraint(new Column("value", type), comparison, operands);
+          assertSelectsRows(
+              () -> column.createFilter(constraint),
+              rows,
+              row -> constraint.matchesRow(values, row));
         }
       }
       if (type.isInteger()) {
         long[] words = ((Int64Vector) values).getValues();
-        long[] limits = random.ints(2, 0, values.getRowCount()).mapToLong(row -> words[row]).sorted().toArray();
+        long[] limits =
+            random.ints(2, 0, values.getRowCount()).mapToLong(row -> words[row]).sorted().toArray();
         for (long high : limits) {
           Int64Range accepted = new Int64Range(limits[0], high);
-          assertSelectsRows(() -> column.createFilter(accepted), rows, row -> !values.isNull(row) && accepted.containsValue(words[row]));
+          assertSelectsRows(
+              () -> column.createFilter(accepted),
+              rows,
+              row -> !values.isNull(row) && accepted.containsValue(words[row]));
         }
       }
     }
   }
 
-  private static void assertSelectsRows(Supplier<RowFilter> filterFactory, int[] rows, IntPredicate isExpected) {
+  private static void assertSelectsRows(
+      Supplier<RowFilter> filterFactory, int[] rows, IntPredicate isExpected) {
     for (int batchSize : new int[] {23, rows.length}) {
       RowFilter filter = filterFactory.get();
       IntStream.Builder actual = IntStream.builder();
       for (int start = 0; start < rows.length; start += batchSize) {
-        RowSelection selection = selectRows(Arrays.copyOfRange(rows, start, Math.min(rows.length, start + batchSize)));
+        RowSelection selection =
+            selectRows(Arrays.copyOfRange(rows, start, Math.min(rows.length, start + batchSize)));
         filter.narrowSelection(selection);
         IntStream.range(0, selection.getRowCount()).map(selection::getRow).forEach(actual);
       }
-      assertThat(actual.build().toArray()).isEqualTo(Arrays.stream(rows).filter(isExpected).toArray());
+      assertThat(actual.build().toArray())
+          .isEqualTo(Arrays.stream(rows).filter(isExpected).toArray());
     }
   }
 
@@ -202,7 +276,8 @@ class ColumnPropertyTest {
   private FlatVector generateValues(Content content, int rowCount, double nullShare) {
     FlatVector values = content.type.createVector();
     for (int row = 0; row < rowCount; row++) {
-      values.appendValue(random.nextDouble() < nullShare ? Values.NULL : content.generator.apply(random, row));
+      values.appendValue(
+          random.nextDouble() < nullShare ? Values.NULL : content.generator.apply(random, row));
     }
     return values;
   }
@@ -217,18 +292,23 @@ class ColumnPropertyTest {
 
   /** Encodes {@code values} as the second segment of a staged column. */
   private static EncodedColumn encodeValues(Content content, FlatVector values) {
- DataType type = content.type;
+    DataType type = content.type;
     int rowCount = values.getRowCount();
     FlatVector entries = type.createVector();
     entries.appendRange(values, 0, 1);
     entries.appendRange(values, 0, rowCount);
-    int[] entryIndexes = type.getLayout() == Layout.INT64 && content != Content.CLUSTERED_INTEGERS ? null : IntStream.rangeClosed(0, rowCount).toArray();
-    return new ColumnEncoder(type, new StagedColumn(entries, entryIndexes, false), rowCount, new UnlimitedBudget())
+    int[] entryIndexes =
+        type.getLayout() == Layout.INT64 && content != Content.CLUSTERED_INTEGERS
+            ? null
+            : IntStream.rangeClosed(0, rowCount).toArray();
+    return new ColumnEncoder(
+            type, new StagedColumn(entries, entryIndexes, false), rowCount, new UnlimitedBudget())
         .encodeForCache(1, rowCount + 1, false);
   }
 
   private static ByteBuffer serializeColumn(EncodedColumn column) {
-    ByteBuffer output = SegmentCodec.allocateBuffer(column.getRetainedBytes(), new UnlimitedBudget());
+    ByteBuffer output =
+        SegmentCodec.allocateBuffer(column.getRetainedBytes(), new UnlimitedBudget());
     SegmentCodec.encodeColumn(column, output);
     return output.flip();
   }
@@ -240,7 +320,8 @@ class ColumnPropertyTest {
     return selection;
   }
 
-  private static List<Value> readValues(DataType type, EncodedColumn column, RowSelection selection) {
+  private static List<Value> readValues(
+      DataType type, EncodedColumn column, RowSelection selection) {
     return listValues(column.readRows(selection, new ColumnBuffer(type.getLayout())));
   }
 

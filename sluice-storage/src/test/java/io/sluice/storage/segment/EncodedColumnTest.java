@@ -94,8 +94,7 @@ class EncodedColumnTest {
               type,
               () ->
                   Value.fromLong(Double.doubleToLongBits(doubles[random.nextInt(doubles.length)])));
-      EncodedColumn column =
-          new PlainColumn(type, values);
+      EncodedColumn column = new PlainColumn(type, values);
       for (int operandRow = 30; operandRow < 50; operandRow++) {
         ColumnConstraint constraint =
             new ColumnConstraint(
