@@ -35,6 +35,8 @@ final class BitPacking {
 
   private static final int MAX_WIDTH_OF_FOUR = 14;
   private static final int MAX_WIDTH_OF_TWO = 28;
+  private static final int MAX_WIDTH_IN_INT = Integer.SIZE - 7;
+  private static final int ROW_MASK = EncodedColumn.BLOCK_ROW_COUNT - 1;
   private static final VectorSpecies<Byte> BYTES = INTS.withLanes(byte.class);
   private static final VarHandle LONG_VIEW =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
@@ -164,6 +166,68 @@ final class BitPacking {
     }
     for (index = start; slope != 0 && index < end; index++) {
       target[shift + index] += (int) computeTrend(slope, index);
+    }
+  }
+
+  /**
+   * Writes the value of row {@code rows[index]} to {@code target[index]}, for each index in {@code
+   * [start, end)}. May overwrite later elements of {@code target}.
+   */
+  static void gatherValues(
+      byte[] bytes,
+      int position,
+      int width,
+      int base,
+      int slope,
+      int[] rows,
+      int start,
+      int end,
+      int[] target) {
+    int room = Math.min(end + LANES - 1, Math.min(rows.length, target.length)) - start;
+    int vectorEnd = IS_ENABLED && width <= MAX_WIDTH_IN_INT ? start + (room & -LANES) : start;
+    if (start < vectorEnd) {
+      // Only the loads are scalar.
+      locateResiduals(position, width, rows, start, vectorEnd, target);
+      for (int index = start, limit = Math.min(end, vectorEnd); index < limit; index++) {
+        target[index] = readInt(bytes, target[index]);
+      }
+      extractValues(width, base, slope, rows, start, vectorEnd, target);
+    }
+    for (int index = vectorEnd; index < end; index++) {
+      int row = IntBlock.getRowInBlock(rows[index]);
+      target[index] =
+          base + (int) computeTrend(slope, row) + getResidual(bytes, position, width, row);
+    }
+  }
+
+  private static void locateResiduals(
+      int position, int width, int[] rows, int start, int end, int[] target) {
+    for (int index = start; index < end; index += LANES) {
+      IntVector.fromArray(INTS, rows, index)
+          .and(ROW_MASK)
+          .mul(width)
+          .lanewise(LSHR, 3)
+          .add(position)
+          .intoArray(target, index);
+    }
+  }
+
+  /** Replaces the int at the first byte of each row's residual with the row's value. */
+  private static void extractValues(
+      int width, int base, int slope, int[] rows, int start, int end, int[] target) {
+    int stepShift = Integer.numberOfTrailingZeros(TREND_STEP_COUNT);
+    int fractionBits = SLOPE_FRACTION_BITS - stepShift;
+    for (int index = start; index < end; index += LANES) {
+      IntVector row = IntVector.fromArray(INTS, rows, index).and(ROW_MASK);
+      // The trend is the sum of two products that need no more than 32 bits.
+      IntVector steps = row.lanewise(LSHR, stepShift);
+      IntVector.fromArray(INTS, target, index)
+          .lanewise(LSHR, row.mul(width).and(7))
+          .and((1 << width) - 1)
+          .add(steps.mul(slope >> fractionBits))
+          .add(steps.mul(slope & ((1 << fractionBits) - 1)).lanewise(LSHR, fractionBits))
+          .add(base)
+          .intoArray(target, index);
     }
   }
 

@@ -46,7 +46,7 @@ final class BodyWriter implements AutoCloseable {
   void appendInts(int[] values, int count) {
     IntBlockWriter writer = IntBlockWriter.chooseEncoding(values, 0, count);
     ByteBuffer target = reserveBytes(writer.countBytes());
-    writer.writeBlock(values, 0, scratch, target.array(), target.position());
+    writer.writeBlock(values, 0, scratch, target.array(), target.arrayOffset() + target.position());
     target.position(target.position() + writer.countBytes());
   }
 

@@ -1,7 +1,5 @@
 package io.sluice.storage.segment;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
-
 /**
  * Reads the ints of up to {@link EncodedColumn#BLOCK_ROW_COUNT} rows in place, from the block that
  * {@link IntBlockWriter} has written at {@code bytes[block]}. Any row is read in constant time.
@@ -25,6 +23,11 @@ final class IntBlock {
   static final int RUNS = 2;
 
   static final int HEADER_BYTES = 3 * Integer.BYTES;
+
+  /**
+   * Rows of a LINEAR block that are further apart on average are gathered faster than compressed.
+   */
+  private static final double MAX_LINEAR_ROW_DISTANCE = VectorKernels.LANES / 6.0;
 
   private IntBlock() {}
 
@@ -119,16 +122,17 @@ final class IntBlock {
    */
   static int readSelection(
       byte[] bytes, int block, RowSelection selection, int start, int offset, int[] target) {
-    if (!selection.isRange() && !selection.isDense()) {
-      return gatherValues(
-          bytes, block, selection.getRows(), start, selection.getRowCount(), offset, target);
-    }
     int end = selection.findBlockEnd(start);
     if (selection.isRange()) {
       int first = getRowInBlock(selection.getRow(start));
       readValues(bytes, block, first, first + end - start, offset, target, start - first, true);
-    } else {
+    } else if (selection.isDense()
+        && (getKind(bytes, block) != LINEAR
+            || selection.getRow(end - 1) - selection.getRow(start)
+                < MAX_LINEAR_ROW_DISTANCE * (end - start))) {
       compressValues(bytes, block, selection, start, end, offset, target);
+    } else {
+      gatherValues(bytes, block, selection.getRows(), start, end, offset, target);
     }
     return end;
   }
@@ -215,31 +219,30 @@ final class IntBlock {
     return row & (EncodedColumn.BLOCK_ROW_COUNT - 1);
   }
 
-  /**
-   * Reads the rows at the indexes {@code [start, end)} until the block ends, and returns that
-   * index.
-   */
-  @CanIgnoreReturnValue
-  private static int gatherValues(
+  private static void gatherValues(
       byte[] bytes, int block, int[] rows, int start, int end, int offset, int[] target) {
-    int lastRow = rows[start] | (EncodedColumn.BLOCK_ROW_COUNT - 1);
-    int index = start;
-    if (getKind(bytes, block) == LINEAR) {
-      int residuals = locateResiduals(bytes, block);
-      int width = getWidth(bytes, block);
-      int base = getBase(bytes, block) + offset;
-      int slope = getParameter(bytes, block);
-      for (; index < end && rows[index] <= lastRow; index++) {
-        int row = getRowInBlock(rows[index]);
-        int value = base + BitPacking.getResidual(bytes, residuals, width, row);
-        target[index] = slope == 0 ? value : value + (int) BitPacking.computeTrend(slope, row);
-      }
-    } else {
-      for (; index < end && rows[index] <= lastRow; index++) {
-        target[index] = offset + getValue(bytes, block, getRowInBlock(rows[index]));
-      }
+    int kind = getKind(bytes, block);
+    int residuals = locateResiduals(bytes, block);
+    int width = getWidth(bytes, block);
+    int base = getBase(bytes, block) + offset;
+    int parameter = getParameter(bytes, block);
+    if (kind == LINEAR) {
+      BitPacking.gatherValues(bytes, residuals, width, base, parameter, rows, start, end, target);
+      return;
     }
-    return index;
+    int bitmap = block + HEADER_BYTES;
+    int defaultValue = parameter + offset;
+    int keptBits = kind == RUNS ? -1 : 0;
+    for (int index = start; index < end; index++) {
+      int row = getRowInBlock(rows[index]);
+      int stored =
+          base
+              + BitPacking.getResidual(
+                  bytes, residuals, width, RankedBitmap.getRank(bytes, bitmap, row));
+      target[index] =
+          defaultValue
+              ^ ((defaultValue ^ stored) & (-RankedBitmap.getBit(bytes, bitmap, row) | keptBits));
+    }
   }
 
   private static long sumStoredValues(byte[] bytes, int block, int start, int end) {

@@ -29,7 +29,7 @@ final class LongBlock {
       BodyWriter writer) {
     long base = bounds.low();
     long range = bounds.high() - base;
-    long step = range > 0 ? range : 1;
+    long step = range > 0 && range < NumberPacker.MAX_EXACT_INTEGER ? range : 1;
     for (int index = start; index < start + count && step > 1; index++) {
       step = NumberPacker.computeCommonDivisor(words[index] - base, step);
     }
@@ -62,6 +62,11 @@ final class LongBlock {
   static int computeHigh(byte[] bytes, int block, long word) {
     return (int)
         (((word - getBase(bytes, block)) / getStep(bytes, block)) >>> bytes[block + SHIFT_OFFSET]);
+  }
+
+  /** Returns false if all low parts are 0, and the high parts are not negative. */
+  static boolean hasLows(byte[] bytes, int block) {
+    return bytes[block + SHIFT_OFFSET] > 0;
   }
 
   static long getWord(byte[] bytes, int block, int row) {
@@ -101,11 +106,11 @@ final class LongBlock {
     return (Integer.toUnsignedLong(high) << shift) + Integer.toUnsignedLong(low);
   }
 
-  private static long getBase(byte[] bytes, int block) {
+  static long getBase(byte[] bytes, int block) {
     return BitPacking.readLong(bytes, block);
   }
 
-  private static long getStep(byte[] bytes, int block) {
+  static long getStep(byte[] bytes, int block) {
     return BitPacking.readLong(bytes, block + Long.BYTES);
   }
 }

@@ -10,7 +10,7 @@ final class NumberPacker {
   private static final long MAX_VALUE_CODE = Integer.MAX_VALUE - 1;
 
   /** Up to this magnitude, arithmetic on doubles that hold integers is exact. */
-  private static final long MAX_EXACT_INTEGER = 1L << 51;
+  static final long MAX_EXACT_INTEGER = 1L << 51;
 
   private static final int SAMPLE_ROW_COUNT = 64;
 

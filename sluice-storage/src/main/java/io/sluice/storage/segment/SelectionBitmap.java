@@ -7,7 +7,7 @@ import java.util.Arrays;
  * on codes keep it up to date at a cost for each 64 rows. Otherwise it is rebuilt from the list.
  */
 final class SelectionBitmap {
-  /** Reading one row of a list costs about as much as unpacking and compressing this many. */
+  /** Reading one row by its rank costs about as much as unpacking and compressing this many. */
   private static final int MAX_MEAN_ROW_DISTANCE =
       VectorKernels.IS_ENABLED ? VectorKernels.LANES : 0;
 

@@ -6,6 +6,7 @@ import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int128Vector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.Layout;
+import io.sluice.columnar.PackedRows;
 import io.sluice.storage.source.ColumnConstraint;
 import io.sluice.storage.source.Int64Range;
 import io.sluice.storage.store.MemoryBudget;
@@ -84,6 +85,66 @@ final class WideColumn extends EncodedColumn {
 
   @Override
   public ColumnVector readRows(RowSelection selection, ColumnBuffer buffer) {
+    if (!tryReadCodes(selection, buffer)) {
+      readWords(selection, buffer);
+    }
+    if (isInteger) {
+      int firstRow = selection.getFirstRow();
+      int lastRow = selection.getLastRow();
+      ((Int64Vector) buffer.getFlatVector())
+          .setBounds(getLowerBound(firstRow, lastRow), getUpperBound(firstRow, lastRow));
+    }
+    return buffer.getFlatVector();
+  }
+
+  /**
+   * Reads integers as a {@link PackedColumn} does, if they are in one narrow block without NULLs.
+   */
+  private boolean tryReadCodes(RowSelection selection, ColumnBuffer buffer) {
+    int count = selection.getRowCount();
+    byte[] bytes = body.getBytes();
+    int nulls = body.locateBlock(selection.getFirstRow());
+    int block = IntBlock.locateEnd(bytes, nulls);
+    if (!isInteger
+        || selection.findBlockEnd(0) < count
+        || !IntBlock.isZero(bytes, nulls)
+        || LongBlock.hasLows(bytes, block)) {
+      return false;
+    }
+    PackedRows rows = buffer.getPackedRows();
+    rows.setEncoding(
+        LongBlock.getBase(bytes, block), LongBlock.getStep(bytes, block), false, isSorted);
+    int codes = LongBlock.locateHighs(block);
+    if (selection.isRange()) {
+      rows.deferRows(
+          new BlockCodes(body, codes), IntBlock.getRowInBlock(selection.getFirstRow()), count);
+    } else {
+      IntBlock.readSelection(bytes, codes, selection, 0, 0, rows.resetRows(count));
+    }
+    ((Int64Vector) buffer.getFlatVector()).deferRows(count, rows);
+    return true;
+  }
+
+  /** The {@link IntBlock} at position {@code block}. */
+  private record BlockCodes(ColumnBody body, int block) implements PackedRows.CodeSource {
+    @Override
+    public int getCode(int row) {
+      return IntBlock.getValue(body.getBytes(), block, row);
+    }
+
+    @Override
+    public void readCodes(int firstRow, int count, int[] target) {
+      IntBlock.readValues(
+          body.getBytes(), block, firstRow, firstRow + count, 0, target, -firstRow, true);
+    }
+
+    @Override
+    public long sumCodes(int startRow, int endRow) {
+      return startRow == endRow ? 0 : IntBlock.sumValues(body.getBytes(), block, startRow, endRow);
+    }
+  }
+
+  private void readWords(RowSelection selection, ColumnBuffer buffer) {
     int count = selection.getRowCount();
     FlatVector vector = buffer.getFlatVector();
     vector.clear();
@@ -108,13 +169,6 @@ final class WideColumn extends EncodedColumn {
         block = LongBlock.locateEnd(bytes, block);
       }
     }
-    if (isInteger) {
-      int firstRow = selection.getFirstRow();
-      int lastRow = selection.getLastRow();
-      ((Int64Vector) vector)
-          .setBounds(getLowerBound(firstRow, lastRow), getUpperBound(firstRow, lastRow));
-    }
-    return vector;
   }
 
   @Override
