@@ -1,5 +1,6 @@
 package io.sluice.storage.source;
 
+import io.sluice.storage.store.ScopedBudget;
 import io.sluice.columnar.Column;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Value;
@@ -181,6 +182,8 @@ final class DeleteResolver implements MemoryBudget, AutoCloseable {
       rowCount += rowGroup.rowCount();
     }
     RoaringBitmap rows = new RoaringBitmap();
+    try (ScopedBudget unionBudget = new ScopedBudget(this)) {
+    EqualityKeyUnion keys = new EqualityKeyUnion(keySets, candidates.stream().mapToInt(RowGroup::rowCount).sum(), unionBudget);
     createReader()
         .readBatches(
             object,
@@ -188,14 +191,13 @@ final class DeleteResolver implements MemoryBudget, AutoCloseable {
             bindings,
             (batch, candidate, firstRow) -> {
               long[] hashes = EqualityKeys.hashRows(batch);
-              for (EqualityKeys keys : keySets) {
                 for (int row = 0; row < hashes.length; row++) {
                   if (keys.containsRow(batch, row, hashes[row])) {
                     rows.add(firstRows.get(candidate) + firstRow + row);
                   }
-                }
               }
             });
+    }
     return rows;
   }
 

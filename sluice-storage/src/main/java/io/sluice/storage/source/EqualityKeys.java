@@ -1,5 +1,6 @@
 package io.sluice.storage.source;
 
+import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
@@ -53,7 +54,7 @@ final class EqualityKeys {
 
   /** Returns false only if no key lies within the {@code statistics} of its first columns. */
   boolean mayMatchChunks(List<ChunkStatistics> statistics) {
-    int keyCount = columns.getFirst().getRowCount();
+    int keyCount = getKeyCount();
     return keyCount > MAX_PRUNING_KEY_COUNT
         || IntStream.range(0, keyCount)
             .anyMatch(key ->
@@ -63,6 +64,15 @@ final class EqualityKeys {
                             .get(column)
                             .mayContainValue(
                                 types.get(column), columns.get(column).getValue(key))));
+  }
+
+  int getKeyCount() {
+    return columns.getFirst().getRowCount();
+  }
+
+  /** Returns all distinct keys as one batch, of any row count. */
+  Batch viewKeys() {
+    return new Batch(getKeyCount(), columns.toArray(ColumnVector[]::new));
   }
 
   boolean containsRow(Batch batch, int row, long hash) {

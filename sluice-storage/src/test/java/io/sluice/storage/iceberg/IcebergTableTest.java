@@ -224,6 +224,30 @@ class IcebergTableTest extends CatalogFixture {
   }
 
   @Test
+  void unitesEqualityDeletesOfAnySizeThatRepeatKeys() throws Exception {
+    createTable(2, PartitionSpec.unpartitioned());
+    appendFile("a", ROWS, "", FIELD_IDS);
+    for (int divisor = 5; divisor <= 9; divisor++) {
+      // The first file has more keys than the table has rows.
+      Path keys =
+          files.writeFile(
+              "t/data/keys" + divisor + ".parquet",
+              "SELECT i::INTEGER AS id FROM range(0, %d, %d) t(i)".formatted(divisor == 5 ? 99_000 : 12_000, divisor),
+              "FIELD_IDS {id: 1}");
+      table.newRowDelta().addDeletes(describeDeletes(keys).ofEqualityDeletes(1).build()).commit();
+      if (divisor == 7) {
+        appendFile("b", ROWS, "", FIELD_IDS);
+      }
+    }
+    assertRows(
+        worker.getStorage().openCatalog("tenant_id"),
+        """
+        FROM (FROM (%1$s) WHERE id %% 5 > 0 AND id %% 6 > 0 AND id %% 7 > 0 UNION ALL %1$s)
+        WHERE id %% 8 > 0 AND id %% 9 > 0
+        """.formatted(ROWS));
+  }
+
+  @Test
   void refusesEqualityDeletesThatExceedPool() throws Exception {
     createTable(2, PartitionSpec.unpartitioned());
     appendFile("a", ROWS, "", FIELD_IDS);
