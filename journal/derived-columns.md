@@ -65,3 +65,10 @@ coordinators may disagree for a while, during which workers cache both orders. `
 Three runs of `experiments/nested/run` on 5a65a026, with 4 cores; [performance.md](../docs/performance.md#nested-values) has the medians. Cached, every source takes 0.7 to 1.3 times a flat column's time.
 Cold, maps take half of DuckDB's time and JSON paths two thirds. Struct fields take 1.4, 1.8 and 2.1 times for the filter, the group-by and the range, and so miss 1.5 twice.
 Their roofline is the unpacking of 6 million codes, about 3 ms on 4 cores. In each run, a few cold queries took 0.5 to 2.5 s. The earlier tables were still loading then, but I did not trace them.
+
+## The keys of objects
+
+`SELECT DISTINCT json_object_keys(attributes)` on 400,000 maps of 20 entries parsed each map's text in every query: 5.1 s when warm, against DuckDB's 0.30 s.
+It now takes 10 to 23 ms. The derived column is the object with 0 for each value. That is still JSON, so the same functions give the same order, duplicates and errors,
+and a dictionary encodes it. Rows are grouped by it before the keys are listed. The first query still builds the text of each map, and takes 7.5 s on a new JVM, as before;
+reading only the key leaf would avoid that.

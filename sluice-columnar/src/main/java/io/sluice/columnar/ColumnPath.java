@@ -13,4 +13,11 @@ import java.util.List;
 public record ColumnPath(Column base, List<String> keys, boolean isTyped) {
   /** Stands for an invalid document, so that only a query that parses this row's value fails. */
   public static final String INVALID_JSON = "?";
+
+  /**
+   * As the last key of an untyped path, selects the object with 0 as each member's value, or any other
+   * value unchanged. Many objects have the same keys, so a dictionary encodes them. No SQL text has
+   * this character.
+   */
+  public static final String ONLY_KEYS = "\0keys";
 }

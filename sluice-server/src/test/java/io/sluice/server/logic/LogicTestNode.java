@@ -28,8 +28,13 @@ final class LogicTestNode implements AutoCloseable {
   }
 
   LogicTestNode(Path temporaryDirectory, long rowsPerPartition) throws IOException, SQLException {
+    this(temporaryDirectory, rowsPerPartition, "");
+  }
+
+  /** Also serves the tables that the DuckDB script {@code addedTablesSql} creates. */
+  LogicTestNode(Path temporaryDirectory, long rowsPerPartition, String addedTablesSql) throws IOException, SQLException {
     Path dataDirectory = temporaryDirectory.resolve("data");
-    writeTables(dataDirectory);
+    writeTables(dataDirectory, addedTablesSql);
     NodeOptions options = new NodeOptions();
     options.common.dataLocation = dataDirectory.toString();
     options.stateDirectory = temporaryDirectory.resolve("state");
@@ -55,10 +60,10 @@ final class LogicTestNode implements AutoCloseable {
     node.close();
   }
 
-  private static void writeTables(Path dataDirectory) throws IOException, SQLException {
+  private static void writeTables(Path dataDirectory, String addedTablesSql) throws IOException, SQLException {
     try (Connection duckDb = DriverManager.getConnection("jdbc:duckdb:");
         Statement statement = duckDb.createStatement()) {
-      statement.execute(Files.readString(FILE_DIRECTORY.resolve("tables.sql")));
+      statement.execute(Files.readString(FILE_DIRECTORY.resolve("tables.sql")) + addedTablesSql);
       List<String> tableNames = new ArrayList<>();
       try (ResultSet rows = statement.executeQuery("SHOW TABLES")) {
         while (rows.next()) {

@@ -1,5 +1,6 @@
 package io.sluice.server.logic;
 
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -23,12 +24,20 @@ import org.junit.jupiter.params.provider.ValueSource;
  * partition counts, and asserts from EXPLAIN that each statement reaches its rewrite.
  */
 class RewriteEquivalenceTest {
+  private static final String PAYLOADS_SQL =
+      """
+      CREATE TABLE payloads AS FROM (VALUES
+        (1, 1, ' { "k2" : [1, {"x": 2}], "k1": "a", "k2": null } '), (2, 1, '{}'), (3, NULL, NULL),
+        (4, 2, '{"k0":1,"inner":{"b":1,"a":2},"\\u00e9\\"":3}'), (5, 2, '{"k1":1}'),
+        (6, 1, '["k1"]'), (7, NULL, 'null'), (8, 2, '"k2"'), (9, 3, '{"k1":1'), (10, 3, '')) t(id, priority, body)
+      """;
+
   private static LogicTestNode node;
   private static Connection connection;
 
   @BeforeAll
   static void startNode(@TempDir Path temporaryDirectory) throws IOException, SQLException {
-    node = new LogicTestNode(temporaryDirectory, 1);
+    node = new LogicTestNode(temporaryDirectory, 1, PAYLOADS_SQL);
     connection = node.openConnection("simple");
   }
 
@@ -217,6 +226,29 @@ class RewriteEquivalenceTest {
   private static String createRollingQuery(String calls, String joinType, String keys) {
     return "SELECT d, %s FROM generate_series(-3, 40) d %s JOIN numbers ON n > d - 9 AND n <= d GROUP BY %s"
         .formatted(calls, joinType, keys);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT k, count(*), sum(shipment_id) FROM shipments, json_object_keys(weights) k GROUP BY 1",
+        "SELECT shipment_id, k.* FROM shipments LEFT JOIN json_object_keys(address) WITH ORDINALITY k ON true",
+        "SELECT shipment_id, weights::jsonb ? 'gross', weights::jsonb ?& '{net,gross}' FROM shipments",
+        "SELECT id, k.* FROM (SELECT * FROM payloads WHERE id <= 5) p, json_object_keys(body::json) WITH ORDINALITY k",
+        "SELECT id, k.* FROM (SELECT * FROM payloads WHERE id <= 5) p, jsonb_object_keys(body::jsonb) WITH ORDINALITY k",
+        "SELECT DISTINCT json_object_keys(body::json -> 'inner') FROM payloads WHERE id <= 8",
+        "SELECT id, body::jsonb ? 'k1', body::jsonb ?| '{k2,x}' FROM payloads WHERE id <= 8"
+      })
+  void derivesTheKeysOfObjects(String sql) throws SQLException {
+    assertRewrite(".keys()", sql);
+  }
+
+  @Test
+  void raisesTheErrorsOfKeysOnlyForTheirRows() throws SQLException {
+    for (int id = 6; id <= 10; id++) {
+      assertThat(compareResults("SELECT json_object_keys(body::json) FROM payloads WHERE id = " + id))
+          .containsExactly(id <= 8 ? "error 22023" : "error 22P02");
+    }
   }
 
   private static String chooseElement(List<String> elements, Random random) {

@@ -1,5 +1,7 @@
 package io.sluice.sql.optimizer;
 
+import io.sluice.sql.logical.Assignment;
+import java.util.Set;
 import io.sluice.columnar.ArrayCodec;
 import io.sluice.columnar.Column;
 import io.sluice.columnar.ColumnPath;
@@ -33,6 +35,15 @@ import org.jspecify.annotations.Nullable;
 final class PathPushdown {
   private static final int MAX_PATH_LENGTH = 256;
   private static final int MAX_KEY_COUNT = 8;
+  private static final Set<String> MEMBER_OPERATORS = Set.of("->", "->>", JsonExtraction.STORED_TEXT);
+
+  /** The extractions whose keys may also be the indexes of arrays. */
+  private static final Set<String> PATH_FUNCTIONS =
+      Set.of("#>", "#>>", "subscript", "json_extract_path", "json_extract_path_text", "jsonb_extract_path", "jsonb_extract_path_text");
+
+  /** The functions that ignore the values of the object in their first argument. */
+  private static final Set<String> KEY_FUNCTIONS = Set.of("json_object_keys", "jsonb_object_keys", "?", "?|", "?&");
+
   private static final Expression JSON_NULL = new Constant(Value.fromText("null"), DataType.JSON);
   private static final Expression EMPTY_PATH =
       new Constant(
@@ -89,7 +100,7 @@ final class PathPushdown {
 
   LogicalPlan pushPaths(LogicalPlan plan) {
     LogicalPlan rewritten =
-        PlanRewriter.mapAllExpressions(pushContainment(plan), this::rewriteExpression);
+        PlanRewriter.mapAllExpressions(pushKeyListings(pushContainment(plan)), this::rewriteExpression);
     return derivedByBase.isEmpty() ? plan : extendScans(rewritten);
   }
 
@@ -156,7 +167,7 @@ final class PathPushdown {
         ? pushed
         : new Call(
             call.name(),
-            call.arguments().stream().map(this::rewriteExpression).toList(),
+            pushKeyFunction(call).arguments().stream().map(this::rewriteExpression).toList(),
             call.type());
   }
 
@@ -184,29 +195,47 @@ final class PathPushdown {
     return Expressions.createCall(isText ? "#>>" : "#>", call.type(), json, EMPTY_PATH);
   }
 
+  static boolean isExtraction(Call call) {
+    return MEMBER_OPERATORS.contains(call.name()) || PATH_FUNCTIONS.contains(call.name());
+  }
+
+  static boolean readsOnlyKeys(Call call) {
+    return KEY_FUNCTIONS.contains(call.name());
+  }
+
+  private LogicalPlan pushKeyListings(LogicalPlan plan) {
+    LogicalPlan node = PlanRewriter.mapInputs(plan, this::pushKeyListings);
+    return node instanceof LogicalPlan.TableFunction function
+        ? new LogicalPlan.TableFunction(
+            function.input(),
+            function.calls().stream().map(call -> new Assignment<>(call.column(), pushKeyFunction(call.value()))).toList(),
+            function.ordinality())
+        : node;
+  }
+
+  /** Returns {@code call} on a derived column with only the keys of its document, or else unchanged. */
+  private Call pushKeyFunction(Call call) {
+    // Unlike an extraction, these functions tell JSON's null from NULL.
+    if (!readsOnlyKeys(call)
+        || Expressions.isCall(call.getArgument(0), "nullif")
+        || !(matchDocument(call.getArgument(0)) instanceof Part document
+            && deriveColumn(document.appendKeys(List.of(ColumnPath.ONLY_KEYS)), DataType.TEXT, false) instanceof Expression keys)) {
+      return call;
+    }
+    List<Expression> arguments = new ArrayList<>(call.arguments());
+    arguments.set(0, Expressions.convertType(keys, call.getArgument(0).type()));
+    return new Call(call.name(), arguments, call.type());
+  }
+
   private static boolean readsJsonb(Expression extraction) {
     return extraction instanceof Call call && call.getArgument(0).type().equals(DataType.JSONB);
   }
 
   private @Nullable Part matchExtraction(Expression expression) {
-    if (!(expression instanceof Call call)) {
+    if (!(expression instanceof Call call) || !isExtraction(call)) {
       return null;
     }
-    boolean mayIndexArrays;
-    switch (call.name()) {
-      case "->", "->>", JsonExtraction.STORED_TEXT -> mayIndexArrays = false;
-      case "#>",
-          "#>>",
-          "subscript",
-          "json_extract_path",
-          "json_extract_path_text",
-          "jsonb_extract_path",
-          "jsonb_extract_path_text" ->
-          mayIndexArrays = true;
-      default -> {
-        return null;
-      }
-    }
+    boolean mayIndexArrays = PATH_FUNCTIONS.contains(call.name());
     Part document = matchDocument(call.getArgument(0));
     List<String> keys = document == null ? List.of() : readKeys(call);
     // A derived column follows only the last member with a repeated key, but a json path all of
@@ -262,7 +291,7 @@ final class PathPushdown {
     String name =
         base.name()
             + part.keys().stream()
-                .map(key -> (isTyped ? "['%s']" : "->'%s'").formatted(key.replace("'", "''")))
+                .map(key -> key.equals(ColumnPath.ONLY_KEYS) ? ".keys()" : (isTyped ? "['%s']" : "->'%s'").formatted(key.replace("'", "''")))
                 .collect(Collectors.joining());
     Column column =
         Column.createDerived(

@@ -1,5 +1,6 @@
 package io.sluice.sql.optimizer;
 
+import io.sluice.plan.FunctionNames;
 import io.sluice.columnar.DataType;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.ColumnReference;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Aggregates rows by a string array before it is unnested, as in "events per tag". Each distinct
  * array is then unnested once. Even if none repeats, hashing it costs little beside its elements.
+ * The same holds for the keys of a JSON text.
  */
 final class UnnestAggregation {
   private static final DataType TEXT_ARRAY = DataType.createArray(DataType.TEXT);
@@ -33,9 +35,7 @@ final class UnnestAggregation {
     if (!(Plans.collectDefinitions(aggregate.input(), definitions) instanceof TableFunction function
         && function.calls().size() == 1
         && function.calls().getFirst().value() instanceof Expression.Call call
-        && call.name().equals("unnest")
-        && call.getArgument(0) instanceof ColumnReference array
-        && array.type().equals(TEXT_ARRAY))) {
+        && findListColumn(call) instanceof ColumnReference array)) {
       return null;
     }
     Set<ColumnReference> inputColumns = Plans.getOutputSet(function.input());
@@ -57,5 +57,16 @@ final class UnnestAggregation {
             function, split.addLowerAggregate(function.input(), List.copyOf(lowerKeys)));
     return split.addUpperAggregate(
         Plans.defineColumns(elements, new LinkedHashSet<>(aggregate.keys()), definitions));
+  }
+
+  private static @Nullable Expression findListColumn(Expression.Call call) {
+    if (PathPushdown.readsOnlyKeys(call)) {
+      return call.getArgument(0) instanceof Expression.Call cast
+              && cast.name().equals(FunctionNames.CAST)
+              && cast.getArgument(0).type().equals(DataType.TEXT)
+          ? cast.getArgument(0)
+          : null;
+    }
+    return call.name().equals("unnest") && call.getArgument(0).type().equals(TEXT_ARRAY) ? call.getArgument(0) : null;
   }
 }

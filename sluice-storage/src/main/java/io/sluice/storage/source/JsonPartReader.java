@@ -1,5 +1,6 @@
 package io.sluice.storage.source;
 
+import io.sluice.columnar.text.JsonScanner;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.ColumnPath;
@@ -25,6 +26,8 @@ final class JsonPartReader implements ColumnReader {
   private final ColumnReader documents;
   private final List<JsonMemberFinder> finders;
   private final boolean isTyped;
+  private final boolean keepsOnlyKeys;
+  private final JsonScanner scanner = new JsonScanner();
   private final DataType type;
   private final ScopedBudget budget;
   private final FlatVector parts;
@@ -35,15 +38,18 @@ final class JsonPartReader implements ColumnReader {
   private ColumnVector pending = new BytesVector();
 
   private int pendingRow;
+  private byte[] keyBuffer = {};
 
   JsonPartReader(ColumnReader documents, ColumnPath path, DataType type, MemoryBudget budget) {
     budget.reserve(2L * Integer.BYTES * MAX_ROW_COUNT);
     this.documents = documents;
     this.finders =
         path.keys().stream()
+.filter(key -> !key.equals(ColumnPath.ONLY_KEYS))
             .map(key -> new JsonMemberFinder(key.getBytes(StandardCharsets.UTF_8)))
             .toList();
     this.isTyped = path.isTyped();
+    this.keepsOnlyKeys = path.keys().contains(ColumnPath.ONLY_KEYS);
     this.type = type;
     this.budget = new ScopedBudget(budget);
     this.parts = type.createVector();
@@ -102,7 +108,7 @@ final class JsonPartReader implements ColumnReader {
       ends[rowCount] = texts.getOffset(entry + 1);
       byteCount += ends[rowCount] - texts.getOffset(entry);
     }
-    budget.reserveAtLeast(2 * (byteCount + parts.getUsedBytes()));
+    budget.reserveAtLeast(2 * (byteCount + parts.getUsedBytes()) + (keepsOnlyKeys ? byteCount : 0));
     try {
       for (JsonMemberFinder finder : finders) {
         finder.selectMembers(texts.getData(), starts, ends, rowCount);
@@ -129,8 +135,36 @@ final class JsonPartReader implements ColumnReader {
               ? JsonTree.parseStoredString(data, start, length)
               : new String(data, start, length, StandardCharsets.UTF_8);
       parts.appendValue(TextParser.parseValue(type, text, ZoneOffset.UTC));
-    } else {
+    } else if (!keepsOnlyKeys || !tryAppendKeys(data, start, length)) {
       ((BytesVector) parts).appendBytes(data, start, length);
     }
+  }
+
+  /** Returns false unless the text is a valid object. The query raises any error for its own rows. */
+  private boolean tryAppendKeys(byte[] data, int start, int length) {
+    // No value is shorter than the 0 that replaces it.
+    keyBuffer = keyBuffer.length < length ? new byte[length] : keyBuffer;
+    int end = 1;
+    try {
+      if (scanner.openDocument(data, start, start + length) != '{') {
+        return false;
+      }
+      while (scanner.advanceItem()) {
+        if (end > 1) {
+          keyBuffer[end++] = ',';
+        }
+        int keyLength = scanner.getKeyEnd() - scanner.getKeyStart();
+        System.arraycopy(data, scanner.getKeyStart(), keyBuffer, end, keyLength);
+        end += keyLength;
+        keyBuffer[end++] = ':';
+        keyBuffer[end++] = '0';
+      }
+    } catch (QueryException invalidDocument) {
+      return false;
+    }
+    keyBuffer[0] = '{';
+    keyBuffer[end] = '}';
+    ((BytesVector) parts).appendBytes(keyBuffer, 0, end + 1);
+    return true;
   }
 }
