@@ -72,3 +72,11 @@ Their roofline is the unpacking of 6 million codes, about 3 ms on 4 cores. In ea
 It now takes 10 to 23 ms. The derived column is the object with 0 for each value. That is still JSON, so the same functions give the same order, duplicates and errors,
 and a dictionary encodes it. Rows are grouped by it before the keys are listed. The first query still builds the text of each map, and takes 7.5 s on a new JVM, as before;
 reading only the key leaf would avoid that.
+
+## Many new paths under a limit
+
+The latest 20 of 40,000 documents of 2 kB, with 30 members each, took over 8 s whenever the members were new, against DuckDB's 0.21 to 0.40 s: each path decoded and searched
+all documents. `PathPostponement` keeps the first ranks before it extracts 8 or more paths, which takes 18 to 32 ms once the documents are cached. A rank filter without
+partitions now bounds its scan as a top-N does, so that a large tenant does not copy all its documents. The price is that the cache holds the documents, not 30 narrow columns.
+
+Many new paths in an aggregation still decode the documents once each. Loads read one column at a time, so they would have to take the paths of one document together.

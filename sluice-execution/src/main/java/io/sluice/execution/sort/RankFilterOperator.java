@@ -1,5 +1,6 @@
 package io.sluice.execution.sort;
 
+import io.sluice.plan.SortKey;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DataType;
@@ -47,6 +48,9 @@ public final class RankFilterOperator implements Operator {
   private @Nullable Batch input;
   private @Nullable Batch output;
 
+  /** Follows the heap of the only partition, if a scan can apply it. */
+  private @Nullable PrefixBound scanBound;
+
   private record Definition(SortOrder order, int[] partitionIndexes, Layout[] partitionLayouts) {}
 
   private RankFilterOperator(Definition definition, Value limit, OperatorContext context) {
@@ -69,13 +73,20 @@ public final class RankFilterOperator implements Operator {
     SourceColumn keySource =
         SourceColumn.findSource(node.input(), node.firstKey().column().index());
     return context -> {
-      if (node.firstKey().descending() && keySource.node() instanceof PlanNode.Scan scan) {
+      RankFilterOperator operator = new RankFilterOperator(definition, limit.evaluateConstant(context.getQuery()), context);
+      boolean hasBound = node.partitionIndexes().isEmpty() && TopRowsFilter.canBoundScan(node.firstKey());
+      if ((hasBound || node.firstKey().descending()) && keySource.node() instanceof PlanNode.Scan scan) {
         context.publishScanFilter(
-            ScanFilter.getTopRowsId(scan.scanId()), new DescendingHint(keySource.columnIndex()));
+            ScanFilter.getTopRowsId(scan.scanId()),
+            hasBound ? operator.createScanBound(node.firstKey(), keySource.columnIndex()) : new PrefixBound(node.firstKey(), keySource.columnIndex()));
       }
-      QueryContext query = context.getQuery();
-      return new RankFilterOperator(definition, limit.evaluateConstant(query), context);
+      return operator;
     };
+  }
+
+  private PrefixBound createScanBound(SortKey key, int sourceColumnIndex) {
+    scanBound = new PrefixBound(key, sourceColumnIndex);
+    return scanBound;
   }
 
   @Override
@@ -174,6 +185,9 @@ public final class RankFilterOperator implements Operator {
       for (int index = 0; index < candidateCount; index++) {
         offerRow(rows[reversed ? candidateCount - 1 - index : index]);
       }
+      if (scanBound != null) {
+        scanBound.threshold = entries.getLong(0);
+      }
       int count = 0;
       for (int index = 0; index < candidateCount; index++) {
         int row = rows[index];
@@ -203,34 +217,6 @@ public final class RankFilterOperator implements Operator {
       if (prefixes[row] < page[root & PagedLongs.PAGE_MASK]) {
         PrefixHeaps.replaceGreatest(page, root & PagedLongs.PAGE_MASK, limit, prefixes[row]);
       }
-    }
-  }
-
-  /** Asks the scan for the latest rows first, which makes the heaps selective at once. */
-  private record DescendingHint(int columnIndex) implements ScanFilter {
-    @Override
-    public int getColumnIndex() {
-      return columnIndex;
-    }
-
-    @Override
-    public long getLowerBound() {
-      return Long.MIN_VALUE;
-    }
-
-    @Override
-    public long getUpperBound() {
-      return Long.MAX_VALUE;
-    }
-
-    @Override
-    public boolean acceptsNulls() {
-      return true;
-    }
-
-    @Override
-    public PreferredOrder getPreferredOrder() {
-      return PreferredOrder.DESCENDING;
     }
   }
 }

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * so far have a key prefix of at most {@code threshold}. A heap of the least prefixes lowers it
  * with each row. Rows at the threshold are compared with the last row of the latest compaction.
  */
-final class TopRowsFilter implements ScanFilter {
+final class TopRowsFilter extends PrefixBound {
   /** Above this limit only compactions lower the threshold. */
   private static final int MAX_HEAP_SIZE = 4096;
 
@@ -26,10 +26,7 @@ final class TopRowsFilter implements ScanFilter {
   private static final int[] NO_INTS = {};
 
   private final SortOrder order;
-  private final SortKey firstKey;
   private final long limit;
-  private final int sourceColumnIndex;
-  private long threshold = Long.MAX_VALUE;
   private long[] heap = NO_LONGS;
   private long[] prefixes = NO_LONGS;
   private int[] selectedRows = NO_INTS;
@@ -38,10 +35,9 @@ final class TopRowsFilter implements ScanFilter {
   private long boundaryPrefix;
 
   TopRowsFilter(SortOrder order, SortKey firstKey, long limit, int sourceColumnIndex) {
+    super(firstKey, sourceColumnIndex);
     this.order = order;
-    this.firstKey = firstKey;
     this.limit = limit;
-    this.sourceColumnIndex = sourceColumnIndex;
   }
 
   /** Returns whether the prefixes of {@code key} are its values, as a scan's bounds need. */
@@ -89,30 +85,6 @@ final class TopRowsFilter implements ScanFilter {
         + (boundaryRow == null ? 0 : boundaryRow.getRetainedBytes());
   }
 
-  @Override
-  public int getColumnIndex() {
-    return sourceColumnIndex;
-  }
-
-  @Override
-  public long getLowerBound() {
-    return firstKey.descending() ? ~threshold : Long.MIN_VALUE;
-  }
-
-  @Override
-  public long getUpperBound() {
-    return firstKey.descending() ? Long.MAX_VALUE : threshold;
-  }
-
-  @Override
-  public boolean acceptsNulls() {
-    return firstKey.nullsFirst() || threshold == Long.MAX_VALUE;
-  }
-
-  @Override
-  public PreferredOrder getPreferredOrder() {
-    return firstKey.descending() ? PreferredOrder.DESCENDING : PreferredOrder.ASCENDING;
-  }
 
   /** Tests the groups of an aggregation. A scan applies the bounds instead. */
   @Override

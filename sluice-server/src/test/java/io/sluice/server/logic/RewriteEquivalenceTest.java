@@ -251,6 +251,30 @@ class RewriteEquivalenceTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ORDER BY priority DESC LIMIT 3",
+        "ORDER BY priority LIMIT 2 OFFSET 1",
+        "ORDER BY priority DESC NULLS LAST, id LIMIT 1",
+        "ORDER BY priority NULLS FIRST LIMIT 99",
+        "ORDER BY id LIMIT 0",
+        "AND id < 0 ORDER BY id LIMIT 1"
+      })
+  void extractsManyPathsOnlyFromTheFirstRanks(String clauses) throws SQLException {
+    String paths = IntStream.range(0, 8).mapToObj("body::json ->> 'k%d'"::formatted).collect(Collectors.joining(", "));
+    String sql = "SELECT %s, id FROM payloads WHERE id <= 8 %s".formatted(paths, clauses);
+    assertRewrite("RankFilter", sql);
+    assertThat(explainQuery(sql)).doesNotContain("body->");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"n", "n DESC", "remainder", "remainder DESC, n"})
+  void boundsTheScanBelowARankFilter(String order) throws SQLException {
+    String ranks = "SELECT * FROM (SELECT n, rank() OVER (ORDER BY %s) r FROM numbers) s".formatted(order);
+    assertThat(compareResults(ranks + " WHERE r <= 5")).isEqualTo(compareResults(ranks + " WHERE r + 0 <= 5"));
+  }
+
   private static String chooseElement(List<String> elements, Random random) {
     return elements.get(random.nextInt(elements.size()));
   }

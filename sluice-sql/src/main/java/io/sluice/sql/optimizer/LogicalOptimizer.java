@@ -36,6 +36,7 @@ public final class LogicalOptimizer {
     plan = NondeterministicSharing.shareSubplans(plan, allocator, this::decorrelatePlan);
     if (appliesRewrites) {
       plan = SubqueryPostponement.postponeSubqueries(plan, allocator);
+      plan = PathPostponement.postponePaths(plan, query.constantReader(), allocator);
       plan = JoinKeyAliasing.aliasKeys(plan, catalog, derivedColumnAdmission);
       plan =
           new PathPushdown(plan, query.constantReader(), derivedColumnAdmission, allocator)

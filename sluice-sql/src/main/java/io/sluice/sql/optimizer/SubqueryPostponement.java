@@ -1,5 +1,6 @@
 package io.sluice.sql.optimizer;
 
+import org.jspecify.annotations.Nullable;
 import io.sluice.columnar.DataType;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.ColumnReference;
@@ -46,6 +47,12 @@ final class SubqueryPostponement {
     if (source == null || Plans.isCorrelated(source) || Plans.dependsOnIteration(source)) {
       return node;
     }
+    return PlanRewriter.replaceNode(node, source, keepFirstRanks(source, sort.keys(), offset, limit, allocator));
+  }
+
+  /** Returns the rows of {@code source} that a limit can keep, however ties on {@code keys} break. */
+  static LogicalPlan keepFirstRanks(
+      LogicalPlan source, List<SortKey> keys, @Nullable Expression offset, Expression limit, ColumnAllocator allocator) {
     ColumnReference rank = allocator.allocateColumn(DataType.BIGINT);
     Expression lastRank =
         Expressions.createCall(
@@ -53,11 +60,8 @@ final class SubqueryPostponement {
             DataType.BIGINT,
             DomainPushdown.checkRowCount("offset", offset),
             DomainPushdown.checkRowCount("limit", limit));
-    return PlanRewriter.replaceNode(
-        node,
-        source,
-        new LogicalPlan.Filter(
-            LogicalPlan.Window.createRanking(source, List.of(), sort.keys(), "rank", rank),
-            Expressions.createPredicate(FunctionNames.LESS_OR_EQUAL, rank, lastRank)));
+    return new LogicalPlan.Filter(
+            LogicalPlan.Window.createRanking(source, List.of(), keys, "rank", rank),
+            Expressions.createPredicate(FunctionNames.LESS_OR_EQUAL, rank, lastRank));
   }
 }
