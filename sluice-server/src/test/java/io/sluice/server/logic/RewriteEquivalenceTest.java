@@ -275,6 +275,14 @@ class RewriteEquivalenceTest {
     assertThat(compareResults(ranks + " WHERE r <= 5")).isEqualTo(compareResults(ranks + " WHERE r + 0 <= 5"));
   }
 
+  @Test
+  void computesDependentKeysForEachGroup() throws SQLException {
+    assertRewrite("keys=[#0] ", "SELECT upper(label), label, label IS NULL, max(upper(label)) FROM numbers GROUP BY 1, 2, 3");
+    assertRewrite("keys=[#0] ", "SELECT n / 100 - 1, n / 100, count(*) FROM numbers GROUP BY 1, 2 ORDER BY 3 LIMIT 5");
+    assertRewrite("keys=[#0, #1] ", "SELECT x, x::text FROM (SELECT (n - 9) * 0::float8 x FROM numbers) s GROUP BY 1, 2");
+    assertThat(compareResults("SELECT remainder, 1 / remainder FROM numbers GROUP BY 1, 2")).containsExactly("error 22012");
+  }
+
   private static String chooseElement(List<String> elements, Random random) {
     return elements.get(random.nextInt(elements.size()));
   }

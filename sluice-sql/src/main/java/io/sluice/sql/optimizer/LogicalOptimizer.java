@@ -83,6 +83,7 @@ public final class LogicalOptimizer {
     optimized = PartitionAggregation.joinPartitionTotals(optimized, allocator, estimator);
     optimized = DistinctSeparation.separateCalls(optimized, allocator, estimator);
     optimized = EagerAggregation.aggregateEagerly(optimized, allocator, estimator);
+    optimized = DependentKeys.postponeKeys(optimized, allocator);
     optimized = new SemiJoinReduction(estimator, allocator).reduceAggregates(optimized);
     return MembershipTests.convertDisjunctions(
         orderer.orderJoins(orderer.placeSemiJoins(optimized)));
