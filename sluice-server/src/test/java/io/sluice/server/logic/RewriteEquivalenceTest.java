@@ -283,6 +283,18 @@ class RewriteEquivalenceTest {
     assertThat(compareResults("SELECT remainder, 1 / remainder FROM numbers GROUP BY 1, 2")).containsExactly("error 22012");
   }
 
+  @Test
+  void computesLinearSumsFromOneSum() throws SQLException {
+    String sums = "SELECT sum(x + 1), sum(x - 2), sum(3 - x), sum(x * -4), sum(x + NULL), sum(5 * x), sum(x + 2147474000)";
+    for (String type : List.of("smallint", "int", "bigint")) {
+      String sql = "%s FROM (SELECT n, remainder, (n * sign(nullif(remainder, 0)))::%s x FROM numbers OFFSET 0) s".formatted(sums, type);
+      assertRewrite("greatest", sql + " WHERE n < 9000");
+      assertRewrite("greatest", sql + " WHERE n < 9000 GROUP BY remainder");
+      assertThat(compareResults(sql + " WHERE n + 0 < 0")).containsExactly("NULL" + "|NULL".repeat(6));
+      assertThat(compareResults(sql).contains("error 22003")).isEqualTo(!type.equals("bigint"));
+    }
+  }
+
   private static String chooseElement(List<String> elements, Random random) {
     return elements.get(random.nextInt(elements.size()));
   }

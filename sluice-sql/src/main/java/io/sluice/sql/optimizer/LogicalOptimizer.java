@@ -84,6 +84,7 @@ public final class LogicalOptimizer {
     optimized = DistinctSeparation.separateCalls(optimized, allocator, estimator);
     optimized = EagerAggregation.aggregateEagerly(optimized, allocator, estimator);
     optimized = DependentKeys.postponeKeys(optimized, allocator);
+    optimized = LinearSums.shareSums(optimized, allocator, estimator);
     optimized = new SemiJoinReduction(estimator, allocator).reduceAggregates(optimized);
     return MembershipTests.convertDisjunctions(
         orderer.orderJoins(orderer.placeSemiJoins(optimized)));
