@@ -24,3 +24,5 @@ Nothing assumes days or a fixed length, and all operators are existing ones.
 **Cost.** Like join keys, the operands of the bounds and the periods' grouping keys are now computed for all rows, so an overflow in one fails the query even if that row has no match. Partial calls, such as a division, prevent the rewrite.
 
 **Remaining.** Joins that also have an equality, `count(*)` of a left join, percentiles, and `approx_count_distinct` keep the pairs.
+
+**Range search.** With cells, the join's binary searches took 44% of the rolling sum. They now run only between the results for a batch's least and greatest value: 25 to 49 ms instead of 41 to 168.

@@ -15,9 +15,9 @@ public record ColumnPath(Column base, List<String> keys, boolean isTyped) {
   public static final String INVALID_JSON = "?";
 
   /**
-   * As the last key of an untyped path, selects the object with 0 as each member's value, or any other
-   * value unchanged. Many objects have the same keys, so a dictionary encodes them. No SQL text has
-   * this character.
+   * As the last key of an untyped path, selects the object with 0 as each member's value, or any
+   * other value unchanged. Many objects have the same keys, so a dictionary encodes them. No SQL
+   * text has this character.
    */
   public static final String ONLY_KEYS = "\0keys";
 }

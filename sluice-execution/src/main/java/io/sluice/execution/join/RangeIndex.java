@@ -168,12 +168,20 @@ final class RangeIndex implements JoinIndex {
 
   /**
    * Writes how many elements of {@code envelope} are below each value. All searches advance
-   * together and without branches.
+   * together and without branches, between the results for the least and the greatest value. For a
+   * batch of sorted times those are usually equal.
    */
   private void countLesserElements(
       PagedLongs envelope, long[] values, int valueCount, int[] counts) {
-    Arrays.fill(counts, 0, valueCount, 0);
-    for (int length = rowCount; length > 0; length /= 2) {
+    long least = Long.MAX_VALUE;
+    long greatest = Long.MIN_VALUE;
+    for (int row = 0; row < valueCount; row++) {
+      least = Math.min(least, values[row]);
+      greatest = Math.max(greatest, values[row]);
+    }
+    int minCount = countLesserElements(envelope, least);
+    Arrays.fill(counts, 0, valueCount, minCount);
+    for (int length = countLesserElements(envelope, greatest) - minCount; length > 0; length /= 2) {
       int step = (length + 1) / 2;
       for (int row = 0; row < valueCount; row++) {
         counts[row] +=
@@ -182,6 +190,15 @@ final class RangeIndex implements JoinIndex {
                     RowKernels.getLessMask(envelope.getLong(counts[row] + step - 1), values[row]);
       }
     }
+  }
+
+  private int countLesserElements(PagedLongs envelope, long value) {
+    int count = 0;
+    for (int length = rowCount; length > 0; length /= 2) {
+      int step = (length + 1) / 2;
+      count += envelope.getLong(count + step - 1) < value ? step : 0;
+    }
+    return count;
   }
 
   /** The left or the right operands of all bounds. */

@@ -2,9 +2,10 @@ package io.sluice.execution.sort;
 
 import io.sluice.execution.operator.ScanFilter;
 import io.sluice.plan.SortKey;
+
 /**
- * Asks a scan for the rows whose key prefix is at most {@code threshold}, and for the first rows in the
- * key's order first, which lowers the threshold at once.
+ * Asks a scan for the rows whose key prefix is at most {@code threshold}, and for the first rows in
+ * the key's order first, which lowers the threshold at once.
  */
 class PrefixBound implements ScanFilter {
   final SortKey firstKey;

@@ -1,6 +1,5 @@
 package io.sluice.execution.sort;
 
-import io.sluice.plan.SortKey;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DataType;
@@ -13,13 +12,13 @@ import io.sluice.execution.operator.Operator;
 import io.sluice.execution.operator.OperatorContext;
 import io.sluice.execution.operator.OperatorFactory;
 import io.sluice.execution.operator.OperatorStatus;
-import io.sluice.execution.operator.QueryContext;
 import io.sluice.execution.operator.ScanFilter;
 import io.sluice.execution.state.PagedLongs;
 import io.sluice.execution.state.StateArena;
 import io.sluice.expression.CompiledExpression;
 import io.sluice.expression.ExpressionCompiler;
 import io.sluice.plan.PlanNode;
+import io.sluice.plan.SortKey;
 import io.sluice.runtime.memory.MemoryAccount;
 import java.util.List;
 import java.util.Objects;
@@ -73,12 +72,17 @@ public final class RankFilterOperator implements Operator {
     SourceColumn keySource =
         SourceColumn.findSource(node.input(), node.firstKey().column().index());
     return context -> {
-      RankFilterOperator operator = new RankFilterOperator(definition, limit.evaluateConstant(context.getQuery()), context);
-      boolean hasBound = node.partitionIndexes().isEmpty() && TopRowsFilter.canBoundScan(node.firstKey());
-      if ((hasBound || node.firstKey().descending()) && keySource.node() instanceof PlanNode.Scan scan) {
+      RankFilterOperator operator =
+          new RankFilterOperator(definition, limit.evaluateConstant(context.getQuery()), context);
+      boolean hasBound =
+          node.partitionIndexes().isEmpty() && TopRowsFilter.canBoundScan(node.firstKey());
+      if ((hasBound || node.firstKey().descending())
+          && keySource.node() instanceof PlanNode.Scan scan) {
         context.publishScanFilter(
             ScanFilter.getTopRowsId(scan.scanId()),
-            hasBound ? operator.createScanBound(node.firstKey(), keySource.columnIndex()) : new PrefixBound(node.firstKey(), keySource.columnIndex()));
+            hasBound
+                ? operator.createScanBound(node.firstKey(), keySource.columnIndex())
+                : new PrefixBound(node.firstKey(), keySource.columnIndex()));
       }
       return operator;
     };

@@ -6,7 +6,6 @@ import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.Layout;
 import io.sluice.columnar.RowKernels;
 import io.sluice.execution.operator.BatchSelection;
-import io.sluice.execution.operator.ScanFilter;
 import io.sluice.plan.SortKey;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -84,7 +83,6 @@ final class TopRowsFilter extends PrefixBound {
         + (selection == null ? 0 : selection.getRetainedBytes())
         + (boundaryRow == null ? 0 : boundaryRow.getRetainedBytes());
   }
-
 
   /** Tests the groups of an aggregation. A scan applies the bounds instead. */
   @Override

@@ -32,7 +32,8 @@ final class LogicTestNode implements AutoCloseable {
   }
 
   /** Also serves the tables that the DuckDB script {@code addedTablesSql} creates. */
-  LogicTestNode(Path temporaryDirectory, long rowsPerPartition, String addedTablesSql) throws IOException, SQLException {
+  LogicTestNode(Path temporaryDirectory, long rowsPerPartition, String addedTablesSql)
+      throws IOException, SQLException {
     Path dataDirectory = temporaryDirectory.resolve("data");
     writeTables(dataDirectory, addedTablesSql);
     NodeOptions options = new NodeOptions();
@@ -60,7 +61,8 @@ final class LogicTestNode implements AutoCloseable {
     node.close();
   }
 
-  private static void writeTables(Path dataDirectory, String addedTablesSql) throws IOException, SQLException {
+  private static void writeTables(Path dataDirectory, String addedTablesSql)
+      throws IOException, SQLException {
     try (Connection duckDb = DriverManager.getConnection("jdbc:duckdb:");
         Statement statement = duckDb.createStatement()) {
       statement.execute(Files.readString(FILE_DIRECTORY.resolve("tables.sql")) + addedTablesSql);

@@ -1,6 +1,5 @@
 package io.sluice.server.logic;
 
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -12,6 +11,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -246,7 +246,8 @@ class RewriteEquivalenceTest {
   @Test
   void raisesTheErrorsOfKeysOnlyForTheirRows() throws SQLException {
     for (int id = 6; id <= 10; id++) {
-      assertThat(compareResults("SELECT json_object_keys(body::json) FROM payloads WHERE id = " + id))
+      assertThat(
+              compareResults("SELECT json_object_keys(body::json) FROM payloads WHERE id = " + id))
           .containsExactly(id <= 8 ? "error 22023" : "error 22P02");
     }
   }
@@ -262,7 +263,10 @@ class RewriteEquivalenceTest {
         "AND id < 0 ORDER BY id LIMIT 1"
       })
   void extractsManyPathsOnlyFromTheFirstRanks(String clauses) throws SQLException {
-    String paths = IntStream.range(0, 8).mapToObj("body::json ->> 'k%d'"::formatted).collect(Collectors.joining(", "));
+    String paths =
+        IntStream.range(0, 8)
+            .mapToObj("body::json ->> 'k%d'"::formatted)
+            .collect(Collectors.joining(", "));
     String sql = "SELECT %s, id FROM payloads WHERE id <= 8 %s".formatted(paths, clauses);
     assertRewrite("RankFilter", sql);
     assertThat(explainQuery(sql)).doesNotContain("body->");
@@ -271,26 +275,39 @@ class RewriteEquivalenceTest {
   @ParameterizedTest
   @ValueSource(strings = {"n", "n DESC", "remainder", "remainder DESC, n"})
   void boundsTheScanBelowARankFilter(String order) throws SQLException {
-    String ranks = "SELECT * FROM (SELECT n, rank() OVER (ORDER BY %s) r FROM numbers) s".formatted(order);
-    assertThat(compareResults(ranks + " WHERE r <= 5")).isEqualTo(compareResults(ranks + " WHERE r + 0 <= 5"));
+    String ranks =
+        "SELECT * FROM (SELECT n, rank() OVER (ORDER BY %s) r FROM numbers) s".formatted(order);
+    assertThat(compareResults(ranks + " WHERE r <= 5"))
+        .isEqualTo(compareResults(ranks + " WHERE r + 0 <= 5"));
   }
 
   @Test
   void computesDependentKeysForEachGroup() throws SQLException {
-    assertRewrite("keys=[#0] ", "SELECT upper(label), label, label IS NULL, max(upper(label)) FROM numbers GROUP BY 1, 2, 3");
-    assertRewrite("keys=[#0] ", "SELECT n / 100 - 1, n / 100, count(*) FROM numbers GROUP BY 1, 2 ORDER BY 3 LIMIT 5");
-    assertRewrite("keys=[#0, #1] ", "SELECT x, x::text FROM (SELECT (n - 9) * 0::float8 x FROM numbers) s GROUP BY 1, 2");
-    assertThat(compareResults("SELECT remainder, 1 / remainder FROM numbers GROUP BY 1, 2")).containsExactly("error 22012");
+    assertRewrite(
+        "keys=[#0] ",
+        "SELECT upper(label), label, label IS NULL, max(upper(label)) FROM numbers GROUP BY 1, 2, 3");
+    assertRewrite(
+        "keys=[#0] ",
+        "SELECT n / 100 - 1, n / 100, count(*) FROM numbers GROUP BY 1, 2 ORDER BY 3 LIMIT 5");
+    assertRewrite(
+        "keys=[#0, #1] ",
+        "SELECT x, x::text FROM (SELECT (n - 9) * 0::float8 x FROM numbers) s GROUP BY 1, 2");
+    assertThat(compareResults("SELECT remainder, 1 / remainder FROM numbers GROUP BY 1, 2"))
+        .containsExactly("error 22012");
   }
 
   @Test
   void computesLinearSumsFromOneSum() throws SQLException {
-    String sums = "SELECT sum(x + 1), sum(x - 2), sum(3 - x), sum(x * -4), sum(x + NULL), sum(5 * x), sum(x + 2147474000)";
+    String sums =
+        "SELECT sum(x + 1), sum(x - 2), sum(3 - x), sum(x * -4), sum(x + NULL), sum(5 * x), sum(x + 2147474000)";
     for (String type : List.of("smallint", "int", "bigint")) {
-      String sql = "%s FROM (SELECT n, remainder, (n * sign(nullif(remainder, 0)))::%s x FROM numbers OFFSET 0) s".formatted(sums, type);
+      String sql =
+          "%s FROM (SELECT n, remainder, (n * sign(nullif(remainder, 0)))::%s x FROM numbers OFFSET 0) s"
+              .formatted(sums, type);
       assertRewrite("greatest", sql + " WHERE n < 9000");
       assertRewrite("greatest", sql + " WHERE n < 9000 GROUP BY remainder");
-      assertThat(compareResults(sql + " WHERE n + 0 < 0")).containsExactly("NULL" + "|NULL".repeat(6));
+      assertThat(compareResults(sql + " WHERE n + 0 < 0"))
+          .containsExactly("NULL" + "|NULL".repeat(6));
       assertThat(compareResults(sql).contains("error 22003")).isEqualTo(!type.equals("bigint"));
     }
   }

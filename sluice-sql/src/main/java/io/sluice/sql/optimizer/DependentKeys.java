@@ -1,22 +1,23 @@
 package io.sluice.sql.optimizer;
 
+import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.Call;
 import io.sluice.plan.Expression.ColumnReference;
-import io.sluice.plan.Expression;
 import io.sluice.plan.Expressions;
 import io.sluice.sql.logical.Assignment;
 import io.sluice.sql.logical.ColumnAllocator;
+import io.sluice.sql.logical.LogicalPlan;
 import io.sluice.sql.logical.LogicalPlan.Aggregate;
 import io.sluice.sql.logical.LogicalPlan.Project;
-import io.sluice.sql.logical.LogicalPlan;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+
 /**
- * Computes a grouping key that is a function of other keys once for each group, as in {@code GROUP BY
- * url, lower(url)}. Such a key divides no group.
+ * Computes a grouping key that is a function of other keys once for each group, as in {@code GROUP
+ * BY url, lower(url)}. Such a key divides no group.
  */
 final class DependentKeys {
   private DependentKeys() {}
@@ -57,19 +58,26 @@ final class DependentKeys {
   }
 
   /** A key follows all keys that are parts of it. */
-  private static List<ColumnReference> sortBySize(List<ColumnReference> keys, Map<ColumnReference, Expression> definitions) {
+  private static List<ColumnReference> sortBySize(
+      List<ColumnReference> keys, Map<ColumnReference, Expression> definitions) {
     return keys.stream()
         .distinct()
-        .sorted(Comparator.comparingInt(key -> Expressions.countNodes(definitions.getOrDefault(key, key))))
+        .sorted(
+            Comparator.comparingInt(
+                key -> Expressions.countNodes(definitions.getOrDefault(key, key))))
         .toList();
   }
 
-  private static Expression replaceValues(Expression value, Map<Expression, ColumnReference> keysByValue) {
+  private static Expression replaceValues(
+      Expression value, Map<Expression, ColumnReference> keysByValue) {
     if (keysByValue.get(value) instanceof ColumnReference key) {
       return key;
     }
     return value instanceof Call call
-        ? new Call(call.name(), call.arguments().stream().map(each -> replaceValues(each, keysByValue)).toList(), call.type())
+        ? new Call(
+            call.name(),
+            call.arguments().stream().map(each -> replaceValues(each, keysByValue)).toList(),
+            call.type())
         : value;
   }
 }

@@ -1,7 +1,5 @@
 package io.sluice.sql.optimizer;
 
-import io.sluice.sql.logical.Assignment;
-import java.util.Set;
 import io.sluice.columnar.ArrayCodec;
 import io.sluice.columnar.Column;
 import io.sluice.columnar.ColumnPath;
@@ -17,6 +15,7 @@ import io.sluice.plan.Expression.ColumnReference;
 import io.sluice.plan.Expression.Constant;
 import io.sluice.plan.Expressions;
 import io.sluice.plan.FunctionNames;
+import io.sluice.sql.logical.Assignment;
 import io.sluice.sql.logical.ColumnAllocator;
 import io.sluice.sql.logical.LogicalPlan;
 import io.sluice.sql.logical.LogicalPlan.Aggregate;
@@ -26,6 +25,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -35,14 +35,23 @@ import org.jspecify.annotations.Nullable;
 final class PathPushdown {
   private static final int MAX_PATH_LENGTH = 256;
   private static final int MAX_KEY_COUNT = 8;
-  private static final Set<String> MEMBER_OPERATORS = Set.of("->", "->>", JsonExtraction.STORED_TEXT);
+  private static final Set<String> MEMBER_OPERATORS =
+      Set.of("->", "->>", JsonExtraction.STORED_TEXT);
 
   /** The extractions whose keys may also be the indexes of arrays. */
   private static final Set<String> PATH_FUNCTIONS =
-      Set.of("#>", "#>>", "subscript", "json_extract_path", "json_extract_path_text", "jsonb_extract_path", "jsonb_extract_path_text");
+      Set.of(
+          "#>",
+          "#>>",
+          "subscript",
+          "json_extract_path",
+          "json_extract_path_text",
+          "jsonb_extract_path",
+          "jsonb_extract_path_text");
 
   /** The functions that ignore the values of the object in their first argument. */
-  private static final Set<String> KEY_FUNCTIONS = Set.of("json_object_keys", "jsonb_object_keys", "?", "?|", "?&");
+  private static final Set<String> KEY_FUNCTIONS =
+      Set.of("json_object_keys", "jsonb_object_keys", "?", "?|", "?&");
 
   private static final Expression JSON_NULL = new Constant(Value.fromText("null"), DataType.JSON);
   private static final Expression EMPTY_PATH =
@@ -100,7 +109,8 @@ final class PathPushdown {
 
   LogicalPlan pushPaths(LogicalPlan plan) {
     LogicalPlan rewritten =
-        PlanRewriter.mapAllExpressions(pushKeyListings(pushContainment(plan)), this::rewriteExpression);
+        PlanRewriter.mapAllExpressions(
+            pushKeyListings(pushContainment(plan)), this::rewriteExpression);
     return derivedByBase.isEmpty() ? plan : extendScans(rewritten);
   }
 
@@ -208,18 +218,24 @@ final class PathPushdown {
     return node instanceof LogicalPlan.TableFunction function
         ? new LogicalPlan.TableFunction(
             function.input(),
-            function.calls().stream().map(call -> new Assignment<>(call.column(), pushKeyFunction(call.value()))).toList(),
+            function.calls().stream()
+                .map(call -> new Assignment<>(call.column(), pushKeyFunction(call.value())))
+                .toList(),
             function.ordinality())
         : node;
   }
 
-  /** Returns {@code call} on a derived column with only the keys of its document, or else unchanged. */
+  /**
+   * Returns {@code call} on a derived column with only the keys of its document, or else unchanged.
+   */
   private Call pushKeyFunction(Call call) {
     // Unlike an extraction, these functions tell JSON's null from NULL.
     if (!readsOnlyKeys(call)
         || Expressions.isCall(call.getArgument(0), "nullif")
         || !(matchDocument(call.getArgument(0)) instanceof Part document
-            && deriveColumn(document.appendKeys(List.of(ColumnPath.ONLY_KEYS)), DataType.TEXT, false) instanceof Expression keys)) {
+            && deriveColumn(
+                    document.appendKeys(List.of(ColumnPath.ONLY_KEYS)), DataType.TEXT, false)
+                instanceof Expression keys)) {
       return call;
     }
     List<Expression> arguments = new ArrayList<>(call.arguments());
@@ -291,7 +307,10 @@ final class PathPushdown {
     String name =
         base.name()
             + part.keys().stream()
-                .map(key -> key.equals(ColumnPath.ONLY_KEYS) ? ".keys()" : (isTyped ? "['%s']" : "->'%s'").formatted(key.replace("'", "''")))
+                .map(key ->
+                    key.equals(ColumnPath.ONLY_KEYS)
+                        ? ".keys()"
+                        : (isTyped ? "['%s']" : "->'%s'").formatted(key.replace("'", "''")))
                 .collect(Collectors.joining());
     Column column =
         Column.createDerived(

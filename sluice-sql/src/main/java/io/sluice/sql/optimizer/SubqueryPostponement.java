@@ -1,6 +1,5 @@
 package io.sluice.sql.optimizer;
 
-import org.jspecify.annotations.Nullable;
 import io.sluice.columnar.DataType;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.ColumnReference;
@@ -14,6 +13,7 @@ import io.sluice.sql.logical.LogicalPlan.Limit;
 import io.sluice.sql.logical.LogicalPlan.Project;
 import io.sluice.sql.logical.LogicalPlan.Sort;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Under ORDER BY and LIMIT, evaluates a subquery of the select list only for the rows whose rank is
@@ -47,12 +47,19 @@ final class SubqueryPostponement {
     if (source == null || Plans.isCorrelated(source) || Plans.dependsOnIteration(source)) {
       return node;
     }
-    return PlanRewriter.replaceNode(node, source, keepFirstRanks(source, sort.keys(), offset, limit, allocator));
+    return PlanRewriter.replaceNode(
+        node, source, keepFirstRanks(source, sort.keys(), offset, limit, allocator));
   }
 
-  /** Returns the rows of {@code source} that a limit can keep, however ties on {@code keys} break. */
+  /**
+   * Returns the rows of {@code source} that a limit can keep, however ties on {@code keys} break.
+   */
   static LogicalPlan keepFirstRanks(
-      LogicalPlan source, List<SortKey> keys, @Nullable Expression offset, Expression limit, ColumnAllocator allocator) {
+      LogicalPlan source,
+      List<SortKey> keys,
+      @Nullable Expression offset,
+      Expression limit,
+      ColumnAllocator allocator) {
     ColumnReference rank = allocator.allocateColumn(DataType.BIGINT);
     Expression lastRank =
         Expressions.createCall(
@@ -61,7 +68,7 @@ final class SubqueryPostponement {
             DomainPushdown.checkRowCount("offset", offset),
             DomainPushdown.checkRowCount("limit", limit));
     return new LogicalPlan.Filter(
-            LogicalPlan.Window.createRanking(source, List.of(), keys, "rank", rank),
-            Expressions.createPredicate(FunctionNames.LESS_OR_EQUAL, rank, lastRank));
+        LogicalPlan.Window.createRanking(source, List.of(), keys, "rank", rank),
+        Expressions.createPredicate(FunctionNames.LESS_OR_EQUAL, rank, lastRank));
   }
 }

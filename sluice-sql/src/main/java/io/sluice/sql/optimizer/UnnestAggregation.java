@@ -1,10 +1,10 @@
 package io.sluice.sql.optimizer;
 
-import io.sluice.plan.FunctionNames;
 import io.sluice.columnar.DataType;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.ColumnReference;
 import io.sluice.plan.Expressions;
+import io.sluice.plan.FunctionNames;
 import io.sluice.sql.logical.ColumnAllocator;
 import io.sluice.sql.logical.LogicalPlan;
 import io.sluice.sql.logical.LogicalPlan.Aggregate;
@@ -67,6 +67,8 @@ final class UnnestAggregation {
           ? cast.getArgument(0)
           : null;
     }
-    return call.name().equals("unnest") && call.getArgument(0).type().equals(TEXT_ARRAY) ? call.getArgument(0) : null;
+    return call.name().equals("unnest") && call.getArgument(0).type().equals(TEXT_ARRAY)
+        ? call.getArgument(0)
+        : null;
   }
 }

@@ -1,6 +1,5 @@
 package io.sluice.storage.source;
 
-import io.sluice.storage.store.ScopedBudget;
 import io.sluice.columnar.Column;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Value;
@@ -11,6 +10,7 @@ import io.sluice.storage.parquet.ParquetFooter;
 import io.sluice.storage.parquet.RowGroup;
 import io.sluice.storage.store.MemoryBudget;
 import io.sluice.storage.store.ReadableObject;
+import io.sluice.storage.store.ScopedBudget;
 import io.sluice.storage.store.StoredObject;
 import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
@@ -183,20 +183,22 @@ final class DeleteResolver implements MemoryBudget, AutoCloseable {
     }
     RoaringBitmap rows = new RoaringBitmap();
     try (ScopedBudget unionBudget = new ScopedBudget(this)) {
-    EqualityKeyUnion keys = new EqualityKeyUnion(keySets, candidates.stream().mapToInt(RowGroup::rowCount).sum(), unionBudget);
-    createReader()
-        .readBatches(
-            object,
-            candidates,
-            bindings,
-            (batch, candidate, firstRow) -> {
-              long[] hashes = EqualityKeys.hashRows(batch);
+      EqualityKeyUnion keys =
+          new EqualityKeyUnion(
+              keySets, candidates.stream().mapToInt(RowGroup::rowCount).sum(), unionBudget);
+      createReader()
+          .readBatches(
+              object,
+              candidates,
+              bindings,
+              (batch, candidate, firstRow) -> {
+                long[] hashes = EqualityKeys.hashRows(batch);
                 for (int row = 0; row < hashes.length; row++) {
                   if (keys.containsRow(batch, row, hashes[row])) {
                     rows.add(firstRows.get(candidate) + firstRow + row);
                   }
-              }
-            });
+                }
+              });
     }
     return rows;
   }

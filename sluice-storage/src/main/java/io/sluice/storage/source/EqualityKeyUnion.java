@@ -4,6 +4,7 @@ import io.sluice.columnar.Batch;
 import io.sluice.storage.store.MemoryBudget;
 import java.util.List;
 import java.util.function.Predicate;
+
 /**
  * The keys of many equality delete files, which one lookup tests. It copies no key: its hash table
  * only leads to the files that may have one.
@@ -11,17 +12,21 @@ import java.util.function.Predicate;
 final class EqualityKeyUnion {
   private final List<EqualityKeys> keySets;
 
-  /** The sets with more keys than there are rows to test, which cost less to probe than to index. */
+  /**
+   * The sets with more keys than there are rows to test, which cost less to probe than to index.
+   */
   private final List<EqualityKeys> unindexedSets;
 
   /** An open-addressing table with an index of {@code keySets} plus one for each distinct key. */
   private final int[] slots;
 
   EqualityKeyUnion(List<EqualityKeys> allSets, int testedRowCount, MemoryBudget budget) {
-    Predicate<EqualityKeys> isIndexed = keys -> allSets.size() > 1 && keys.getKeyCount() < testedRowCount;
+    Predicate<EqualityKeys> isIndexed =
+        keys -> allSets.size() > 1 && keys.getKeyCount() < testedRowCount;
     this.keySets = allSets.stream().filter(isIndexed).toList();
     this.unindexedSets = allSets.stream().filter(isIndexed.negate()).toList();
-    long slotCount = 4 * Long.highestOneBit(1 + keySets.stream().mapToLong(EqualityKeys::getKeyCount).sum());
+    long slotCount =
+        4 * Long.highestOneBit(1 + keySets.stream().mapToLong(EqualityKeys::getKeyCount).sum());
     budget.reserve(Integer.BYTES * slotCount);
     this.slots = new int[Math.toIntExact(slotCount)];
     for (int setIndex = 0; setIndex < keySets.size(); setIndex++) {

@@ -1,7 +1,7 @@
 package io.sluice.storage.source;
 
-import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.Batch;
+import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.VectorHasher;

@@ -1,6 +1,5 @@
 package io.sluice.storage.source;
 
-import io.sluice.columnar.text.JsonScanner;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.ColumnPath;
@@ -10,6 +9,7 @@ import io.sluice.columnar.DictionaryVector;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.text.JsonMemberFinder;
+import io.sluice.columnar.text.JsonScanner;
 import io.sluice.columnar.text.JsonTree;
 import io.sluice.columnar.text.TextParser;
 import io.sluice.runtime.error.QueryException;
@@ -45,7 +45,7 @@ final class JsonPartReader implements ColumnReader {
     this.documents = documents;
     this.finders =
         path.keys().stream()
-.filter(key -> !key.equals(ColumnPath.ONLY_KEYS))
+            .filter(key -> !key.equals(ColumnPath.ONLY_KEYS))
             .map(key -> new JsonMemberFinder(key.getBytes(StandardCharsets.UTF_8)))
             .toList();
     this.isTyped = path.isTyped();
@@ -140,7 +140,9 @@ final class JsonPartReader implements ColumnReader {
     }
   }
 
-  /** Returns false unless the text is a valid object. The query raises any error for its own rows. */
+  /**
+   * Returns false unless the text is a valid object. The query raises any error for its own rows.
+   */
   private boolean tryAppendKeys(byte[] data, int start, int length) {
     // No value is shorter than the 0 that replaces it.
     keyBuffer = keyBuffer.length < length ? new byte[length] : keyBuffer;

@@ -232,7 +232,8 @@ class IcebergTableTest extends CatalogFixture {
       Path keys =
           files.writeFile(
               "t/data/keys" + divisor + ".parquet",
-              "SELECT i::INTEGER AS id FROM range(0, %d, %d) t(i)".formatted(divisor == 5 ? 99_000 : 12_000, divisor),
+              "SELECT i::INTEGER AS id FROM range(0, %d, %d) t(i)"
+                  .formatted(divisor == 5 ? 99_000 : 12_000, divisor),
               "FIELD_IDS {id: 1}");
       table.newRowDelta().addDeletes(describeDeletes(keys).ofEqualityDeletes(1).build()).commit();
       if (divisor == 7) {
@@ -244,7 +245,8 @@ class IcebergTableTest extends CatalogFixture {
         """
         FROM (FROM (%1$s) WHERE id %% 5 > 0 AND id %% 6 > 0 AND id %% 7 > 0 UNION ALL %1$s)
         WHERE id %% 8 > 0 AND id %% 9 > 0
-        """.formatted(ROWS));
+        """
+            .formatted(ROWS));
   }
 
   @Test
