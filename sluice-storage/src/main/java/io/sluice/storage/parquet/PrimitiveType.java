@@ -80,7 +80,7 @@ public record PrimitiveType(
   FlatVector convertValues(FlatVector physical) {
     FlatVector converted = applyConversion(physical);
     if (dataType.kind() == TypeKind.DATE || isTimestamp()) {
-      clampToInfinity((Int64Vector) converted);
+      checkTimeRange((Int64Vector) converted);
     }
     if (minGregorianValue != Long.MIN_VALUE) {
       for (int row = 0; row < converted.getRowCount(); row++) {
@@ -97,12 +97,21 @@ public record PrimitiveType(
     return dataType.kind() == TypeKind.TIMESTAMP || dataType.kind() == TypeKind.TIMESTAMPTZ;
   }
 
-  /** The least physical integer, such as NumPy's NaT, is one below the encoding of -infinity. */
-  private void clampToInfinity(Int64Vector times) {
+  /**
+   * Refuses finite values that would count as infinite. The least physical integer, such as NumPy's
+   * NaT, is one below the encoding of -infinity.
+   */
+  private void checkTimeRange(Int64Vector times) {
     long negativeInfinity = Dates.createInfinity(dataType.kind(), -1);
     long[] values = times.getValues();
     for (int row = 0; row < times.getRowCount(); row++) {
-      values[row] = Math.max(values[row], negativeInfinity);
+      int infinitySign = Dates.getInfinitySign(dataType.kind(), values[row]);
+      if (infinitySign != 0) {
+        values[row] = Math.max(values[row], negativeInfinity);
+        if (values[row] != Dates.createInfinity(dataType.kind(), infinitySign)) {
+          throw createRangeError();
+        }
+      }
     }
   }
 
@@ -160,7 +169,11 @@ public record PrimitiveType(
             == Dates.createInfinity(dataType.kind(), Long.signum(value))) {
       return value;
     }
-    throw new QueryException(
+    throw createRangeError();
+  }
+
+  private QueryException createRangeError() {
+    return new QueryException(
         SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "a stored value is out of range for type " + dataType);
   }
 

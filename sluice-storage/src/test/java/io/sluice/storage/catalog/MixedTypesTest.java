@@ -49,7 +49,7 @@ class MixedTypesTest extends CatalogFixture {
       DECIMAL(38, 0); n; repeat('9', 38)
       DECIMAL(38, 18); n / 4; 0.123456789012345678
       DECIMAL(38, 30); n; '0.' || repeat('3', 30)
-      DATE; DATE '2024-01-01' + n; '5000000-01-01'
+      DATE; DATE '2024-01-01' + n; '294000-12-31'
       TIME; TIME '01:02:03' + to_seconds(n); '23:59:59.999999'
       TIMESTAMP_MS; epoch_ms(n); 'infinity'
       TIMESTAMP_NS; epoch_ms(n); '2262-01-01'

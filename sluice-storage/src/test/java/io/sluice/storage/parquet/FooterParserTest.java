@@ -374,6 +374,19 @@ class FooterParserTest extends CatalogFixture {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"DATE '294001-01-01'", "DATE '4715-01-01 (BC)'", "TIMESTAMP '294001-01-01'"})
+  void refusesFiniteTimeOutOfRange(String literal) throws Exception {
+    files.writeFile("t/a.parquet", "SELECT 1 AS id, %s AS time".formatted(literal));
+
+    assertThat(refreshAndScan(openCatalog(), "id")).containsExactly("1");
+    assertFailure(
+        () -> refreshAndScan(openCatalog(), "time"),
+        SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+        "a.parquet");
+  }
+
   @Test
   void readsInfiniteTimestampsInMilliseconds() throws Exception {
     files.writeFile(
