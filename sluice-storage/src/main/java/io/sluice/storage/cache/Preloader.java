@@ -450,8 +450,8 @@ public final class Preloader {
       return Stream.empty();
     }
     CachedTable table = cache.getTable(manifest.table());
-    List<CachedColumn> columns = table.listColumns(columnIndexes);
-    return table.openCover(manifest).views().reversed().stream()
+    // Copies and merges of stored segments need their time column, even if no query does.
+List<CachedColumn> columns = Stream.concat(priority.isOverflow() ? table.listOrderColumns().stream() : Stream.empty(), table.listColumns(columnIndexes).stream()).distinct().toList(); return table.openCover(manifest).views().reversed().stream()
         .map(GroupView::getGroup)
         .map(group -> SegmentLoad.forBuckets(group, buckets, columns));
   }
