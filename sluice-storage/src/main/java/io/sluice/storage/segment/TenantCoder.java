@@ -37,13 +37,20 @@ final class TenantCoder {
     ensureCapacity(tenants.getRowCount());
     if (tenants instanceof DictionaryVector encoded) {
       translateCodes(encoded);
-    } else {
+    } else if (tenants instanceof Int64Vector words && isConstant(words)) {
+Arrays.fill(codes, 0, words.getRowCount(), interner.internRow(words, 0));
+} else {
       RowPlacement.fillAscending(codes, 0, 0, tenants.getRowCount());
       interner.internRows((FlatVector) tenants, codes, 0, tenants.getRowCount(), codes);
     }
   }
 
-  private void ensureCapacity(int count) {
+  private static boolean isConstant(Int64Vector words) {
+int count = words.getRowCount();
+return count > 0 && !words.mayHaveNulls() && Arrays.equals(words.getValues(), 0, count - 1, words.getValues(), 1, count);
+}
+
+private void ensureCapacity(int count) {
     if (codes.length < count) {
       codes = new int[Math.max(count, ColumnCursor.MAX_ROW_COUNT)];
     }
