@@ -123,7 +123,10 @@ public final class ExtractService implements AutoCloseable {
     endRequests(peer -> !current.contains(peer));
   }
 
-  private CompletableFuture<Optional<byte[]>> sendRequest(
+  /**
+   * Sends {@code request} to another worker than {@code previousPeer}, which has not answered it.
+   */
+  CompletableFuture<Optional<byte[]>> sendRequest(
       PeerRequest request, RequestPriority priority, @Nullable NodeAddress previousPeer) {
     NodeAddress peer = choosePeer(request, previousPeer);
     Runnable releaseAction =

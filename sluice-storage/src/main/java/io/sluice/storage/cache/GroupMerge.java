@@ -96,6 +96,19 @@ final class GroupMerge {
     return columns;
   }
 
+  /**
+   * Returns the inputs that should get the buckets and columns of the largest first. What a large
+   * one lacks stays unloaded, so that no arrival causes reads of old files.
+   */
+  List<FileGroup> listInputsToComplete() {
+    return merged.getParts().isEmpty()
+        ? List.of()
+        : inputs.stream()
+            .map(Input::group)
+            .filter(group -> group != largestInput || group.findDiskTier() == null)
+            .toList();
+  }
+
   BitSet listLoadedBuckets() {
     return largestInput.listLoadedBuckets();
   }
@@ -130,17 +143,31 @@ final class GroupMerge {
   private void restoreBucket(FileGroup group, int bucket, List<Segment> pinned) {
     BucketDirectory directory =
         Objects.requireNonNullElse(group.findDirectory(bucket), BucketDirectory.EMPTY);
-    SegmentLoad load =
-        SegmentLoad.forKeys(
-            group,
-            directory.entries().stream().map(BucketDirectory.Entry::key).toList(),
-            columns,
-            0);
-    if (group.isSmall()
-        || load.findMissingColumns().isEmpty()
-        || !loader.isOnDisk(group, load.keys(), new BitSet(), columns)) {
+    if (group.isSmall()) {
       return;
     }
+    // Queries may have loaded some columns for only a few tenants.
+    Map<List<CachedColumn>, List<SegmentKey>> keysByColumns = new LinkedHashMap<>();
+    for (BucketDirectory.Entry entry : directory.entries()) {
+      if (group.tryPinSegment(entry.key(), List.of()) instanceof Segment segment) {
+        pinned.add(segment);
+      }
+      List<CachedColumn> storedColumns =
+          columns.stream()
+              .filter(column ->
+                  !group.hasColumn(entry.key(), column)
+                      && loader.isOnDisk(
+                          group, List.of(entry.key()), new BitSet(), List.of(column)))
+              .toList();
+      if (!storedColumns.isEmpty()) {
+        keysByColumns.computeIfAbsent(storedColumns, _ -> new ArrayList<>()).add(entry.key());
+      }
+    }
+    keysByColumns.forEach((storedColumns, keys) ->
+        restoreSegments(SegmentLoad.forKeys(group, keys, storedColumns, 0), pinned));
+  }
+
+  private void restoreSegments(SegmentLoad load, List<Segment> pinned) {
     LoadOutcome outcome = loader.loadSegments(load, LoadCause.DEMAND);
     while (outcome instanceof LoadOutcome.Deferred(var end)) {
       end.join();

@@ -164,14 +164,15 @@ final class MergeScheduler {
       claimed.forEach(group -> group.isBusy.set(false));
       return false;
     }
+    BitSet buckets = ownership.listActiveBuckets(inputs.getFirst().getTable(), true);
+    inputs.forEach(input -> SegmentLoader.recordStoredSegments(input, buckets));
     GroupMerge merge = new GroupMerge(inputs, cache.getLoader());
-    BitSet buckets = merge.listLoadedBuckets();
-    buckets.and(ownership.listActiveBuckets(inputs.getFirst().getTable(), true));
+    buckets.and(merge.listLoadedBuckets());
     var _ =
         steps
             .submitFirst(
                 LoadPriority.MERGE,
-                merge.getMergedGroup().getParts().isEmpty() ? List.<FileGroup>of() : inputs,
+                merge.listInputsToComplete(),
                 input ->
                     cache
                         .getPreloader()

@@ -166,17 +166,21 @@ public final class Preloader {
                   .filter(group -> !group.isPreloaded)
                   .toList();
           newGroups.forEach(group -> group.isPreloaded = true);
-          if (newGroups.stream().anyMatch(group -> group.getRowCount() > MAX_ARRIVAL_ROW_COUNT)) {
+          // A stored group has not arrived, but has been formed by a scan or a pass.
+          List<FileGroup> arrivedGroups =
+              newGroups.stream()
+                  .filter(
+                      group -> group.getRowCount() <= MAX_ARRIVAL_ROW_COUNT && !group.isStored())
+                  .toList();
+          if (arrivedGroups.size() < newGroups.size()) {
             startPass(target);
           }
 
           BitSet columnIndexes = table.listUsedColumns();
           columnIndexes.or(columns);
           return BackgroundQueue.joinFutures(
-                  newGroups.stream()
-                      .filter(group ->
-                          group.getRowCount() <= MAX_ARRIVAL_ROW_COUNT
-                              && group.isBusy.compareAndSet(false, true))
+                  arrivedGroups.stream()
+                      .filter(group -> group.isBusy.compareAndSet(false, true))
                       .map(group ->
                           loadArrival(target, group, table.listColumns(columnIndexes))
                               .thenRun(() -> group.isBusy.set(false))))
@@ -451,7 +455,13 @@ public final class Preloader {
     }
     CachedTable table = cache.getTable(manifest.table());
     // Copies and merges of stored segments need their time column, even if no query does.
-List<CachedColumn> columns = Stream.concat(priority.isOverflow() ? table.listOrderColumns().stream() : Stream.empty(), table.listColumns(columnIndexes).stream()).distinct().toList(); return table.openCover(manifest).views().reversed().stream()
+    List<CachedColumn> columns =
+        Stream.concat(
+                priority.isOverflow() ? table.listOrderColumns().stream() : Stream.empty(),
+                table.listColumns(columnIndexes).stream())
+            .distinct()
+            .toList();
+    return table.openCover(manifest).views().reversed().stream()
         .map(GroupView::getGroup)
         .map(group -> SegmentLoad.forBuckets(group, buckets, columns));
   }

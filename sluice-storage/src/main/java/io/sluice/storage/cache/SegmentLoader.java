@@ -1,5 +1,7 @@
 package io.sluice.storage.cache;
 
+import static java.util.Objects.requireNonNull;
+
 import io.sluice.storage.disk.DiskTier;
 import io.sluice.storage.segment.BucketDirectory;
 import io.sluice.storage.segment.ExtractSource;
@@ -17,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -128,6 +131,34 @@ public final class SegmentLoader {
       GroupWriter.writeGroup(
           group, LoadCause.DEMAND, (writer, _) -> writer.restoreDirectories(buckets));
     }
+  }
+
+  /**
+   * Counts those of {@code buckets} as loaded that have a directory, with the stored columns of
+   * their first segment. An earlier process, or an evicted instance of the group, may have written
+   * them.
+   */
+  static void recordStoredSegments(FileGroup group, BitSet buckets) {
+    if (!(group.isStored() && group.findDiskTier() instanceof DiskTier diskTier)) {
+      return;
+    }
+    restoreDirectories(group, buckets);
+    BitSet knownBuckets = (BitSet) buckets.clone();
+    knownBuckets.andNot(group.findUnknownBuckets(buckets));
+    List<SegmentKey> keys =
+        knownBuckets.stream()
+            .mapToObj(bucket -> requireNonNull(group.findDirectory(bucket)).entries())
+            .flatMap(entries -> entries.stream().limit(1))
+            .map(BucketDirectory.Entry::key)
+            .toList();
+    group.recordLoad(
+        knownBuckets,
+        IntStream.range(0, group.getLayout().columns().size())
+            .mapToObj(group.getTable()::getColumn)
+            .filter(column ->
+                keys.stream()
+                    .anyMatch(key -> isStored(diskTier, group, key, List.of(column), _ -> false)))
+            .toList());
   }
 
   /** Prepares {@link #planLoads} for {@code buckets}. Returns false if memory does not suffice. */

@@ -4,9 +4,11 @@ import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.Dictionary;
 import io.sluice.columnar.DictionaryVector;
 import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.Int64Vector;
 import io.sluice.storage.parquet.ColumnCursor;
 import io.sluice.storage.source.TableLayout;
 import io.sluice.storage.store.MemoryBudget;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Gives each distinct tenant that it sees the next of a series of consecutive codes. */
@@ -38,19 +40,21 @@ final class TenantCoder {
     if (tenants instanceof DictionaryVector encoded) {
       translateCodes(encoded);
     } else if (tenants instanceof Int64Vector words && isConstant(words)) {
-Arrays.fill(codes, 0, words.getRowCount(), interner.internRow(words, 0));
-} else {
+      Arrays.fill(codes, 0, words.getRowCount(), interner.internRow(words, 0));
+    } else {
       RowPlacement.fillAscending(codes, 0, 0, tenants.getRowCount());
       interner.internRows((FlatVector) tenants, codes, 0, tenants.getRowCount(), codes);
     }
   }
 
   private static boolean isConstant(Int64Vector words) {
-int count = words.getRowCount();
-return count > 0 && !words.mayHaveNulls() && Arrays.equals(words.getValues(), 0, count - 1, words.getValues(), 1, count);
-}
+    int count = words.getRowCount();
+    return count > 0
+        && !words.mayHaveNulls()
+        && Arrays.equals(words.getValues(), 0, count - 1, words.getValues(), 1, count);
+  }
 
-private void ensureCapacity(int count) {
+  private void ensureCapacity(int count) {
     if (codes.length < count) {
       codes = new int[Math.max(count, ColumnCursor.MAX_ROW_COUNT)];
     }

@@ -2,9 +2,11 @@ package io.sluice.storage.cache;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sluice.columnar.Column;
 import io.sluice.columnar.Value;
 import io.sluice.storage.DuckDbFiles;
 import io.sluice.storage.TestWorker;
+import io.sluice.storage.catalog.RefreshingCatalog;
 import io.sluice.storage.catalog.Split;
 import io.sluice.storage.catalog.TableSnapshot;
 import io.sluice.storage.segment.CopyRequest;
@@ -85,6 +87,49 @@ class ClusterFillTest {
     }
 
     TestWorker.assertSameRows(readUnits(0), expectedRows);
+  }
+
+  @Test
+  void mergesArrivalsWithoutReadingOlderFiles() throws Exception {
+    String query =
+        "SELECT i % 8 AS tenant_id, i AS hot, md5(i::VARCHAR) AS rare FROM range(140000) t(i)";
+    TestWorker worker =
+        new TestWorker(
+            TestWorker.configureDisk(
+                directory.resolve("data").toString(), directory.resolve("cache"), 1 << 30),
+            POOL_BYTES);
+    try (DuckDbFiles files = new DuckDbFiles(directory)) {
+      files.writeFile("data/events/old.parquet", query);
+      RefreshingCatalog catalog = worker.getStorage().openCatalog("tenant_id");
+      table = catalog.getSnapshot().findTable("events");
+      List<Column> hotColumns = table.getColumns().subList(0, 2);
+      worker.readRows(table.selectSplits(List.of()), hotColumns, List.of());
+      worker.readRows(
+          table.selectSplits(List.of()).stream()
+              .filter(split -> split.bucket() == DIVIDED_BUCKET)
+              .toList(),
+          table.getColumns(),
+          List.of());
+      worker.runOperations();
+      worker.evictBytes(worker.getCache().getReservedBytes() / 2);
+      long arrivedBytes =
+          Files.size(files.writeFile("data/events/new.parquet", query + " LIMIT 10000"));
+      catalog.refreshSnapshot();
+      table = catalog.getSnapshot().findTable("events");
+      long previousBytes = worker.getCache().getReadBytes();
+
+      var _ =
+          worker
+              .getCache()
+              .getPreloader()
+              .loadArrivals(TestWorker.listManifests(table), new BitSet());
+      worker.runOperations();
+
+      assertThat(worker.readRows(table.selectSplits(List.of()), hotColumns, List.of()))
+          .hasSize(150_000);
+      assertThat(worker.getCache().countGroups()).isEqualTo(1);
+      assertThat(worker.getCache().getReadBytes() - previousBytes).isLessThan(3 * arrivedBytes);
+    }
   }
 
   private void startCluster(String sortOrder) throws Exception {

@@ -1,0 +1,164 @@
+package io.sluice.cluster.cache;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sluice.cluster.config.NodeRuntime;
+import io.sluice.cluster.config.ProcessUsage;
+import io.sluice.cluster.protocol.ExtractReplyMessage;
+import io.sluice.cluster.protocol.PeerDirectory;
+import io.sluice.columnar.Column;
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.Value;
+import io.sluice.columnar.VectorHasher;
+import io.sluice.runtime.memory.MemoryPool;
+import io.sluice.runtime.transport.NodeAddress;
+import io.sluice.simulation.SimulatedNetwork;
+import io.sluice.simulation.SimulatedNode;
+import io.sluice.simulation.Simulation;
+import io.sluice.storage.Storage;
+import io.sluice.storage.StorageConfig;
+import io.sluice.storage.cache.SegmentCache;
+import io.sluice.storage.catalog.MemoryCatalog;
+import io.sluice.storage.segment.CopyRequest;
+import io.sluice.storage.segment.RequestPriority;
+import io.sluice.storage.source.FilePart;
+import io.sluice.storage.source.Manifest;
+import io.sluice.storage.source.TableDefinition;
+import io.sluice.storage.source.TenantBuckets;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A new owner asks two others for a copy, under partitions and with outdated or empty caches. */
+class CopySimulationTest {
+  private static final TableDefinition TABLE =
+      new MemoryCatalog("tenant_id")
+          .defineTable(
+              List.of(
+                  new Column("tenant_id", DataType.BIGINT), new Column("amount", DataType.BIGINT)));
+  private static final Value TENANT = Value.fromLong(1);
+  private static final FilePart OLD_PART = describePart(1);
+  private static final FilePart CURRENT_PART = describePart(2);
+  private static final CopyRequest REQUEST =
+      new CopyRequest(
+          TABLE,
+          1,
+          List.of(CURRENT_PART.id()),
+          TenantBuckets.getBucket(TENANT),
+          List.of(),
+          List.of(0, 1),
+          false);
+  private static final List<NodeAddress> ADDRESSES =
+      Stream.of("first", "second", "new").map(name -> new NodeAddress(name, 1)).toList();
+
+  private enum OwnerState {
+    CURRENT,
+    OUTDATED,
+    EMPTY,
+    PARTITIONED,
+    CUT_DURING_REPLY
+  }
+
+  private record CacheNode(SegmentCache cache, ExtractService service) {}
+
+  static Stream<List<OwnerState>> listOwnerStates() {
+    return Arrays.stream(OwnerState.values())
+        .flatMap(first -> Arrays.stream(OwnerState.values()).map(second -> List.of(first, second)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listOwnerStates")
+  void getsTheCurrentRowsOrNone(List<OwnerState> states) {
+    Simulation simulation = new Simulation(1);
+    List<CacheNode> nodes =
+        ADDRESSES.stream().map(address -> startNode(simulation, address)).toList();
+    CacheNode reference = startNode(simulation, new NodeAddress("reference", 1));
+    loadPart(reference, CURRENT_PART);
+    for (int index = 0; index < states.size(); index++) {
+      if (states.get(index) != OwnerState.EMPTY) {
+        loadPart(
+            nodes.get(index), states.get(index) == OwnerState.OUTDATED ? OLD_PART : CURRENT_PART);
+      }
+    }
+    simulation.runFor(Duration.ofSeconds(5));
+    PeerDirectory peers =
+        new PeerDirectory(ADDRESSES, Map.of(REQUEST.computeReadId(), List.of(0, 1)));
+    nodes.getLast().service().setPeers(peers);
+    SimulatedNetwork network = simulation.getNetwork();
+    Consumer<OwnerState> partitioner =
+        state ->
+            IntStream.range(0, states.size())
+                .filter(index -> states.get(index) == state)
+                .forEach(index ->
+                    network.setPartitioned(ADDRESSES.get(index), ADDRESSES.getLast(), true));
+    partitioner.accept(OwnerState.PARTITIONED);
+    network.setObserver((type, _) -> {
+      if (type == ExtractReplyMessage.TYPE) {
+        partitioner.accept(OwnerState.CUT_DURING_REPLY);
+      }
+    });
+
+    CompletableFuture<Optional<byte[]>> reply =
+        nodes.getLast().service().sendRequest(REQUEST, RequestPriority.DEMAND, null);
+
+    assertThat(simulation.runUntil(reply::isDone, Duration.ofSeconds(21))).isTrue();
+    if (states.contains(OwnerState.CURRENT) || reply.join().isPresent()) {
+      assertThat(reply.join().orElseThrow())
+          .isEqualTo(reference.cache().getExtractServer().createExtract(REQUEST).content())
+          .hasSizeGreaterThan(200_000);
+    }
+  }
+
+  private static FilePart describePart(int version) {
+    return MemoryCatalog.describeRows(
+        TABLE,
+        LongStream.range(0, 40_000)
+            .mapToObj(row -> List.of(TENANT, Value.fromLong(VectorHasher.hashWords(version, row))))
+            .toList(),
+        1);
+  }
+
+  private static void loadPart(CacheNode node, FilePart part) {
+    node.cache()
+        .getPreloader()
+        .addTargets(
+            List.of(Manifest.createManifest(1, TABLE, List.of(part), true)),
+            BitSet.valueOf(new long[] {0b11}));
+  }
+
+  private static CacheNode startNode(Simulation simulation, NodeAddress address) {
+    SimulatedNode host = simulation.startNode(address, 1);
+    MemoryPool pool = new MemoryPool(64 << 20);
+    NodeRuntime runtime =
+        new NodeRuntime(
+            simulation,
+            host,
+            host.getTransport(),
+            pool,
+            host,
+            host,
+            host,
+            List::of,
+            () -> ProcessUsage.NONE,
+            1);
+    SegmentCache cache =
+        new Storage(
+                StorageConfig.forDirectory("simulated"),
+                pool,
+                simulation,
+                host.getIoExecutor(),
+                host)
+            .getSegmentCache();
+    return new CacheNode(cache, new ExtractService(runtime, cache, host, host));
+  }
+}
