@@ -100,7 +100,7 @@ final class LoadSource {
             peers,
             choosePriority(),
             chooseCopyMode(),
-            this::decodeLocally),
+            this::decodeLocally, budget),
         this::planBatch,
         budget);
   }

@@ -1,5 +1,7 @@
 package io.sluice.storage.segment;
 
+import io.sluice.storage.store.ScopedBudget;
+
 import io.sluice.columnar.DataType;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
@@ -33,6 +35,9 @@ public final class SliceFetcher {
   /** A load's credit: it has at most this many requests that it has not yet consumed. */
   private static final int MAX_REQUEST_COUNT = 16;
 
+/** It has fewer if so many of its largest reply would exceed this size. */
+private static final int MAX_WINDOW_BYTES = 4 << 20;
+
   /** Whether a load asks other owners for their segments. */
   public enum CopyMode {
     NEVER,
@@ -58,14 +63,14 @@ public final class SliceFetcher {
   private final RequestPriority priority;
   private final CopyMode copyMode;
   private final Function<ExtractRequest, byte[]> localDecoder;
-  private ExtractSource peers;
+  private final MemoryBudget replyBudget; private ExtractSource peers; private int maxReplyBytes = 1;
 
   public SliceFetcher(
       Selection selection,
       ExtractSource peers,
       RequestPriority priority,
       CopyMode copyMode,
-      Function<ExtractRequest, byte[]> localDecoder) {
+      Function<ExtractRequest, byte[]> localDecoder, MemoryBudget replyBudget) { this.replyBudget = replyBudget;
     this.selection = selection;
     this.peers = peers;
     this.priority = priority;
@@ -199,8 +204,7 @@ public final class SliceFetcher {
   private void exchangeRequests(
       List<? extends PeerRequest> requests, ObjIntConsumer<byte[]> consumer) {
     Deque<CompletableFuture<Optional<byte[]>>> window = new ArrayDeque<>();
-    for (int index = 0; index < requests.size(); index++) {
-      while (window.size() < Math.min(MAX_REQUEST_COUNT, requests.size() - index)) {
+    try (ScopedBudget windowBudget = new ScopedBudget(replyBudget)) { for (int index = 0; index < requests.size(); index++) { int maxRequestCount = Math.clamp(MAX_WINDOW_BYTES / maxReplyBytes, 2, MAX_REQUEST_COUNT); while (window.size() < Math.min(maxRequestCount, requests.size() - index)) {
         window.add(peers.sendRequest(requests.get(index + window.size()), priority));
       }
       byte[] reply = awaitReply(window.remove());
@@ -208,8 +212,8 @@ public final class SliceFetcher {
         throw new QueryException(
             SqlState.OUT_OF_MEMORY, "another worker has no memory for an extract");
       }
-      consumer.accept(reply, index);
-    }
+      maxReplyBytes = Math.max(maxReplyBytes, reply.length); windowBudget.reserveAtLeast(Math.min((window.size() + 1L) * maxReplyBytes, MAX_WINDOW_BYTES + 2L * maxReplyBytes)); consumer.accept(reply, index);
+    } }
   }
 
   private byte[] awaitReply(CompletableFuture<Optional<byte[]>> reply) {

@@ -61,7 +61,7 @@ class CopySimulationTest {
   private static final List<NodeAddress> ADDRESSES =
       Stream.of("first", "second", "new").map(name -> new NodeAddress(name, 1)).toList();
 
-  private enum OwnerState {
+  enum OwnerState {
     CURRENT,
     OUTDATED,
     EMPTY,
