@@ -100,7 +100,8 @@ final class LoadSource {
             peers,
             choosePriority(),
             chooseCopyMode(),
-            this::decodeLocally, budget),
+            this::decodeLocally,
+            budget),
         this::planBatch,
         budget);
   }

@@ -1,7 +1,5 @@
 package io.sluice.storage.segment;
 
-import io.sluice.storage.store.ScopedBudget;
-
 import io.sluice.columnar.DataType;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
@@ -11,6 +9,7 @@ import io.sluice.storage.source.Shard;
 import io.sluice.storage.source.TableDefinition;
 import io.sluice.storage.source.TenantBuckets;
 import io.sluice.storage.store.MemoryBudget;
+import io.sluice.storage.store.ScopedBudget;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -35,8 +34,8 @@ public final class SliceFetcher {
   /** A load's credit: it has at most this many requests that it has not yet consumed. */
   private static final int MAX_REQUEST_COUNT = 16;
 
-/** It has fewer if so many of its largest reply would exceed this size. */
-private static final int MAX_WINDOW_BYTES = 4 << 20;
+  /** It has fewer if so many of its largest reply would exceed this size. */
+  private static final int MAX_WINDOW_BYTES = 4 << 20;
 
   /** Whether a load asks other owners for their segments. */
   public enum CopyMode {
@@ -63,14 +62,18 @@ private static final int MAX_WINDOW_BYTES = 4 << 20;
   private final RequestPriority priority;
   private final CopyMode copyMode;
   private final Function<ExtractRequest, byte[]> localDecoder;
-  private final MemoryBudget replyBudget; private ExtractSource peers; private int maxReplyBytes = 1;
+  private final MemoryBudget replyBudget;
+  private ExtractSource peers;
+  private int maxReplyBytes = 1;
 
   public SliceFetcher(
       Selection selection,
       ExtractSource peers,
       RequestPriority priority,
       CopyMode copyMode,
-      Function<ExtractRequest, byte[]> localDecoder, MemoryBudget replyBudget) { this.replyBudget = replyBudget;
+      Function<ExtractRequest, byte[]> localDecoder,
+      MemoryBudget replyBudget) {
+    this.replyBudget = replyBudget;
     this.selection = selection;
     this.peers = peers;
     this.priority = priority;
@@ -204,16 +207,23 @@ private static final int MAX_WINDOW_BYTES = 4 << 20;
   private void exchangeRequests(
       List<? extends PeerRequest> requests, ObjIntConsumer<byte[]> consumer) {
     Deque<CompletableFuture<Optional<byte[]>>> window = new ArrayDeque<>();
-    try (ScopedBudget windowBudget = new ScopedBudget(replyBudget)) { for (int index = 0; index < requests.size(); index++) { int maxRequestCount = Math.clamp(MAX_WINDOW_BYTES / maxReplyBytes, 2, MAX_REQUEST_COUNT); while (window.size() < Math.min(maxRequestCount, requests.size() - index)) {
-        window.add(peers.sendRequest(requests.get(index + window.size()), priority));
+    try (ScopedBudget windowBudget = new ScopedBudget(replyBudget)) {
+      for (int index = 0; index < requests.size(); index++) {
+        int maxRequestCount = Math.clamp(MAX_WINDOW_BYTES / maxReplyBytes, 2, MAX_REQUEST_COUNT);
+        while (window.size() < Math.min(maxRequestCount, requests.size() - index)) {
+          window.add(peers.sendRequest(requests.get(index + window.size()), priority));
+        }
+        byte[] reply = awaitReply(window.remove());
+        if (priority == RequestPriority.BACKGROUND && PeerReplies.isBusy(reply)) {
+          throw new QueryException(
+              SqlState.OUT_OF_MEMORY, "another worker has no memory for an extract");
+        }
+        maxReplyBytes = Math.max(maxReplyBytes, reply.length);
+        windowBudget.reserveAtLeast(
+            Math.min((window.size() + 1L) * maxReplyBytes, MAX_WINDOW_BYTES + 2L * maxReplyBytes));
+        consumer.accept(reply, index);
       }
-      byte[] reply = awaitReply(window.remove());
-      if (priority == RequestPriority.BACKGROUND && PeerReplies.isBusy(reply)) {
-        throw new QueryException(
-            SqlState.OUT_OF_MEMORY, "another worker has no memory for an extract");
-      }
-      maxReplyBytes = Math.max(maxReplyBytes, reply.length); windowBudget.reserveAtLeast(Math.min((window.size() + 1L) * maxReplyBytes, MAX_WINDOW_BYTES + 2L * maxReplyBytes)); consumer.accept(reply, index);
-    } }
+    }
   }
 
   private byte[] awaitReply(CompletableFuture<Optional<byte[]>> reply) {
