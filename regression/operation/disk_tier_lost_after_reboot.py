@@ -17,6 +17,8 @@ import pyarrow.parquet as pq
 from harness import IS_CONTROL, Cluster, create_temp_directory, run_check, wait_until
 
 ROW_COUNT = 400_000
+# No encoding stores an MD5 digest in fewer bytes.
+DIGEST_BYTES = 16
 
 if os.environ.get("HAS_MOUNT_NAMESPACE") != "1":
     os.execvpe("unshare", ["unshare", "--mount", *([] if os.geteuid() == 0 else ["--map-root-user"]), sys.executable, __file__],
@@ -38,7 +40,7 @@ def find_violations() -> list[str]:
                 assert cluster.run_query("SELECT max(payload) FROM events") == [(max(payloads),)]
 
             scan_table()
-            assert wait_until(lambda: read_metric("sluice_disk_cache_bytes") > 32 * ROW_COUNT, 60), "the disk tier stayed empty"
+            assert wait_until(lambda: read_metric("sluice_disk_cache_bytes") > DIGEST_BYTES * ROW_COUNT, 60), "the disk tier stayed empty"
             time.sleep(2)
             if not IS_CONTROL:
                 (root / "boot_id").write_text(f"{uuid.uuid4()}\n")
