@@ -46,6 +46,12 @@ final class EvictionQueue {
    */
   private static final double ADMISSION_DECAY = 1 - 1.0 / 16384;
 
+  /**
+   * The same while memory is free. A heavy query soon takes back what a spill has freed, so that is
+   * not filled at once.
+   */
+  private static final double FREE_ADMISSION_DECAY = 1 - 1.0 / 4096;
+
   /** Each new candidate leads to the examination of this many. */
   private static final int TURNS_PER_CANDIDATE = 8;
 
@@ -117,13 +123,15 @@ final class EvictionQueue {
 
   /** Returns whether a column or dictionary of {@code value} is worth reading into the cache. */
   boolean admitsValue(double value) {
-    if (!isFull()) {
-      return true;
-    }
+    boolean isFull = isFull();
     synchronized (this) {
-      admissionValue *= ADMISSION_DECAY;
+      admissionValue *= isFull ? ADMISSION_DECAY : FREE_ADMISSION_DECAY;
       return value >= ADMISSION_MARGIN * admissionValue;
     }
+  }
+
+  synchronized boolean hasEvictedProtected() {
+    return admissionValue > 0;
   }
 
   FrequencySketch getSketch() {

@@ -145,7 +145,7 @@ final class SharedDictionary extends CacheItem {
     CacheResources resources = family.getResources();
     resources.queue().getSketch().recordUse(hashUse(), resources.clock().getNanos());
     if (!isLeased.get()
-        && resources.queue().isFull()
+        && resources.queue().hasEvictedProtected()
         && resources.queue().admitsValue(estimateValue())
         && isLeased.compareAndSet(false, true)) {
       DictionaryLease.offerDictionary(this, resources.queue());
