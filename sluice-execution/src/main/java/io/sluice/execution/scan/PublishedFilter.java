@@ -7,6 +7,7 @@ import io.sluice.execution.operator.ScanFilter;
 import io.sluice.storage.segment.EncodedColumn;
 import io.sluice.storage.segment.RowFilter;
 import io.sluice.storage.segment.RowSelection;
+import io.sluice.storage.source.Int64Range;
 
 /** Applies the filter that a join or a top-N has published for one column of a scan. */
 final class PublishedFilter implements RowFilter {
@@ -29,6 +30,14 @@ final class PublishedFilter implements RowFilter {
     this.position = position;
     this.hasIntegerBounds = type.getLayout() == Layout.INT64 && !type.isFloatingPoint();
     this.decoder = decoder;
+  }
+
+  int getPosition() {
+    return position;
+  }
+
+  Int64Range getBounds() {
+    return new Int64Range(filter.getLowerBound(), filter.getUpperBound());
   }
 
   /** Returns whether bounds rule out all rows from {@code firstRow} to {@code lastRow}. */

@@ -20,6 +20,7 @@ import io.sluice.storage.segment.EncodedColumn;
 import io.sluice.storage.segment.RowFilter;
 import io.sluice.storage.segment.RowSelection;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -127,6 +128,9 @@ final class ScanOperator implements Operator {
                       && topRows.getPreferredOrder() == ScanFilter.PreferredOrder.DESCENDING);
       this.isDescending = scan.isDescending();
       this.output = new Batch(node.outputColumnCount());
+      BitSet decodedPositions = factory.listDecodedColumns();
+      publishedFilters.forEach(filter -> decodedPositions.set(filter.getPosition()));
+      scan.getHints().setDecodedColumns(decodedPositions);
       this.cursor = scan.openCursor(context.getWaker());
     }
 
@@ -200,8 +204,12 @@ final class ScanOperator implements Operator {
       }
       boolean isRunExcluded = !filters.isEmpty() && filters.getFirst() == RowFilter.NONE;
       for (int index = 0; index < publishedFilters.size(); index++) {
-        isRunExcluded |=
-            publishedFilters.get(index).excludesRestOfRun(nextRow, endRow - 1, isDescending);
+        PublishedFilter filter = publishedFilters.get(index);
+        if (filter.excludesRestOfRun(nextRow, endRow - 1, isDescending)) {
+          // Any remaining row could be assigned to this instance, so its bounds hold for all.
+          scan.getHints().restrictSortedColumn(filter.getPosition(), filter.getBounds());
+          isRunExcluded = true;
+        }
       }
       if (isRunExcluded) {
         scan.skipRun(cursor);

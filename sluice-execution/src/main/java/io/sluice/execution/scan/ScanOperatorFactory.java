@@ -13,6 +13,7 @@ import io.sluice.plan.PlanNode;
 import io.sluice.runtime.memory.MemoryAccount;
 import io.sluice.storage.scan.ScanConditions;
 import io.sluice.storage.scan.TableScan;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /** A compiled {@link PlanNode.Scan}. */
@@ -45,6 +46,16 @@ public final class ScanOperatorFactory implements OperatorFactory {
   /** Creates the only reader of {@code ownScan}. */
   public Operator createReader(OperatorContext context, TableScan ownScan) {
     return new ScanOperator(this, context, ownScan);
+  }
+
+  /** Returns a new set of the scan columns that the output or the residual filter has. */
+  BitSet listDecodedColumns() {
+    BitSet positions = new BitSet();
+    positions.set(0, scan.outputColumnCount());
+    for (int position : residualColumns) {
+      positions.set(position);
+    }
+    return positions;
   }
 
   PlanNode.Scan getScan() {

@@ -104,7 +104,8 @@ public final class PagePool {
 
   long evictPages(long bytes) {
     long evictedBytes = 0;
-    for (int sizeClass = 0; sizeClass < longArrays.size(); sizeClass++) {
+    // The largest arrays are reused least often.
+    for (int sizeClass = longArrays.size() - 1; sizeClass >= 0; sizeClass--) {
       long arrayBytes = (long) PAGE_BYTES << sizeClass;
       evictedBytes += evictArrays(byteArrays.get(sizeClass), arrayBytes, bytes - evictedBytes);
       evictedBytes += evictArrays(longArrays.get(sizeClass), arrayBytes, bytes - evictedBytes);

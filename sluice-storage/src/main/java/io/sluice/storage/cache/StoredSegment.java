@@ -18,6 +18,7 @@ import io.sluice.storage.source.Int64Range;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -117,6 +118,15 @@ public final class StoredSegment extends CacheItem {
     return identity;
   }
 
+  /** Returns the scan position of the time column, or -1. */
+  public int getTimePosition() {
+    int position = columns.size() - 1;
+    while (position >= 0 && !columns.get(position).isTimeColumn()) {
+      position--;
+    }
+    return position;
+  }
+
   public @Nullable RowMask findMask() {
     return mask;
   }
@@ -146,20 +156,28 @@ public final class StoredSegment extends CacheItem {
       return column.findRows(range, rows);
     }
     ColumnHead head = readHead(requireNonNull(records[position]), new Interval(0, 0), grant);
-    return head == null ? rows : head.narrowRows(rows, range.low(), range.high());
+    return head == null || !head.wrapNoRows().isSorted()
+        ? rows
+        : head.narrowRows(rows, range.low(), range.high());
   }
 
   /**
    * Returns columns in which {@code rows} may be read while {@code buffer} has a reference, or null
    * if a record is lost.
+   *
+   * @param searchedRange set if the time column is only searched for this range
    */
-  public synchronized EncodedColumn @Nullable [] readRows(Interval rows, ReadBuffer buffer) {
+  public synchronized EncodedColumn @Nullable [] readRows(
+      Interval rows, @Nullable Int64Range searchedRange, ReadBuffer buffer) {
     EncodedColumn[] encoded = new EncodedColumn[columns.size()];
     for (int position = 0; position < encoded.length; position++) {
       EncodedColumn column = residentColumns[position];
+      Int64Range range = columns.get(position).isTimeColumn() ? searchedRange : null;
       if (records[position] instanceof ColumnRecord record
-          && readHead(record, rows, buffer.getGrant()) != null) {
-        column = record.readRows(rows, buffer);
+          && readHead(record, rows, buffer.getGrant()) instanceof ColumnHead head) {
+        column =
+            record.readRows(
+                range == null ? rows : findSearchedRows(head.wrapNoRows(), range, rows), buffer);
       }
       if (column == null) {
         return null;
@@ -326,5 +344,18 @@ public final class StoredSegment extends CacheItem {
       }
     }
     return true;
+  }
+
+  /**
+   * Returns those of {@code rows} that a search for {@code range} may read. Bounds decide it in the
+   * other blocks.
+   */
+  private static Interval findSearchedRows(EncodedColumn column, Int64Range range, Interval rows) {
+    IntPredicate isInRange =
+        row ->
+            column.isSorted()
+                && range.containsValue(column.getLowerBound(row, row))
+                && range.containsValue(column.getUpperBound(row, row));
+    return ColumnHead.trimBlocks(rows, isInRange);
   }
 }

@@ -89,6 +89,11 @@ public final class ScanConditions {
     return ranges[position];
   }
 
+  boolean hasOnlyRange(int position) {
+    return otherConstraints.stream()
+        .noneMatch(constraint -> findPosition(constraint.getColumn()) == position);
+  }
+
   List<Column> getColumns() {
     return columns;
   }

@@ -14,6 +14,7 @@ import java.util.List;
 record ScanContext(
     SegmentCache cache,
     ScanConditions conditions,
+    ReadHints hints,
     QueryMemory memory,
     boolean isDescending,
     long estimatedRowCount,

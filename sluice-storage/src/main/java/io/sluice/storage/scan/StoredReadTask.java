@@ -45,9 +45,16 @@ final class StoredReadTask implements ColdTask {
    */
   private long requiredBytes;
 
+  /**
+   * The buffers of a descending scan start small, because its top-N soon excludes the remaining
+   * rows.
+   */
+  private int nextBufferBytes;
+
   StoredReadTask(ScanContext context, StoredReadPlan plan) {
     this.context = context;
     this.plan = plan;
+    this.nextBufferBytes = context.isDescending() ? 0 : ReadBuffer.TARGET_BYTES;
   }
 
   /** Creates the task that reads {@code rows} of a located run. */
@@ -71,7 +78,9 @@ final class StoredReadTask implements ColdTask {
       return;
     }
     long maxBytes = context.memory().getMaxBytes();
-    int bufferBytes = ReadBuffer.chooseSize(maxBytes / BUFFER_LIMIT_DIVISOR);
+    int bufferBytes =
+        ReadBuffer.chooseSize(Math.min(nextBufferBytes, maxBytes / BUFFER_LIMIT_DIVISOR));
+    nextBufferBytes = 2 * bufferBytes;
     MemoryGrant grant = output.takeGrant(requiredBytes);
     if (grant == null) {
       releaseBuffers();
@@ -170,10 +179,21 @@ final class StoredReadTask implements ColdTask {
     }
     Interval rows =
         remainingRows != null ? remainingRows : findRows(stored, read, buffer.getGrant());
+    int timePosition = stored.getTimePosition();
+    Int64Range searchedRange = null;
+    if (timePosition >= 0) {
+      if (context.hints().findSortedRange(timePosition) instanceof Int64Range range) {
+        rows = stored.narrowRows(timePosition, range, rows, buffer.getGrant());
+      }
+      if (!context.hints().isDecoded(timePosition)
+          && context.conditions().hasOnlyRange(timePosition)) {
+        searchedRange = context.conditions().findRange(timePosition);
+      }
+    }
     Interval window = selectWindow(rows, buffer.countFreeBytes() / stored.estimateRowBytes());
     if (window.getLength() > 0) {
       long previousBytes = buffer.getUsedBytes();
-      EncodedColumn[] columns = stored.readRows(window, buffer);
+      EncodedColumn[] columns = stored.readRows(window, searchedRange, buffer);
       if (columns == null) {
         return false;
       }

@@ -44,6 +44,7 @@ public final class TableScan {
 
   private final SegmentCache cache;
   private final ScanConditions conditions;
+  private final ReadHints hints;
   private final IoExecutor ioExecutor;
   private final @Nullable TaskGroup taskGroup;
   private final QueryMemory memory;
@@ -102,6 +103,7 @@ public final class TableScan {
       @Nullable TaskGroup taskGroup) {
     this.cache = cache;
     this.conditions = conditions;
+    this.hints = new ReadHints(conditions.getColumns().size());
     this.ioExecutor = ioExecutor;
     this.taskGroup = taskGroup;
     this.memory = memory;
@@ -134,6 +136,7 @@ public final class TableScan {
   private TableScan(TableScan parent, CachedRunFinder emptyFinder, RowRun run) {
     cache = parent.cache;
     conditions = parent.conditions;
+    hints = new ReadHints(conditions.getColumns().size());
     ioExecutor = parent.ioExecutor;
     taskGroup = parent.taskGroup;
     memory = parent.memory;
@@ -157,6 +160,10 @@ public final class TableScan {
   /** Returns the scan column by which segments are ordered, or -1. */
   public synchronized int getTimePosition() {
     return finder.findTimePosition();
+  }
+
+  public ReadHints getHints() {
+    return hints;
   }
 
   public ScanConditions getConditions() {
@@ -355,7 +362,13 @@ public final class TableScan {
       coldReads =
           new ColdReads(
               new ScanContext(
-                  cache, conditions, memory, isDescending, estimatedRowCount, getTaskLimit()),
+                  cache,
+                  conditions,
+                  hints,
+                  memory,
+                  isDescending,
+                  estimatedRowCount,
+                  getTaskLimit()),
               scheduler);
     }
     return coldReads;

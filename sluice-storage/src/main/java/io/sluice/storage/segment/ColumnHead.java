@@ -1,6 +1,7 @@
 package io.sluice.storage.segment;
 
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 
 /**
  * What precedes the {@link ColumnBody} in a serialized column: the encoding's parameters, the
@@ -43,12 +44,20 @@ public final class ColumnHead {
    */
   public Interval narrowRows(Interval rows, long low, long high) {
     EncodedColumn column = wrapNoRows();
+    return trimBlocks(rows, row -> excludesBlock(column, row, low, high));
+  }
+
+  /**
+   * Returns {@code rows} without the blocks at either end for one of whose rows {@code isTrimmed}
+   * holds.
+   */
+  public static Interval trimBlocks(Interval rows, IntPredicate isTrimmed) {
     int start = rows.start();
     int end = rows.end();
-    while (start < end && excludesBlock(column, start, low, high)) {
+    while (start < end && isTrimmed.test(start)) {
       start = ColumnBody.getBlockEnd(start, end);
     }
-    while (start < end && excludesBlock(column, end - 1, low, high)) {
+    while (start < end && isTrimmed.test(end - 1)) {
       end = Math.max(start, (end - 1) & -EncodedColumn.BLOCK_ROW_COUNT);
     }
     return new Interval(start, end);

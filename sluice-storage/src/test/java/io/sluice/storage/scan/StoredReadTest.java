@@ -3,6 +3,7 @@ package io.sluice.storage.scan;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.sluice.columnar.Column;
 import io.sluice.columnar.Layout;
 import io.sluice.columnar.Value;
 import io.sluice.plan.ScanPredicate.Comparison;
@@ -17,6 +18,7 @@ import io.sluice.storage.segment.ColumnBuffer;
 import io.sluice.storage.segment.EncodedColumn;
 import io.sluice.storage.segment.RowSelection;
 import io.sluice.storage.source.ColumnConstraint;
+import io.sluice.storage.source.Int64Range;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,6 +28,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -176,6 +179,49 @@ class StoredReadTest {
     long readBytes = worker.getCache().getReadBytes();
     finishScans(List.of(new ScanReader(-1)));
     assertThat(worker.getCache().getReadBytes()).isEqualTo(readBytes);
+  }
+
+  @Test
+  void readsNoRowsThatAHintExcludes() {
+    ScanReader reader = new ScanReader(-1);
+    reader.scan.getHints().restrictSortedColumn(2, new Int64Range(150_000, 160_000));
+    runUntil(() -> reader.isFinished, List.of(reader));
+    assertThat(reader.ids.get(150_000, 160_001).cardinality()).isEqualTo(10_001);
+    assertThat(reader.ids.cardinality()).isLessThan(10_001 + 2 * EncodedColumn.BLOCK_ROW_COUNT);
+  }
+
+  @Test
+  void findsExactRangesInATimeColumnThatIsNotDecoded() {
+    Column time = table.getColumns().get(2);
+    for (int round = 0; round < 40; round++) {
+      int low = random.nextInt(TENANT_ROW_COUNT * (TENANT_COUNT - 3));
+      int rowCount = 1 + random.nextInt(round % 2 == 0 ? 5000 : 3 * TENANT_ROW_COUNT);
+      List<ColumnConstraint> constraints =
+          List.of(
+              new ColumnConstraint(time, Comparison.GREATER, List.of(Value.fromLong(low - 1L))),
+              new ColumnConstraint(
+                  time, Comparison.LESS, List.of(Value.fromLong((long) low + rowCount))));
+      TableScan scan =
+          worker.createScan(
+              table.selectSplits(List.of()), table.getColumns().subList(0, 5), constraints);
+      scan.getHints().setDecodedColumns(BitSet.valueOf(new long[] {1}));
+      MorselCursor cursor = scan.openCursor(() -> {});
+      List<List<Value>> rows = new ArrayList<>();
+      for (TableScan.Status status;
+          (status = scan.advanceCursor(cursor)) != TableScan.Status.FINISHED;
+          worker.runOperationsWithoutTimers()) {
+        if (status == TableScan.Status.HAS_MORSEL) {
+          TestWorker.readMorsel(scan, cursor, table.getColumns().subList(0, 1), rows);
+        }
+      }
+      scan.closeCursor(cursor);
+      assertThat(
+              rows.stream()
+                  .mapToLong(row -> ((Value.Int64) row.getFirst()).value())
+                  .sorted()
+                  .toArray())
+          .isEqualTo(LongStream.range(low, (long) low + rowCount).toArray());
+    }
   }
 
   private ScanReader startScan() {
