@@ -1,5 +1,7 @@
 # Admission and reads of ranges
 
+Continued in [paged-reads.md](paged-reads.md).
+
 ## Problem
 
 With 200 million rows and 2 GB, a node kept 45% of its speed in memory ([disk-tier.md](disk-tier.md)). The aim is 60%. One node on 4 cores of a virtual machine, 16 clients, no reuse of results, single runs.
