@@ -35,17 +35,14 @@ final class CachedChunk extends CacheItem {
   private final @Nullable ChunkSpool spool;
   private final Consumer<CachedChunk> onEviction;
 
-  @GuardedBy("this")
-  private ChunkStore store;
+  private volatile ChunkStore store;
 
-  @GuardedBy("this")
-  private DecodedChunk decoded;
+  private volatile DecodedChunk decoded;
 
   @GuardedBy("this")
   private long retainedBytes;
 
-  @GuardedBy("this")
-  private byte @Nullable [] deleteReply;
+  private volatile byte @Nullable [] deleteReply;
 
   @GuardedBy("this")
   private boolean hasSpoolPin;
@@ -75,12 +72,13 @@ final class CachedChunk extends CacheItem {
 
   /** Returns the reply to {@code request}, which only the first call computes. Blocks. */
   synchronized byte[] encodeDeletes(DeleteRequest request, FooterCache footers, LoadBudget budget) {
-    if (deleteReply == null) {
-      byte[] reply = request.computeReply(footers);
+    byte[] reply = deleteReply;
+    if (reply == null) {
+      reply = request.computeReply(footers);
       budget.reserveForItem(reply.length, this);
       deleteReply = reply;
     }
-    return deleteReply;
+    return reply;
   }
 
   /** Stops waiting for requests if the chunk has rows of {@code obsoleteIds}. */
@@ -119,6 +117,10 @@ final class CachedChunk extends CacheItem {
   @Override
   long detachItem() {
     onEviction.accept(this);
+    // The expiry timer still refers to the chunk.
+    store.dropArrays();
+    deleteReply = null;
+    decoded = new DecodedChunk(store);
     return 0;
   }
 

@@ -11,9 +11,10 @@ import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,10 +25,10 @@ import org.slf4j.LoggerFactory;
  */
 final class ChunkStore implements DecodedChunk.BlockStore {
   private static final Logger LOGGER = LoggerFactory.getLogger(ChunkStore.class);
-  private static final int BYTES_PER_BLOCK = 80;
+  private static final int BYTES_PER_ARRAY = 96;
 
   private final @Nullable ChunkSpool spool;
-  private final Map<Long, byte[]> blocksByPosition = new HashMap<>();
+  private final NavigableMap<Long, byte[]> arraysByPosition = new ConcurrentSkipListMap<>();
   private @Nullable Path path;
   private @Nullable RandomAccessFile file;
   private long endPosition;
@@ -41,22 +42,22 @@ final class ChunkStore implements DecodedChunk.BlockStore {
   @Override
   public long appendBlocks(List<byte[]> blocks) {
     long startPosition = endPosition;
-    boolean isWritten = tryWriteBlocks(blocks);
-    for (byte[] block : blocks) {
-      if (!isWritten) {
-        blocksByPosition.put(endPosition, block);
-        retainedBytes += BYTES_PER_BLOCK + block.length;
-      }
-      endPosition += block.length;
+    long byteCount = blocks.stream().mapToLong(block -> block.length).sum();
+    if (byteCount > 0 && !tryWriteBlocks(blocks, byteCount)) {
+      byte[] joined = new byte[Math.toIntExact(byteCount)];
+      blocks.forEach(ByteBuffer.wrap(joined)::put);
+      arraysByPosition.put(startPosition, joined);
+      retainedBytes += BYTES_PER_ARRAY + byteCount;
     }
+    endPosition += byteCount;
     return startPosition;
   }
 
   @Override
   public void readBlock(long position, ByteBuffer target) {
-    byte[] block = blocksByPosition.get(position);
-    if (block != null) {
-      target.put(block);
+    Map.Entry<Long, byte[]> array = arraysByPosition.floorEntry(position);
+    if (array != null && position - array.getKey() < array.getValue().length) {
+      target.put(array.getValue(), (int) (position - array.getKey()), target.remaining());
       return;
     }
     try {
@@ -76,6 +77,11 @@ final class ChunkStore implements DecodedChunk.BlockStore {
     return path != null && retainedBytes == 0;
   }
 
+  /** Frees the blocks in memory, which nobody reads any more. Any thread may call this. */
+  void dropArrays() {
+    arraysByPosition.clear();
+  }
+
   /** Closes the file until the next call. */
   void closeFile() {
     try (RandomAccessFile _ = file) {
@@ -92,9 +98,8 @@ final class ChunkStore implements DecodedChunk.BlockStore {
     }
   }
 
-  private boolean tryWriteBlocks(List<byte[]> blocks) {
-    long byteCount = blocks.stream().mapToLong(block -> block.length).sum();
-    if (spool == null || blocks.isEmpty() || !spool.tryReserveBytes(byteCount)) {
+  private boolean tryWriteBlocks(List<byte[]> blocks, long byteCount) {
+    if (spool == null || !spool.tryReserveBytes(byteCount)) {
       return false;
     }
     fileBytes += byteCount;

@@ -303,6 +303,10 @@ public final class FileGroup extends CacheItem {
     return isSmall() ? null : getResources().diskTier();
   }
 
+  public boolean isMergedFromSmallParts() {
+    return isMerged && !SourceChunk.needsIndex(parts);
+  }
+
   boolean hasLargeParts() {
     return getRowCount() / parts.size() > SourceChunk.MAX_ROW_COUNT;
   }

@@ -86,9 +86,7 @@ final class LoadSource {
             || group.getParts().size() == 1)) {
       return new FileRowSource(group::openData, executor);
     }
-    boolean usesIndex =
-        SourceChunk.needsIndex(group.getParts())
-            || (!group.isSmall() && cause != LoadCause.ARRIVAL);
+    boolean usesIndex = SourceChunk.needsIndex(group.getParts()) || group.findIndex() != null;
     return new ExtractRowSource(
         new SliceFetcher(
             new SliceFetcher.Selection(
@@ -116,7 +114,7 @@ final class LoadSource {
   }
 
   private SliceFetcher.CopyMode chooseCopyMode() {
-    if (cause == LoadCause.ARRIVAL || group.isSmall()) {
+    if (cause == LoadCause.ARRIVAL || peers == ExtractSource.NONE) {
       return SliceFetcher.CopyMode.NEVER;
     }
     return cause.isBackground()

@@ -34,6 +34,9 @@ public final class SegmentLoader {
   /** A load fetches columns together up to this fraction of the pool. */
   private static final int SLICE_CAPACITY_DIVISOR = 24;
 
+  /** Opening more files costs more than asking other workers, however few rows they have. */
+  private static final int MAX_CHEAP_PART_COUNT = 32;
+
   private final EvictionQueue queue;
   private final ExtractServer extractServer;
   private final BackgroundQueue steps;
@@ -100,7 +103,10 @@ public final class SegmentLoader {
     }
     boolean avoidsPeers = !arePeersReliable && !isRemote(group);
     return CachePolicy.usesPeers(
-        peerCount, cause == LoadCause.ARRIVAL, avoidsPeers, group.isSmall());
+        peerCount,
+        cause == LoadCause.ARRIVAL,
+        avoidsPeers,
+        group.isSmall() && group.getParts().size() <= MAX_CHEAP_PART_COUNT);
   }
 
   static boolean isRemote(FileGroup group) {

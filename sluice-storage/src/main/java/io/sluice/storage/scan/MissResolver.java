@@ -126,10 +126,14 @@ final class MissResolver {
 
   private @Nullable Plan planTenants(GroupMiss miss) {
     ColdTenantScan scan = reads.openTenantScan();
-    RowGroupIndex index = group.isSmall() ? null : group.openData().getIndex();
+    // Other workers decode a merged group's many files, so their footers are not read here.
+    boolean needsIndex =
+        !group.isSmall()
+            && !(group.isMergedFromSmallParts() && loader.usesPeers(group, LoadCause.DEMAND));
+    RowGroupIndex index = needsIndex ? group.openData().getIndex() : null;
     if (index != null && !context.conditions().mayMatchFiles(index)) {
       return new Plan(List.of(), LoadCause.DEMAND);
-    } else if (index != null && group.hasVanishedFile() && !view.hasAbsentParts()) {
+    } else if (!group.isSmall() && group.hasVanishedFile() && !view.hasAbsentParts()) {
       return null;
     }
     long rowCount =
