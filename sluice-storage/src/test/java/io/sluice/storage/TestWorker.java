@@ -295,6 +295,17 @@ public final class TestWorker implements Clock {
     }
 
     @Override
+    public void executeDiskRead(@Nullable TaskGroup group, Runnable operation) {
+      operations.add(() -> {
+        long readBytes = getCache().getReadBytes();
+        operation.run();
+        assertThat(getCache().getReadBytes())
+            .as("source bytes after a read of the disk tier")
+            .isEqualTo(readBytes);
+      });
+    }
+
+    @Override
     public int countAvailableThreads() {
       return 3;
     }

@@ -61,7 +61,7 @@ final class DictionaryChain {
         && diskTier.readRecord(
                 createRecordKey(boundaries.getLast()), scratch, this::decodeIncrement)
             instanceof Increment next) {
-      scratch.reserve(2 * next.entries().getRetainedBytes());
+      scratch.reserve(next.entries().getRetainedBytes());
       vectors.add(next.entries());
       addBoundary(
           next.checkpoints(), boundaries.getLast().entryCount() + next.entries().getRowCount());
@@ -69,7 +69,10 @@ final class DictionaryChain {
     return switch (vectors.size()) {
       case 0 -> family.getType().createVector();
       case 1 -> vectors.getFirst();
-      default -> FlatVector.concatenateVectors(vectors);
+      default -> {
+        scratch.reserve(vectors.stream().mapToLong(FlatVector::getRetainedBytes).sum());
+        yield FlatVector.concatenateVectors(vectors);
+      }
     };
   }
 

@@ -142,6 +142,20 @@ final class GroupWriter implements AutoCloseable {
     }
   }
 
+  /** Adds those claimed segments and columns of {@code load} that are in memory or stored. */
+  void restoreSegments(SegmentLoad load) {
+    for (SegmentKey key : load.keys()) {
+      if (tryPinSegment(key) || tryRestoreSegment(key)) {
+        for (CachedColumn column : load.columns()) {
+          ColumnStore store = new ColumnStore(column, List.of(segments.getLast()), budget);
+          if (!segments.getLast().hasColumn(column) && !store.tryDeriveColumn(0)) {
+            var _ = store.tryRestoreColumn(0);
+          }
+        }
+      }
+    }
+  }
+
   /** Adds the segment of {@code key} if it is in memory, and returns whether it is. */
   boolean tryPinSegment(SegmentKey key) {
     Segment segment = group.tryPinSegment(key, List.of());

@@ -281,6 +281,34 @@ public final class SegmentLoader {
     return outcome;
   }
 
+  /**
+   * Loads what the disk tier has of the segments. It never reads their files, so they may still
+   * lack columns.
+   */
+  LoadOutcome restoreSegments(SegmentLoad load, LoadCause cause) {
+    return claims.runClaimed(
+        load,
+        0,
+        () -> {
+          List<Segment> segments =
+              GroupWriter.writeGroup(
+                  load.group(),
+                  cause,
+                  (writer, _) -> {
+                    writer.restoreSegments(load);
+                    return writer.takeSegments();
+                  });
+          if (segments == null) {
+            return new LoadOutcome.Refused();
+          }
+          load.group().recordLoad(load.buckets(), load.columns());
+          if (cause == LoadCause.DEMAND) {
+            segments.forEach(queue::addCandidate);
+          }
+          return new LoadOutcome.Loaded(segments);
+        });
+  }
+
   /** Returns the rows of {@code columns} above which {@link #planLoads} divides a load. */
   long computeMaxLoadRowCount(List<CachedColumn> columns) {
     return maxScratchBytes / SegmentLoad.getScratchRowBytes(columns);

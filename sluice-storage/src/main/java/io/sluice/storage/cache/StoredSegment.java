@@ -268,16 +268,15 @@ public final class StoredSegment extends CacheItem {
     long nanos = group.getResources().clock().getNanos();
     List<CachedColumn> admitted = listAdmittedColumns();
     if (!admitted.isEmpty()
-        && (segment != null || diskTier.hasRecord(group.createRecordKey(entry.key(), null)))
         && group
                 .getTable()
                 .getCache()
                 .getLoader()
-                .loadSegments(
+                .restoreSegments(
                     SegmentLoad.forKeys(group, List.of(entry.key()), admitted, 0),
                     admission == Admission.BY_VALUE ? LoadCause.DEMAND : LoadCause.SPECULATION)
             instanceof LoadOutcome.Loaded(var segments)) {
-      adoptSegment(segments.iterator().next());
+      segments.forEach(this::adoptSegment);
     }
     if (segment != null) {
       segment.recordUse(nanos, admission == Admission.BY_VALUE);

@@ -60,7 +60,8 @@ class StoredReadTest {
           "t/a.parquet",
           """
           SELECT i AS id, i // %d AS tenant_id, make_timestamp(i) AS event_time, (hash(i) %% 1000000)::INT AS amount,
-            'page-' || i // %d || '-' || i %% 900 AS page, (hash(i) >> 1)::BIGINT AS wide
+            'page-' || i // %d || '-' || i %% 900 AS page, (hash(i) >> 1)::BIGINT AS wide,
+            md5(i::VARCHAR)[:8] AS note
           FROM range(%d) t(i)\
           """
               .formatted(TENANT_ROW_COUNT, TENANT_ROW_COUNT, TENANT_COUNT * TENANT_ROW_COUNT),
@@ -222,6 +223,22 @@ class StoredReadTest {
                   .toArray())
           .isEqualTo(LongStream.range(low, (long) low + rowCount).toArray());
     }
+  }
+
+  /** {@link TestWorker} checks that no read of the disk tier decodes files. */
+  @Test
+  void rebuildsDamagedColumnsOutsideTheDiskThreads() throws IOException {
+    worker.getStorage().close();
+    worker = startWorker(cacheDirectory, 8 * POOL_BYTES);
+    for (Path path : listFiles(cacheDirectory)) {
+      byte[] content = Files.readAllBytes(path);
+      for (int offset = 100_000; offset < content.length; offset += 100_000) {
+        content[offset] ^= 1;
+      }
+      Files.write(path, content);
+    }
+    finishScans(List.of(new ScanReader(2)));
+    assertThat(worker.getCache().getReadBytes()).isPositive();
   }
 
   private ScanReader startScan() {
