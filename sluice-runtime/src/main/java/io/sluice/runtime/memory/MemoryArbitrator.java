@@ -143,7 +143,8 @@ public final class MemoryArbitrator {
     }
   }
 
-  synchronized void removeAttempt(QueryMemory query) {
+  /** Returns whether {@code query} was admitted. */
+ synchronized boolean removeAttempt(QueryMemory query) { return
     attempts.remove(query);
   }
 
@@ -266,11 +267,11 @@ public final class MemoryArbitrator {
         request.query.createOutOfMemoryError(exceeded, request.bytes));
   }
 
-  /** Execution slots bound the light attempts with small minimums, which end too soon to add up. */
+  
   private boolean exceedsPriorityShare(
       MemoryRequest<?> request, MemoryPriority priority, Supplier<UsageSnapshot> usage) {
     return request instanceof MemoryRequest.Admission
-        && !(priority == MemoryPriority.LIGHT && pool.isSmall(request.bytes))
+        && pool.getQueryBytes() + request.bytes > pool.computeQueryShare(PRIORITY_SHARE)
         && !usage
             .get()
             .allowsAdmission(priority, request.query.getOwner().getTenant(), request.bytes);

@@ -64,6 +64,9 @@ public final class QueryMemory {
   private volatile boolean isOverdrawn;
   private volatile boolean isClosed;
 
+/** Only reads wait for grants, so this means that the query has missed the cache. */
+ private volatile boolean hasRequestedGrant;
+
   QueryMemory(MemoryPool pool, MemoryOwner owner, long limitBytes, @Nullable MemoryQuota quota) {
     this.quota = quota;
     this.pool = pool;
@@ -102,7 +105,8 @@ public final class QueryMemory {
    * <p>The result fails with SQLSTATE 53200 if no wait can help, and with 57014 if the query ends.
    */
   public CompletableFuture<MemoryGrant> requestGrant(long bytes) {
-    return pool.getArbitrator().submitRequest(new MemoryRequest.Grant(this, bytes));
+    hasRequestedGrant = true;
+return pool.getArbitrator().submitRequest(new MemoryRequest.Grant(this, bytes));
   }
 
   /** Obtains {@code bytes} for optional work such as read-ahead, unless memory is short. */
@@ -158,9 +162,9 @@ public final class QueryMemory {
     isClosed = true;
     retainedObjects.releaseAll();
     releaseMinimum();
-    if (isAttempt()) {
-      pool.getArbitrator().removeAttempt(this);
-    }
+    if (pool.getArbitrator().removeAttempt(this) && owner.getPriority() == MemoryPriority.LIGHT) {
+ pool.getLightMissRate().recordAttempt(hasRequestedGrant);
+}
     pool.getArbitrator().scheduleRound();
   }
 
