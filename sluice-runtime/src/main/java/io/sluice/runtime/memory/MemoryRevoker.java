@@ -74,28 +74,29 @@ final class MemoryRevoker {
     if (sumBytes(victims) < remainingBytes) {
       return !isOverdue;
     }
-    long unrevokedBytes = revokeBytes(victims, remainingBytes, nanos);
+    // An idle attempt whose revocation has timed out cannot spool, so no wait would save it.
+    remainingBytes = abortAttempts(victims, remainingBytes, victim -> hasTimedOut(victim, nanos) && victim.owner().isIdle());
+    revokeBytes(victims, remainingBytes, nanos);
     if (waitedNanos >= 2 * REVOCATION_DELAY_NANOS) {
       // A spool takes as long as the rest of its query, whereas a restart frees memory at once.
-      revokeBytes(
-          victims.stream().filter(victim -> !victim.isDelivering()).toList(),
-          remainingBytes,
-          nanos);
+      revokeBytes(victims.stream().filter(victim -> !victim.isDelivering()).toList(), remainingBytes, nanos);
     }
-    boolean canWait = priority != MemoryPriority.LIGHT && waitedNanos < MAX_WAIT_NANOS;
-    // Each timeout would otherwise only select the next victims, of which there may be any number.
-    long abortedBytes =
-        waitedNanos >= REVOCATION_DELAY_NANOS + REVOCATION_TIMEOUT_NANOS
-            ? remainingBytes
-            : isOverdue ? unrevokedBytes : 0;
-    for (Holder victim : victims) {
-      if (abortedBytes > 0 && hasTimedOut(victim, nanos) && (!canWait || victim.owner().isIdle())) {
-        abortedBytes -= victim.bytes();
+    if (priority == MemoryPriority.LIGHT ? isOverdue : waitedNanos >= MAX_WAIT_NANOS) {
+      abortAttempts(victims, remainingBytes, victim -> hasTimedOut(victim, nanos));
+    }
+    return true;
+  }
 
+  /** Aborts the first accepted {@code victims} that hold {@code bytes}; returns what they lack. */
+  private static long abortAttempts(List<Holder> victims, long bytes, Predicate<Holder> filter) {
+    long remainingBytes = bytes;
+    for (Holder victim : victims) {
+      if (remainingBytes > 0 && filter.test(victim)) {
+        remainingBytes -= victim.bytes();
         victim.owner().abortAttempt();
       }
     }
-    return true;
+    return remainingBytes;
   }
 
   /** Returns the bytes that the requested spills will free. Light attempts get time to finish. */
@@ -117,8 +118,8 @@ final class MemoryRevoker {
     return spillingBytes;
   }
 
-  /** Revokes the first {@code victims} that hold {@code bytes}; returns what they lack of that. */
-  private long revokeBytes(List<Holder> victims, long bytes, long nanos) {
+  /** Revokes the first {@code victims}, until the revocations in progress cover {@code bytes}. */
+ private void revokeBytes(List<Holder> victims, long bytes, long nanos) {
     long remainingBytes = bytes;
     for (Holder victim : victims) {
       if (isRevoked(victim.memory()) && !hasTimedOut(victim, nanos)) {
@@ -128,10 +129,7 @@ final class MemoryRevoker {
     for (Holder victim : victims) {
       if (remainingBytes > 0 && revocationNanos.putIfAbsent(victim.memory(), nanos) == null) {
         remainingBytes -= victim.bytes();
-        victim.owner().requestRevocation();
-      }
-    }
-    return remainingBytes;
+        victim.owner().requestRevocation(); } }
   }
 
   private boolean hasTimedOut(Holder holder, long nanos) {

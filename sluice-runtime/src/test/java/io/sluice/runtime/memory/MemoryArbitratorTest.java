@@ -179,6 +179,19 @@ class MemoryArbitratorTest {
   }
 
   @Test
+  void requestDoesNotWaitForASpoolThatHasAlreadyTimedOut() {
+    TestAttempt cursor = new TestAttempt(MemoryPriority.CLIENT_BLOCKED, 80);
+    loop.advanceMillis(1000);
+    pool.getArbitrator().revokeIdleMemory();
+    loop.advanceMillis(3000);
+    assertThat(List.of(cursor.isRevoked, cursor.isAborted)).containsExactly(true, false);
+
+    assertThat(new TestAttempt(MemoryPriority.SHORT, 0).requestGrant(30)).isNotDone();
+    loop.advanceMillis(300);
+    assertThat(cursor.isAborted).isTrue();
+  }
+
+  @Test
   void olderOfTwoWaitingAttemptsPreemptsTheOther() {
     TestAttempt older = new TestAttempt(MemoryPriority.UNBOUNDED, 44);
     TestAttempt younger = new TestAttempt(MemoryPriority.MEDIUM, 44);
