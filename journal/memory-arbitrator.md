@@ -32,3 +32,45 @@ The rejected options were reasoned about, not built.
 | Then | Light queries: median 11 ms, 95th percentile 1.2 s, worst 16 s. The slow ones had not waited for memory. They had spilled, because many attempts made the fair share small. That took them from 10 to over 134 ms of CPU time, and so to the background threads |
 | Light queries spill only above an eighth of the pool | Median 16 ms, 95th percentile 0.4 s, worst 11 s and then 4.3 s. The worst are first executions that exceed that eighth |
 | | A last retry with a minimum of 45% counted as light, and aborted cursors. It no longer does |
+
+Before the arbitrator, the property fails at its first seed. On real nodes without spool space, each request waited 2 s again for cursors that had long failed to spool, and a light query behind a queue of such requests timed out. Those are now aborted after 0.2 s.
+
+## Load from 32 to 4,000 clients
+
+One worker of 987 MB and its coordinator on two cores, 112 million dashboard rows (three times the memory), reuse off. Six such clusters ran side by side on an otherwise idle machine, with 10 to 30 s for each phase.
+Cells have light queries a second in two runs with filled disk tiers, and the mean memory of queries in the second. The first phase still includes compilation, so it understates the peak.
+
+| Admission | 32 clients | 512 | 4,000 | 4,000 while the disk tier fills, one run |
+|---|---|---|---|---|
+| A quarter for each priority; small light minimums exempt | 542, 652 | 680, 872 | 669, 769; 93 MB | No report within 60 s; 487 MB |
+| A tenth | 496, 626 | 626, 870 | 676, 769; 96 MB | No report; 489 MB |
+| A tenth, no exemption | 542, 591 | 639, 840 | 639, 685; 74 MB | 101; 88 MB |
+| 4%, no exemption, a quarter of the state in the minimum | 520, 600 | 639, 800 | 645, 727; 38 MB | 66; 37 MB |
+| The first, with a tenth of the state in the minimum | 509, 676 | 686, 836 | 709, 767; 60 MB | No report; 202 MB |
+| The first, with 8 slots for a tenant instead of 28 | 550, 699 | 676, 762 | 691, 722; 42 MB | 56; 73 MB |
+
+With filled disks no attempt was revoked, and no variant collapsed. The guess that light attempts with small minimums end too soon to add up was wrong for cold ones, so the exemption is gone.
+The quarter stays, because a lower limit gained nothing; that combination was not timed. Fewer slots lowered p99 at 32 clients from 679 and 803 ms to 578 and 694. They were not tried in memory or on several workers, for which the 28 were chosen.
+
+## Heavy state against the light queries' cache
+
+The same clusters, with 32 light clients and one heavy one.
+
+| Heavy state | Light queries a second | Memory of queries |
+|---|---|---|
+| Spills at 55%, and evicts protected entries up to 40% | 629, 729 | 296, 255 MB |
+| Evicts them only up to 15% | 653, 677 | 259, 270 MB |
+| Spills at 25% | 743, 843 | 134, 142 MB |
+| Spills at 15% | 757, 908 | 106, 103 MB |
+
+Three other clusters with the first setting had 566 to 781, so differences under 10% are noise. Protecting entries does nothing: a cache that misses keeps freeing memory, which heavy state then takes.
+
+The commit "Keep the cache of light queries from heavy state and from bursts" lowered the threshold to 25% while light queries miss (`MissRate`). The next but one removes that again.
+On a worker of 370 MB, two heavy clients alone completed 12 and 12 queries a minute at 55%, but 4.8 and 2.4 at 25% (25 s each, on a saturated machine). Heavy queries get only 14% of the CPU time beside light ones, so a sixth more light queries is not worth that.
+
+## Next
+
+- Find why spills get several times slower with half the memory. If that is fixed, `MissRate` is worth a sixth.
+- Unread results still take about 300 kB of a coordinator's memory for each cursor, and beyond half of its pool statements fail with 53200.
+- A step that exhausts the reserve guesses its retry's minimum, 8 times the last. The worker knows what it needed.
+- A preempted heavy query repeats all its work, and its waits count toward `--queue-timeout`.

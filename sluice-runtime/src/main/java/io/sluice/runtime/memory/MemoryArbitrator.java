@@ -143,8 +143,7 @@ public final class MemoryArbitrator {
     }
   }
 
-  /** Returns whether {@code query} was admitted. */
- synchronized boolean removeAttempt(QueryMemory query) { return
+  synchronized void removeAttempt(QueryMemory query) {
     attempts.remove(query);
   }
 
@@ -267,7 +266,6 @@ public final class MemoryArbitrator {
         request.query.createOutOfMemoryError(exceeded, request.bytes));
   }
 
-  
   private boolean exceedsPriorityShare(
       MemoryRequest<?> request, MemoryPriority priority, Supplier<UsageSnapshot> usage) {
     return request instanceof MemoryRequest.Admission

@@ -23,9 +23,6 @@ public final class MemoryPool {
   /** Above this share of the capacity in queries, those with more than a fair share spill. */
   private static final double SPILL_THRESHOLD = 0.55;
 
-/** The same while light queries miss the cache, which saves them more than a spill costs. */
- private static final double CONTENDED_SPILL_THRESHOLD = 0.25;
-
   /** The share in queries up to which {@link ReservationKind#DEFERRABLE} reservations succeed. */
   private static final double DEFERRABLE_LIMIT = 0.8;
 
@@ -62,7 +59,6 @@ public final class MemoryPool {
   private final long reserveBytes;
   private final List<EvictableCache> caches = new CopyOnWriteArrayList<>();
   private final PagePool pagePool;
- private final MissRate lightMissRate;
   private final MemoryArbitrator arbitrator;
 
   @GuardedBy("this")
@@ -92,8 +88,7 @@ public final class MemoryPool {
     this.capacityBytes = capacityBytes;
     this.largeQueryBytes = computeShare(LARGE_QUERY_SHARE);
     this.reserveBytes = Math.clamp(RESERVE_BYTES, capacityBytes / 20, capacityBytes / 10);
-    this.lightMissRate = new MissRate(clock);
-this.arbitrator = new MemoryArbitrator(this, clock, eventLoop);
+    this.arbitrator = new MemoryArbitrator(this, clock, eventLoop);
     this.pagePool = new PagePool(new CacheMemory(this), capacityBytes / 8);
 
     caches.add((bytes, _) -> pagePool.evictSurplusPages(bytes));
@@ -149,11 +144,7 @@ this.arbitrator = new MemoryArbitrator(this, clock, eventLoop);
     return peakBytes;
   }
 
-  MissRate getLightMissRate() {
- return lightMissRate;
-}
-
-public MemoryArbitrator getArbitrator() {
+  public MemoryArbitrator getArbitrator() {
     return arbitrator;
   }
 
@@ -183,7 +174,7 @@ public MemoryArbitrator getArbitrator() {
       synchronized (this) {
         long targetBytes = queryBytes + bytes;
         withinLimit = targetBytes <= computeQueryLimit(query, bytes, kind);
-        excessBytes = targetBytes - computeSpillThreshold();
+        excessBytes = targetBytes - computeQueryShare(SPILL_THRESHOLD);
         mayEvictProtected =
             !isHeavyState || targetBytes <= computeQueryShare(GUARANTEED_QUERY_SHARE);
         overdraftBytes = computeOverdraft(bytes);
@@ -292,7 +283,7 @@ public MemoryArbitrator getArbitrator() {
           : capacityBytes;
     }
     long targetBytes = query.getGrantedBytes() + bytes;
-    long thresholdBytes = computeSpillThreshold();
+    long thresholdBytes = computeQueryShare(SPILL_THRESHOLD);
     return !isWorthSpilling(query, targetBytes)
         ? capacityBytes
         : targetBytes <= thresholdBytes / Math.max(1, largeQueries.size())
@@ -300,11 +291,7 @@ public MemoryArbitrator getArbitrator() {
             : thresholdBytes;
   }
 
-  private long computeSpillThreshold() {
- return computeQueryShare(lightMissRate.isHigh() ? CONTENDED_SPILL_THRESHOLD : SPILL_THRESHOLD);
-}
-
-/** Returns how much of the reserve would be in use with another {@code bytes}, if positive. */
+  /** Returns how much of the reserve would be in use with another {@code bytes}, if positive. */
   @GuardedBy("this")
   private long computeOverdraft(long bytes) {
     return queryBytes + cacheBytes + bytes - (capacityBytes - reserveBytes);

@@ -75,11 +75,18 @@ final class MemoryRevoker {
       return !isOverdue;
     }
     // An idle attempt whose revocation has timed out cannot spool, so no wait would save it.
-    remainingBytes = abortAttempts(victims, remainingBytes, victim -> hasTimedOut(victim, nanos) && victim.owner().isIdle());
+    remainingBytes =
+        abortAttempts(
+            victims,
+            remainingBytes,
+            victim -> hasTimedOut(victim, nanos) && victim.owner().isIdle());
     revokeBytes(victims, remainingBytes, nanos);
     if (waitedNanos >= 2 * REVOCATION_DELAY_NANOS) {
       // A spool takes as long as the rest of its query, whereas a restart frees memory at once.
-      revokeBytes(victims.stream().filter(victim -> !victim.isDelivering()).toList(), remainingBytes, nanos);
+      revokeBytes(
+          victims.stream().filter(victim -> !victim.isDelivering()).toList(),
+          remainingBytes,
+          nanos);
     }
     if (priority == MemoryPriority.LIGHT ? isOverdue : waitedNanos >= MAX_WAIT_NANOS) {
       abortAttempts(victims, remainingBytes, victim -> hasTimedOut(victim, nanos));
@@ -119,7 +126,7 @@ final class MemoryRevoker {
   }
 
   /** Revokes the first {@code victims}, until the revocations in progress cover {@code bytes}. */
- private void revokeBytes(List<Holder> victims, long bytes, long nanos) {
+  private void revokeBytes(List<Holder> victims, long bytes, long nanos) {
     long remainingBytes = bytes;
     for (Holder victim : victims) {
       if (isRevoked(victim.memory()) && !hasTimedOut(victim, nanos)) {
@@ -129,7 +136,9 @@ final class MemoryRevoker {
     for (Holder victim : victims) {
       if (remainingBytes > 0 && revocationNanos.putIfAbsent(victim.memory(), nanos) == null) {
         remainingBytes -= victim.bytes();
-        victim.owner().requestRevocation(); } }
+        victim.owner().requestRevocation();
+      }
+    }
   }
 
   private boolean hasTimedOut(Holder holder, long nanos) {

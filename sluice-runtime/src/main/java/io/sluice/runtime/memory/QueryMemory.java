@@ -64,9 +64,6 @@ public final class QueryMemory {
   private volatile boolean isOverdrawn;
   private volatile boolean isClosed;
 
-/** Only reads wait for grants, so this means that the query has missed the cache. */
- private volatile boolean hasRequestedGrant;
-
   QueryMemory(MemoryPool pool, MemoryOwner owner, long limitBytes, @Nullable MemoryQuota quota) {
     this.quota = quota;
     this.pool = pool;
@@ -105,8 +102,7 @@ public final class QueryMemory {
    * <p>The result fails with SQLSTATE 53200 if no wait can help, and with 57014 if the query ends.
    */
   public CompletableFuture<MemoryGrant> requestGrant(long bytes) {
-    hasRequestedGrant = true;
-return pool.getArbitrator().submitRequest(new MemoryRequest.Grant(this, bytes));
+    return pool.getArbitrator().submitRequest(new MemoryRequest.Grant(this, bytes));
   }
 
   /** Obtains {@code bytes} for optional work such as read-ahead, unless memory is short. */
@@ -162,9 +158,9 @@ return pool.getArbitrator().submitRequest(new MemoryRequest.Grant(this, bytes));
     isClosed = true;
     retainedObjects.releaseAll();
     releaseMinimum();
-    if (pool.getArbitrator().removeAttempt(this) && owner.getPriority() == MemoryPriority.LIGHT) {
- pool.getLightMissRate().recordAttempt(hasRequestedGrant);
-}
+    if (isAttempt()) {
+      pool.getArbitrator().removeAttempt(this);
+    }
     pool.getArbitrator().scheduleRound();
   }
 

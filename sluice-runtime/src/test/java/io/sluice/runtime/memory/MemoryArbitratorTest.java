@@ -235,24 +235,11 @@ class MemoryArbitratorTest {
   }
 
   @Test
-  void heavyStateShrinksOnlyWhileLightQueriesMissTheCache() {
-    TestAttempt heavy = new TestAttempt(MemoryPriority.LONG, 0);
-    for (int index = 0; index < 100; index++) {
-      TestAttempt light = new TestAttempt(MemoryPriority.LIGHT, 0);
-      light.requestGrant(1).resultNow().close();
-      light.endAttempt();
-    }
-
-    assertThat(heavy.account.tryReserve(40 * MEBIBYTE)).isFalse();
-    loop.advanceMillis(6000);
-    assertThat(heavy.account.tryReserve(40 * MEBIBYTE)).isTrue();
-  }
-
-  @Test
   void grownLightAttemptsDelayOnlyTheAdmissionsOfTheirTenant() {
     TestAttempt sameTenant = new TestAttempt("large", MemoryPriority.LIGHT, 0);
     TestAttempt otherTenant = new TestAttempt("small", MemoryPriority.LIGHT, 0);
-    List<TestAttempt> grown = Stream.generate(() -> new TestAttempt("large", MemoryPriority.LIGHT, 5)).limit(5).toList();
+    List<TestAttempt> grown =
+        Stream.generate(() -> new TestAttempt("large", MemoryPriority.LIGHT, 5)).limit(5).toList();
 
     assertThat(otherTenant.memory.requestAdmission(MEBIBYTE / 4)).isCompleted();
     CompletableFuture<?> admission = sameTenant.memory.requestAdmission(MEBIBYTE / 4);
