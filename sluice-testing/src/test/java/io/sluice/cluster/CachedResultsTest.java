@@ -158,7 +158,7 @@ class CachedResultsTest {
             .startNodes(1, 1);
 
     Map.of(
-            "count(amount)", List.of("rows_not_cached", "too_few_requests", "computed", "hit"),
+            "count(amount)", List.of("too_few_requests", "computed", "hit"),
             "count(DISTINCT weight)", List.of("state_too_large"),
             "array_agg(kind)", List.of("unmergeable_call"),
             "sum(random())", List.of("volatile_or_large_plan"))
@@ -189,6 +189,29 @@ class CachedResultsTest {
             "c0", SimulatedCluster.createSession("0", 0, 0), "TABLE system.partial_results");
     cluster.runUntil(restricted::hasEnded);
     assertThat(restricted.getRows()).isEmpty();
+  }
+
+  @Test
+  void computesNoStatesWhileQueriesDisplaceThem() {
+    SimulatedCluster cluster =
+        new SimulatedCluster(1).setRowsPerPartition(100_000).startNodes(1, 0);
+    String sql = "EXPLAIN ANALYZE SELECT sum(amount) FROM events WHERE tenant_id = 1";
+    CacheMemory evictor = cluster.getProcess("c0").pool().registerCache((_, _) -> 0);
+    for (int execution = 0; execution < 5; execution++) {
+      cluster.runQuery(sql, 0);
+    }
+    while (readMetric(cluster, "sluice_partial_result_bytes") > 0) {
+      assertThat(evictor.evictCaches(1)).isTrue();
+    }
+
+    for (int execution = 0; execution < 5; execution++) {
+      assertThat(cluster.runQuery(sql, 0).getRows().toString()).contains("reuse=memory_shortage");
+    }
+    assertThat(readMetric(cluster, "sluice_partial_result_bytes")).isZero();
+
+    cluster.getSimulation().runFor(Duration.ofSeconds(6));
+    assertThat(cluster.runQuery(sql, 0).getRows().toString()).contains("reuse=too_few_requests");
+    assertThat(cluster.runQuery(sql, 0).getRows().toString()).contains("reuse=computed");
   }
 
   /** The reference has no reuse, no limit, and a range predicate that prevents a cached table. */

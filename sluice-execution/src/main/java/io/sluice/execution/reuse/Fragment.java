@@ -34,9 +34,6 @@ public final class Fragment implements MergingAggregation.Factory {
 
   private static final int MIN_JOINED_VERSION_REQUEST_COUNT = 8;
 
-  /** A shorter window is read from the disk tier faster than it is located and divided. */
-  private static final int MIN_LOCATED_SPAN_COUNT = 4;
-
   /** Creates the operator for the node at which facts or their states enter a subtree. */
   private interface FactSource {
     Operator createOperator(PlanNode node, OperatorContext context);
@@ -183,18 +180,12 @@ public final class Fragment implements MergingAggregation.Factory {
         : lowerFragment.chooseStateFragment(query, timePosition, cache);
   }
 
-  /**
-   * Records an execution, and returns whether enough recent ones had its key to repay locating the
-   * rows in the disk tier.
-   */
+  /** Records an execution, and returns whether a recent one had its parameters. */
   boolean isRecurring(QueryContext query, int timePosition, StateCache cache) {
     if (lowerFragment != null) {
       return lowerFragment.isRecurring(query, timePosition, cache);
     }
-    return estimateRowCount(query, factScan)
-            >= (long) MIN_LOCATED_SPAN_COUNT * cache.getMinSpanRowCount()
-        && cache.countRequest(~createKey(query, timePosition).hashCode())
-            >= getBenefit().getMinRequestCount();
+    return cache.countRequest(~createKey(query, timePosition).hashCode()) > 1;
   }
 
   /** Turns the {@code states} of a result of {@link #chooseStateFragment} into this fragment's. */

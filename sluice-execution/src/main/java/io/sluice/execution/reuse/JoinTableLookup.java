@@ -64,6 +64,7 @@ public final class JoinTableLookup {
     int scanId = definition.getScan().scanId();
     long rowCount = Fragment.estimateRowCount(query, definition.getScan());
     if (isExcluded(scanId)
+        || cache.isMemoryShort()
         || context.getScanFilter(ScanFilter.getTopRowsId(scanId)) != null
         || !definition.readsDimension(query)
         || rowCount > cache.getMaxStateBytes() / ESTIMATED_BYTES_PER_ROW) {

@@ -5,6 +5,7 @@ import io.sluice.runtime.io.Clock;
 import io.sluice.runtime.memory.CacheMemory;
 import io.sluice.runtime.memory.MemoryPool;
 import io.sluice.runtime.scheduler.TaskGroup;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +32,8 @@ public final class StateCache {
 
   /** Up to this fraction of the pool, states use free memory. */
   private static final int MAX_SHARE_DIVISOR = 4;
+
+  private static final long SHORTAGE_NANOS = Duration.ofSeconds(5).toNanos();
 
   /** A state that a query is computing. The future completes whatever the outcome. */
   record PendingState(TaskGroup owner, CompletableFuture<@Nullable Void> completion) {}
@@ -74,10 +77,12 @@ public final class StateCache {
   private long lastSequenceNumber;
 
   private volatile double evictedPriority;
+  private volatile long shortageEndNanos;
 
   /** Creates a cache of states over spans of a multiple of {@code minSpanRowCount} rows. */
   public StateCache(MemoryPool pool, Clock clock, int minSpanRowCount) {
     this.clock = clock;
+    this.shortageEndNanos = clock.getNanos();
     this.pool = pool;
     this.minSpanRowCount = minSpanRowCount;
     this.memory = pool.registerCache(this::evictBytes);
@@ -104,6 +109,14 @@ public final class StateCache {
           entry.useCount - 1);
     }
     return summary.listLargestFragments(maxCount);
+  }
+
+  /**
+   * Returns whether queries have recently needed the guaranteed share, so that a new result would
+   * not survive until its reuse.
+   */
+  boolean isMemoryShort() {
+    return clock.getNanos() - shortageEndNanos < 0;
   }
 
   Clock getClock() {
@@ -204,8 +217,11 @@ public final class StateCache {
   }
 
   private long evictBytes(long bytes, boolean includeProtected) {
-    return evictEntries(
-        includeProtected ? bytes : Math.min(bytes, getReservedBytes() - getGuaranteedBytes()));
+    long surplusBytes = getReservedBytes() - getGuaranteedBytes();
+    if (includeProtected && bytes > surplusBytes) {
+      shortageEndNanos = clock.getNanos() + SHORTAGE_NANOS;
+    }
+    return evictEntries(includeProtected ? bytes : Math.min(bytes, surplusBytes));
   }
 
   private long evictEntries(long bytes) {

@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The tasks of one execution of a fragment, which its instances on a worker share. */
 final class TaskQueue {
+  /** A shorter window is read from the disk tier faster than it is located and divided. */
+  private static final int MIN_LOCATED_SPAN_COUNT = 4;
+
   @GuardedBy("this")
   private final Deque<FromRows> sharedTasks = new ArrayDeque<>();
 
@@ -38,18 +41,31 @@ final class TaskQueue {
    * Plans the tasks if the caller is the first, which precedes any read of {@code scan}. Returns
    * those that only merge states: dividing them would only add partial results to merge. Returns
    * null while {@code cursor} waits for the disk tier.
+   *
+   * @param unpinActions receives what the caller runs once it has merged its states
    */
   synchronized @Nullable List<StateTask> planTasks(
       Fragment fragment,
       OperatorContext context,
       StateCache cache,
       TableScan scan,
-      MorselCursor cursor) {
+      MorselCursor cursor,
+      List<Runnable> unpinActions) {
     if (domains != null) {
       return List.of();
     }
-    isLocating =
-        isLocating || fragment.isRecurring(context.getQuery(), scan.getTimePosition(), cache);
+    if (!isLocating) {
+      if (cache.isMemoryShort()
+          || !fragment.isRecurring(context.getQuery(), scan.getTimePosition(), cache)) {
+        (cache.isMemoryShort() ? ReuseOutcome.MEMORY_SHORTAGE : ReuseOutcome.TOO_FEW_REQUESTS)
+            .recordOutcome(context);
+        domains = Map.of();
+        stateFragment = fragment;
+        return List.of();
+      }
+      isLocating =
+          scan.getEstimatedRowCount() >= (long) MIN_LOCATED_SPAN_COUNT * cache.getMinSpanRowCount();
+    }
     List<RowRun> runs =
         isLocating
             ? scan.takeCachedAndStoredRuns(cursor, cache.getMinSpanRowCount())
@@ -81,6 +97,15 @@ final class TaskQueue {
       } else {
         ownTasks.add(task);
       }
+    }
+    if (sharedTasks.isEmpty()) {
+      // Cached states need only the dictionaries of their runs.
+      for (DictionaryDomain domain : domains.values()) {
+        if (domain.getDictionary().tryPin() instanceof Runnable unpinAction) {
+          unpinActions.add(unpinAction);
+        }
+      }
+      scan.releaseTakenRuns();
     }
     return ownTasks;
   }

@@ -53,6 +53,7 @@ final class TaskRunner {
   private final ScanInputs inputs;
   private final TableScan scan;
   private final TaskQueue queue;
+  private final List<Runnable> unpinActions = new ArrayList<>(0);
   private final @Nullable StateFilter filter;
   private final Deque<Missing> deferredTasks = new ArrayDeque<>(0);
 
@@ -99,7 +100,8 @@ final class TaskRunner {
    * Returns null if the instance must wait for storage.
    */
   @Nullable MergingAggregation planTasks() {
-    List<StateTask> ownTasks = queue.planTasks(fragment, context, cache, scan, cursor);
+    List<StateTask> ownTasks =
+        queue.planTasks(fragment, context, cache, scan, cursor, unpinActions);
     if (ownTasks == null) {
       return null;
     }
@@ -168,6 +170,7 @@ final class TaskRunner {
     closeStateJoin();
     rowDictionaries.releaseDecodedColumns();
     stateDictionaries.values().forEach(InputDictionaries::releaseDecodedColumns);
+    unpinActions.forEach(Runnable::run);
     scan.closeCursor(cursor);
   }
 
@@ -248,6 +251,8 @@ final class TaskRunner {
     }
     PartialState state = current.computation().getState();
     stateFragment.getBenefit().recordComputation();
+    // If the state is evicted, it must be requested as often again.
+    cache.resetRequests(current.task().key().hashCode());
     cache.addResult(current.task().key(), state, query.getTaskGroup().getTenant());
     (state.isRejected() ? ReuseOutcome.STATE_TOO_LARGE : ReuseOutcome.COMPUTED)
         .recordOutcome(context);
