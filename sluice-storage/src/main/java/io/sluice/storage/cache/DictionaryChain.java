@@ -1,5 +1,8 @@
 package io.sluice.storage.cache;
 
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.VectorHasher;
@@ -132,7 +135,7 @@ final class DictionaryChain {
     Arrays.stream(checkpoints).skip(start.checkpointIndex() + 1L).forEach(content::putLong);
     SegmentCodec.encodeVector(added, content);
     long checkpoint =
-        VectorHasher.computeFingerprint(content.array(), content.arrayOffset(), content.position());
+        computeCheckpoint(content.duplicate().flip());
     diskTier.writeRecord(
         createRecordKey(start), computeDictionaryId(), content.putLong(0, checkpoint).flip());
 
@@ -142,7 +145,13 @@ final class DictionaryChain {
     addBoundary(new long[] {checkpoint}, entries.getRowCount());
   }
 
-  private Increment decodeIncrement(ByteBuffer input) {
+  /** Tenants control the entries, so this is the first 64 bits of a cryptographic hash. */
+private static long computeCheckpoint(ByteBuffer content) {
+try { MessageDigest digest = MessageDigest.getInstance("SHA-256"); digest.update(content); return ByteBuffer.wrap(digest.digest()).getLong(); }
+catch (NoSuchAlgorithmException exception) { throw new IllegalStateException("the JDK lacks SHA-256", exception); }
+}
+
+private Increment decodeIncrement(ByteBuffer input) {
     long lastCheckpoint = input.getLong();
     long[] added = new long[input.getInt()];
     Arrays.setAll(added, index -> index < added.length - 1 ? input.getLong() : lastCheckpoint);
