@@ -17,7 +17,7 @@ import java.util.Map;
 import java.util.Set;
 
 /** Estimates the objects that a simulated node keeps alive, by the fields that refer to them. */
-final class LiveHeap {
+public final class LiveHeap {
   private static final int HEADER_BYTES = 12;
   private static final int FIELD_BYTES = 4;
   private static final int PATH_LENGTH = 3;
@@ -62,7 +62,7 @@ final class LiveHeap {
   private long byteCount;
 
   /** Visits what {@code root} reaches, apart from the simulator, the clients and the tables. */
-  LiveHeap(Object root) {
+  public LiveHeap(Object root) {
     addReference(root, null, null);
     while (!pending.isEmpty()) {
       visitObject(pending.remove());
@@ -73,7 +73,7 @@ final class LiveHeap {
     return visited.size();
   }
 
-  long getByteCount() {
+  public long getByteCount() {
     return byteCount;
   }
 

@@ -18,13 +18,19 @@ final class ChunkSpool {
   private final DiskTier diskTier;
   private final AtomicLong usedBytes = new AtomicLong();
   private final AtomicLong fileCount = new AtomicLong();
+  private final AtomicLong lastFileNumber = new AtomicLong();
 
   ChunkSpool(DiskTier diskTier) {
     this.diskTier = diskTier;
   }
 
   Path createPath() {
-    return diskTier.resolveTemporaryFile("chunk-" + fileCount.incrementAndGet());
+    fileCount.incrementAndGet();
+    return diskTier.resolveTemporaryFile("chunk-" + lastFileNumber.incrementAndGet());
+  }
+
+  long countFiles() {
+    return fileCount.get();
   }
 
   /** Leaves a quarter of the free space, into which the tier grows until chunks are deleted. */
@@ -47,6 +53,7 @@ final class ChunkSpool {
 
   /** Deletes a file for which {@code byteCount} bytes are reserved. Blocks. */
   void deleteFile(Path path, long byteCount) {
+    fileCount.decrementAndGet();
     usedBytes.addAndGet(-byteCount);
     try {
       Files.deleteIfExists(path);

@@ -1,17 +1,15 @@
 package io.sluice.storage.cache;
 
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
-
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.columnar.FlatVector;
-import io.sluice.columnar.VectorHasher;
 import io.sluice.storage.disk.DiskTier;
 import io.sluice.storage.disk.RecordKey;
 import io.sluice.storage.segment.DictionaryDomain;
 import io.sluice.storage.segment.SegmentCodec;
 import io.sluice.storage.store.MemoryBudget;
 import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -134,8 +132,7 @@ final class DictionaryChain {
     content.putLong(checkpoints[start.checkpointIndex()]).putInt(checkpointCount);
     Arrays.stream(checkpoints).skip(start.checkpointIndex() + 1L).forEach(content::putLong);
     SegmentCodec.encodeVector(added, content);
-    long checkpoint =
-        computeCheckpoint(content.duplicate().flip());
+    long checkpoint = computeCheckpoint(content.duplicate().flip());
     diskTier.writeRecord(
         createRecordKey(start), computeDictionaryId(), content.putLong(0, checkpoint).flip());
 
@@ -146,12 +143,17 @@ final class DictionaryChain {
   }
 
   /** Tenants control the entries, so this is the first 64 bits of a cryptographic hash. */
-private static long computeCheckpoint(ByteBuffer content) {
-try { MessageDigest digest = MessageDigest.getInstance("SHA-256"); digest.update(content); return ByteBuffer.wrap(digest.digest()).getLong(); }
-catch (NoSuchAlgorithmException exception) { throw new IllegalStateException("the JDK lacks SHA-256", exception); }
-}
+  private static long computeCheckpoint(ByteBuffer content) {
+    try {
+      MessageDigest digest = MessageDigest.getInstance("SHA-256");
+      digest.update(content);
+      return ByteBuffer.wrap(digest.digest()).getLong();
+    } catch (NoSuchAlgorithmException exception) {
+      throw new IllegalStateException("the JDK lacks SHA-256", exception);
+    }
+  }
 
-private Increment decodeIncrement(ByteBuffer input) {
+  private Increment decodeIncrement(ByteBuffer input) {
     long lastCheckpoint = input.getLong();
     long[] added = new long[input.getInt()];
     Arrays.setAll(added, index -> index < added.length - 1 ? input.getLong() : lastCheckpoint);

@@ -126,7 +126,8 @@ public final class ExtractServer {
       long chunkId, List<FilePart> parts, Function<CachedChunk, byte[]> reader) {
     boolean isSpooled =
         parts.stream().mapToLong(FilePart::rowCount).sum() >= MIN_SPOOLED_ROW_COUNT
-            && chunks.size() < queue.getCapacityBytes() / POOL_BYTES_PER_SPOOLED_CHUNK;
+            && spool != null
+            && spool.countFiles() < queue.getCapacityBytes() / POOL_BYTES_PER_SPOOLED_CHUNK;
     CachedChunk created =
         new CachedChunk(
             parts, isSpooled ? spool : null, evicted -> chunks.remove(chunkId, evicted));

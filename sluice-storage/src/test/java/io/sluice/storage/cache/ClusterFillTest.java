@@ -3,18 +3,24 @@ package io.sluice.storage.cache;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.columnar.Column;
+import io.sluice.columnar.DataType;
 import io.sluice.columnar.Value;
 import io.sluice.storage.DuckDbFiles;
 import io.sluice.storage.TestWorker;
+import io.sluice.storage.catalog.MemoryCatalog;
 import io.sluice.storage.catalog.RefreshingCatalog;
 import io.sluice.storage.catalog.Split;
 import io.sluice.storage.catalog.TableSnapshot;
 import io.sluice.storage.segment.CopyRequest;
+import io.sluice.storage.segment.ExtractRequest;
 import io.sluice.storage.segment.PeerRequest;
+import io.sluice.storage.segment.SourceChunk;
+import io.sluice.storage.source.FilePart;
 import io.sluice.storage.source.Manifest;
 import io.sluice.storage.source.Shard;
 import io.sluice.storage.source.ShardFilter;
 import io.sluice.storage.source.ShardKeys;
+import io.sluice.storage.source.TableDefinition;
 import io.sluice.storage.source.TenantBuckets;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -87,6 +93,26 @@ class ClusterFillTest {
     }
 
     TestWorker.assertSameRows(readUnits(0), expectedRows);
+  }
+
+  @Test
+  void spoolsChunksBesideThoseOfManySmallFiles() throws Exception {
+    startCluster("event_time");
+    TableDefinition smallTable =
+        new MemoryCatalog("tenant_id")
+            .defineTable(List.of(new Column("tenant_id", DataType.BIGINT)));
+    for (int ordinal = 0; ordinal < 600; ordinal++) {
+      FilePart part =
+          MemoryCatalog.describeRows(smallTable, List.of(List.of(DIVIDED_TENANT)), ordinal);
+      ExtractRequest request =
+          new ExtractRequest(
+              new SourceChunk(smallTable, List.of(part), 0, 1), new BitSet(), List.of(0));
+      workers.forEach(worker -> worker.answerRequest(request).join());
+    }
+
+    loadUnits(workers.getFirst(), selectUnits(0), NO_UNITS);
+
+    assertThat(listChunkFiles()).isNotEmpty();
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.sluice.cluster.cache;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sluice.cluster.LiveHeap;
 import io.sluice.cluster.config.NodeRuntime;
 import io.sluice.cluster.config.ProcessUsage;
 import io.sluice.cluster.protocol.ExtractReplyMessage;
@@ -10,6 +11,7 @@ import io.sluice.columnar.Column;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.VectorHasher;
+import io.sluice.runtime.io.IoExecutor;
 import io.sluice.runtime.memory.MemoryPool;
 import io.sluice.runtime.transport.NodeAddress;
 import io.sluice.simulation.SimulatedNetwork;
@@ -20,12 +22,15 @@ import io.sluice.storage.StorageConfig;
 import io.sluice.storage.cache.SegmentCache;
 import io.sluice.storage.catalog.MemoryCatalog;
 import io.sluice.storage.segment.CopyRequest;
+import io.sluice.storage.segment.ExtractRequest;
 import io.sluice.storage.segment.RequestPriority;
+import io.sluice.storage.segment.SourceChunk;
 import io.sluice.storage.source.FilePart;
 import io.sluice.storage.source.Manifest;
 import io.sluice.storage.source.TableDefinition;
 import io.sluice.storage.source.TenantBuckets;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -36,6 +41,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -117,6 +123,34 @@ class CopySimulationTest {
           .isEqualTo(reference.cache().getExtractServer().createExtract(REQUEST).content())
           .hasSizeGreaterThan(200_000);
     }
+  }
+
+  @Test
+  void freesAnEvictedChunkBeforeItsTimerRuns() {
+    List<Runnable> timerActions = new ArrayList<>();
+    MemoryPool pool = new MemoryPool(64 << 20);
+    SegmentCache cache =
+        new Storage(
+                StorageConfig.forDirectory("simulated"),
+                pool,
+                new Simulation(1),
+                IoExecutor.DIRECT,
+                (_, action) -> {
+                  timerActions.add(action);
+                  return () -> {};
+                })
+            .getSegmentCache();
+    SourceChunk chunk = new SourceChunk(TABLE, List.of(CURRENT_PART), 0, CURRENT_PART.rowCount());
+    cache
+        .getExtractServer()
+        .createExtract(new ExtractRequest(chunk, new BitSet(), List.of(0, 1)))
+        .releaseAction()
+        .run();
+    long previousBytes = new LiveHeap(timerActions).getByteCount();
+
+    assertThat(pool.registerCache((_, _) -> 0).evictCaches(pool.getUsedBytes())).isTrue();
+
+    assertThat(previousBytes - new LiveHeap(timerActions).getByteCount()).isGreaterThan(200_000);
   }
 
   private static FilePart describePart(int version) {
