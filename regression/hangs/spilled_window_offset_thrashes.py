@@ -1,13 +1,9 @@
-"""lag() with an offset that differs by row slows down by over 10 times once its partition spills.
+"""lag() with an offset that differs by row stays fast once its partition spills.
 
 Promises: M2 (windows spill, also for one key larger than memory); docs/sorting.md: "the offset may differ by row".
 Query: lag(note, distance) OVER (ORDER BY id) on 400,000 rows of 256 bytes, on one node with --memory 128MB.
 Expected: DuckDB's answer in a few seconds, as for a constant offset on the same node.
-Actual: no answer within statement_timeout = 20 s. Two runs took 53 s and over 60 s; the control takes 2 to 5 s.
-
-Cause: WindowBuffer spills and reloads whole blocks, and OffsetFunction reads its target rows in output order.
-Each row whose target is in another spilled block reads and decompresses that block. nth_value with an n that
-differs by row behaves alike.
+Guards against loading a spilled block for each row, which took 53 s or more.
 
 CONTROL=1 gives all rows the same distance; the partition still spills.
 """

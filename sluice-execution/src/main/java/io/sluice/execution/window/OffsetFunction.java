@@ -1,5 +1,7 @@
 package io.sluice.execution.window;
 
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.execution.operator.QueryContext;
 import io.sluice.execution.window.WindowBlock.Position;
@@ -16,6 +18,10 @@ final class OffsetFunction implements WindowFunction {
   private final int direction;
   private final WindowBuffer buffer;
   private final WindowBuffer.Cursor cursor;
+  private final Supplier<OffsetPrefetch> prefetchFactory;
+
+  /** Exists once an offset that differs by row has led to a spilled block. */
+  private @Nullable OffsetPrefetch prefetch;
 
   OffsetFunction(WindowCall call, WindowBuffer buffer, QueryContext query) {
     List<Expression> arguments = call.arguments();
@@ -28,14 +34,18 @@ final class OffsetFunction implements WindowFunction {
     this.direction = call.name().equals("lag") ? -1 : 1;
     this.buffer = buffer;
     this.cursor = buffer.createCursor();
+    this.prefetchFactory = () -> new OffsetPrefetch(value, call.type(), (block, offset) -> rowOffset.isNull(block, offset) ? -1 : getSourceRow(block, offset), buffer, query);
   }
 
   @Override
   public boolean appendResults(WindowBlock block, WindowResults target) {
     while (target.needsResult(block)) {
       int offset = target.getEndOffset();
-      if (!buffer.chargeCost(1)) {
+      if (!buffer.chargeCost(1) || (prefetch != null && !prefetch.completePass())) {
         return false;
+      }
+      if (prefetch != null && prefetch.tryAppendValue(block.startRow + offset, target)) {
+        continue;
       }
       if (rowOffset.isNull(block, offset)) {
         target.appendNull();
@@ -55,6 +65,14 @@ final class OffsetFunction implements WindowFunction {
       if (row < partitionStart || buffer.isBeyondEnd(row)) {
         defaultValue.appendValue(block, offset, target);
         continue;
+      }
+      if (!rowOffset.isConstant() && cursor.findCurrentBlock(row) == null && buffer.isSpilled(row)) {
+        if (prefetch == null) {
+          prefetch = prefetchFactory.get();
+        }
+        if (prefetch.tryStartPass(block.startRow + offset)) {
+          continue;
+        }
       }
       WindowBlock source = cursor.moveTo(row);
       if (source == null) {
@@ -76,6 +94,13 @@ final class OffsetFunction implements WindowFunction {
     return rowOffset.isConstant()
         ? Math.max(partitionStart, getSourceRow(block, lastOffset))
         : partitionStart;
+  }
+
+  @Override
+  public void close() {
+    if (prefetch != null) {
+      prefetch.close();
+    }
   }
 
   /** Appends all further results whose source row is in {@code block} too. */

@@ -67,7 +67,7 @@ final class WindowBuffer {
         suspension = OperatorStatus.NEEDS_INPUT;
         return null;
       }
-      current = Objects.requireNonNull(blocksByStartRow.floorEntry(row)).getValue();
+      current = getBlock(row);
       if (!current.isResident() && !loadBlock(current)) {
         return null;
       }
@@ -103,6 +103,15 @@ final class WindowBuffer {
   /** Returns whether the input has ended before {@code row}. */
   boolean isBeyondEnd(long row) {
     return finished && row >= rowCount;
+  }
+
+  /** Returns whether a cursor would have to load {@code row} from disk. */
+  boolean isSpilled(long row) {
+    return file != null && row < rowCount && !getBlock(row).isResident();
+  }
+
+  private WindowBlock getBlock(long row) {
+    return Objects.requireNonNull(blocksByStartRow.floorEntry(row)).getValue();
   }
 
   void startStep() {

@@ -1,5 +1,6 @@
 package io.sluice.execution.window;
 
+import java.time.Duration;
 import static io.sluice.plan.Expressions.createBigint;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -118,6 +119,37 @@ final class WindowOperatorTest {
             createCall("min", frame, DataType.INTEGER, NUMBER));
     assertThat(checkResults(calls, 1, 100_000, 4 << 20, new SplittableRandom(1)).getSpilledBytes())
         .isZero();
+  }
+
+  @Test
+  void readsSpilledSourcesOfRandomOffsetsInOrder() {
+    int partitionSize = 150_000;
+    List<DataType> types = List.of(DataType.BIGINT, DataType.TEXT, DataType.BIGINT);
+    SplittableRandom random = new SplittableRandom(1);
+    List<List<Value>> rows = new ArrayList<>();
+    List<Value> expected = new ArrayList<>();
+    for (int row = 0; row < 2 * partitionSize; row++) {
+      int sourceRow = random.nextInt(-9, partitionSize + 9) + row / partitionSize * partitionSize;
+      boolean hasOffset = random.nextInt(50) > 0;
+      boolean hasSource = Math.floorDiv(sourceRow, partitionSize) == row / partitionSize;
+      rows.add(List.of(Value.fromLong(row / partitionSize), createText(row), hasOffset ? Value.fromLong(row - sourceRow) : Values.NULL));
+      expected.add(hasOffset ? createText(hasSource ? sourceRow : row) : Values.NULL);
+    }
+    ColumnReference text = new ColumnReference(1, DataType.TEXT);
+    WindowCall call = createCall("lag", Frame.DEFAULT, DataType.TEXT, text, new ColumnReference(2, DataType.BIGINT), text);
+    SimulatedStage stage =
+        new SimulatedStage(1, 8 << 20)
+            .setInput(0, RandomRows.createBatches(types, rows, random))
+            .cancelAfter(Duration.ofSeconds(30).toNanos());
+    List<List<Value>> result =
+        stage.runPlan(new PlanNode.Window(new PlanNode.ExchangeSource(0, types), List.of(0), List.of(), List.of(call)), 1);
+    assertThat(rows.size() - result.size()).as("rows that remain after the simulated timeout").isZero();
+    assertThat(IntStream.range(0, rows.size()).filter(row -> !result.get(row).getLast().equals(expected.get(row))).findFirst()).isEmpty();
+    assertThat(stage.getSpilledBytes()).isPositive();
+  }
+
+  private static Value createText(int row) {
+    return row % 7 == 0 ? Values.NULL : Value.fromText("text " + row);
   }
 
   @Test
