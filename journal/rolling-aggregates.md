@@ -26,3 +26,6 @@ Nothing assumes days or a fixed length, and all operators are existing ones.
 **Remaining.** Joins that also have an equality, `count(*)` of a left join, percentiles, and `approx_count_distinct` keep the pairs.
 
 **Range search.** With cells, the join's binary searches took 44% of the rolling sum. They now run only between the results for a batch's least and greatest value: 25 to 49 ms instead of 41 to 168.
+A batch that lies in one cell then also skips the enumeration of pairs, and is not copied. Median CPU ms: the sum 29 instead of 68, and the distinct count 102 instead of 180.
+The latter is 10 times the daily distinct count, so it misses the aim of one scan. Much of the rest hashes and exchanges the visitors' strings, where the daily count keeps bitmaps of their codes.
+An aggregate that unites masks by code would remove that.

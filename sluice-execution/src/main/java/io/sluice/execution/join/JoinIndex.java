@@ -23,6 +23,11 @@ sealed interface JoinIndex permits KeyIndex, AlternativeIndex, RangeIndex {
      */
     void findFirstRows(Batch left, int[] firstRows);
 
+    /** Returns true only if no chain of the last batch has more than one row. */
+    default boolean hasOnlyFirstRows() {
+      return false;
+    }
+
     /** Returns the row before which the chain of {@code leftRow} in the last batch ends. */
     default int getEndRow(int leftRow) {
       return WordIndex.NO_ROW;

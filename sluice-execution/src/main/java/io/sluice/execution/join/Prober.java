@@ -158,7 +158,8 @@ final class Prober implements Operator {
       ensurePairBuffers(rowCount);
       return emitSingleMatches(rowCount);
     }
-    if (!firstRowDecides || (rowCount > tableRowLimit && !join.testsOnlyKeys())) {
+    boolean needsChains = !firstRowDecides && (history != null || !finder.hasOnlyFirstRows());
+    if (needsChains || (rowCount > tableRowLimit && !join.testsOnlyKeys())) {
       startExpansion(rowCount);
       return 0;
     }

@@ -168,20 +168,12 @@ final class RangeIndex implements JoinIndex {
 
   /**
    * Writes how many elements of {@code envelope} are below each value. All searches advance
-   * together and without branches, between the results for the least and the greatest value. For a
-   * batch of sorted times those are usually equal.
+   * together and without branches, from {@code minCount} to at most {@code maxCount}.
    */
-  private void countLesserElements(
-      PagedLongs envelope, long[] values, int valueCount, int[] counts) {
-    long least = Long.MAX_VALUE;
-    long greatest = Long.MIN_VALUE;
-    for (int row = 0; row < valueCount; row++) {
-      least = Math.min(least, values[row]);
-      greatest = Math.max(greatest, values[row]);
-    }
-    int minCount = countLesserElements(envelope, least);
+  private static void countLesserElements(
+      PagedLongs envelope, long[] values, int valueCount, int minCount, int maxCount, int[] counts) {
     Arrays.fill(counts, 0, valueCount, minCount);
-    for (int length = countLesserElements(envelope, greatest) - minCount; length > 0; length /= 2) {
+    for (int length = maxCount - minCount; length > 0; length /= 2) {
       int step = (length + 1) / 2;
       for (int row = 0; row < valueCount; row++) {
         counts[row] +=
@@ -236,6 +228,15 @@ final class RangeIndex implements JoinIndex {
     private int[] positions = {};
     private long[] searchedValues = {};
 
+    /** All sections of the last batch lie between these positions. */
+    private int commonStart;
+
+    private int commonEnd;
+    private int commonEndRow;
+
+    /** Whether each section is that whole range, as is usual for a batch of sorted times. */
+    private boolean hasOneSection;
+
     SectionFinder(QueryContext query, StateArena arena) {
       this.arena = arena;
       this.operands = new BoundOperands(false, query, arena);
@@ -252,17 +253,32 @@ final class RangeIndex implements JoinIndex {
       ends = arena.ensureBuffer(ends, leftCount);
       Arrays.fill(firstRows, 0, leftCount, 0);
       Arrays.fill(ends, 0, leftCount, rowCount);
+      commonStart = 0;
+      commonEnd = rowCount;
+      hasOneSection = true;
       for (int index = 0; index < bounds.size() && rowCount > 0; index++) {
         narrowSections(index, left, firstRows);
       }
+      commonEndRow = getRow(commonEnd);
+      if (hasOneSection) {
+        Arrays.fill(firstRows, 0, leftCount, commonStart < commonEnd ? getRow(commonStart) : WordIndex.NO_ROW);
+        return;
+      }
       for (int row = 0; row < leftCount; row++) {
-        firstRows[row] = firstRows[row] < ends[row] ? getRow(firstRows[row]) : WordIndex.NO_ROW;
+        int start = Math.max(firstRows[row], commonStart);
+        ends[row] = Math.min(ends[row], commonEnd);
+        firstRows[row] = start < ends[row] ? getRow(start) : WordIndex.NO_ROW;
       }
     }
 
     @Override
+    public boolean hasOnlyFirstRows() {
+      return commonEnd - commonStart <= 1;
+    }
+
+    @Override
     public int getEndRow(int leftRow) {
-      return getRow(ends[leftRow]);
+      return hasOneSection ? commonEndRow : getRow(ends[leftRow]);
     }
 
     private void narrowSections(int index, Batch left, int[] starts) {
@@ -271,21 +287,51 @@ final class RangeIndex implements JoinIndex {
       int count = left.getRowCount();
       positions = arena.ensureBuffer(positions, count);
       searchedValues = arena.ensureBuffer(searchedValues, count);
-      int increment = bound.rightIsGreater() ? 0 : 1;
-      for (int row = 0; row < count; row++) {
-        searchedValues[row] = getOrderedValue(bound, values.getLong(row)) + increment;
+      long[] words = values.getValues();
+      long[] searched = searchedValues;
+      System.arraycopy(words, 0, searched, 0, count);
+      for (int row = 0; bound.type().isFloatingPoint() && row < count; row++) {
+        searched[row] = getOrderedValue(bound, words[row]);
       }
-      countLesserElements(envelopes[index], searchedValues, count, positions);
+      long least = Long.MAX_VALUE;
+      long greatest = Long.MIN_VALUE;
+      for (int row = 0; row < count; row++) {
+        least = Math.min(least, searched[row]);
+        greatest = Math.max(greatest, searched[row]);
+      }
+      int minPosition = findPosition(index, least);
+      int maxPosition = findPosition(index, greatest);
+      if (bound.rightIsGreater()) {
+        commonStart = Math.max(commonStart, minPosition);
+      } else {
+        commonEnd = Math.min(commonEnd, maxPosition);
+      }
+      if (minPosition == maxPosition && !values.mayHaveNulls()) {
+        return;
+      }
+      hasOneSection = false;
+      for (int row = 0; !bound.rightIsGreater() && row < count; row++) {
+        searched[row]++;
+      }
+      countLesserElements(envelopes[index], searched, count, minPosition, maxPosition, positions);
       for (int row = 0; row < count; row++) {
         if (values.isNull(row)) {
           ends[row] = 0;
         } else if (bound.rightIsGreater()) {
           starts[row] = Math.max(starts[row], positions[row]);
-        } else if (searchedValues[row] != Long.MIN_VALUE) {
+        } else if (searched[row] != Long.MIN_VALUE) {
           // The increment has not overflowed.
           ends[row] = Math.min(ends[row], positions[row]);
         }
       }
+    }
+
+    /** Returns where bound {@code index} starts or ends the section of the ordered left {@code value}. */
+    private int findPosition(int index, long value) {
+      if (bounds.get(index).rightIsGreater()) {
+        return countLesserElements(envelopes[index], value);
+      }
+      return value == Long.MAX_VALUE ? rowCount : countLesserElements(envelopes[index], value + 1);
     }
   }
 }
