@@ -22,3 +22,6 @@ every inner row, and that can fail or read the outer row. Sorted chains in the h
 
 **Remaining.** The profile is flat: three aggregations, three joins and two sorts, about 2 µs of CPU time for a row. A `LIMIT` above 1 or from a placeholder, an `OFFSET`,
 a row comparison such as `(t, id) < (...)`, and any other correlated conjunct still compare all pairs of a key.
+
+**Forms that the first version missed.** It estimated the join's result, but a hash join visits all pairs with equal keys. Counting those, each device's state on each of 30 days takes 222 ms of CPU time instead of 549, and
+the latest reading at each hour 180 instead of 2,148. A `timestamp` that is compared with a `timestamptz` keeps the pairs, since that cast is not monotonic.

@@ -29,3 +29,6 @@ Nothing assumes days or a fixed length, and all operators are existing ones.
 A batch that lies in one cell then also skips the enumeration of pairs, and is not copied. Median CPU ms: the sum 29 instead of 68, and the distinct count 102 instead of 180.
 The latter is 10 times the daily distinct count, so it misses the aim of one scan. Much of the rest hashes and exchanges the visitors' strings, where the daily count keeps bitmaps of their codes.
 An aggregate that unites masks by code would remove that.
+
+**Forms that the first version missed.** Of six statements that were written after it, two kept the pairs. `t::date BETWEEN d - interval '29 days' AND d` compares a timestamp and a date: 2,339 ms of CPU time, now 186.
+Weekly beside monthly visitors, as `FILTER (WHERE t > d - interval '7 days')`, reads both inputs: 2,677, now 257, because the filter becomes a further bound of that count's periods. Such a filter on a call without `DISTINCT` still keeps the pairs.

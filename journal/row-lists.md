@@ -18,4 +18,6 @@ too, and lets storage prune by tenant and time.
 
 **Wrong guess.** The kernel was expected to dominate afterwards. 82% of the time was the scan's binary search in the list of one column.
 
+**Forms that the first version missed.** A negative number is a call, and cast unwrapping had turned `t::date = day` into two bounds.
+
 **Remaining.** Rows of more than 8 fields, and items that are computed, such as `1 + 1`, keep the OR. Fields of type `numeric`, `interval`, `jsonb` or array are compared but not hashed.

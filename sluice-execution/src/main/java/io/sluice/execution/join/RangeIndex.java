@@ -171,7 +171,12 @@ final class RangeIndex implements JoinIndex {
    * together and without branches, from {@code minCount} to at most {@code maxCount}.
    */
   private static void countLesserElements(
-      PagedLongs envelope, long[] values, int valueCount, int minCount, int maxCount, int[] counts) {
+      PagedLongs envelope,
+      long[] values,
+      int valueCount,
+      int minCount,
+      int maxCount,
+      int[] counts) {
     Arrays.fill(counts, 0, valueCount, minCount);
     for (int length = maxCount - minCount; length > 0; length /= 2) {
       int step = (length + 1) / 2;
@@ -261,7 +266,11 @@ final class RangeIndex implements JoinIndex {
       }
       commonEndRow = getRow(commonEnd);
       if (hasOneSection) {
-        Arrays.fill(firstRows, 0, leftCount, commonStart < commonEnd ? getRow(commonStart) : WordIndex.NO_ROW);
+        Arrays.fill(
+            firstRows,
+            0,
+            leftCount,
+            commonStart < commonEnd ? getRow(commonStart) : WordIndex.NO_ROW);
         return;
       }
       for (int row = 0; row < leftCount; row++) {
@@ -326,7 +335,10 @@ final class RangeIndex implements JoinIndex {
       }
     }
 
-    /** Returns where bound {@code index} starts or ends the section of the ordered left {@code value}. */
+    /**
+     * Returns where bound {@code index} starts or ends the section of the ordered left {@code
+     * value}.
+     */
     private int findPosition(int index, long value) {
       if (bounds.get(index).rightIsGreater()) {
         return countLesserElements(envelopes[index], value);

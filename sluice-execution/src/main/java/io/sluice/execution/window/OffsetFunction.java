@@ -1,7 +1,5 @@
 package io.sluice.execution.window;
 
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.execution.operator.QueryContext;
 import io.sluice.execution.window.WindowBlock.Position;
@@ -9,6 +7,8 @@ import io.sluice.plan.Expression;
 import io.sluice.plan.Expressions;
 import io.sluice.plan.WindowCall;
 import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** {@code lag} and {@code lead}. */
 final class OffsetFunction implements WindowFunction {
@@ -34,7 +34,15 @@ final class OffsetFunction implements WindowFunction {
     this.direction = call.name().equals("lag") ? -1 : 1;
     this.buffer = buffer;
     this.cursor = buffer.createCursor();
-    this.prefetchFactory = () -> new OffsetPrefetch(value, call.type(), (block, offset) -> rowOffset.isNull(block, offset) ? -1 : getSourceRow(block, offset), buffer, query);
+    this.prefetchFactory =
+        () ->
+            new OffsetPrefetch(
+                value,
+                call.type(),
+                (block, offset) ->
+                    rowOffset.isNull(block, offset) ? -1 : getSourceRow(block, offset),
+                buffer,
+                query);
   }
 
   @Override
@@ -66,7 +74,9 @@ final class OffsetFunction implements WindowFunction {
         defaultValue.appendValue(block, offset, target);
         continue;
       }
-      if (!rowOffset.isConstant() && cursor.findCurrentBlock(row) == null && buffer.isSpilled(row)) {
+      if (!rowOffset.isConstant()
+          && cursor.findCurrentBlock(row) == null
+          && buffer.isSpilled(row)) {
         if (prefetch == null) {
           prefetch = prefetchFactory.get();
         }

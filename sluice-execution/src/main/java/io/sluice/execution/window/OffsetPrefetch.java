@@ -12,8 +12,9 @@ import java.util.Comparator;
 import java.util.PriorityQueue;
 
 /**
- * Reads the values of {@code lag} or {@code lead} for the next blocks in the order of their source rows.
- * If the offset differs by row, a spilled block is then loaded once for many rows, not once for each.
+ * Reads the values of {@code lag} or {@code lead} for the next blocks in the order of their source
+ * rows. If the offset differs by row, a spilled block is then loaded once for many rows, not once
+ * for each.
  */
 final class OffsetPrefetch {
   private static final int MAX_TARGET_BYTES = 64 << 20;
@@ -29,7 +30,9 @@ final class OffsetPrefetch {
 
   private static final int NO_VALUE = -1;
 
-  /** Returns the source of the row at {@code offset}, which precedes its partition if there is none. */
+  /**
+   * Returns the source of the row at {@code offset}, which precedes its partition if there is none.
+   */
   @FunctionalInterface
   interface SourceFinder {
     long findSourceRow(WindowBlock block, int offset);
@@ -48,9 +51,12 @@ final class OffsetPrefetch {
   /** The memory that one pass aims at. It stops reading values at twice as much. */
   private final long targetBytes;
 
-  private final PriorityQueue<Request> requests = new PriorityQueue<>(Comparator.comparingLong(Request::sourceRow));
+  private final PriorityQueue<Request> requests =
+      new PriorityQueue<>(Comparator.comparingLong(Request::sourceRow));
 
-  /** For each row from {@code startRow} to {@code endRow}, its index in {@code values}, or NO_VALUE. */
+  /**
+   * For each row from {@code startRow} to {@code endRow}, its index in {@code values}, or NO_VALUE.
+   */
   private int[] valueIndexes = {};
 
   private long startRow;
@@ -61,20 +67,29 @@ final class OffsetPrefetch {
 
   private boolean isCollecting;
 
-  OffsetPrefetch(Argument value, DataType type, SourceFinder sourceFinder, WindowBuffer buffer, QueryContext query) {
+  OffsetPrefetch(
+      Argument value,
+      DataType type,
+      SourceFinder sourceFinder,
+      WindowBuffer buffer,
+      QueryContext query) {
     this.value = value;
     this.sourceFinder = sourceFinder;
     this.buffer = buffer;
     this.cursor = buffer.createCursor();
     this.memory = query.getMemory().createAccount();
     this.arena = new StateArena(memory, query.getMemory().getPool().getPagePool());
-    this.targetBytes = Math.clamp(query.getMemory().getPeakBytes() / PEAK_MEMORY_DIVISOR, Batch.TARGET_BYTE_COUNT, MAX_TARGET_BYTES);
+    this.targetBytes =
+        Math.clamp(
+            query.getMemory().getPeakBytes() / PEAK_MEMORY_DIVISOR,
+            Batch.TARGET_BYTE_COUNT,
+            MAX_TARGET_BYTES);
     this.values = arena.createVector(type);
   }
 
   /**
-   * Starts a pass at {@code row}, unless the last one covers it. Passes end with a block, so the results
-   * that refer to the last one's values have been emitted by then.
+   * Starts a pass at {@code row}, unless the last one covers it. Passes end with a block, so the
+   * results that refer to the last one's values have been emitted by then.
    */
   boolean tryStartPass(long row) {
     if (row < endRow) {
@@ -82,7 +97,8 @@ final class OffsetPrefetch {
     }
     int valueCount = values.getRowCount();
     // The first pass measures the values of one block. Later ones grow gradually.
-    long fittingRowCount = targetBytes / (REQUEST_BYTES + values.getUsedBytes() / Math.max(1, valueCount));
+    long fittingRowCount =
+        targetBytes / (REQUEST_BYTES + values.getUsedBytes() / Math.max(1, valueCount));
     minEndRow = row + Math.max(1, Math.min(2 * (endRow - startRow), fittingRowCount));
     startRow = row;
     endRow = row;

@@ -1,6 +1,5 @@
 package io.sluice.execution.window;
 
-import java.time.Duration;
 import static io.sluice.plan.Expressions.createBigint;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -19,6 +18,7 @@ import io.sluice.plan.WindowCall.BoundKind;
 import io.sluice.plan.WindowCall.Frame;
 import io.sluice.plan.WindowCall.FrameBound;
 import io.sluice.plan.WindowCall.FrameUnit;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -132,19 +132,39 @@ final class WindowOperatorTest {
       int sourceRow = random.nextInt(-9, partitionSize + 9) + row / partitionSize * partitionSize;
       boolean hasOffset = random.nextInt(50) > 0;
       boolean hasSource = Math.floorDiv(sourceRow, partitionSize) == row / partitionSize;
-      rows.add(List.of(Value.fromLong(row / partitionSize), createText(row), hasOffset ? Value.fromLong(row - sourceRow) : Values.NULL));
+      rows.add(
+          List.of(
+              Value.fromLong(row / partitionSize),
+              createText(row),
+              hasOffset ? Value.fromLong(row - sourceRow) : Values.NULL));
       expected.add(hasOffset ? createText(hasSource ? sourceRow : row) : Values.NULL);
     }
     ColumnReference text = new ColumnReference(1, DataType.TEXT);
-    WindowCall call = createCall("lag", Frame.DEFAULT, DataType.TEXT, text, new ColumnReference(2, DataType.BIGINT), text);
+    WindowCall call =
+        createCall(
+            "lag",
+            Frame.DEFAULT,
+            DataType.TEXT,
+            text,
+            new ColumnReference(2, DataType.BIGINT),
+            text);
     SimulatedStage stage =
         new SimulatedStage(1, 8 << 20)
             .setInput(0, RandomRows.createBatches(types, rows, random))
             .cancelAfter(Duration.ofSeconds(30).toNanos());
     List<List<Value>> result =
-        stage.runPlan(new PlanNode.Window(new PlanNode.ExchangeSource(0, types), List.of(0), List.of(), List.of(call)), 1);
-    assertThat(rows.size() - result.size()).as("rows that remain after the simulated timeout").isZero();
-    assertThat(IntStream.range(0, rows.size()).filter(row -> !result.get(row).getLast().equals(expected.get(row))).findFirst()).isEmpty();
+        stage.runPlan(
+            new PlanNode.Window(
+                new PlanNode.ExchangeSource(0, types), List.of(0), List.of(), List.of(call)),
+            1);
+    assertThat(rows.size() - result.size())
+        .as("rows that remain after the simulated timeout")
+        .isZero();
+    assertThat(
+            IntStream.range(0, rows.size())
+                .filter(row -> !result.get(row).getLast().equals(expected.get(row)))
+                .findFirst())
+        .isEmpty();
     assertThat(stage.getSpilledBytes()).isPositive();
   }
 

@@ -14,6 +14,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import picocli.CommandLine;
 
 /** A node in this process that serves the tables of {@code logic/tables.sql}. */
 final class LogicTestNode implements AutoCloseable {
@@ -32,11 +33,15 @@ final class LogicTestNode implements AutoCloseable {
   }
 
   /** Also serves the tables that the DuckDB script {@code addedTablesSql} creates. */
-  LogicTestNode(Path temporaryDirectory, long rowsPerPartition, String addedTablesSql)
+  LogicTestNode(
+      Path temporaryDirectory, long rowsPerPartition, String addedTablesSql, String... flags)
       throws IOException, SQLException {
     Path dataDirectory = temporaryDirectory.resolve("data");
     writeTables(dataDirectory, addedTablesSql);
     NodeOptions options = new NodeOptions();
+    new CommandLine(options)
+        .registerConverter(ByteSize.class, ByteSize::parseSize)
+        .parseArgs(flags);
     options.common.dataLocation = dataDirectory.toString();
     options.stateDirectory = temporaryDirectory.resolve("state");
     options.common.rowsPerPartition = rowsPerPartition;

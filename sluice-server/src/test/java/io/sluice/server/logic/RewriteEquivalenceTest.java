@@ -24,8 +24,10 @@ import org.junit.jupiter.params.provider.ValueSource;
  * partition counts, and asserts from EXPLAIN that each statement reaches its rewrite.
  */
 class RewriteEquivalenceTest {
-  private static final String PAYLOADS_SQL =
+  private static final String MEMORY_FLAG = "--max-query-memory=32MB";
+  private static final String TABLES_SQL =
       """
+      CREATE TABLE samples AS SELECT i id, i % 100000 device_id, i % 61 AS t, md5(i::text) visitor FROM range(400000) r(i);
       CREATE TABLE payloads AS FROM (VALUES
         (1, 1, ' { "k2" : [1, {"x": 2}], "k1": "a", "k2": null } '), (2, 1, '{}'), (3, NULL, NULL),
         (4, 2, '{"k0":1,"inner":{"b":1,"a":2},"\\u00e9\\"":3}'), (5, 2, '{"k1":1}'),
@@ -37,7 +39,7 @@ class RewriteEquivalenceTest {
 
   @BeforeAll
   static void startNode(@TempDir Path temporaryDirectory) throws IOException, SQLException {
-    node = new LogicTestNode(temporaryDirectory, 1, PAYLOADS_SQL);
+    node = new LogicTestNode(temporaryDirectory, 1, TABLES_SQL, MEMORY_FLAG);
     connection = node.openConnection("simple");
   }
 
@@ -92,6 +94,19 @@ class RewriteEquivalenceTest {
     assertRewrite(
         "predicates=[n in",
         "SELECT n FROM numbers WHERE n = 1 OR n = 2 OR 3 = n OR n = 4 OR n = 5 OR n = 6 OR n = 7 OR n = 8");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"IN", "NOT IN"})
+  void hashesRowsWithDaysAndNegativeNumbers(String operator) throws SQLException {
+    String list =
+        IntStream.rangeClosed(1, 9)
+            .mapToObj("('2026-01-0%1$d', -%1$d)"::formatted)
+            .collect(Collectors.joining(", "));
+    assertRewrite(
+        "row.in",
+        "SELECT purchase_id FROM purchases WHERE (purchase_time::date, -person_id) %s (%s)"
+            .formatted(operator, list));
   }
 
   @Test
@@ -221,6 +236,57 @@ class RewriteEquivalenceTest {
         SELECT p.end_time, count(DISTINCT n), count(*) FROM validities p JOIN (
           SELECT n, (ARRAY['-infinity', 'infinity', '2026-01-01'])[n % 4]::timestamp t FROM numbers) f ON t <= p.end_time GROUP BY 1
         """);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "t = d",
+        "t > d - 3",
+        "t >= d - 9 AND t < d",
+        "t BETWEEN d - i % 14 * interval '18 hours' AND d + 2 - i % 5",
+        "t < d - nullif(i % 4, 1)"
+      })
+  void shortensThePeriodsOfAFilteredDistinctCount(String filter) throws SQLException {
+    assertRewrite(
+        "bit_xor",
+        """
+        SELECT i / 2, count(DISTINCT v), count(DISTINCT v) FILTER (WHERE %1$s), count(DISTINCT CASE WHEN %1$s THEN label END)
+        FROM (SELECT i, date '2026-01-01' + i d FROM generate_series(-3, 70) i) p
+        LEFT JOIN (SELECT label, n %% 997 v, date '2026-01-01' + n %% 50 t FROM numbers WHERE n < 2000) f
+          ON t > d - 9 AND t <= d GROUP BY 1
+        """
+            .formatted(filter));
+  }
+
+  @Test
+  void spillsAsOfJoinsAndRollingCounts(@TempDir Path temporaryDirectory)
+      throws IOException, SQLException {
+    String asOfSql =
+        """
+        SELECT count(*), sum(l.id) FROM samples o LEFT JOIN LATERAL (
+          SELECT id FROM samples r WHERE r.device_id = o.device_id AND r.t < o.t ORDER BY r.t DESC LIMIT 1) l ON true
+        """;
+    String rollingSql =
+        "SELECT d, count(DISTINCT visitor) FROM generate_series(0, 60, 10) d JOIN samples ON t > d - 15 AND t <= d GROUP BY 1";
+    // Without rewrites, this subquery would be a cross product.
+    assertThat(runQuery(asOfSql, "on", 0))
+        .isEqualTo(
+            readLines(
+                "SELECT count(*), sum(p) FROM (SELECT lag(id) OVER (PARTITION BY device_id ORDER BY t) p FROM samples) s"));
+    assertThat(explainQuery(asOfSql)).contains("Union");
+    assertRewrite("bit_xor", rollingSql);
+    // Both statements have spilled, since they fail without spill space.
+    try (LogicTestNode limitedNode =
+            new LogicTestNode(
+                temporaryDirectory, 1, TABLES_SQL, MEMORY_FLAG, "--max-spill-size=1KB");
+        Connection limitedConnection = limitedNode.openConnection("simple")) {
+      for (String sql : List.of(asOfSql, rollingSql)) {
+        LogicRecord failure =
+            new LogicRecord("", List.of("statement", "error", "53100"), sql, List.of());
+        assertThat(failure.findMismatch(limitedConnection)).isEmpty();
+      }
+    }
   }
 
   private static String createRollingQuery(String calls, String joinType, String keys) {

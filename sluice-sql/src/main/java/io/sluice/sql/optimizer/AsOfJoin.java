@@ -171,7 +171,8 @@ final class AsOfJoin {
     }
     double outerRowCount = estimator.estimateRowCount(outer);
     return outerRowCount >= PAIRS_PER_SORTED_ROW
-        && (estimator.estimateRowCount(join)
+        && (estimator.estimateRowCount(
+                    new Join(JoinType.INNER, outer, inner, combineConjuncts(keyConjuncts)))
                 >= PAIRS_PER_SORTED_ROW * (outerRowCount + estimator.estimateRowCount(inner))
             || estimator.estimateBaseRowCount(outer)
                 >= MIN_OUTER_TABLE_SHARE * estimator.estimateBaseRowCount(inner));

@@ -20,6 +20,8 @@ import io.sluice.plan.Expression.Call;
 import io.sluice.plan.Expression.ColumnReference;
 import io.sluice.plan.Expression.Constant;
 import io.sluice.plan.Expressions;
+import io.sluice.plan.FunctionNames;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -58,6 +60,37 @@ final class CastUnwrapper {
       return addLocalTimeBound(name, column, castTo(DataType.TIMESTAMP, right), plain);
     }
     return plain;
+  }
+
+  /**
+   * Turns the two bounds that replaced {@code timestamp::date = day} back into that conjunct. With
+   * {@code isNegated}, {@code tests} are the disjuncts of a negated conjunction.
+   */
+  static List<Expression> restoreDayComparisons(List<Expression> tests, boolean isNegated) {
+    List<Expression> restored = new ArrayList<>();
+    for (Expression test : tests) {
+      if (!restored.isEmpty()
+          && restored.getLast() instanceof Call first
+          && first.name().equals(isNegated ? LESS : GREATER_OR_EQUAL)
+          && first.getArgument(1) instanceof Call start
+          && start.name().equals(CAST)
+          && start.type().equals(DataType.TIMESTAMP)
+          && start.getArgument(0).type().equals(DataType.DATE)
+          && test.equals(
+              createPredicate(
+                  isNegated ? GREATER : LESS_OR_EQUAL,
+                  first.getArgument(0),
+                  findEndOfDay(start)))) {
+        Expression day = castTo(DataType.DATE, first.getArgument(0));
+        restored.set(
+            restored.size() - 1,
+            createPredicate(
+                isNegated ? FunctionNames.NOT_EQUAL : EQUAL, day, start.getArgument(0)));
+      } else {
+        restored.add(test);
+      }
+    }
+    return restored;
   }
 
   /**

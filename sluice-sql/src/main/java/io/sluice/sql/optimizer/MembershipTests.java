@@ -83,8 +83,9 @@ final class MembershipTests {
   private static Item matchItem(Expression operand, boolean isNegated) {
     List<Expression> fields = new ArrayList<>();
     List<Expression> values = new ArrayList<>();
-    for (Expression test :
-        isNegated ? Expressions.splitDisjuncts(operand) : splitConjuncts(operand)) {
+    List<Expression> tests =
+        isNegated ? Expressions.splitDisjuncts(operand) : splitConjuncts(operand);
+    for (Expression test : CastUnwrapper.restoreDayComparisons(tests, isNegated)) {
       if (!(test instanceof Call call
           && call.name().equals(isNegated ? FunctionNames.NOT_EQUAL : FunctionNames.EQUAL)
           && comparesWithConstant(call.getArgument(0), call.getArgument(1))
@@ -100,10 +101,17 @@ final class MembershipTests {
   private static boolean comparesWithConstant(Expression field, Expression value) {
     return !Expressions.isRowIndependent(field)
         && !Expressions.isVolatile(field)
-        && Expressions.isRowIndependent(value)
-        && (!(value instanceof Call call)
-            || (Predicates.isTotalCast(call) && !(call.getArgument(0) instanceof Call)))
+        && isLiteral(value)
         && ComparedValues.haveCommonType(List.of(field, value));
+  }
+
+  /** Returns whether {@code value} may be evaluated before any row needs it. */
+  private static boolean isLiteral(Expression value) {
+    if (value instanceof Call call) {
+      boolean isNegation = call.name().equals("-") && call.arguments().size() == 1;
+      return (isNegation || Predicates.isTotalCast(call)) && isLiteral(call.getArgument(0));
+    }
+    return !(value instanceof ColumnReference);
   }
 
   /**

@@ -8,6 +8,7 @@ import io.sluice.columnar.DataType;
 import io.sluice.columnar.Value;
 import io.sluice.plan.AggregateCall;
 import io.sluice.plan.Expression;
+import io.sluice.plan.Expression.Call;
 import io.sluice.plan.Expression.ColumnReference;
 import io.sluice.plan.Expressions;
 import io.sluice.plan.FunctionNames;
@@ -19,6 +20,7 @@ import io.sluice.sql.logical.LogicalPlan;
 import io.sluice.sql.logical.LogicalPlan.Aggregate;
 import io.sluice.sql.logical.LogicalPlan.Filter;
 import io.sluice.sql.logical.LogicalPlan.Window;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -82,36 +84,43 @@ record PeriodCells(
   }
 
   /**
-   * Returns the cells of a copy of {@code periods}. The operands of {@code lower} and {@code upper}
-   * have one type, and both test the same value.
+   * Returns the cells of a copy of {@code periods}. Each period is the intersection of {@code
+   * bounds}, which include a lower and an upper one, test the same value, and have its type.
    */
   static PeriodCells createCells(
       LogicalPlan periods,
       List<ColumnReference> keys,
-      Inequality lower,
-      Inequality upper,
+      List<Inequality> bounds,
       ColumnAllocator allocator) {
     PlanCopy copy = PlanCopy.createCopy(periods, allocator);
     GroupBits groups =
         GroupBits.assignBits(copy.plan(), keys.stream().map(copy::getColumn).toList(), allocator);
-    Expression periodStart = copy.translateExpression(lower.bound());
-    Expression periodEnd = copy.translateExpression(upper.bound());
-    Expression isNotEmpty =
-        new Inequality(periodStart, periodEnd, true, lower.isStrict() || upper.isStrict())
-            .createTest();
-    Boundary start = new Boundary(periodStart.type(), allocator);
+    List<Inequality> lowerBounds = new ArrayList<>();
+    List<Inequality> upperBounds = new ArrayList<>();
+    for (Inequality bound : bounds) {
+      (bound.isUpperBound() ? upperBounds : lowerBounds)
+          .add(bound.withOperands(bound.value(), copy.translateExpression(bound.bound())));
+    }
+    List<Expression> nonEmptyTests = new ArrayList<>();
+    for (Inequality lower : lowerBounds) {
+      for (Inequality upper : upperBounds) {
+        nonEmptyTests.add(
+            new Inequality(lower.bound(), upper.bound(), true, lower.isStrict() || upper.isStrict())
+                .createTest());
+      }
+    }
+    DataType type = bounds.getFirst().value().type();
+    Boundary start = new Boundary(type, allocator);
     ColumnReference increment = allocator.allocateColumn(DataType.INTEGER);
     LogicalPlan boundaries =
         new LogicalPlan.Expand(
-            new Filter(groups.plan(), isNotEmpty),
-            List.of(
-                createBoundaryRow(periodStart, lower.isStrict(), 1),
-                createBoundaryRow(periodEnd, !upper.isStrict(), -1)),
+            Plans.addFilter(groups.plan(), nonEmptyTests),
+            List.of(createBoundaryRow(lowerBounds), createBoundaryRow(upperBounds)),
             List.of(start.value(), start.isAfter(), increment));
     ColumnReference toggledBits = allocator.allocateColumn(DataType.BIGINT);
     ColumnReference mask = allocator.allocateColumn(DataType.BIGINT);
     ColumnReference cellNumber = allocator.allocateColumn(DataType.BIGINT);
-    Boundary end = new Boundary(periodStart.type(), allocator);
+    Boundary end = new Boundary(type, allocator);
     LogicalPlan cells =
         new Window(
             aggregateToggles(boundaries, groups, start, increment, toggledBits, allocator),
@@ -125,18 +134,31 @@ record PeriodCells(
                 assignCall(end.isAfter(), "lead", start.isAfter())));
     return new PeriodCells(
         new Filter(cells, createPredicate(FunctionNames.NOT_EQUAL, mask, createBigint(0))),
-        createCondition(lower, upper, start, end),
+        createCondition(bounds, start, end),
         groups.wordIndex(),
         mask,
         cellNumber);
   }
 
-  private static List<Expression> createBoundaryRow(
-      Expression value, boolean isAfter, int increment) {
+  /**
+   * Returns the tightest of {@code bounds} on one side, and its change of the count of open
+   * periods.
+   */
+  private static List<Expression> createBoundaryRow(List<Inequality> bounds) {
+    boolean isEnd = bounds.getFirst().isUpperBound();
+    List<Expression> values = bounds.stream().map(Inequality::bound).toList();
+    Expression tightest = new Call(isEnd ? "least" : "greatest", values, values.getFirst().type());
+    Expression isStrict =
+        Expressions.combineDisjuncts(
+            bounds.stream()
+                .filter(Inequality::isStrict)
+                .<Expression>map(
+                    strict -> createPredicate(FunctionNames.EQUAL, strict.bound(), tightest))
+                .toList());
     return List.of(
-        value,
-        isAfter ? Expressions.TRUE : Expressions.FALSE,
-        new Expression.Constant(Value.fromLong(increment), DataType.INTEGER));
+        tightest,
+        isEnd ? createPredicate(FunctionNames.NOT, isStrict) : isStrict,
+        new Expression.Constant(Value.fromLong(isEnd ? -1 : 1), DataType.INTEGER));
   }
 
   /**
@@ -181,15 +203,17 @@ record PeriodCells(
                     DataType.BIGINT))));
   }
 
-  private static Expression createCondition(
-      Inequality lower, Inequality upper, Boundary start, Boundary end) {
-    Expression value = lower.value();
-    if (lower.isStrict() != upper.isStrict()) {
+  private static Expression createCondition(List<Inequality> bounds, Boundary start, Boundary end) {
+    Expression value = bounds.getFirst().value();
+    List<Boolean> isAfterFlags =
+        bounds.stream().map(bound -> bound.isStrict() != bound.isUpperBound()).distinct().toList();
+    if (isAfterFlags.size() == 1) {
       // All boundaries of half-open periods are on the same side of their values.
+      boolean isAfter = isAfterFlags.getFirst();
       return createPredicate(
           FunctionNames.AND,
-          lower.withOperands(value, start.value()).createTest(),
-          upper.withOperands(value, end.value()).createTest());
+          new Inequality(value, start.value(), false, isAfter).createTest(),
+          new Inequality(value, end.value(), true, !isAfter).createTest());
     }
     return createPredicate(
         FunctionNames.AND,

@@ -11,6 +11,7 @@ import io.sluice.columnar.Value;
 import io.sluice.columnar.text.TextParser;
 import io.sluice.plan.AggregateCall;
 import io.sluice.plan.Expression;
+import io.sluice.plan.Expression.Call;
 import io.sluice.plan.Expression.ColumnReference;
 import io.sluice.plan.Expressions;
 import io.sluice.plan.FunctionNames;
@@ -22,6 +23,7 @@ import io.sluice.sql.logical.LogicalPlan.Aggregate;
 import io.sluice.sql.logical.LogicalPlan.Join;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -57,7 +59,7 @@ final class RollingAggregation {
   private final LogicalPlan periods;
   private final Set<ColumnReference> factColumns;
   private final boolean keepsUnmatchedPeriods;
-  private final List<Inequality> bounds = new ArrayList<>();
+  private final List<Expression> joinConjuncts;
   private final List<ColumnReference> periodKeys = new ArrayList<>();
   private final List<ColumnReference> factKeys = new ArrayList<>();
 
@@ -75,11 +77,7 @@ final class RollingAggregation {
     this.factColumns = Plans.getOutputSet(facts);
     this.keepsUnmatchedPeriods = join.type() == (factsAreLeft ? JoinType.RIGHT : JoinType.LEFT);
     Set<ColumnReference> periodColumns = Plans.getOutputSet(periods);
-    for (Expression conjunct : splitConjuncts(join.condition())) {
-      if (Inequality.matchSides(conjunct, factColumns, periodColumns) instanceof Inequality bound) {
-        bounds.add(bound);
-      }
-    }
+    this.joinConjuncts = splitConjuncts(join.condition());
     for (ColumnReference key : new LinkedHashSet<>(aggregate.keys())) {
       (Plans.readsOnly(resolveColumns(key), periodColumns) ? periodKeys : factKeys).add(key);
     }
@@ -110,17 +108,59 @@ final class RollingAggregation {
   }
 
   /**
-   * Like join keys, the operands of the bounds are computed for all rows, so none may be partial.
+   * Returns {@code conjuncts} as bounds of one value of the facts, or else none. Like join keys,
+   * their operands are computed for all rows, so none may be partial.
    */
-  private boolean acceptsJoin(Join join) {
-    if ((join.type() != JoinType.INNER && !keepsUnmatchedPeriods)
-        || bounds.isEmpty()
-        || bounds.stream().map(Inequality::isUpperBound).distinct().count()
-            != splitConjuncts(join.condition()).size()
-        || PartialCalls.failsOnOrdinaryValues(join.condition())) {
-      return false;
+  private List<Inequality> matchBounds(List<Expression> conjuncts) {
+    Set<ColumnReference> periodColumns = Plans.getOutputSet(periods);
+    List<Inequality> bounds = new ArrayList<>();
+    for (Expression conjunct :
+        conjuncts.stream().flatMap(RollingAggregation::splitEquality).toList()) {
+      Inequality bound = Inequality.matchSides(conjunct, factColumns, periodColumns);
+      if (bound == null
+          || PartialCalls.failsOnOrdinaryValues(conjunct)
+          || !(bound.value().type().isInteger() || bound.value().type().isDateOrTimestamp())) {
+        return List.of();
+      }
+      bounds.add(bound);
     }
-    Expression value = bounds.getFirst().value();
+    // In "day BETWEEN d - interval '29 days' AND d", only the first comparison is one of
+    // timestamps.
+    List<Expression> values = bounds.stream().map(Inequality::value).toList();
+    bounds.replaceAll(bound -> {
+      Expression timestamp = Expressions.convertType(bound.value(), DataType.TIMESTAMP);
+      return bound.value().type().equals(DataType.DATE) && values.contains(timestamp)
+          ? bound.withOperands(
+              timestamp, Expressions.convertType(bound.bound(), DataType.TIMESTAMP))
+          : bound;
+    });
+    return bounds.stream().map(Inequality::value).distinct().count() == 1 ? bounds : List.of();
+  }
+
+  private static Stream<Expression> splitEquality(Expression conjunct) {
+    return conjunct instanceof Call call && call.name().equals(FunctionNames.EQUAL)
+        ? Stream.of(FunctionNames.GREATER_OR_EQUAL, FunctionNames.LESS_OR_EQUAL)
+            .map(name -> new Call(name, call.arguments(), DataType.BOOLEAN))
+        : Stream.of(conjunct);
+  }
+
+  /**
+   * Returns the conjuncts of a filter that shortens the periods, as that of weekly beside monthly
+   * visitors does.
+   */
+  private List<Expression> listPeriodConjuncts(AggregateCall call) {
+    ColumnReference filter = call.filter();
+    return filter == null || readsOnlyFacts(filter)
+        ? List.of()
+        : PredicatePushdown.simplifyConjuncts(resolveColumns(filter));
+  }
+
+  private List<Inequality> matchCallBounds(AggregateCall call) {
+    return matchBounds(Plans.concatenateLists(joinConjuncts, listPeriodConjuncts(call)));
+  }
+
+  private boolean acceptsJoin(Join join) {
+    List<Inequality> bounds = matchBounds(joinConjuncts);
     // Periods that a table stores with both bounds, such as tariffs, seldom overlap.
     boolean hasStoredBounds =
         bounds.stream()
@@ -129,8 +169,8 @@ final class RollingAggregation {
                     Set.<Expression>copyOf(ScanColumn.collectColumns(periods).keySet())::contains)
                 .count()
             == 2;
-    return value.equals(bounds.getLast().value())
-        && (value.type().isInteger() || value.type().isDateOrTimestamp())
+    return (join.type() == JoinType.INNER || keepsUnmatchedPeriods)
+        && !bounds.isEmpty()
         && !hasStoredBounds;
   }
 
@@ -145,7 +185,8 @@ final class RollingAggregation {
             .map(this::resolveColumns)
             .noneMatch(PartialCalls::failsOnOrdinaryValues)
         && factKeys.stream().allMatch(key -> readsOnlyFacts(key) && isNullWithoutFact(key))
-        && AggregateSplit.listOperands(aggregate).stream().allMatch(this::readsOnlyFacts)
+        && AggregateSplit.listOperands(createAggregate(selectCalls(false))).stream()
+            .allMatch(this::readsOnlyFacts)
         && aggregate.calls().stream()
             .allMatch(call ->
                 isNullWithoutFact(
@@ -160,6 +201,8 @@ final class RollingAggregation {
     return call.name().equals("count")
         && call.arguments().size() == 1
         && call.arguments().getFirst() instanceof ColumnReference argument
+        && readsOnlyFacts(argument)
+        && !matchCallBounds(call).isEmpty()
         && !PartialCalls.failsOnOrdinaryValues(resolveColumns(argument));
   }
 
@@ -212,9 +255,10 @@ final class RollingAggregation {
 
   /** Returns all groups, with the results of the calls without DISTINCT. */
   private LogicalPlan splitByCells() {
+    List<Inequality> bounds = matchBounds(joinConjuncts);
     Aggregate splittable = createAggregate(selectCalls(false));
     AggregateSplit split = new AggregateSplit(splittable, allocator);
-    CellJoin joined = joinCells(List.of(), AggregateSplit.listOperands(splittable));
+    CellJoin joined = joinCells(List.of(), bounds, AggregateSplit.listOperands(splittable));
     Aggregate lower =
         split.addLowerAggregate(
             joined.plan(), Plans.concatenateLists(List.of(joined.cells().cellNumber()), factKeys));
@@ -238,12 +282,16 @@ final class RollingAggregation {
    */
   private LogicalPlan countByMasks(Assignment<AggregateCall> call) {
     ColumnReference argument = (ColumnReference) call.value().arguments().getFirst();
+    ColumnReference filter =
+        listPeriodConjuncts(call.value()).isEmpty() ? call.value().filter() : null;
     CellJoin joined =
-        joinCells(periodKeys, AggregateSplit.listOperands(createAggregate(List.of(call))));
+        joinCells(
+            periodKeys,
+            matchCallBounds(call.value()),
+            filter == null ? List.of(argument) : List.of(argument, filter));
     ColumnReference wordIndex = joined.cells().wordIndex();
     List<ColumnReference> keys = Plans.concatenateLists(List.of(wordIndex), factKeys);
-    Assignment<AggregateCall> mask =
-        assignCall("bit_or", joined.cells().mask(), call.value().filter());
+    Assignment<AggregateCall> mask = assignCall("bit_or", joined.cells().mask(), filter);
     LogicalPlan values =
         new Aggregate(
             joined.plan(),
@@ -279,17 +327,16 @@ final class RollingAggregation {
   /**
    * Also computes the facts' keys and {@code operands}, only for the facts that lie in a period.
    */
-  private CellJoin joinCells(List<ColumnReference> groupKeys, Set<ColumnReference> operands) {
+  private CellJoin joinCells(
+      List<ColumnReference> groupKeys,
+      List<Inequality> bounds,
+      Collection<ColumnReference> operands) {
     Expression source = bounds.getFirst().value();
     ColumnReference value =
         allocator.allocateColumn(source.type().isInteger() ? DataType.BIGINT : source.type());
     PeriodCells cells =
         PeriodCells.createCells(
-            definePeriodKeys(),
-            groupKeys,
-            getBound(value, false),
-            getBound(value, true),
-            allocator);
+            definePeriodKeys(), groupKeys, closeBounds(bounds, value), allocator);
     Join joined =
         new Join(
             JoinType.INNER,
@@ -300,14 +347,20 @@ final class RollingAggregation {
     return new CellJoin(Plans.defineColumns(joined, columns, definitions), cells, value);
   }
 
-  /** Returns a bound of the join as one of {@code value}, or else one that all values satisfy. */
-  private Inequality getBound(ColumnReference value, boolean isUpperBound) {
-    DataType type = value.type();
-    for (Inequality bound : bounds) {
-      if (bound.isUpperBound() == isUpperBound) {
-        return bound.withOperands(value, Expressions.convertType(bound.bound(), type));
-      }
+  /** Returns {@code bounds} as those of {@code value}, with one for each side. */
+  private static List<Inequality> closeBounds(List<Inequality> bounds, ColumnReference value) {
+    List<Inequality> closed = new ArrayList<>();
+    bounds.forEach(bound ->
+        closed.add(
+            bound.withOperands(value, Expressions.convertType(bound.bound(), value.type()))));
+    if (bounds.stream().map(Inequality::isUpperBound).distinct().count() == 1) {
+      closed.add(createExtremeBound(value, !bounds.getFirst().isUpperBound()));
     }
+    return closed;
+  }
+
+  private static Inequality createExtremeBound(ColumnReference value, boolean isUpperBound) {
+    DataType type = value.type();
     Value extreme =
         type.isInteger()
             ? Value.fromLong(isUpperBound ? Long.MAX_VALUE : Long.MIN_VALUE)
