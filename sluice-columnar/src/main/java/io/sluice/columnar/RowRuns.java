@@ -9,6 +9,9 @@ public final class RowRuns implements DeferredRows {
   /** Searching for the ends of shorter runs costs more than computing every row. */
   private static final int MIN_MEAN_RUN_LENGTH = 128;
 
+  /** About the error of an estimated run length if rows arrive at random times. */
+  private static final int FIRST_SEARCH_STEP = 16;
+
   private final int[] runEnds;
   private final long[] runValues;
   private int runCount;
@@ -39,7 +42,7 @@ public final class RowRuns implements DeferredRows {
     } else {
       runs =
           source.findDeferredRows() instanceof DeferredRows rows && rows.isSorted()
-              ? searchRuns(rows, rowCount, function)
+              ? searchRuns(source, rows, function)
               : null;
     }
     if (runs != null) {
@@ -104,27 +107,66 @@ public final class RowRuns implements DeferredRows {
   }
 
   private static @Nullable RowRuns searchRuns(
-      DeferredRows rows, int rowCount, LongUnaryOperator function) {
+      Int64Vector source, DeferredRows rows, LongUnaryOperator function) {
+    int rowCount = source.getRowCount();
     RowRuns runs = new RowRuns(rowCount / MIN_MEAN_RUN_LENGTH + 2);
-    long lastValue = function.applyAsLong(rows.readRow(rowCount - 1));
+    long lastValue = function.applyAsLong(source.getUpperBound());
+    long firstInput = source.getLowerBound();
     for (int start = 0; start < rowCount; ) {
       if (runs.runCount > start / MIN_MEAN_RUN_LENGTH + 1) {
         return null;
       }
-      long value = function.applyAsLong(rows.readRow(start));
+      long value = function.applyAsLong(firstInput);
       int end = rowCount;
-      for (int low = value == lastValue ? end : start + 1; low < end; ) {
-        int middle = (low + end) >>> 1;
-        if (function.applyAsLong(rows.readRow(middle)) == value) {
-          low = middle + 1;
-        } else {
-          end = middle;
-        }
+      if (value != lastValue) {
+        int estimate =
+            start
+                + estimateRunLength(firstInput, source.getUpperBound(), rowCount - start, function);
+        end = searchRunEnd(rows, start, estimate, rowCount, value, function);
       }
-      runs.appendRun(value, end);
+      // No row needs to have the value of the lower bound.
+      if (end > start) {
+        runs.appendRun(value, end);
+      }
+      firstInput = end < rowCount ? rows.readRow(end) : firstInput;
       start = end;
     }
     return runs;
+  }
+
+  /** Returns the length, below {@code count}, of the first run of evenly spaced inputs. */
+  private static int estimateRunLength(
+      long firstInput, long lastInput, int count, LongUnaryOperator function) {
+    long spacing = Long.divideUnsigned(lastInput - firstInput, count);
+    long value = function.applyAsLong(firstInput);
+    int length = 0;
+    for (int step = count / 2; step >= FIRST_SEARCH_STEP / 2; step /= 2) {
+      length += function.applyAsLong(firstInput + spacing * (length + step)) == value ? step : 0;
+    }
+    return length;
+  }
+
+  /** Searches outward from {@code estimate}, which reads fewer cache lines than bisection. */
+  private static int searchRunEnd(
+      DeferredRows rows,
+      int startRow,
+      int estimate,
+      int rowCount,
+      long value,
+      LongUnaryOperator function) {
+    int low = startRow;
+    int high = rowCount;
+    for (int row = estimate, step = FIRST_SEARCH_STEP;
+        low < high;
+        step = Math.min(2 * step, rowCount)) {
+      if (function.applyAsLong(rows.readRow(row)) == value) {
+        low = row + 1;
+      } else {
+        high = row;
+      }
+      row = Math.clamp((low + high) >>> 1, row - step, row + step);
+    }
+    return low;
   }
 
   private void appendRun(long value, int endRow) {
