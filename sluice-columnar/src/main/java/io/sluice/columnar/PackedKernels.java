@@ -53,13 +53,6 @@ public final class PackedKernels {
   }
 
   /**
-   * Returns whether {@link Math#fma} is an instruction, as it is wherever vectors have 256 bits.
-   */
-  public static boolean hasFusedMultiplyAdd() {
-    return IS_ENABLED;
-  }
-
-  /**
    * Writes the bits of {@code (base + code) / divisor} for each code.
    *
    * <p>Vectors multiply by the reciprocal in two parts, which is exact to 2^-104 before it is
@@ -89,8 +82,8 @@ public final class PackedKernels {
 
   /**
    * Writes by how much each double exceeds {@code (base + code) * r}, in units of {@code ulp(r)},
-   * where r is the double nearest to the reciprocal of the divisor. The magnitude of {@code base +
-   * code} must be below 2^49.
+   * where r is the double nearest to the reciprocal of the divisor. The base must satisfy {@link
+   * #hasResiduals}.
    */
   public static void computeResiduals(PackedRows rows, int count, long[] target) {
     computeResiduals(
@@ -101,8 +94,7 @@ public final class PackedKernels {
       int[] codes, int count, double base, double divisor, long[] target) {
     double reciprocal = 1 / divisor;
     double reciprocalError = computeReciprocalError(divisor);
-    // The last place of this number is the unit, so adding it converts a residual to an integer.
-    double converter = 0x1.8p52 * Math.ulp(reciprocal);
+    double converter = getConverter(reciprocal);
     long converterBits = Double.doubleToRawLongBits(converter);
     int row = 0;
     for (; IS_ENABLED && row <= count - LANES; row += LANES) {
@@ -119,11 +111,49 @@ public final class PackedKernels {
           .intoArray(target, row);
     }
     for (; row < count; row++) {
-      double digits = base + codes[row];
-      target[row] =
-          Double.doubleToRawLongBits(Math.fma(digits, -reciprocal, digits / divisor) + converter)
-              - converterBits;
+      target[row] = computeResidual(base + codes[row], divisor, reciprocal, converter);
     }
+  }
+
+  /**
+   * Returns whether {@link #computeResiduals} is exact and fast, and a batch's digits sum to below
+   * 2^57.
+   */
+  public static boolean hasResiduals(long base) {
+    // Math.fma is an instruction wherever vectors have 256 bits.
+    return IS_ENABLED && Math.abs(base) <= 1L << 45;
+  }
+
+  /**
+   * Returns the sum of some residuals or {@link PackedRows#NO_SUM}. It needs no compiled vector
+   * code.
+   */
+  public static long trySumResiduals(
+      int[] codes, int startRow, int endRow, long base, long divisor) {
+    if (!hasResiduals(base)) {
+      return PackedRows.NO_SUM;
+    }
+    double reciprocal = 1.0 / divisor;
+    double converter = getConverter(reciprocal);
+    long sum = 0;
+    for (int row = startRow; row < endRow; row++) {
+      sum += computeResidual((double) (base + codes[row]), (double) divisor, reciprocal, converter);
+    }
+    return sum;
+  }
+
+  private static long computeResidual(
+      double digits, double divisor, double reciprocal, double converter) {
+    return Double.doubleToRawLongBits(Math.fma(digits, -reciprocal, digits / divisor) + converter)
+        - Double.doubleToRawLongBits(converter);
+  }
+
+  /**
+   * Returns a number whose last place is the unit, so that adding it converts a residual to an
+   * integer.
+   */
+  private static double getConverter(double reciprocal) {
+    return 0x1.8p52 * Math.ulp(reciprocal);
   }
 
   private static double computeReciprocalError(double divisor) {

@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 public final class PackedRows implements DeferredRows {
   public static final long MAX_DIVISOR = 1_000_000;
 
+  /** Stands for a sum that is not known. */
+  public static final long NO_SUM = Long.MIN_VALUE;
+
   /** The stored codes of a column. */
   public interface CodeSource {
     int getCode(int row);
@@ -22,6 +25,11 @@ public final class PackedRows implements DeferredRows {
 
     /** Returns the sum of the codes of at most a batch of rows. */
     long sumCodes(int startRow, int endRow);
+
+    /** See {@link PackedRows#findResidualSum}. */
+    default long findResidualSum(int startRow, int endRow) {
+      return NO_SUM;
+    }
   }
 
   private long base;
@@ -114,6 +122,16 @@ public final class PackedRows implements DeferredRows {
     return source == null
         ? PackedKernels.sumCodes(codes, startRow, endRow)
         : source.sumCodes(firstSourceRow + startRow, firstSourceRow + endRow);
+  }
+
+  /**
+   * Returns the stored sum of {@link PackedKernels#computeResiduals} for some doubles, or {@link
+   * #NO_SUM}.
+   */
+  public long findResidualSum(int startRow, int endRow) {
+    return source == null
+        ? NO_SUM
+        : source.findResidualSum(firstSourceRow + startRow, firstSourceRow + endRow);
   }
 
   @Override

@@ -22,6 +22,6 @@ SELECT
   (draw(id, 13, 1000) - 200)::DOUBLE AS score,
   or_null(id, 14, list_transform(range(draw(id, 14, 4)), lambda tag: 'tag' || draw(id, 15 + tag, 300))) AS tags,
   or_null(id, 20, {'name': 'device' || draw(id, 20, 5000), 'width': draw(id, 21, 90)}) AS device,
-  or_null(id, 22, (draw(id, 22, 20000) - 3000) / 100) AS price,
+  CASE WHEN id < 500000 OR id % 9 > 0 THEN (draw(id, 22, 20000) - 3000) / 100 END AS price,
   (draw(id, 23, 1000) - 300) * (1::BIGINT << (id // 20000)) AS volume
 FROM range(${first_row}, ${end_row}) AS numbers (id);

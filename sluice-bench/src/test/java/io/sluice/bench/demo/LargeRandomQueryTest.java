@@ -33,6 +33,9 @@ class LargeRandomQueryTest {
       // These seeds include spills of bypassed rows, and counts of distinct values under wide keys.
       checkSeeds(fuzzer, 61, 20);
       checkSeeds(fuzzer, 230, 6);
+      List<String> reports = Collections.synchronizedList(new ArrayList<>());
+      fuzzer.checkCodedAggregations(1, 12, reports::add);
+      assertThat(reports).isEmpty();
     }
   }
 

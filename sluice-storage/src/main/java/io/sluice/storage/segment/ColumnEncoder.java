@@ -117,7 +117,7 @@ final class ColumnEncoder {
   static EncodedColumn encodeConstant(DataType type, Value value, int rowCount) {
     CodeArray zeros = CodeArray.createZeros(rowCount);
     if (value instanceof Value.Int64(long word)) {
-      return new PackedColumn(zeros, word, 1, 0, false, true);
+      return new PackedColumn(zeros, new long[0], word, 1, 0, false, true);
     }
     FlatVector entry = type.createVector();
     entry.appendValue(value);

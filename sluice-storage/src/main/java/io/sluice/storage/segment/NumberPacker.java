@@ -161,6 +161,8 @@ final class NumberPacker {
       codes[row - start] = nulls[row] ? maxCode : codes[row - start];
     }
     CodeArray packed = new CodeArray(codes, end - start, maxCode);
-    return new PackedColumn(packed, base, step, maxValueCode, isDouble, !isDouble && isSorted());
+    long[] blockSums = SummedCodes.sumBlocks(codes, end - start, base, step, isDouble);
+    return new PackedColumn(
+        packed, blockSums, base, step, maxValueCode, isDouble, !isDouble && isSorted());
   }
 }

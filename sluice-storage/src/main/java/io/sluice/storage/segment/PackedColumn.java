@@ -22,20 +22,24 @@ final class PackedColumn extends EncodedColumn {
   private static final int MAX_MEMOIZED_CODE = 0xFFFF;
 
   private final CodeArray codes;
+  private final SummedCodes summedCodes;
   private final long base;
   private final long step;
   private final int maxValueCode;
   private final boolean isFloatingPoint;
   private final boolean isSorted;
 
+  /** {@code blockSums} is empty or the result of {@link SummedCodes#sumBlocks}. */
   PackedColumn(
       CodeArray codes,
+      long[] blockSums,
       long base,
       long step,
       int maxValueCode,
       boolean isFloatingPoint,
       boolean isSorted) {
     this.codes = codes;
+    this.summedCodes = new SummedCodes(codes, blockSums, isFloatingPoint);
     this.base = base;
     this.step = step;
     this.maxValueCode = maxValueCode;
@@ -49,13 +53,16 @@ final class PackedColumn extends EncodedColumn {
     long step = input.getLong();
     int maxValueCode = input.getInt();
     boolean isSorted = input.get() != 0;
+    long[] blockSums = SummedCodes.decodeSums(input);
     return CodeArray.decodeHead(input, rowCount)
         .andThen(codes ->
-            new PackedColumn(codes, base, step, maxValueCode, type.isFloatingPoint(), isSorted));
+            new PackedColumn(
+                codes, blockSums, base, step, maxValueCode, type.isFloatingPoint(), isSorted));
   }
 
   void encodeHead(ByteBuffer output) {
     output.putLong(base).putLong(step).putInt(maxValueCode).put((byte) (isSorted ? 1 : 0));
+    summedCodes.encodeSums(output);
     codes.encodeHead(output);
   }
 
@@ -72,7 +79,7 @@ final class PackedColumn extends EncodedColumn {
     PackedRows rows = buffer.getPackedRows();
     rows.setEncoding(base, step, isFloatingPoint, isSorted);
     if (selection.isRange()) {
-      rows.deferRows(codes, firstRow, count);
+      rows.deferRows(summedCodes, firstRow, count);
     } else {
       codes.readCodes(selection, 0, rows.resetRows(count));
     }
@@ -153,7 +160,7 @@ final class PackedColumn extends EncodedColumn {
 
   @Override
   public long getRetainedBytes() {
-    return OVERHEAD_BYTES + codes.getRetainedBytes();
+    return OVERHEAD_BYTES + codes.getRetainedBytes() + summedCodes.getSumBytes();
   }
 
   @Override

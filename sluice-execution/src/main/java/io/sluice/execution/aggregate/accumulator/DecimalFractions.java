@@ -17,11 +17,6 @@ import org.jspecify.annotations.Nullable;
  * sum.
  */
 public final class DecimalFractions {
-  /**
-   * With this base, the digits and the residuals of a batch add up to less than the limit below.
-   */
-  private static final long MAX_BASE = 1L << 45;
-
   /** The greatest magnitude of a sum of digits or of residuals. */
   public static final long MAX_SUM = 1L << 58;
 
@@ -29,11 +24,10 @@ public final class DecimalFractions {
 
   /** Returns the packed form of a vector of doubles, or null if it has none that qualifies. */
   public static @Nullable PackedRows findRows(ColumnVector vector) {
-    return PackedKernels.hasFusedMultiplyAdd()
-            && vector instanceof Int64Vector doubles
+    return vector instanceof Int64Vector doubles
             && doubles.findDeferredRows() instanceof PackedRows rows
             && rows.isFloatingPoint()
-            && Math.abs(rows.getBase()) <= MAX_BASE
+            && PackedKernels.hasResiduals(rows.getBase())
         ? rows
         : null;
   }

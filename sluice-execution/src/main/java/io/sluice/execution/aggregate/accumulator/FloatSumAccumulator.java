@@ -46,15 +46,23 @@ public final class FloatSumAccumulator extends FloatAccumulator {
 
   private void addFractions(PackedRows rows, GroupAssignment runs) {
     usedPaths.recordUse(FastPath.DECIMAL_FRACTION_RUNS);
-    residuals = arena.ensureBuffer(residuals, runs.getRowCount());
-    PackedKernels.computeResiduals(rows, runs.getRowCount(), residuals);
+    long storedSum =
+        runs.getRunCount() == 1 ? rows.findResidualSum(0, runs.getRowCount()) : PackedRows.NO_SUM;
+    if (storedSum == PackedRows.NO_SUM) {
+      residuals = arena.ensureBuffer(residuals, runs.getRowCount());
+      PackedKernels.computeResiduals(rows, runs.getRowCount(), residuals);
+    } else {
+      usedPaths.recordUse(FastPath.STORED_BLOCK_SUMS);
+    }
     for (int run = 0; run < runs.getRunCount(); run++) {
       int startRow = runs.getRunStart(run);
       int endRow = runs.getRunEnd(run);
       int exponent =
           DecimalFractions.combineSums(
               rows.getBase() * (endRow - startRow) + rows.sumCodes(startRow, endRow),
-              RowKernels.sumValues(residuals, startRow, endRow, 0),
+              storedSum == PackedRows.NO_SUM
+                  ? RowKernels.sumValues(residuals, startRow, endRow, 0)
+                  : storedSum,
               rows.getStep(),
               runSum);
       sums[0].addInteger(runs.getRunGroup(run), runSum, exponent);
