@@ -1,5 +1,6 @@
 package io.sluice.columnar.decimal;
 
+import io.sluice.columnar.BytesVector;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 
@@ -66,6 +67,23 @@ public final class NumericRounding {
     }
     quotient.divideRounded(divisor);
     return scale;
+  }
+
+  /**
+   * Appends the quotient of an unscaled {@code sum} and a positive {@code count}. Overwrites the
+   * sum.
+   */
+  public static void appendAverage(MutableInt128 sum, int scale, long count, BytesVector target) {
+    long high = sum.getHigh();
+    long low = sum.getLow();
+    int quotientScale = sum.fitsInLong() ? tryDivide(low, scale, count, 0, sum) : -1;
+    if (quotientScale >= 0) {
+      Numerics.appendUnscaled(sum, quotientScale, target);
+    } else {
+      sum.set(high, low);
+      Numerics.appendNumber(
+          divideNumbers(sum.toBigDecimal(scale), BigDecimal.valueOf(count)), target);
+    }
   }
 
   private static int chooseQuotientScale(

@@ -8,12 +8,9 @@ import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.decimal.DecimalTypes;
 import io.sluice.columnar.decimal.MutableInt128;
 import io.sluice.columnar.decimal.NumericRounding;
-import io.sluice.columnar.decimal.Numerics;
 import io.sluice.plan.WindowCall;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
-import java.math.BigDecimal;
-import org.jspecify.annotations.Nullable;
 
 /** {@code count}, and {@code sum} and {@code avg} of exact numbers, which have exact inverses. */
 final class IncrementalSum implements IncrementalState {
@@ -24,9 +21,6 @@ final class IncrementalSum implements IncrementalState {
   private final MutableInt128 sum = new MutableInt128();
   private final MutableInt128 number = new MutableInt128();
   private long count;
-
-  /** The average of the current values, once it has been computed. */
-  private @Nullable BigDecimal average;
 
   IncrementalSum(WindowCall call) {
     this.onlyCounts = call.name().equals("count");
@@ -55,7 +49,6 @@ final class IncrementalSum implements IncrementalState {
   @Override
   public void addValue(FlatVector values, int index) {
     count++;
-    average = null;
     if (!onlyCounts) {
       number.loadRow(values, index);
       sum.add(number.getHigh(), number.getLow());
@@ -65,7 +58,6 @@ final class IncrementalSum implements IncrementalState {
   @Override
   public void removeValue(FlatVector values, int index) {
     count--;
-    average = null;
     if (!onlyCounts) {
       number.loadRow(values, index);
       number.negate();
@@ -80,11 +72,8 @@ final class IncrementalSum implements IncrementalState {
     } else if (count == 0) {
       results.appendNull();
     } else if (averages) {
-      if (average == null) {
-        average =
-            NumericRounding.divideNumbers(sum.toBigDecimal(inputScale), BigDecimal.valueOf(count));
-      }
-      Numerics.appendNumber(average, (BytesVector) results);
+      number.set(sum.getHigh(), sum.getLow());
+      NumericRounding.appendAverage(number, inputScale, count, (BytesVector) results);
     } else if (resultType.isInteger() && !sum.fitsInLong()) {
       throw new QueryException(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "bigint out of range");
     } else {

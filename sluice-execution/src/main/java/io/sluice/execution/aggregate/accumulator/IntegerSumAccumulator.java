@@ -139,26 +139,18 @@ public final class IntegerSumAccumulator extends Accumulator {
       long rowCount = sums.getCount(group);
       if (rowCount == 0) {
         target.appendNull();
-      } else if (!sums.fitsInLong(group)
-          || !tryAppendNumeric(sums.getWord(group), rowCount, target)) {
+      } else if (sums.fitsInLong(group) && average) {
+        result.set(sums.getWord(group));
+        NumericRounding.appendAverage(result, inputType.scale(), rowCount, target);
+      } else if (sums.fitsInLong(group)) {
+        Numerics.appendUnscaled(sums.getWord(group), inputType.scale(), target);
+      } else {
         BigDecimal sum = getSum(group);
         Numerics.appendNumber(
             average ? NumericRounding.divideNumbers(sum, BigDecimal.valueOf(rowCount)) : sum,
             target);
       }
     }
-  }
-
-  private boolean tryAppendNumeric(long sum, long rowCount, BytesVector target) {
-    result.set(sum);
-    int scale =
-        average
-            ? NumericRounding.tryDivide(sum, inputType.scale(), rowCount, 0, result)
-            : inputType.scale();
-    if (scale >= 0) {
-      Numerics.appendUnscaled(result, scale, target);
-    }
-    return scale >= 0;
   }
 
   private BigDecimal getSum(int group) {

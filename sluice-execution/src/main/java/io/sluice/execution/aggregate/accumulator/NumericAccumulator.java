@@ -41,7 +41,7 @@ public final class NumericAccumulator extends Accumulator {
 
   private final GroupWords subtotalScales;
 
-  private final MutableInt128 scaledTerm = new MutableInt128();
+  private final MutableInt128 scratchNumber = new MutableInt128();
   private long maxReservedBytes;
 
   public NumericAccumulator(AggregateFunction function, StateArena arena) {
@@ -128,6 +128,9 @@ public final class NumericAccumulator extends Accumulator {
       BytesVector values = (BytesVector) VectorRows.getValues(states[1 + sumIndex]);
       int[] indexes = VectorRows.getIndexes(states[1 + sumIndex]);
       for (int row = 0; row < groups.getRowCount(); row++) {
+        if (!hasSquares && tryAddToSubtotal(ids[row], values, indexes[row])) {
+          continue;
+        }
         reserveSums(ids[row], values.getLength(indexes[row]));
         addTerm(sumIndex, ids[row], Numerics.decodeRow(values, indexes[row]));
       }
@@ -160,11 +163,23 @@ public final class NumericAccumulator extends Accumulator {
       long rowCount = counts.getCount(group);
       if ((hasSquares ? function.getDegreesOfFreedom(rowCount) : rowCount) <= 0) {
         target.appendNull();
+      } else if (!hasSquares && sums.getFirst().getElement(group) == null) {
+        appendSubtotal(group, rowCount, (BytesVector) target);
       } else {
         Numerics.appendNumber(
             Numerics.checkRange(computeResult(group, rowCount), Numerics.MAX_DIGIT_COUNT),
             (BytesVector) target);
       }
+    }
+  }
+
+  private void appendSubtotal(int group, long rowCount, BytesVector target) {
+    int scale = (int) subtotalScales.getLong(group);
+    scratchNumber.set(subtotals.getLong(group));
+    if (function == AggregateFunction.AVG) {
+      NumericRounding.appendAverage(scratchNumber, scale, rowCount, target);
+    } else {
+      Numerics.appendUnscaled(scratchNumber, scale, target);
     }
   }
 
@@ -206,11 +221,11 @@ public final class NumericAccumulator extends Accumulator {
     long term = Numerics.decodeUnscaled(values.getData(), start, end);
     if (scale < subtotalScale) {
       // The subtotal already gives the sum a greater scale.
-      scaledTerm.set(term);
-      if (!scaledTerm.scaleUp((int) subtotalScale - scale) || !scaledTerm.fitsInLong()) {
+      scratchNumber.set(term);
+      if (!scratchNumber.scaleUp((int) subtotalScale - scale) || !scratchNumber.fitsInLong()) {
         return false;
       }
-      term = scaledTerm.getLow();
+      term = scratchNumber.getLow();
       scale = (int) subtotalScale;
     }
     long total = subtotal + term;
