@@ -95,21 +95,41 @@ final class DenseKernels {
 
   /** Raises the word of each listed row's slot to {@code value ^ complement}. */
   static void keepGreatest(
-      long[] words, int[] slots, int[] rows, int count, long[] values, long complement) {
+      long[] words,
+      int[] slots,
+      int[] rows,
+      int count,
+      long[] values,
+      long complement,
+      boolean isPredictable) {
     for (int index = 0; index < count; index++) {
       int row = rows[index];
-      int slot = slots[row];
-      words[slot] = Math.max(words[slot], values[row] ^ complement);
+      raiseWord(words, slots[row], values[row] ^ complement, isPredictable);
     }
   }
 
   /** Raises the word of each listed row's slot to {@code base + code * step}. */
   static void keepGreatest(
-      long[] words, int[] slots, int[] rows, int count, int[] codes, long base, long step) {
+      long[] words,
+      int[] slots,
+      int[] rows,
+      int count,
+      int[] codes,
+      long base,
+      long step,
+      boolean isPredictable) {
     for (int index = 0; index < count; index++) {
       int row = rows[index];
-      int slot = slots[row];
-      words[slot] = Math.max(words[slot], base + codes[row] * step);
+      raiseWord(words, slots[row], base + codes[row] * step, isPredictable);
+    }
+  }
+
+  /** With a predicted branch, a row does not wait for the previous one of its slot. */
+  private static void raiseWord(long[] words, int slot, long value, boolean isPredictable) {
+    if (!isPredictable) {
+      words[slot] = Math.max(words[slot], value);
+    } else if (value > words[slot]) {
+      words[slot] = value;
     }
   }
 

@@ -23,6 +23,9 @@ final class WordUpdater {
   /** Several arrays of this length stay in the L2 cache. */
   private static final int MAX_CACHED_WORD_COUNT = 1 << 15;
 
+  /** In groups of this mean size, either hardly any row changes an extremum, or nearly all do. */
+  private static final int MIN_LARGE_GROUP_SIZE = 32;
+
   private final List<Measure> measures;
   private final MeasureInput[] inputs;
   private final StateArena arena;
@@ -32,6 +35,8 @@ final class WordUpdater {
   private int[] scratch = {};
   private int[] selectedSlots = {};
   private int[] selectedCodes = {};
+  private long addedRowCount;
+  private boolean hasLargeGroups;
 
   WordUpdater(List<Measure> measures, MeasureInput[] inputs, StateArena arena) {
     this.measures = measures;
@@ -43,6 +48,8 @@ final class WordUpdater {
   /** Returns a bound on the weights of the updated slots. */
   long addRows(SlotWords target, int[] slots, int rowCount) {
     FieldLayout fields = target.fields;
+    addedRowCount += rowCount;
+    hasLargeGroups = addedRowCount > (long) MIN_LARGE_GROUP_SIZE * target.slots.getSlotCount();
     for (int index = 0; index < inputs.length; index++) {
       if (inputs[index].mask != null) {
         usedPaths.recordUse(FastPath.DENSE_FILTERED_ROWS);
@@ -156,7 +163,7 @@ final class WordUpdater {
             : rowCount;
     if (!(input.codes instanceof int[] codes)) {
       DenseKernels.keepGreatest(
-          words, slots, rows, count, requireNonNull(input.values), complement);
+          words, slots, rows, count, requireNonNull(input.values), complement, hasLargeGroups);
       return;
     }
     long base = input.base ^ complement;
@@ -190,6 +197,6 @@ final class WordUpdater {
       untestedBatchCounts[measureIndex] =
           count > rowCount / 2 && words.length <= MAX_CACHED_WORD_COUNT ? TEST_INTERVAL : 0;
     }
-    DenseKernels.keepGreatest(words, slots, rows, count, codes, base, step);
+    DenseKernels.keepGreatest(words, slots, rows, count, codes, base, step, hasLargeGroups);
   }
 }

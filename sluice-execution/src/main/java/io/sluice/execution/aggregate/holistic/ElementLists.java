@@ -3,6 +3,7 @@ package io.sluice.execution.aggregate.holistic;
 import io.sluice.execution.state.PagedLongs;
 import io.sluice.execution.state.PagedObjects;
 import io.sluice.execution.state.StateArena;
+import io.sluice.runtime.memory.PagePool;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -86,6 +87,11 @@ public final class ElementLists {
 
   private long[] growList(int group, long @Nullable [] list, int addedCount) {
     int length = getLength(group);
+    // Pooled arrays have a power of two as their length, so they double too.
+    if (length + addedCount > PagePool.LONGS_PER_PAGE / 2
+        && arena.tryAcquireLongs((long) length + addedCount) instanceof long[] pooled) {
+      return replaceList(group, list, pooled);
+    }
     int capacity = Math.max(INITIAL_LENGTH, Math.multiplyExact(2, length + addedCount));
     long byteCount = (long) Long.BYTES * capacity;
     if (list == null || length < LARGE_LENGTH || overflowParts == null) {
@@ -95,14 +101,22 @@ public final class ElementLists {
       lengths.setLong(group, 0);
       return growList(group, null, addedCount);
     }
-    long[] grown = new long[capacity];
+    return replaceList(group, list, new long[capacity]);
+  }
+
+  private long[] replaceList(int group, long @Nullable [] list, long[] grown) {
+    int length = getLength(group);
     // A safepoint, and so every other thread, would wait for one copy of a large list.
     for (int start = 0; list != null && start < length; ) {
       int count = Math.min(length - start, LARGE_LENGTH);
       System.arraycopy(list, start, grown, start, count);
       start += count;
     }
-    arena.reserveBytes(list == null ? ARRAY_HEADER_BYTES : (long) -Long.BYTES * list.length);
+    if (list == null) {
+      arena.reserveBytes(ARRAY_HEADER_BYTES);
+    } else {
+      arena.releaseArray(list);
+    }
     lists.setElement(group, grown);
     return grown;
   }
