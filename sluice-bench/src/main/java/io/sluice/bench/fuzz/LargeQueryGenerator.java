@@ -120,7 +120,25 @@ final class LargeQueryGenerator {
             .formatted(source, generateFilter(), keys.isEmpty() ? "" : " GROUP BY " + grouping));
   }
 
+  /** Both inputs have one tenant's dictionary, and the dimension lacks some of its codes. */
+  private Relation generateDimensionGroups() {
+    String key = random.chooseText("user_id", "session_id");
+    String label = random.chooseText("country", "(device).name", "kind");
+    return createSelect(
+        List.of("label", generateCodedCall()),
+        "FROM events %s JOIN (SELECT %s AS k, %s AS label FROM events WHERE tenant_id = 1 AND id %% 6 = 0 AND id < %d) d ON k = %s WHERE tenant_id = 1 GROUP BY 1"
+            .formatted(
+                random.chooseText("", "", "LEFT"),
+                key,
+                label,
+                random.drawLiteral(1, 3) * (key.equals("user_id") ? 1_000 : 30_000),
+                key));
+  }
+
   private Relation generateCodedGroups() {
+    if (random.drawChance(10)) {
+      return generateDimensionGroups();
+    }
     List<String> keys =
         Stream.generate(() -> random.chooseItem(CODED_KEYS))
             .limit(random.chooseItem(List.of(0, 1, 1, 1, 2, 2, 3)))

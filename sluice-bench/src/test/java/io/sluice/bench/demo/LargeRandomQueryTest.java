@@ -2,13 +2,17 @@ package io.sluice.bench.demo;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sluice.bench.client.Credentials;
+import io.sluice.bench.client.NodeApi;
 import io.sluice.bench.duckdb.DuckDb;
 import io.sluice.bench.fuzz.FuzzData;
 import io.sluice.bench.fuzz.Fuzzer;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -33,9 +37,41 @@ class LargeRandomQueryTest {
       // These seeds include spills of bypassed rows, and counts of distinct values under wide keys.
       checkSeeds(fuzzer, 61, 20);
       checkSeeds(fuzzer, 230, 6);
+    }
+  }
+
+  /** Light queries run as one instance, which a small {@code --rows-per-partition} never plans. */
+  @Test
+  void reachesDenseTablesInSingleInstances(@TempDir Path directory) throws Exception {
+    Path data = directory.resolve("data");
+    FuzzData.writeLargeTable(data, 1, LIMITS);
+    try (ManagedCluster cluster =
+        ManagedCluster.startCluster(
+            directory.resolve("state"),
+            "--data=" + data,
+            "--workers=0",
+            "--memory=1500MB",
+            "--threads=2",
+            "--rows-per-partition=10000000")) {
+      Fuzzer fuzzer = new Fuzzer(cluster.getJdbcUrl(), data, null, List.of(0, 0), false, 1, LIMITS);
       List<String> reports = Collections.synchronizedList(new ArrayList<>());
-      fuzzer.checkCodedAggregations(1, 12, reports::add);
+
+      fuzzer.checkCodedAggregations(1, 25, reports::add);
+
       assertThat(reports).isEmpty();
+      NodeApi node = new NodeApi(URI.create(cluster.getHttpUrl()), Credentials.NONE);
+      for (String path :
+          List.of(
+              "results",
+              "masked_sums",
+              "decimal_fractions",
+              "widened_keys",
+              "widened_fields",
+              "flush_for_keys")) {
+        assertThat(node.sumMetrics(Set.of("sluice_path_dense_" + path + "_total")))
+            .as(path)
+            .isPositive();
+      }
     }
   }
 
