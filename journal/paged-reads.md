@@ -44,8 +44,13 @@ One worker of 1 GB and its coordinator on 2 cores, 112 million rows (3 GB), 8 li
 | The pool keeps its circulating pages | 1,082 | 718 | | 0.25 MB |
 | Dictionaries valued by their restores; run beside the previous row | 1,134 | 739 | | 0.21 MB |
 | Admission by value also while memory is free | | | 623 | |
+| No reads of undecoded time columns or beyond a top-N's bound, **together with** a smaller index and faster kernels | 1,092 | | 787 | 0.18 MB |
+| The same with direct reads, run beside the previous row | 848 | | 719 | 0.17 MB |
 
 Waiting ended the collapse and gained nothing else: the collector still took 23% of the CPU time. With pooled buffers it takes 9%, and 15% beside heavy queries. I did not measure pooling without the other three changes.
+
+Beside two heavy clients, direct reads took 0.3 GB/s of a virtual disk that gives four readers 1.8 GB/s, and 8 KB in 37 µs; its host may cache it. The last two rows read no Parquet, and their p99 was 0.15 s.
+Two heavy clients completed 6.7 queries a minute alone, and 0.9 to 2.6 beside the light ones. Those are one to five queries a run, too few to tell a seventh.
 
 ## Heap arrays or pages outside the heap
 

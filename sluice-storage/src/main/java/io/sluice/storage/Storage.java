@@ -50,10 +50,7 @@ public final class Storage implements AutoCloseable {
         directory == null || config.diskCacheBytes() == 0
             ? null
             : new DiskTier(
-                directory,
-                config.diskCacheBytes(),
-                pool.getCapacityBytes(),
-                config.readsDiskCacheDirectly());
+                directory, config.diskCacheBytes(), pool, config.readsDiskCacheDirectly());
     this.segmentCache = new SegmentCache(footers, diskTier, pool, clock, ioExecutor, timer);
   }
 

@@ -1,6 +1,8 @@
 package io.sluice.storage.disk;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.sluice.runtime.memory.MemoryPool;
+import io.sluice.runtime.memory.PinnedMemory;
 import io.sluice.storage.segment.SegmentCodec;
 import io.sluice.storage.store.MemoryBudget;
 import io.sluice.storage.store.ScratchBudget;
@@ -52,8 +54,13 @@ public final class DiskTier implements AutoCloseable {
   private static final int MAX_FILE_COUNT = 512;
   private static final long TARGET_FILE_BYTES = 64 << 20;
 
-  /** The index has one entry, of 24 bytes, for this many bytes of the pool. */
-  private static final int POOL_BYTES_PER_RECORD = 512;
+  /** The index has at most one entry, of 24 bytes, for this many bytes of the pool. */
+  private static final int POOL_BYTES_PER_RECORD = 192;
+
+  /**
+   * The heap has room outside the pool for an index of one part in this many of the pool's size.
+   */
+  private static final int UNRESERVED_INDEX_DIVISOR = 64;
 
   private static final int MAX_RECORD_COUNT = 1 << 24;
 
@@ -65,6 +72,8 @@ public final class DiskTier implements AutoCloseable {
   private final long fileBytes;
   private final boolean readsDirectly;
   private final RecordIndex index;
+  private final PinnedMemory indexMemory;
+  private final long unreservedIndexBytes;
   private final NavigableMap<Long, LogFile> files = new ConcurrentSkipListMap<>();
   private final AtomicLong usedBytes = new AtomicLong();
   private final LongAdder readBytes = new LongAdder();
@@ -79,7 +88,10 @@ public final class DiskTier implements AutoCloseable {
   private long freedBytesSinceSweep;
 
   /** Opens or creates the tier in {@code directory}, which no other process uses. */
-  public DiskTier(Path directory, long capacityBytes, long poolBytes, boolean readsDirectly) {
+  public DiskTier(Path directory, long capacityBytes, MemoryPool pool, boolean readsDirectly) {
+    long poolBytes = pool.getCapacityBytes();
+    this.indexMemory = new PinnedMemory(pool);
+    this.unreservedIndexBytes = poolBytes / UNRESERVED_INDEX_DIVISOR;
     this.readsDirectly = readsDirectly;
     this.directory = directory;
     this.capacityBytes = capacityBytes;
@@ -96,6 +108,7 @@ public final class DiskTier implements AutoCloseable {
       LOGGER.warn("cannot read the disk cache: " + failure);
     }
     enforceCapacity();
+    reserveIndexMemory();
   }
 
   /** Throws if the file system of {@code directory} does not support direct reads. */
@@ -147,7 +160,7 @@ public final class DiskTier implements AutoCloseable {
 
   /** Returns whether more records fit without displacing any, with room left for merges. */
   public boolean hasFreeSpace() {
-    return usedBytes.get() < capacityBytes / 8 * 7;
+    return index.hasFreeEntries() && usedBytes.get() < capacityBytes / 8 * 7;
   }
 
   public Set<Long> listGroupIds() {
@@ -209,6 +222,7 @@ public final class DiskTier implements AutoCloseable {
    * @param dictionaryId that of the dictionary whose codes or entries the record has
    */
   public void writeRecord(RecordKey key, int dictionaryId, ByteBuffer content) {
+    reserveIndexMemory();
     int dictionaryTag = key.groupId() == RecordKey.NO_GROUP ? -dictionaryId : dictionaryId;
     appendRecord(
         key, dictionaryTag, RecordFormat.createHeader(key, dictionaryTag, content), content);
@@ -274,7 +288,7 @@ public final class DiskTier implements AutoCloseable {
 
   private RoaringBitmap collectUsedDictionaryIds() {
     RoaringBitmap usedIds = new RoaringBitmap();
-    index.visitTaggedRecords((extent, _) -> {
+    index.visitRecords((extent, _) -> {
       if (extent.dictionaryTag() > 0 && findFile(extent) != null) {
         usedIds.add(extent.dictionaryTag());
       }
@@ -285,7 +299,7 @@ public final class DiskTier implements AutoCloseable {
   /** Also erases their records that later ones have replaced. */
   private void deleteDictionaries(IntPredicate dictionaryIds) {
     RoaringBitmap deletedIds = new RoaringBitmap();
-    index.visitTaggedRecords((extent, hash) -> {
+    index.visitRecords((extent, hash) -> {
       if (extent.dictionaryTag() < 0 && dictionaryIds.test(-extent.dictionaryTag())) {
         deletedIds.add(-extent.dictionaryTag());
         forgetRecord(RecordKey.NO_GROUP, hash, extent);
@@ -418,11 +432,26 @@ public final class DiskTier implements AutoCloseable {
     openFile = openFile == file ? null : openFile;
     if (files.remove(file.getStartPosition(), file)) {
       usedBytes.addAndGet(-file.getSize());
+      if (isDeleted) {
+        index.visitRecords((extent, hash) -> {
+          if (Long.compareUnsigned(extent.position() - file.getStartPosition(), file.getSize())
+              < 0) {
+            index.removeExtent(hash, extent);
+          }
+        });
+      }
       try {
         file.closeFile(isDeleted);
       } catch (IOException failure) {
         LOGGER.warn("cannot delete a cache file: " + failure);
       }
+    }
+  }
+
+  /** A refused reservation is repeated by the next write. */
+  private void reserveIndexMemory() {
+    synchronized (indexMemory) {
+      var _ = indexMemory.tryResize(Math.max(0, index.getRetainedBytes() - unreservedIndexBytes));
     }
   }
 }

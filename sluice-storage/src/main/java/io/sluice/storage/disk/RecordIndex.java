@@ -34,6 +34,9 @@ final class RecordIndex {
 
   private final int setCount;
 
+  @GuardedBy("this")
+  private int entryCount;
+
   RecordIndex(int capacity) {
     this.setCount = Math.ceilDiv(capacity, WAY_COUNT);
     this.sets = new long[setCount][];
@@ -52,6 +55,7 @@ final class RecordIndex {
     if (offset == WAY_COUNT * ENTRY_WORD_COUNT) {
       offset = findOldestEntry(set);
     } else if (offset == set.length) {
+      entryCount++;
       set = Arrays.copyOf(set, set.length + ENTRY_WORD_COUNT);
       sets[getSetIndex(hash)] = set;
     }
@@ -64,27 +68,35 @@ final class RecordIndex {
   synchronized void removeExtent(long hash, @Nullable Extent extent) {
     if (extent != null && extent.equals(findExtent(hash))) {
       long[] set = sets[getSetIndex(hash)];
+      entryCount--;
       int lastOffset = set.length - ENTRY_WORD_COUNT;
-      System.arraycopy(set, lastOffset, set, findEntry(set, hash), ENTRY_WORD_COUNT);
-      sets[getSetIndex(hash)] = Arrays.copyOf(set, lastOffset);
+      int offset = findEntry(set, hash);
+      long[] remaining = Arrays.copyOf(set, lastOffset);
+      System.arraycopy(set, offset + ENTRY_WORD_COUNT, remaining, offset, lastOffset - offset);
+      sets[getSetIndex(hash)] = remaining;
     }
   }
 
-  /**
-   * Passes the extent and the hash of each record with a dictionary tag, locking one set at a time.
-   */
-  void visitTaggedRecords(ObjLongConsumer<Extent> visitor) {
+  /** Passes the extent and the hash of each record, locking one set at a time. */
+  void visitRecords(ObjLongConsumer<Extent> visitor) {
     for (int index = 0; index < setCount; index++) {
       synchronized (this) {
+        // The visitor may remove entries, which replaces the set.
         long[] set = sets[index];
         for (int offset = 0; offset < set.length; offset += ENTRY_WORD_COUNT) {
-          Extent extent = getExtent(set, offset);
-          if (extent.dictionaryTag() != DiskTier.NO_DICTIONARY) {
-            visitor.accept(extent, set[offset]);
-          }
+          visitor.accept(getExtent(set, offset), set[offset]);
         }
       }
     }
+  }
+
+  synchronized long getRetainedBytes() {
+    return (long) entryCount * ENTRY_WORD_COUNT * Long.BYTES;
+  }
+
+  /** Returns whether further records are unlikely to displace any. */
+  synchronized boolean hasFreeEntries() {
+    return entryCount < setCount * (WAY_COUNT * 5 / 8);
   }
 
   private int getSetIndex(long hash) {

@@ -3,6 +3,7 @@ package io.sluice.storage.cache;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.columnar.Value;
+import io.sluice.runtime.memory.MemoryPool;
 import io.sluice.storage.DuckDbFiles;
 import io.sluice.storage.TestWorker;
 import io.sluice.storage.catalog.TableSnapshot;
@@ -19,6 +20,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -158,7 +160,8 @@ class DiskTierTest {
   @Test
   void boundsPartIdsOfStoredGroupsAndForgetsDisplacedOnes() throws IOException {
     int partCount = 4096;
-    try (DiskTier tier = new DiskTier(directory.resolve("cache"), 1 << 30, POOL_BYTES, false)) {
+    try (DiskTier tier =
+        new DiskTier(directory.resolve("cache"), 1 << 30, new MemoryPool(POOL_BYTES), false)) {
       for (int groupId = 1; groupId <= 100; groupId++) {
         tier.writeRecord(
             RecordKey.forParts(groupId),
@@ -270,6 +273,26 @@ class DiskTierTest {
     fillDiskTier(200_000);
     assertThat(listCacheFiles().stream().mapToLong(path -> path.toFile().length()).sum())
         .isBetween(1L, 200_000L);
+  }
+
+  @Test
+  void reportsNoFreeSpaceBeforeItsIndexForgetsRecords() {
+    MemoryPool pool = new MemoryPool(1 << 20);
+    try (DiskTier tier = new DiskTier(directory.resolve("cache"), 1 << 30, pool, false)) {
+      int recordCount = 0;
+      for (; tier.hasFreeSpace() && recordCount < 10_000; recordCount++) {
+        tier.writeRecord(
+            RecordKey.forDirectory(1, recordCount), DiskTier.NO_DICTIONARY, ByteBuffer.allocate(1));
+      }
+      assertThat(
+              IntStream.range(0, recordCount)
+                  .filter(bucket -> tier.hasRecord(RecordKey.forDirectory(1, bucket)))
+                  .count())
+          .isEqualTo(recordCount);
+      assertThat(pool.getUsedBytes()).isPositive();
+      tier.deleteGroups(_ -> true);
+      assertThat(tier.hasFreeSpace()).isTrue();
+    }
   }
 
   /** Adds a file to the table {@code name}. */
