@@ -169,7 +169,7 @@ final class ColumnEncoder {
             : 0;
     int distinctCount = usedCount == 0 ? rowCount : internUsedEntries(usedCount);
     hasPreviousRepeated = distinctCount < MAX_DISTINCT_SMALL_SHARE * rowCount;
-    if (distinctCount > Math.max(1, maxShare * rowCount)) {
+    if (distinctCount > Math.max(1, maxShare * rowCount) || (!isKey && hasDistinctLongValues(entryIndexes, start, end))) {
       return encodeDistinctValues(entryIndexes, start, rowCount, compressesStrings);
     }
     FlatVector entries = type.createVector();
@@ -180,6 +180,19 @@ final class ColumnEncoder {
     return new DictionaryColumn(
         new CodeArray(codes, rowCount, entries.getRowCount() - 1),
         new Dictionary(entries, type.hasBitwiseEquality()));
+  }
+
+  /**
+   * Returns whether the interned values are too long for a shared dictionary, and too few of the
+   * rows that are not NULL repeat them for one of the segment's own.
+   */
+  private boolean hasDistinctLongValues(int[] entryIndexes, int start, int end) {
+    FlatVector values = interner.getValues();
+    if (EncodedColumn.getMeanValueBytes(values) <= DictionaryDomain.MAX_MEAN_VALUE_BYTES) {
+      return false;
+    }
+    long valueRowCount = Arrays.stream(entryIndexes, start, end).filter(entry -> !staged.entries().isNull(entry)).count();
+    return values.getRowCount() > MAX_DISTINCT_SHARE * (double) valueRowCount;
   }
 
   /**

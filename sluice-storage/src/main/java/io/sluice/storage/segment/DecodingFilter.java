@@ -24,6 +24,10 @@ final class DecodingFilter implements RowFilter {
   private final ColumnBuffer buffer;
   private final long @Nullable [] operandKeys;
   private long[] doubleKeys = {};
+  private long searchedRowCount;
+
+  /** A bit for the hash of each operand of a list, so that few other keys need a search. */
+  private long[] operandHashBits = {};
 
   DecodingFilter(EncodedColumn column, ColumnConstraint constraint) {
     this.column = column;
@@ -135,11 +139,31 @@ final class DecodingFilter implements RowFilter {
     return keys;
   }
 
+  private void searchKeys(long[] keys, long[] operands, int rowCount, int[] matches) {
+    // Each segment has a filter of its own, so a few rows do not repay hashing a long list.
+    searchedRowCount += rowCount;
+    if (operandHashBits.length == 0 && searchedRowCount >= operands.length) {
+      operandHashBits = new long[Integer.highestOneBit(operands.length)];
+      for (long operand : operands) {
+        int hash = hashKey(operand);
+        operandHashBits[(hash >>> 6) & (operandHashBits.length - 1)] |= 1L << hash;
+      }
+    }
+    long[] bits = operandHashBits;
+    for (int row = 0; row < rowCount; row++) {
+      int hash = hashKey(keys[row]);
+      boolean isAbsent = bits.length > 0 && ((bits[(hash >>> 6) & (bits.length - 1)] >>> hash) & 1) == 0;
+      matches[row] = isAbsent ? 0 : ~Arrays.binarySearch(operands, keys[row]) >>> 31;
+    }
+  }
+
+  private static int hashKey(long key) {
+    return (int) ((Long.hashCode(key) * 0x9E3779B97F4A7C15L) >>> Integer.SIZE);
+  }
+
   private void compareKeys(long[] keys, long[] operands, int rowCount, int[] matches) {
     if (operands.length > 1) {
-      for (int row = 0; row < rowCount; row++) {
-        matches[row] = ~Arrays.binarySearch(operands, keys[row]) >>> 31;
-      }
+      searchKeys(keys, operands, rowCount, matches);
       return;
     }
     // Each comparison is the test for an inclusive range, or its negation.

@@ -18,7 +18,7 @@ public final class DictionaryDomain {
   /** A column has at most this many values, and a domain takes none once it has as many. */
   public static final int MAX_ENTRY_COUNT = EntryIndex.MAX_ENTRY_COUNT / 2;
 
-  private static final int MAX_MEAN_VALUE_BYTES = 128;
+  static final int MAX_MEAN_VALUE_BYTES = 128;
 
   /** Arrays that must grow get room for this fraction of their previous content in addition. */
   private static final int SLACK_DIVISOR = 8;
