@@ -169,7 +169,8 @@ final class ColumnEncoder {
             : 0;
     int distinctCount = usedCount == 0 ? rowCount : internUsedEntries(usedCount);
     hasPreviousRepeated = distinctCount < MAX_DISTINCT_SMALL_SHARE * rowCount;
-    if (distinctCount > Math.max(1, maxShare * rowCount) || (!isKey && hasDistinctLongValues(entryIndexes, start, end))) {
+    if (distinctCount > Math.max(1, maxShare * rowCount)
+        || (!isKey && hasDistinctLongValues(entryIndexes, start, end))) {
       return encodeDistinctValues(entryIndexes, start, rowCount, compressesStrings);
     }
     FlatVector entries = type.createVector();
@@ -191,7 +192,10 @@ final class ColumnEncoder {
     if (EncodedColumn.getMeanValueBytes(values) <= DictionaryDomain.MAX_MEAN_VALUE_BYTES) {
       return false;
     }
-    long valueRowCount = Arrays.stream(entryIndexes, start, end).filter(entry -> !staged.entries().isNull(entry)).count();
+    long valueRowCount =
+        Arrays.stream(entryIndexes, start, end)
+            .filter(entry -> !staged.entries().isNull(entry))
+            .count();
     return values.getRowCount() > MAX_DISTINCT_SHARE * (double) valueRowCount;
   }
 

@@ -152,7 +152,8 @@ final class DecodingFilter implements RowFilter {
     long[] bits = operandHashBits;
     for (int row = 0; row < rowCount; row++) {
       int hash = hashKey(keys[row]);
-      boolean isAbsent = bits.length > 0 && ((bits[(hash >>> 6) & (bits.length - 1)] >>> hash) & 1) == 0;
+      boolean isAbsent =
+          bits.length > 0 && ((bits[(hash >>> 6) & (bits.length - 1)] >>> hash) & 1) == 0;
       matches[row] = isAbsent ? 0 : ~Arrays.binarySearch(operands, keys[row]) >>> 31;
     }
   }

@@ -78,7 +78,13 @@ class ColumnPropertyTest {
                 row % 90 == 0
                     ? ""
                     : "Die Anfrage für Konto " + random.nextInt(100_000_000) + " wurde abgelehnt")),
-    RARE_LONG_MESSAGES(DataType.TEXT, 5, (random, _) -> random.nextInt(10) > 0 ? Values.NULL : Value.fromText("at handleRequest; ".repeat(9) + random.nextInt())),
+    RARE_LONG_MESSAGES(
+        DataType.TEXT,
+        5,
+        (random, _) ->
+            random.nextInt(10) > 0
+                ? Values.NULL
+                : Value.fromText("at handleRequest; ".repeat(9) + random.nextInt())),
     RANDOM_BYTES(DataType.BYTEA, 22, (random, _) -> generateBytes(random, random.nextInt(40), 256)),
     /**
      * Has the bytes of the escape code and of a symbol's padding, and strings of several pieces.
