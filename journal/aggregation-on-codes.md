@@ -1,5 +1,7 @@
 # Keeping light queries on codes
 
+[fused-aggregation.md](fused-aggregation.md) continues this entry. It measures generated code, and replaces codes as group ids.
+
 ## Problem
 
 At 50 million rows, a query of `billing` took 12.5 ms of CPU and one of `web-analytics` 7.7 ms, where six times DuckDB needs 7.1 and 4.4.

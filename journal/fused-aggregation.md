@@ -51,6 +51,62 @@ The kernels were chosen.
 
 It replaces the use of codes as group ids, with its filter of empty groups.
 
+## What each change gained
+
+One node on three cores served five weeks of the 200 million rows, with reuse off. Figures are CPU milliseconds per query from single runs of 1,000 bindings,
+before and after the change. Untouched queries differed by up to 20%. Where a row has two changes, they were not timed apart.
+
+| Change | Query | Before | After |
+|---|---|---|---|
+| Dense tables | `session_depth` | 3.9 | 3.1; 2.0 with predicates as int codes and arrays of 8 MB instead of 4 |
+| | `segment_activity` | 4.7 | 3.8 to 4.0 |
+| | `company_value` | 5.5 | 4.2 to 5.0 |
+| | `country_by_device`, `funnel`, `top_pages` | 1.3, 4.3, 3.0 | 1.3, 4.1, 2.8: no gain |
+| Averages divided in 128 bits | `top_pages` | 2.8 | 1.6 |
+| Packed doubles as two integer sums | `summary` | 2.3 | 1.5 |
+| `LIKE` over all strings of a batch, and over whole dictionaries sooner | `page_search` | 1.8 | 1.3 |
+| Bucket ends searched from an estimate; three concurrent pairs | `hourly_events` | 0.79, 0.68, 0.61 | 0.75, 0.63, 0.56 |
+| Probes with int codes, with cached join tables | `segment_activity` | 3.0 | 2.0 |
+| Filtered extrema tested by vector gathers | Their share of `funnel` | 30% | 19% |
+
+These ran in parallel plans on the largest tenant of 40 million rows, twice each, concurrently with commit 0d8e8795. The checksums were equal.
+
+| Statement | Main cause | 0d8e8795 | After |
+|---|---|---|---|
+| `sum(coalesce(amount, 0))` | `DefaultValueSums` | 28, 25 | 7, 7 |
+| `sum(CASE ... THEN amount ELSE 0 END)` by day | The same | 29, 23 | 5.5, 6.5 |
+| `sum(coalesce(amount, 0) * 2 + 1)` | Numerics in 128 bits | 57, 65 | 33, 37 |
+| Top users by `round(avg(amount), 2)` | The same | 38, 40 | 25, 21 |
+| An average and a sum of doubles by day | Stored sums of blocks | 23, 20 | 9.3, 7.5 |
+| A count and two sums by day and event | Dense tables | 72, 64 | 36, 39 |
+| A percentile by day | Vector partitioning | 109, 103 | 90, 96 |
+| A sum of computed doubles by country | Lost its codes as group ids | 40, 39 | 45, 42 |
+| First and last time by a key that is 70% NULL | A branch-free maximum | 22, 25 | 35, 39 |
+
+The maximum now branches in large groups, and the percentiles' lists are pooled, because allocating and collecting them had 45% of that profile. Neither was timed afterwards.
+Of the four heavy queries, `heavy_company_usage` gained 20%, and the others were level within their noise.
+
+The mix, with bit-packed columns, cached join tables and the top-N's filter of groups as well, took 1.76, 1.53 and 1.65 ms where 0d8e8795 took 2.65, 2.57 and 2.61 at the same time on the same cores.
+That is 1.5 to 1.7 times, and the aim was 2.5. Scaled to the 4.5 ns, a row takes about 2.8, against the kernels' 1.0.
+The mixes of `billing`, `web-analytics`, `observability` and `error-tracking` at 10 million rows gained nothing from dense tables and numerics (0.9 to 1.1 times), and were not timed again.
+No method has 5% of their profiles; they spend their time in windows, sorts, strings and DISTINCT.
+
+## What remains
+
+| Share of the mix | Next step |
+|---|---|
+| Unpacking, 19% | Unpack and update 256 rows at a time, so that the hardware prefetcher runs during the updates. In the experiment that closed up to 20% against reading in place, in three of six shapes. It needs dictionary codes that are read on demand. |
+| Updates of dense tables, 13% | Interleave the words of tables beyond the L2 cache. Omit the weight if all calls are extrema. Stripe 9 to 64 skewed slots. |
+| Bits of DISTINCT, 10% | Nothing that was tried is faster. |
+| About 0.2 ms for each query, and 0.1 ms for its batches | Let a sorted time column yield its buckets without batches. |
+
+A dense table's arrays have at most 1/512 of the pool each, so a small worker flushes the tables of large tenants. Dependent and hashed keys do not use bit fields yet.
+
+## Coverage
+
+`sluice.partition_count` always forces two steps, and so does the small `--rows-per-partition` of the large fuzz runs. A first run of 200 queries thus never emitted results from a dense table, which is what every light query does.
+The path counters showed that. With `--rows-per-partition 10000000` and 32 MB for a query, 530 queries reached it 189 times, and each cause of a flush, without a mismatch.
+
 ## What failed
 
 - **A byte for each DISTINCT code,** for the second time. On independent skewed codes it took 0.5 ns against 1.4 for bits. In the engine it took 1.9 against 1.5: the thousand users that are active at a time touch more cache lines than L1 has, and stores that miss are slow.

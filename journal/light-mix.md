@@ -1,5 +1,7 @@
 # The light mix on one node
 
+[fused-aggregation.md](fused-aggregation.md) continues this entry. It measures generated code, and replaces codes as group ids.
+
 ## Problem
 
 The mix took 2.1 ms of CPU per query on 16 cores, and the memory bound is 0.35 ms. The profile was flat: group ids 15%, accumulators 20%, scans 24%, joins 12%,
