@@ -88,6 +88,7 @@ Of the four heavy queries, `heavy_company_usage` gained 20%, and the others were
 
 The mix, with bit-packed columns, cached join tables and the top-N's filter of groups as well, took 1.76, 1.53 and 1.65 ms where 0d8e8795 took 2.65, 2.57 and 2.61 at the same time on the same cores.
 That is 1.5 to 1.7 times, and the aim was 2.5. Scaled to the 4.5 ns, a row takes about 2.8, against the kernels' 1.0.
+In one further run of each query, `funnel`, `country_by_device` and `daily_active_users` were level, and `hourly_events`, `top_referrers`, `cumulative_revenue` and `recent_errors` took 1.2 to 1.7 times as long. All four had been faster before columns were bit-packed; the cause was not profiled.
 The mixes of `billing`, `web-analytics`, `observability` and `error-tracking` at 10 million rows gained nothing from dense tables and numerics (0.9 to 1.1 times), and were not timed again.
 No method has 5% of their profiles; they spend their time in windows, sorts, strings and DISTINCT.
 

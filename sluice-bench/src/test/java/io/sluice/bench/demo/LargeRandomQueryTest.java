@@ -56,7 +56,7 @@ class LargeRandomQueryTest {
       Fuzzer fuzzer = new Fuzzer(cluster.getJdbcUrl(), data, null, List.of(0, 0), false, 1, LIMITS);
       List<String> reports = Collections.synchronizedList(new ArrayList<>());
 
-      fuzzer.checkCodedAggregations(1, 25, reports::add);
+      fuzzer.checkCodedAggregations(1, 35, reports::add);
 
       assertThat(reports).isEmpty();
       NodeApi node = new NodeApi(URI.create(cluster.getHttpUrl()), Credentials.NONE);
