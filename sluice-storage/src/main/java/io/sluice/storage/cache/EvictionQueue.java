@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -91,7 +92,8 @@ final class EvictionQueue {
     this.clock = clock;
     this.lastSweepNanos = clock.getNanos();
     this.sketch = new FrequencySketch(pool.getCapacityBytes(), clock.getNanos());
-    this.memory = pool.registerCache(this::evictBytes);
+    this.memory =
+        pool.registerCache((bytes, includeProtected) -> evictBytes(bytes, includeProtected, 0));
   }
 
   /** Queues an item that the caller has pinned. */
@@ -117,7 +119,7 @@ final class EvictionQueue {
     }
     release(evictedBytes);
     if (getUsedShare(0) > ADMISSION_MEMORY_LIMIT) {
-      evictBytes(1, true);
+      evictBytes(1, true, PROBATIONARY_IDLE_NANOS);
     }
   }
 
@@ -154,7 +156,7 @@ final class EvictionQueue {
 
   boolean tryReserve(long bytes, boolean mayEvict) {
     while (!memory.tryReserve(bytes)) {
-      if (!mayEvict || evictBytes(bytes, true) == 0) {
+      if (!mayEvict || evictBytes(bytes, true, PROBATIONARY_IDLE_NANOS) == 0) {
         return false;
       }
     }
@@ -202,7 +204,11 @@ final class EvictionQueue {
     return (double) (pool.getUsedBytes() + bytes) / pool.getCapacityBytes();
   }
 
-  private long evictBytes(long bytes, boolean includeProtected) {
+  /**
+   * Evicts file groups only if nothing else is left, and only those unused for {@code
+   * minIdleNanos}. They free little, and all loads and copies in them fail.
+   */
+  private long evictBytes(long bytes, boolean includeProtected, long minIdleNanos) {
     long evictedBytes;
     synchronized (this) {
       double minValue = includeProtected ? admissionValue : 0;
@@ -210,7 +216,11 @@ final class EvictionQueue {
       evictedBytes +=
           admitItems(probationaryItems, Integer.MAX_VALUE, bytes - evictedBytes, minValue);
       if (includeProtected) {
-        evictedBytes += evictProtected(bytes - evictedBytes);
+        evictedBytes += evictProtected(bytes - evictedBytes, item -> !(item instanceof FileGroup));
+        if (evictedBytes == 0) {
+          long nanos = clock.getNanos();
+          evictedBytes = evictProtected(bytes, item -> nanos - item.lastUseNanos >= minIdleNanos);
+        }
       }
     }
     release(evictedBytes);
@@ -257,11 +267,11 @@ final class EvictionQueue {
   }
 
   @GuardedBy("this")
-  private long evictProtected(long bytes) {
+  private long evictProtected(long bytes, Predicate<CacheItem> filter) {
     long evictedBytes = 0;
     for (int pinnedCount = 0;
         evictedBytes < bytes && pinnedCount < Math.max(bulkItems.size(), smallItems.size()); ) {
-      CacheItem victim = sampleVictim();
+      CacheItem victim = sampleVictim(filter);
       long itemBytes = victim == null ? -1 : victim.tryShrink(victim.estimateValue());
       if (victim == null || itemBytes < 0) {
         pinnedCount += SAMPLE_SIZE;
@@ -278,7 +288,7 @@ final class EvictionQueue {
 
   /** Moves the next protected items to the tail, and returns the least valuable unpinned one. */
   @GuardedBy("this")
-  private @Nullable CacheItem sampleVictim() {
+  private @Nullable CacheItem sampleVictim(Predicate<CacheItem> filter) {
     CacheItem victim = null;
     double victimValue = 0;
     for (SequencedSet<CacheItem> items : List.of(bulkItems, smallItems)) {
@@ -286,7 +296,7 @@ final class EvictionQueue {
         CacheItem item = items.getFirst();
         items.addLast(item);
         double value = item.estimateValue();
-        if ((victim == null || value < victimValue) && item.isEvictable()) {
+        if ((victim == null || value < victimValue) && item.isEvictable() && filter.test(item)) {
           victim = item;
           victimValue = value;
         }

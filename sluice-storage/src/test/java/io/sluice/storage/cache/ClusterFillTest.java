@@ -116,6 +116,18 @@ class ClusterFillTest {
   }
 
   @Test
+  void keepsFileGroupsWhenALoadGetsNoMemory() throws Exception {
+    startCluster("event_time");
+    Manifest manifest = TestWorker.listManifests(table).getFirst();
+    CachedTable cachedTable = workers.getFirst().getCache().getTable(manifest.table());
+    Cover cover = cachedTable.openCover(manifest);
+
+    assertThat(cachedTable.getResources().queue().tryReserve(2L * POOL_BYTES, true)).isFalse();
+
+    assertThat(cover.isCurrent()).isTrue();
+  }
+
+  @Test
   void mergesArrivalsWithoutReadingOlderFiles() throws Exception {
     String query =
         "SELECT i % 8 AS tenant_id, i AS hot, md5(i::VARCHAR) AS rare FROM range(140000) t(i)";
