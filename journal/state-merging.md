@@ -20,3 +20,64 @@ CPU milliseconds of the server for a query, with one instance, in alternating bl
 So the aggregation only reads the sort's bound, and emits 128 groups first so that there is one.
 
 **Bypass.** Dense states would clear, add to and scan an array of the dictionary's size in each query. The bypass tests one bit for each group, streams the untouched ones in batches, and needs memory only for the window's edges.
+
+**DISTINCT.** The same division by the *value's* code: the state has its counts, and only touched pairs enter the set and are subtracted. At 200 million rows, two alternating runs:
+
+| Query | All pairs merged | Touched pairs only |
+|---|---|---|
+| `top_referrers`, on sessions | 10.7, 6.2 | 3.1, 2.3 |
+| `summary`, on users | 1.5, 0.85 | 0.84, 0.79 |
+| `daily_active_users` | 2.4, 2.2 | 3.0, 3.0 |
+
+The cache was still filling, which favors the later runs. The edges have the active users, who are in most pairs, and setting a bit is as cheap as testing one. So all pairs are merged if most batches may be touched.
+A state that has a pair twice, as the log of values in several groups can, is never divided.
+
+Not timed alone: one dictionary for the computed string keys of both the groups and the pairs, whose hashing was 24% of `top_referrers`; and the search text tested after the top-N, with spans of the ordinary size
+(`page_search` 3.7 ms at 0d8e8795, then 2.3).
+
+`system.partial_results` showed that `company_value` cached states over `users`, with the window in their key, and thereby barred the join table of `users`. A fragment's facts must now have the window if any scan has one.
+
+## Segments in the disk tier
+
+| Option | Outcome |
+|---|---|
+| The read task skips the spans that have states | It computes none, and has no core across segments. Not built. |
+| *Located* runs: one task reads the heads, and the planner treats them like resident runs | Built. Returned rows and range scans become reads. It costs one more hop to an I/O thread. |
+
+An evicted dictionary came back with a new id, which voided every state with its codes. Its successor now takes over the id if its last checkpoint is the same. An id that was only a hash would be wrong after a fork.
+
+**The first version lost.** With 8 clients on the ten largest tenants of 40 million rows and `--memory 192MB`, it had 18 and 4 queries a second against 53 with reuse off. Pins left no segment to evict, so states were evicted,
+and their saturated request counts had them computed again at once. Now a computation resets the count, runs that cached states cover are unpinned, and nothing is taken for 5 s after queries have displaced the guaranteed share.
+
+| Queries a second, 2 cores of a saturated machine | Off | On |
+|---|---|---|
+| 192 MB | 43, 42 | 47, 50; reuse has turned itself off |
+| 192 MB, with the guaranteed share never evicted (rejected) | 33, 26 | 24, 25 |
+| 288 MB | 94, 95 | 95, 97 |
+| 288 MB, admitting dictionaries but no columns of located runs (rejected) | 69, 101 | 68, 109 |
+
+So the whole mix gains nothing there. Its states need over 150 MB and get about 20, and a query read as much from the disk tier with reuse as without. The profile points to dictionaries, which are restored whole, and to columns that are admitted and evicted again.
+
+## Design for stored states
+
+Not built. Both causes above are removed by making states records of a placement unit.
+
+1. **A record** is the state of one fragment over one span: `(fragment hash, parameters, chunk hashes of its columns, mask hash, rows)`. Chunk hashes include the dictionary checkpoint, so the key is valid on every owner and after a restart.
+   The fragment hash is a cryptographic one of the encoded plan and of a version of the functions. The columns use the segment codec, which `CompactVector` already shares.
+2. **The unit's writer** stores a state once it has been reused, and lists it in the unit's manifest; other owners copy it like a chunk. It is deleted with its group or mask, which removes deleted rows. States get a fixed share of the disk, by saved time for each byte.
+3. **Recurring fragments** travel like hot columns. A load or a merge computes their large spans before it publishes the group, so the first refresh after a compaction hits.
+4. **Dictionaries by page.** Merging needs only codes, and a top-20 only 20 entries. Until a query can use a dictionary without restoring it, stored states gain little for large keys.
+5. **Covering.** A state with more keys or calls serves a fragment through a projection, as `JoinSplit` does. Look them up by scan and filter. Hourly buckets serve days only in zones with whole-hour offsets.
+
+## Remaining distance
+
+The largest tenant at 200 million rows over 30 days, one run on a busy machine:
+
+| Query | ms | What remains |
+|---|---|---|
+| `company_value` | 24 | Aggregating orders, which hardly reduce, 7; the join with them 6; the aggregation above 4 |
+| `session_depth` | 10 | Streaming 714,000 groups. Untouched batches could have a cached state of the aggregation above. |
+| `funnel` | 8 | Gathering three unpacked timestamps for each user |
+
+DISTINCT states of dense codes should be bitmaps. A parallel plan gets no bypass, and with a broadcast join no reuse, so the placer should count the rows that a statement recently scanned.
+At 40 million rows the cheapest query costs 0.2 ms and the mix cost 1.3, so fixed costs alone nearly exclude a factor of 5 there.
