@@ -58,6 +58,9 @@ and their saturated request counts had them computed again at once. Now a comput
 
 So the whole mix gains nothing there. Its states need over 150 MB and get about 20, and a query read as much from the disk tier with reuse as without. The profile points to dictionaries, which are restored whole, and to columns that are admitted and evicted again.
 
+Five queries with few groups (`hourly_events`, `country_by_device`, `summary`, `cumulative_revenue`, `segment_activity`) do gain, with 160 MB and a filled disk tier:
+542, 479 and 430 a second with reuse off, and 1,509, 1,572 and 1,418 with it on. That is not the gain of located runs alone, because some segments were resident.
+
 ## Design for stored states
 
 Not built. Both causes above are removed by making states records of a placement unit.
@@ -68,6 +71,15 @@ Not built. Both causes above are removed by making states records of a placement
 3. **Recurring fragments** travel like hot columns. A load or a merge computes their large spans before it publishes the group, so the first refresh after a compaction hits.
 4. **Dictionaries by page.** Merging needs only codes, and a top-20 only 20 entries. Until a query can use a dictionary without restoring it, stored states gain little for large keys.
 5. **Covering.** A state with more keys or calls serves a fragment through a projection, as `JoinSplit` does. Look them up by scan and filter. Hourly buckets serve days only in zones with whole-hour offsets.
+
+## Results
+
+40 million rows, 2 cores of a busy machine, `--rows-per-partition=100000000`, three alternating runs. The newer build also has dense tables and bit-packed columns.
+
+| Measurement | Runs | Ratio | Target |
+|---|---|---|---|
+| `rolling-windows`, 8 clients, queries a second | 0d8e8795: 1,245, 1,386, 1,424. Now: 2,608, 2,587, 2,677 | 1.9 | 5 |
+| The dashboard's queries on events with a new literal in each, CPU ms | Off: 0.563, 0.520, 0.539. On: 0.525, 0.550, 0.526 | About 1.0; whichever ran second was 2 to 7% faster | 1.03 |
 
 ## Remaining distance
 

@@ -15,6 +15,7 @@ import io.sluice.storage.catalog.TableSnapshot;
 import io.sluice.storage.disk.DiskTier;
 import io.sluice.storage.disk.ReadBuffer;
 import io.sluice.storage.segment.ColumnBuffer;
+import io.sluice.storage.segment.DictionaryDomain;
 import io.sluice.storage.segment.EncodedColumn;
 import io.sluice.storage.segment.RowSelection;
 import io.sluice.storage.source.ColumnConstraint;
@@ -114,6 +115,38 @@ class StoredReadTest {
             .mapToObj(index -> new ScanReader(index == 0 ? -1 : index % TENANT_COUNT))
             .toList());
     assertThat(worker.getCache().getReadBytes()).isZero();
+  }
+
+  @Test
+  void restoresDictionariesUnderTheirIds() {
+    DictionaryDomain first = readEndOfLocatedRun(2);
+    worker.evictBytes(Long.MAX_VALUE);
+
+    assertThat(readEndOfLocatedRun(3).getId()).isNotEqualTo(first.getId());
+    DictionaryDomain restored = readEndOfLocatedRun(2);
+    assertThat(restored).isNotSameAs(first);
+    assertThat(restored.getId()).isEqualTo(first.getId());
+  }
+
+  /** Reads only the last rows of a stored segment, and returns the dictionary of its pages. */
+  private DictionaryDomain readEndOfLocatedRun(int tenant) {
+    ScanReader reader = new ScanReader(tenant);
+    // The first scan of a table opens its cover, and locates nothing.
+    finishScans(List.of(new ScanReader(0)));
+    assertThat(reader.scan.takeCachedAndStoredRuns(reader.cursor, 1)).isNull();
+    worker.runOperations();
+    RowRun run = reader.scan.takeCachedAndStoredRuns(reader.cursor, 1).getFirst();
+    assertThat(run.isLocated()).isTrue();
+    // A range scan that gets no cursor must hold nothing.
+    reader.scan.createRangeScan(run, 0, 100);
+    reader.scan.returnRows(run, TENANT_ROW_COUNT - 100, TENANT_ROW_COUNT);
+    reader.scan.releaseTakenRuns();
+    for (int step = 0; step < MAX_STEP_COUNT && !reader.isFinished; step++) {
+      runStep(List.of(reader));
+    }
+    assertThat(reader.ids.cardinality()).isEqualTo(100);
+    assertThat(reader.ids.nextSetBit(0)).isEqualTo((tenant + 1) * TENANT_ROW_COUNT - 100);
+    return run.getColumns()[4].getDomain();
   }
 
   @Test
