@@ -35,6 +35,8 @@ The rejected options were reasoned about, not built.
 
 Before the arbitrator, the property fails at its first seed. On real nodes without spool space, each request waited 2 s again for cursors that had long failed to spool, and a light query behind a queue of such requests timed out. Those are now aborted after 0.2 s.
 
+Spooling also whenever all queries hold 80% of the pool was tried and dropped: in `AdmissionTest`, 50 light queries on a worker that services fill to 87% then took over 2 s. The cause was not found.
+
 ## Load from 32 to 4,000 clients
 
 One worker of 987 MB and its coordinator on two cores, 112 million dashboard rows (three times the memory), reuse off. Six such clusters ran side by side on an otherwise idle machine, with 10 to 30 s for each phase.

@@ -287,9 +287,12 @@ class AdmissionTest {
     assertThat(queries).allMatch(RecordedQuery::hasEnded);
     queries.forEach(query -> assertThat(query.getRows()).containsExactly("1000"));
 
+    // The cursors that still wait for their clients on the worker leave half of its reserve.
+    assertThat(cluster.getProcess("w0").pool().getQueryBytes()).isLessThan((256L << 20) * 95 / 100);
     accounts.forEach(MemoryAccount::releaseAll);
     cursors.forEach(query -> query.setReading(true));
     cursors.forEach(query -> cluster.runUntil(query::hasEnded));
+    cursors.forEach(query -> assertThat(query.getRows()).hasSize(1_000));
     cluster.assertReleasedWithin(Duration.ofSeconds(2));
   }
 
@@ -318,6 +321,7 @@ class AdmissionTest {
     cluster.getSimulation().runFor(Duration.ofSeconds(2));
 
     assertThat(query.getRows()).hasSize(1_000);
+    assertThat(cluster.getProcess("w0").pool().getQueryBytes()).isLessThan((256L << 20) * 95 / 100);
   }
 
   @Test
@@ -343,7 +347,7 @@ class AdmissionTest {
 
   @Test
   void admitsALightQueryBehindManyHeavyOnesThatArePredictedToBeShort() {
-    startWorkerWithFullPool(32 << 20);
+    List<MemoryAccount> accounts = startWorkerWithFullPool(32 << 20);
     List<RecordedQuery> queries =
         IntStream.range(0, 12)
             .mapToObj(_ -> cluster.startQuery("c0", SESSION, HEAVY_QUERY))
@@ -351,8 +355,12 @@ class AdmissionTest {
     cluster.getSimulation().runFor(Duration.ofMillis(200));
 
     RecordedQuery light = cluster.runQuery(LIGHT_QUERY + 1, 0);
+    cluster.getSimulation().runFor(Duration.ofSeconds(5));
     assertThat(light.getHandle().takeSnapshot().queuedMillis()).isLessThan(4_000);
-    assertThat(queries).allMatch(query -> query.getError() == null);
+    accounts.forEach(MemoryAccount::releaseAll);
+    queries.forEach(
+        query -> cluster.getSimulation().runUntil(query::hasEnded, Duration.ofMinutes(30)));
+    queries.forEach(query -> assertThat(query.getRows()).containsExactly("10000000"));
   }
 
   @Test

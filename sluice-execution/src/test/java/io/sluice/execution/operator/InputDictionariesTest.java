@@ -63,6 +63,7 @@ class InputDictionariesTest {
     }
 
     assertThat(pool.getUsedBytes()).isEqualTo(2 * dictionaryBytes);
+    assertThat(memory.getReservedBytes()).as("bytes toward the query's limit").isZero();
     memory.close();
     assertThat(pool.getUsedBytes()).isZero();
   }

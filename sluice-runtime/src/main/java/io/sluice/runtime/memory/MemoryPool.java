@@ -105,7 +105,7 @@ public final class MemoryPool {
     return new QueryMemory(this, owner, limitBytes, quota);
   }
 
-  /** Returns a reservation with {@code minimumBytes} for a query outside a cluster, or null. */
+  /** Returns a reservation with {@code minimumBytes} that belongs to no attempt, or null. */
   public @Nullable QueryMemory tryAdmitQuery(long minimumBytes, long limitBytes) {
     QueryMemory query = new QueryMemory(this, ServiceOwner.INSTANCE, limitBytes, null);
     return query.tryReserveMinimum(minimumBytes, ReservationKind.DEFERRABLE) ? query : null;

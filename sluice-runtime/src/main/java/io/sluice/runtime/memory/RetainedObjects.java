@@ -13,7 +13,10 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe.
  */
 public final class RetainedObjects {
-  /** Objects of no cache cannot be spilled, so they get this fraction of the query's memory. */
+  /**
+   * Objects of no cache cannot be spilled, so they get this fraction of the query's limit, in
+   * addition to it.
+   */
   private static final int RESERVED_BYTES_DIVISOR = 16;
 
   /** Pins an object in the cache that has reserved its bytes. */
@@ -70,11 +73,13 @@ public final class RetainedObjects {
         memory.addPinnedBytes(-bytes);
       };
     } else if (reservedBytes.get() + bytes <= memory.getMaxBytes() / RESERVED_BYTES_DIVISOR
-        && memory.tryGrant(bytes) instanceof MemoryGrant grant) {
+        && memory.getPool().tryAdmitQuery(bytes, bytes) instanceof QueryMemory reservation) {
       reservedBytes.addAndGet(bytes);
+      memory.addPinnedBytes(bytes);
       return () -> {
         reservedBytes.addAndGet(-bytes);
-        grant.close();
+        reservation.close();
+        memory.addPinnedBytes(-bytes);
       };
     }
     return null;

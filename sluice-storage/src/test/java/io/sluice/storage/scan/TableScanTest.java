@@ -186,15 +186,50 @@ class TableScanTest {
     for (TableSnapshot table : catalog.getSnapshot().listTables()) {
       TableScan scan = worker.createScan(table.selectSplits(List.of()), List.of(key), List.of());
       MorselCursor cursor = scan.openCursor(() -> {});
-      RowSelection firstRow = new RowSelection();
-      firstRow.resetToRange(0, 1);
       while (scan.advanceCursor(cursor) == TableScan.Status.HAS_MORSEL) {
-        ColumnVector vector =
-            cursor.getRun().getColumns()[0].readRows(firstRow, new ColumnBuffer(Layout.INT64));
-        dictionaries.add(((DictionaryVector) vector).getDictionary());
+        dictionaries.add(readDictionary(cursor));
       }
     }
     assertThat(dictionaries).singleElement().returns(400, Dictionary::getEntryCount);
+  }
+
+  @Test
+  void keepsReplacedDictionaryArraysReservedWhileTheyArePinned() {
+    Column key = new Column("user_id", DataType.BIGINT);
+    List<Column> columns = List.of(new Column("tenant_id", DataType.INTEGER), key);
+    List<List<Value>> rows =
+        IntStream.range(0, 16_000)
+            .mapToObj(index ->
+                List.of(Value.fromLong(1), Value.fromLong(VectorHasher.hashLong(index / 20))))
+            .toList();
+    MemoryCatalog catalog = new MemoryCatalog("tenant_id");
+    catalog.putTable("few", columns, rows.subList(0, 4000), 1000);
+    catalog.putTable("many", columns, rows, 1000);
+    TestWorker worker = createWorker(LARGE_POOL_BYTES);
+    List<Split> splits = catalog.getSnapshot().findTable("few").selectSplits(List.of());
+    worker.readRows(splits, columns, List.of());
+    TableScan scan = worker.createScan(splits, List.of(key), List.of());
+    MorselCursor cursor = scan.openCursor(() -> {});
+    assertThat(scan.advanceCursor(cursor)).isEqualTo(TableScan.Status.HAS_MORSEL);
+    Dictionary dictionary = readDictionary(cursor);
+    Runnable unpinAction = dictionary.tryPin();
+
+    worker.readRows(
+        catalog.getSnapshot().findTable("many").selectSplits(List.of()), columns, List.of());
+    long reservedBytes = worker.getCache().getReservedBytes();
+    unpinAction.run();
+
+    assertThat(reservedBytes - worker.getCache().getReservedBytes())
+        .isEqualTo(dictionary.getValues().getRetainedBytes());
+    assertThat(dictionary.tryPin()).isNull();
+  }
+
+  private static Dictionary readDictionary(MorselCursor cursor) {
+    RowSelection firstRow = new RowSelection();
+    firstRow.resetToRange(0, 1);
+    ColumnVector vector =
+        cursor.getRun().getColumns()[0].readRows(firstRow, new ColumnBuffer(Layout.INT64));
+    return ((DictionaryVector) vector).getDictionary();
   }
 
   @Test
