@@ -107,6 +107,7 @@ A dense table's arrays have at most 1/512 of the pool each, so a small worker fl
 
 `sluice.partition_count` always forces two steps, and so does the small `--rows-per-partition` of the large fuzz runs. A first run of 200 queries thus never emitted results from a dense table, which is what every light query does.
 The path counters showed that. With `--rows-per-partition 10000000` and 32 MB for a query, 530 queries reached it 189 times, and each cause of a flush, without a mismatch.
+No run of the large mode reused a row, even with each query repeated five times, so only `DenseAggregationTest` is known to merge cached states into a dense table.
 
 ## What failed
 

@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.Value;
 import io.sluice.storage.store.UnlimitedBudget;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Objects;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class SegmentCodecTest {
@@ -26,6 +29,18 @@ class SegmentCodecTest {
     }
 
     assertThat(List.of(SegmentCodec.FORMAT_VERSION, output.flip().hashCode()))
-        .containsExactly(14, -801067611);
+        .containsExactly(15, -801067611);
+  }
+
+  @Test
+  void changesFormatVersionWithTheEncodingOfPackedColumns() {
+    long[] values = new Random(1).longs(5000, 0, 1024).toArray();
+    NumberPacker packer =
+        new NumberPacker(new Int64Vector(values), 0, values.length, new int[values.length]);
+    ByteBuffer output = SegmentCodec.allocateBuffer(1 << 20, new UnlimitedBudget());
+    SegmentCodec.encodeColumn(Objects.requireNonNull(packer.packIntegers()), output);
+
+    assertThat(List.of(SegmentCodec.FORMAT_VERSION, output.flip().hashCode()))
+        .containsExactly(15, 722993993);
   }
 }
