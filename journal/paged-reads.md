@@ -74,6 +74,13 @@ What could repay them is a whole cache outside the heap, whose evictions would c
 - **Sampling the admission threshold at each miss** locked it: the least valuable cached column was always above the one that was missing. Only evictions raise it now, and misses lower it slowly.
 - **Halving the share in which heavy state displaces the cache**, to 20%, gave 631 light queries a second beside 623.
 
+## Full scale
+
+**The target is missed, and the single worker above does not predict the cluster.** One run of `bench production` on commit a6a7b7c2, on an idle machine, after the fill had ended, gave 321 light queries a second
+beside heavy clients and arrivals, with a p99 of 1.3 s, and one heavy query in 60 s. Commit 0d8e8795 gives 88 to 161. The workers read 1 GB/s from disk, which is 3.3 MB for each light query instead of 0.5, and 1.6 GB of Parquet.
+
+There is no profile of it yet. Unlike the runs above, it has arrivals, exchanges, and tenants that are four times as large. The first suspect is that arrivals and merges restore and hold the dictionaries of all tenants.
+
 ## Next
 
 - Dictionaries are restored whole, into new arrays, also for `count(DISTINCT)`, which needs no value. They are the largest garbage of reads.
