@@ -1,0 +1,104 @@
+# Journal
+
+Each file records one decision: its problem, the options with their figures, and what failed. Figures are of the code at that time. [bugs/](bugs) has a file for each bug.
+
+- [A budget for planning](planning-budget.md)
+- [A cache that new files do not invalidate](file-groups.md)
+- [A cache that survives a new column and a new coordinator](schema-changes.md)
+- [A catalog of a million files](catalog-scale.md)
+- [Admission and cancellation](admission.md)
+- [Admission and reads of ranges](range-reads.md)
+- [Aggregates of overlapping periods](rolling-aggregates.md)
+- [Aggregating over codes without group ids](fused-aggregation.md)
+- [Aggregations whose keys are nearly unique](unique-keys.md)
+- [Audit of the promises after the rewrites](audit.md)
+- [Balancing bytes and load without agreement](placement-map.md)
+- [Baseline](baseline.md)
+- [Cached join tables](cached-join-tables.md)
+- [Checking the promises under faults](fault-harness.md)
+- [Client protocols](client-protocols.md)
+- [Data that exceeds memory](disk-tier.md)
+- [Decoding each row group once, and copying segments](extracts-and-copies.md)
+- [Deletes and compactions without stalls](iceberg-maintenance.md)
+- [Dividing a large tenant](shards.md)
+- [Exact averages and variances](exact-aggregates.md)
+- [Exchange: one credit stream for each pair of nodes](exchange.md)
+- [Expression evaluation](expression-evaluation.md)
+- [Fan-out and placement](placement.md)
+- [Files that are replaced faster than they are loaded](replaced-files.md)
+- [Finding wrong values in functions and casts](function-probing.md)
+- [Floating-point sums](floating-point-sums.md)
+- [From 8 workers to 200 and 1,000](scale.md)
+- [Garbage collector and heap pages](garbage-collector.md)
+- [Generating TPC-H in parallel](tpch-generation.md)
+- [Hash aggregation](hash-aggregation.md)
+- [Hash join](hash-join.md)
+- [Hash tables](hash-tables.md)
+- [Heavy dashboard queries: less hashing, and what remains](heavy-queries.md)
+- [How far the cached scan is from its roofline](cached-scan.md)
+- [Isolation: the queues outside the scheduler](isolation.md)
+- [Joins on OR, and evicting an outer join](join-alternatives.md)
+- [JSON extraction: templates, matched a column at a time](json-extraction.md)
+- [JVM options](jvm-options.md)
+- [Keeping light queries on codes](aggregation-on-codes.md)
+- [Keys and sums that follow from others](redundant-aggregation.md)
+- [Large tenants on a saturated worker](saturated-workers.md)
+- [Large values and long steps](large-values.md)
+- [Light queries beside a cold scan](cold-scan-isolation.md)
+- [Light queries while a worker fails and returns](failover.md)
+- [Light queries with 64 partitions](partitioned-light-queries.md)
+- [Listings that are exact](exact-listings.md)
+- [Lists of row values](row-lists.md)
+- [Load, then publish](arrivals.md)
+- [Measurements of release 0.1.0](first-release-measurements.md)
+- [Memory under ten times the load, and a soak](memory-under-load.md)
+- [Nested fields, join keys and the time column](derived-columns.md)
+- [One arbitrator instead of shares](memory-arbitrator.md)
+- [One version of each file, and listings that are states](file-versions.md)
+- [Operating the whole cluster](operation.md)
+- [Operator model: a tree with a cursor, and three layouts](operator-model.md)
+- [Optimizer: plans for shapes, from footer statistics](optimizer.md)
+- [Overload](overload.md)
+- [Paged reads from the disk tier](paged-reads.md)
+- [Parallelism that follows idle threads](elastic-parallelism.md)
+- [Plan cache: shapes, parameters and pinned literals](plan-cache.md)
+- [Promises that the documents stated in two strengths](stronger-promises.md)
+- [Refreshing tables, and Iceberg while data arrives](table-refresh.md)
+- [Regular expressions](regular-expressions.md)
+- [Reuse of partial results](partial-results.md)
+- [Roots, logarithms and powers of decimals](decimal-functions.md)
+- [Row order and tie-breakers](row-order.md)
+- [Scheduler](scheduler.md)
+- [Segment encodings: bit-packed blocks that scans read in place](segment-encodings.md)
+- [Segment format: one segment for each tenant and source set](segment-format.md)
+- [Shared subplans and grouping sets](shared-subplans.md)
+- [Slices: decoding files in arrival order once for all workers](slices.md)
+- [Sort and top-N](sort.md)
+- [Source sets, refresh, S3, Iceberg and the disk tier](table-sources.md)
+- [Spill](spill.md)
+- [State machines, tenant slots and queries that kill workers](query-state-machines.md)
+- [Streaming or loading on a cold node](cold-start.md)
+- [Suspected storage bugs that did not show](storage-leads.md)
+- [Tenant isolation and hostile input](tenant-isolation.md)
+- [The cost of merging reused states](state-merging.md)
+- [The light mix on one node](light-mix.md)
+- [The live benchmark](live-benchmark.md)
+- [The memory cap](memory-cap.md)
+- [The memory of footers, schemas and projections](metadata-memory.md)
+- [The nearest row of each key](as-of-joins.md)
+- [The production benchmark](production-benchmark.md)
+- [The recorded stalls, on 8 cores](stalls.md)
+- [The simulator](simulator.md)
+- [The slowest functions and operators](slow-functions.md)
+- [The speed of loads, and the first 20 seconds](load-speed.md)
+- [Three more schemas](other-workloads.md)
+- [Time to warm up](cold-loads.md)
+- [TPC-H](tpch.md)
+- [Trailing zeros of decimals](decimal-scales.md)
+- [Unreadable files and columns](unreadable-data.md)
+- [Views](views.md)
+- [Where a multistage query's CPU time goes](multistage-cost.md)
+- [Where results differed from PostgreSQL's](postgresql-semantics.md)
+- [Window functions](windows.md)
+- [Writing to the disk tier, and keeping it small](write-behind.md)
+- [`set_config` does not affect its own statement](set-config-evaluation-order.md)
