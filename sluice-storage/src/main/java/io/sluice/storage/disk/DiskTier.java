@@ -143,6 +143,9 @@ public final class DiskTier implements AutoCloseable {
   @Override
   public void close() {
     files.values().forEach(file -> removeFile(file, false));
+    synchronized (indexMemory) {
+      var _ = indexMemory.tryResize(0);
+    }
   }
 
   public long getUsedBytes() {

@@ -264,13 +264,14 @@ class ChangingTableTest {
 
   private void checkMemoryRelease() {
     worker.runOperations();
+    // Closing releases the disk tier's index, and nothing of the cache.
+    worker.getStorage().close();
     // A query can take the whole pool only if the cache gives up all of its entries.
     MemoryAccount account = worker.getPool().createQueryMemory().createAccount();
     account.reserve(POOL_BYTES);
     account.release(POOL_BYTES);
     assertThat(worker.getPool().getUsedBytes()).isZero();
     assertThat(worker.getCache().getReservedBytes()).isZero();
-    worker.getStorage().close();
   }
 
   private void restartWorker() {
