@@ -326,14 +326,17 @@ public final class QueryMemory {
   }
 
   void transferToCache(MemoryAccount account, CacheMemory cache, long bytes) {
+    long surplusBytes;
     synchronized (this) {
       removeUsedBytes(account, bytes);
       long heldBytes = grantedBytes - bytes;
       grantedBytes = heldBytes;
       minimumBytes = Math.min(minimumBytes, heldBytes);
+      surplusBytes = removeSurplus();
     }
     pool.transferToCache(this, bytes);
     cache.addReservedBytes(bytes);
+    pool.releaseQuery(this, surplusBytes);
   }
 
   @GuardedBy("this")
