@@ -5,6 +5,7 @@ import io.sluice.execution.aggregate.grouping.KeyClustering;
 import io.sluice.execution.operator.OperatorContext;
 import io.sluice.execution.operator.OperatorStatus;
 import io.sluice.execution.state.StateArena;
+import io.sluice.runtime.memory.QueryMemory;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,12 @@ final class PartialAggregateOperator implements MergingAggregation {
 
   /** A smaller table is not worth emitting when memory is short. */
   private static final long MIN_FLUSH_BYTES = 256 << 10;
+
+  /**
+   * The tables of a node's instances share this fraction of a query's or tenant's limit. A table is
+   * released only after its flush, during which the exchange and its consumers need the rest.
+   */
+  private static final int MEMORY_LIMIT_DIVISOR = 4;
 
   private final AggregationPlan plan;
   private final OperatorContext context;
@@ -204,7 +211,17 @@ final class PartialAggregateOperator implements MergingAggregation {
       return false;
     }
     getTable().getMemory().markSpillable(context.getWaker());
-    return arena.isExhausted();
+    return arena.isExhausted() || arena.getReservedBytes() > computeMaxTableBytes();
+  }
+
+  /**
+   * Without a query's or tenant's limit, the pool requests the flush at about half its capacity.
+   */
+  private long computeMaxTableBytes() {
+    QueryMemory memory = context.getQuery().getMemory();
+    return memory.getMaxBytes() < memory.getPool().getCapacityBytes()
+        ? memory.getMaxBytes() / MEMORY_LIMIT_DIVISOR / context.getInstanceId().localCount()
+        : Long.MAX_VALUE;
   }
 
   private boolean shouldFlush() {

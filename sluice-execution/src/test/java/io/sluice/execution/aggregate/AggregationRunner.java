@@ -1,5 +1,6 @@
 package io.sluice.execution.aggregate;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.columnar.Batch;
@@ -41,6 +42,8 @@ final class AggregationRunner {
   private final List<Integer> keyIndexes;
   private final List<AggregateCall> calls;
   private long memoryBytes = 1L << 30;
+  private long queryLimitBytes = Long.MAX_VALUE;
+  private long peakBytes;
   private long spilledBytes;
   private DisturbedAggregation.Disturbance disturbance = DisturbedAggregation.Disturbance.NONE;
 
@@ -53,6 +56,11 @@ final class AggregationRunner {
 
   AggregationRunner limitMemory(long bytes) {
     memoryBytes = bytes;
+    return this;
+  }
+
+  AggregationRunner limitQueryMemory(long bytes) {
+    queryLimitBytes = bytes;
     return this;
   }
 
@@ -74,6 +82,11 @@ final class AggregationRunner {
     List<Batch> copies = batches.stream().map(Batch::copyBatch).toList();
     copies.forEach(copy -> copy.setUniqueKeys(false));
     return copies;
+  }
+
+  /** Returns the peak reservation of the last step. */
+  long getPeakBytes() {
+    return peakBytes;
   }
 
   long getSpilledBytes() {
@@ -171,7 +184,7 @@ final class AggregationRunner {
     Simulation simulation = new Simulation(1);
     SimulatedNode node = simulation.startNode(new NodeAddress("worker", 0), 1);
     MemoryPool pool = new MemoryPool(memoryBytes);
-    QueryMemory memory = pool.createQueryMemory();
+    QueryMemory memory = requireNonNull(pool.tryAdmitQuery(0, queryLimitBytes));
     TaskGroup group = node.getScheduler().createGroup("tenant");
     SpillSpace space = new SpillSpace(node.getDisk(), node.getIoExecutor(), Long.MAX_VALUE);
     SpillContext spill = space.createContext(memory, group, Long.MAX_VALUE);
@@ -192,6 +205,7 @@ final class AggregationRunner {
         .isTrue();
     simulation.runFor(Duration.ofSeconds(10));
     memory.close();
+    peakBytes = memory.getPeakBytes();
     spilledBytes += spill.getWrittenBytes();
     assertThat(pool.getQueryBytes()).as("reserved bytes after the run").isZero();
     assertThat(space.getUsedBytes()).as("spill bytes after the run").isZero();
