@@ -35,6 +35,7 @@ Each file records one decision: its problem, the options with their figures, and
 - [Hash join](hash-join.md)
 - [Hash tables](hash-tables.md)
 - [Heavy dashboard queries: less hashing, and what remains](heavy-queries.md)
+- [History checks after the memory and segment redesigns](history-checks-after-redesign.md)
 - [How far the cached scan is from its roofline](cached-scan.md)
 - [Isolation: the queues outside the scheduler](isolation.md)
 - [Joins on OR, and evicting an outer join](join-alternatives.md)
