@@ -41,8 +41,33 @@ and had not finished. Its disk tiers, of 3.3 times the data, were full after abo
 | Case | Result |
 |---|---|
 | 8 workers of 220 MB, which got about 2 cores together | 1.62 times the data after 330 s, with about one copy stored. Workers were suspected 110 times, which moves their chunks to other decoders. The slowest query took 103 s. |
-| The same six files, each in the order of time | **Does not converge.** About 0.9 times the data after 80 s, but over 3 times after 180 s, at 2 queries a second. Most later reads were streams on one worker. The first map has no shards, and a later one divides the largest tenant, which decodes its files again. Evicting file groups last did not help. The disk tier's index may have overflowed; that was not checked. |
+| The same six files, each in the order of time | **Did not converge**, unlike [later runs](#files-in-arrival-order). About 0.9 times the data after 80 s, but over 3 times after 180 s, at 2 queries a second. Most later reads were streams on one worker. The first map has no shards, and a later one divides the largest tenant, which decodes its files again. Evicting file groups last did not help. The disk tier's index may have overflowed; that was not checked. |
 | 20 arriving files a second, a killed and then a replaced worker | Throughput collapsed, and the replacement was not ready after 130 s. The runs had the leak described below, or empty disks, so the share of copied bytes remains unmeasured. |
+
+## Files in arrival order
+
+The continuing reads did not recur at 332fc62b, on other data: 40 million events after `bench rewrite --file-rows 4000000`, with each file linked twice (80 million events, 2.54 GB).
+The six large files concatenate the same rows. Each row is one `bench run` without reuse of partial results, and no answer was checked. Flight Recorder recorded the exceptions of 332fc62b.
+
+| Files | Build | Source reads | Finished queries | Final queries a second | Slowest query |
+|---|---|---|---|---|---|
+| 20 of 4 million rows | 0d8e8795 | 28.9 times after 172 s, rising linearly | 551 after 172 s | 3 | Not measured |
+| The same | 332fc62b | **0.99** after 205 s | 1,012 after 93 s; 58,089 after 174 s | 1,030 | 49 s |
+| 6 of 12 or 16 million rows | 0d8e8795 | 8.7 after 91 s, when the run was stopped | 232 after 91 s | Not measured | Not measured |
+| The same | 332fc62b | **1.04** after 175 s | 302 after 93 s; 25,017 after 175 s | 510 | 97 s |
+
+The start is still slow: at most 12 queries a second for the first 70 to 80 s. Thread dumps near 100 s show loads that wait for peers, and no streams.
+
+The cause of the earlier failure is **not established**, since its build and data were not run again:
+
+- An overflow of the disk tier's record index, which has been fixed since, is consistent with these runs.
+- A later division into shards remains untested. Both runs planned a map after about 50 s that changed 7 or 10 units. It became active 63 or 77 s later, with about 0.05 times the data read meanwhile
+  in the run whose first pass had ended. But every map had 256 units, so no tenant was divided.
+- My guess was that large files alone cause it. `SegmentLoader.loadSegments` refuses a load whose scratch memory exceeds half the pool, 77 MB here, and the scan then streams the whole file.
+  At 55 bytes a row that is 1.40 million rows of one tenant in one group. The largest tenant had 1.39 million in the largest file, and the run converged. A slightly larger tenant
+  might still cause the earlier streams on one worker.
+
+Next, repeat this with a tenant above that limit, and with one that gets divided.
 
 ## Roofline
 
