@@ -72,6 +72,20 @@ public final class DuckDb implements AutoCloseable {
   }
 
   /**
+   * Copies the tables into memory, where numbers have no dictionaries. DuckDB 2.0 can crash in a
+   * grouped sum over a Parquet dictionary (journal/bugs/duckdb-dictionary-sum-crashes.md).
+   */
+  public static DuckDb openMemoryTables(Path dataDirectory, Limits limits)
+      throws IOException, SQLException {
+    List<Path> tables = listTableDirectories(dataDirectory);
+    DuckDb database = openInMemory(limits);
+    for (Path table : tables) {
+      database.executeScript("CREATE TABLE " + formatTableDefinition(table));
+    }
+    return database;
+  }
+
+  /**
    * Opens DuckDB's own copy of the tables, read-only, and creates {@code file} if it is missing. A
    * table with {@code tenant_id} and a timestamp column is sorted by both; others keep their order.
    */

@@ -57,6 +57,7 @@ public record Fuzzer(
         queryCount,
         seed -> QueryGenerator.generateQuery(seed / 16 % 4 == 0 ? portable : extended, seed),
         false,
+        DuckDb::openParquetViews,
         reporter);
   }
 
@@ -72,6 +73,7 @@ public record Fuzzer(
         queryCount,
         seed -> QueryGenerator.generateExactStatement(grammar, seed),
         false,
+        DuckDb::openParquetViews,
         reporter);
   }
 
@@ -87,6 +89,7 @@ public record Fuzzer(
         queryCount,
         seed -> LargeQueryGenerator.generateQuery(grammar, seed),
         true,
+        DuckDb::openParquetViews,
         reporter);
   }
 
@@ -99,7 +102,12 @@ public record Fuzzer(
         queryCount,
         seed -> LargeQueryGenerator.generateCodedAggregation(grammar, seed),
         true,
+        DuckDb::openMemoryTables,
         reporter);
+  }
+
+  private interface DatabaseFactory {
+    DuckDb openDatabase(Path dataDirectory, DuckDb.Limits limits) throws IOException, SQLException;
   }
 
   private Summary checkSeeds(
@@ -107,11 +115,12 @@ public record Fuzzer(
       int queryCount,
       LongFunction<FuzzQuery> generator,
       boolean isLarge,
+      DatabaseFactory databases,
       Consumer<String> reporter)
       throws IOException, SQLException, InterruptedException, ExecutionException {
     Map<String, Integer> counts = new ConcurrentHashMap<>();
     AtomicLong nextSeed = new AtomicLong(firstSeed);
-    try (DuckDb database = DuckDb.openParquetViews(dataDirectory, limits);
+    try (DuckDb database = databases.openDatabase(dataDirectory, limits);
         ExecutorService executor = Executors.newFixedThreadPool(threadCount)) {
       Callable<@Nullable Void> task =
           () -> {
