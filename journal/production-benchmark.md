@@ -30,3 +30,9 @@ The command has no mode for direct reads, so its figures include the kernel's pa
 
 The fill read 4.85 times the data and stored 2.33 times. Neither kind of query reads much Parquet alone; together they read the whole data set once in 75 s,
 which agrees with the fallback to streams under memory pressure. Light queries alone read 3 MB each from the disk tiers.
+
+## Warm-up changes the result
+
+Leaving out `LIGHT` and `HEAVY`, with `--duration 45`, was expected only to save time. Commit 0d8e8795 then gave 22, 22 and 30 light queries a second in `MIXED`, and commit 332fc62b gave 43, 132 and 53,
+with 2.5 to 4 GB of source reads. Its fills had read 0.85, 0.97 and 0.85 times the data. The probable cause is that a fill loads only hot columns, and 15 s of `COLD` at 3 queries a second do not make all of them hot.
+So the end of the fill does not show that the disk tiers hold every column that the workload needs.
