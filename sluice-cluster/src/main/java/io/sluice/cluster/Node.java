@@ -56,6 +56,7 @@ public final class Node implements NodeMonitor {
             runtime,
             new NodeDescription(
                 settings.nodeId(),
+                settings.failureDomain(),
                 runtime.seed(),
                 role,
                 threadCount,

@@ -43,6 +43,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** Real nodes on a simulated clock, network and disk, with one generated table. */
@@ -67,6 +68,7 @@ public final class SimulatedCluster {
   private long poolBytes = 256 << 20;
 
   private int threadCount = 2;
+  private UnaryOperator<String> getDomain = nodeId -> nodeId;
   private StorageConfig storageConfig = StorageConfig.forDirectory("simulated");
   private int rowsPerPartition = ROW_GROUP_SIZE;
   private int exchangeBufferBytes = 64 << 10;
@@ -107,6 +109,12 @@ public final class SimulatedCluster {
   public SimulatedCluster setDiskTier(Path directory) {
     storageConfig =
         new StorageConfig("simulated", storageConfig.s3(), directory, 64 << 20, false, false);
+    return this;
+  }
+
+  /** Puts each node into the failure domain of its index modulo {@code domainCount}. */
+  public SimulatedCluster setDomainCount(int domainCount) {
+    getDomain = nodeId -> "d" + Integer.parseInt(nodeId.substring(1)) % domainCount;
     return this;
   }
 
@@ -163,7 +171,13 @@ public final class SimulatedCluster {
             () -> new ProcessUsage((simulation.getNanos() - startNanos) / 1_000_000, 0, 0, 0, 0),
             simulation.getRandom().nextLong());
     NodeSettings settings =
-        new NodeSettings(nodeId, CatalogSettings.DEFAULT, limits, tenants, rowsPerPartition);
+        new NodeSettings(
+            nodeId,
+            getDomain.apply(nodeId),
+            CatalogSettings.DEFAULT,
+            limits,
+            tenants,
+            rowsPerPartition);
     SpillSpace spillSpace = new SpillSpace(host.getDisk(), host.getIoExecutor(), 1L << 30);
     SpoolSpace spoolSpace =
         new SpoolSpace(spillSpace, action -> host.getIoExecutor().execute(null, action));

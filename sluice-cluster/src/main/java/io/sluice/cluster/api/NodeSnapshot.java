@@ -24,4 +24,5 @@ public record NodeSnapshot(
     int processThreadCount,
     int peerCount,
     long sentMessageCount,
-    int fillPercent) {}
+    int fillPercent,
+    String failureDomain) {}

@@ -3,11 +3,13 @@ package io.sluice.cluster.balance;
 import io.sluice.cluster.config.NodeRuntime;
 import io.sluice.cluster.config.NodeSettings;
 import io.sluice.cluster.membership.ClusterView;
+import io.sluice.cluster.membership.FailureDomains;
 import io.sluice.cluster.membership.Member;
 import io.sluice.cluster.membership.Membership;
 import io.sluice.cluster.protocol.PlacementMap;
 import io.sluice.storage.catalog.Catalog;
 import io.sluice.storage.catalog.CatalogSnapshot;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -55,6 +57,10 @@ public final class Balancer {
   /** The time at which each worker was last active, by placement hash. */
   private final NavigableMap<Long, Long> activeNanos = new TreeMap<>();
 
+  /** The failure domains of those among them that this coordinator has seen. */
+  private final Map<Long, String> domains = new TreeMap<>();
+
+  private List<Long> plannedDomainIds = List.of();
   private @Nullable CatalogSnapshot plannedSnapshot;
 
   private long planningNanos;
@@ -102,15 +108,18 @@ public final class Balancer {
     List<Member> workers = view.listJoinedWorkers();
     long nanos = runtime.clock().getNanos();
     List<Long> workerHashes = updateWorkers(workers, latest, nanos);
+    List<Long> domainIds = updateDomains(workers, workerHashes);
     CatalogSnapshot snapshot = catalog.getSnapshot();
     boolean isInitial =
         latest.isInitial() && latest.getVersion() == ownVersion && !traffic.hasScannedRows();
     boolean isDue =
         pacer.checkDue(view.workers().getMap() != latest, nanos)
             || !workerHashes.equals(latest.getWorkerHashes())
+            || !domainIds.equals(plannedDomainIds)
             || (snapshot != plannedSnapshot
                 && (isInitial || !snapshot.collectShardKeys().equals(latest.getShardKeys())));
     plannedSnapshot = snapshot;
+    plannedDomainIds = domainIds;
     if (!isDue || workers.isEmpty() || !isLeader(view)) {
       scheduleTick();
       return;
@@ -124,7 +133,8 @@ public final class Balancer {
         .planningExecutor()
         .execute(() -> {
           try {
-            publishIfChanged(latest, planMap(latest, isInitial, snapshot, workerHashes, poolBytes));
+            publishIfChanged(
+                latest, planMap(latest, isInitial, snapshot, workerHashes, domainIds, poolBytes));
           } finally {
             scheduleTick();
           }
@@ -149,11 +159,25 @@ public final class Balancer {
         .toList();
   }
 
+  /** Returns, for each of {@code workerHashes}, the lowest hash in its failure domain. */
+  private List<Long> updateDomains(List<Member> activeWorkers, List<Long> workerHashes) {
+    activeWorkers.forEach(
+        worker -> domains.put(worker.getPlacementHash(), worker.getDescription().failureDomain()));
+    domains.keySet().retainAll(Set.copyOf(workerHashes));
+    Map<Long, Long> domainIds = new HashMap<>();
+    for (List<Map.Entry<Long, String>> group :
+        FailureDomains.groupWorkers(List.copyOf(domains.entrySet()), Map.Entry::getValue)) {
+      group.forEach(worker -> domainIds.put(worker.getKey(), group.getFirst().getKey()));
+    }
+    return workerHashes.stream().map(hash -> domainIds.getOrDefault(hash, hash)).toList();
+  }
+
   private PlacementMap planMap(
       PlacementMap latest,
       boolean isInitial,
       CatalogSnapshot snapshot,
       List<Long> workerHashes,
+      List<Long> domainIds,
       long poolBytes) {
     PlacementMap previous = isInitial ? PlacementMap.EMPTY : latest;
     Demand demand = Demand.estimateDemand(snapshot, traffic.copyTotals(), workerHashes.size());
@@ -173,7 +197,7 @@ public final class Balancer {
             + Math.floorMod(runtime.seed(), VERSION_STEP),
         isInitial,
         workerHashes,
-        new MapPlanner(previous, workerHashes)
+        new MapPlanner(previous, workerHashes, domainIds)
             .assignOwners(divider.divideBuckets(), demand.isLoadMeasured()),
         snapshot.collectShardKeys());
   }

@@ -11,8 +11,9 @@ import java.util.stream.Stream;
  * Chooses the owners of a placement map's units, as a pure function of the previous map.
  *
  * @param workerHashes ascending and not empty
+ * @param domainIds for each of those workers, a number that is equal within a failure domain
  */
-record MapPlanner(PlacementMap previous, List<Long> workerHashes) {
+record MapPlanner(PlacementMap previous, List<Long> workerHashes, List<Long> domainIds) {
   // With the same workers, units move only once a worker exceeds the mean by this much.
   private static final double MAX_EXCESS_BYTES = 0.25;
   private static final double MAX_EXCESS_LOAD = 0.3;
@@ -40,7 +41,8 @@ record MapPlanner(PlacementMap previous, List<Long> workerHashes) {
             IntStream.range(0, units.size())
                 .mapToObj(index -> createRequest(units.get(index), otherOwners.applyAsInt(index)))
                 .toList(),
-            workerHashes);
+            workerHashes,
+            domainIds);
     if (workerHashes.equals(previous.getWorkerHashes())) {
       assigner.reduceExcess(maxExcess);
     } else {
@@ -55,7 +57,8 @@ record MapPlanner(PlacementMap previous, List<Long> workerHashes) {
         Stream.ofNullable(previous.findEntry(unit.unit().getKey()))
             .flatMap(entry -> Stream.of(entry.firstOwner(), entry.secondOwner()))
             .mapToInt(hash -> Collections.binarySearch(workerHashes, hash))
-            .filter(worker -> worker >= 0 && worker != otherOwner)
+            .filter(
+                worker -> worker >= 0 && !UnitAssigner.shareDomain(domainIds, worker, otherOwner))
             .findFirst()
             .orElse(UnitAssigner.NO_WORKER);
     return new UnitAssigner.Request(unit, preferredWorker, otherOwner);

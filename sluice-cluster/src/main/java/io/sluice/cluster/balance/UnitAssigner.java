@@ -27,12 +27,14 @@ final class UnitAssigner {
    * A unit to assign.
    *
    * @param preferredWorker the index of the worker that has it cached, or {@link #NO_WORKER}
-   * @param forbiddenWorker that of its other owner, or {@link #NO_WORKER}
+   * @param forbiddenWorker that of its other owner, whose failure domain it avoids, or {@link
+   *     #NO_WORKER}
    */
   record Request(BucketDivider.WeightedUnit unit, int preferredWorker, int forbiddenWorker) {}
 
   private final List<Request> requests;
   private final List<Long> workerHashes;
+  private final List<Long> domainIds;
   private final int[] owners;
   private final Weight[] totals;
   private final Weight mean;
@@ -44,7 +46,8 @@ final class UnitAssigner {
   private final int[][] shardCounts;
 
   /** Assigns each unit to its preferred worker, or else by rendezvous hashing. */
-  UnitAssigner(List<Request> requests, List<Long> workerHashes) {
+  UnitAssigner(List<Request> requests, List<Long> workerHashes, List<Long> domainIds) {
+    this.domainIds = domainIds;
     this.requests = requests;
     this.workerHashes = workerHashes;
     this.owners = new int[requests.size()];
@@ -144,7 +147,7 @@ final class UnitAssigner {
   }
 
   private double computeGain(int unit, int target) {
-    if (target == requests.get(unit).forbiddenWorker
+    if (isForbidden(requests.get(unit), target)
         || shardCounts[unit][target] >= shardCounts[unit][owners[unit]]) {
       return 0;
     }
@@ -161,11 +164,20 @@ final class UnitAssigner {
         : IntStream.range(0, totals.length)
             .boxed()
             .max(
-                Comparator.<Integer, Boolean>comparing(worker -> worker != request.forbiddenWorker)
+                Comparator.<Integer, Boolean>comparing(worker -> !isForbidden(request, worker))
                     .thenComparingInt(worker -> -shardCounts[unit][worker])
                     .thenComparingLong(
                         worker -> WorkerRing.computeScore(key, workerHashes.get(worker))))
             .orElseThrow();
+  }
+
+  private boolean isForbidden(Request request, int worker) {
+    return shareDomain(domainIds, worker, request.forbiddenWorker);
+  }
+
+  /** Returns whether {@code otherWorker} is a worker in the failure domain of {@code worker}. */
+  static boolean shareDomain(List<Long> domainIds, int worker, int otherWorker) {
+    return otherWorker != NO_WORKER && domainIds.get(worker).equals(domainIds.get(otherWorker));
   }
 
   private void addUnit(int unit, int worker) {

@@ -239,6 +239,7 @@ final class ClusterInspector {
         usage.process().threadCount(),
         usage.process().peerCount(),
         usage.process().sentMessageCount(),
-        usage.getFillPercent());
+        usage.getFillPercent(),
+        node.failureDomain());
   }
 }

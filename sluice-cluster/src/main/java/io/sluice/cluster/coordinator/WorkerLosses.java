@@ -11,7 +11,8 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * The worker processes that were lost while one query ran on them. The query may be the cause, so
- * after two it gets no further attempt. Confined to the query's mailbox.
+ * after two it gets no further attempt. The workers of one failure domain count as one while
+ * another domain has workers. Confined to the query's mailbox.
  */
 final class WorkerLosses {
   /** A process that has only lost its connection joins again within this time. */
@@ -46,7 +47,14 @@ final class WorkerLosses {
     if (lostProcesses.size() >= MAX_LOSS_COUNT) {
       view.members().forEach(member -> lostProcesses.remove(member.getDescription()));
     }
-    return lostProcesses.size() < MAX_LOSS_COUNT;
+    return lostProcesses.size() < MAX_LOSS_COUNT || isLossOfOneDomain(view);
+  }
+
+  private boolean isLossOfOneDomain(ClusterView view) {
+    String domain = lostProcesses.getFirst().failureDomain();
+    return lostProcesses.stream().allMatch(process -> process.failureDomain().equals(domain))
+        && view.listJoinedWorkers().stream()
+            .anyMatch(worker -> !worker.getDescription().failureDomain().equals(domain));
   }
 
   QueryException createError() {

@@ -33,6 +33,13 @@ public final class NodeOptions {
   public @Nullable String nodeId;
 
   @Option(
+      names = "--failure-domain",
+      paramLabel = "NAME",
+      description =
+          "Zone or rack. A unit's two owners are in different ones. Default: the node id.")
+  public String failureDomain = "";
+
+  @Option(
       names = "--role",
       paramLabel = "ROLE",
       description = "coordinator, worker or both (default).")
@@ -86,6 +93,10 @@ public final class NodeOptions {
     return common.getAdvertisedHost()
         + ":"
         + (httpPort != 0 ? httpPort : UUID.nameUUIDFromBytes(path).toString().substring(0, 13));
+  }
+
+  public String getFailureDomain() {
+    return failureDomain.isEmpty() ? getNodeId() : failureDomain;
   }
 
   public ByteSize getMemoryCap() {

@@ -48,6 +48,14 @@ public final class ClusterOptions {
   @Nullable String nodeIdPrefix;
 
   @Option(
+      names = "--failure-domain",
+      paramLabel = "NAME",
+      split = OptionSources.LIST_SEPARATOR,
+      splitSynopsisLabel = ",",
+      description = "Zones or racks, which the nodes of each role take in turn. Default: none.")
+  List<String> failureDomains = List.of();
+
+  @Option(
       names = "--threads",
       paramLabel = "N",
       description = "Compute threads per worker. Default: the cores divided among the workers.")
@@ -152,6 +160,9 @@ public final class ClusterOptions {
         "--pg-port=" + ports.pgPort(),
         "--http-port=" + ports.httpPort(),
         "--internal-port=" + ports.internalPort());
+    if (!failureDomains.isEmpty()) {
+      arguments.add("--failure-domain=" + failureDomains.get(index % failureDomains.size()));
+    }
     InetAddress host =
         common.listenAddress.isAnyLocalAddress()
             ? InetAddress.getLoopbackAddress()

@@ -210,6 +210,7 @@ public final class SluiceNode implements AutoCloseable {
     return new ClusterNodeConfig(
         new NodeSettings(
             options.getNodeId(),
+            options.getFailureDomain(),
             new CatalogSettings(Set.copyOf(common.sharedTables), readViews(options)),
             common.limits.createQueryLimits(),
             common.limits.createTenantPolicy(),

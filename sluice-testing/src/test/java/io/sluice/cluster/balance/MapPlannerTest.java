@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -36,6 +37,27 @@ class MapPlannerTest {
   private TenantSizes sizes = createSizes(true);
   private Map<Value, TenantTraffic.Totals> traffic = Map.of();
   private List<BucketDivider.WeightedUnit> units;
+  private UnaryOperator<Long> getDomainId = hash -> hash;
+
+  @ParameterizedTest
+  @CsvSource({"4, 2", "9, 3", "50, 10"})
+  void movesOnlySecondOwnersIntoOtherFailureDomains(int workerCount, long domainCount) {
+    PlacementMap before = planMap(PlacementMap.EMPTY, 0, workerCount);
+    getDomainId = hash -> before.getWorkerHashes().indexOf(hash) % domainCount;
+
+    for (PlacementMap previous : List.of(PlacementMap.EMPTY, before)) {
+      PlacementMap map = planMap(previous, 0, workerCount);
+
+      for (PlacementMap.Entry entry : map.getEntries()) {
+        assertThat(getDomainId.apply(entry.secondOwner()))
+            .isNotEqualTo(getDomainId.apply(entry.firstOwner()));
+        assertThat(entry.firstOwner())
+            .isEqualTo(before.findEntry(entry.unit().getKey()).firstOwner());
+      }
+      assertThat(findMaxTotal(map, PlacementMap.Entry::secondOwner, Weight::bytes)).isLessThan(1.3);
+      assertThat(planMap(map, 0, workerCount).getEntries()).isEqualTo(map.getEntries());
+    }
+  }
 
   @ParameterizedTest
   @CsvSource({"4, true", "16, true", "50, true", "200, true", "16, false", "200, false"})
@@ -99,7 +121,8 @@ class MapPlannerTest {
                           : new Weight(6, random.nextDouble(2, 10)).divideBy(TenantBuckets.COUNT),
                       1))
               .toList();
-      List<PlacementMap.Entry> entries = new MapPlanner(previous, hashes).assignOwners(units, true);
+      List<PlacementMap.Entry> entries =
+          new MapPlanner(previous, hashes, hashes).assignOwners(units, true);
       if (version > 1) {
         assertThat(entries).isEqualTo(previous.getEntries());
       }
@@ -138,7 +161,8 @@ class MapPlannerTest {
         previous.getVersion() + 1,
         false,
         hashes,
-        new MapPlanner(previous, hashes).assignOwners(units, demand.isLoadMeasured()),
+        new MapPlanner(previous, hashes, hashes.stream().map(getDomainId).toList())
+            .assignOwners(units, demand.isLoadMeasured()),
         ShardKeys.NONE);
   }
 

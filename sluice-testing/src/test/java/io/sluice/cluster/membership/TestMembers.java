@@ -25,7 +25,14 @@ public final class TestMembers {
     List<Member> workers = new ArrayList<>();
     for (int index = 0; index < workerCount; index++) {
       NodeDescription node =
-          new NodeDescription("worker-" + index, index, NodeRole.WORKER, threadCount, 1L << 30, "");
+          new NodeDescription(
+              "worker-" + index,
+              "domain-" + index,
+              index,
+              NodeRole.WORKER,
+              threadCount,
+              1L << 30,
+              "");
       Member worker =
           new Member(
               TRANSPORT,

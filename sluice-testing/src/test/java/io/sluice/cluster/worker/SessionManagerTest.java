@@ -50,7 +50,9 @@ class SessionManagerTest {
             1);
     SessionManager sessions =
         new SessionManager(
-            runtime, new NodeDescription("worker", 1, NodeRole.WORKER, 1, 1 << 20, ""), null);
+            runtime,
+            new NodeDescription("worker", "domain", 1, NodeRole.WORKER, 1, 1 << 20, ""),
+            null);
 
     sessions.startJoining();
     simulation.runFor(Duration.ofSeconds(5));

@@ -1,0 +1,52 @@
+package io.sluice.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sluice.cluster.membership.WorkerRing;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FailureDomainTest {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void separatesTheOwnersOfEachUnit(int domainCount) {
+    SimulatedCluster cluster = new SimulatedCluster(1).setDomainCount(domainCount).startNodes(1, 6);
+    cluster.getSimulation().runFor(Duration.ofSeconds(2));
+
+    WorkerRing ring = cluster.getProcess("c0").node().getClusterView().workers();
+    assertThat(ring.getMap().getEntries())
+        .isNotEmpty()
+        .extracting(entry -> ring.findOwners(entry.unit().getKey()))
+        .allMatch(owners -> owners.hasStandby() && owners.firstIndex() != owners.secondIndex())
+        .allMatch(owners ->
+            getDomain(ring, owners.firstIndex()).equals(getDomain(ring, owners.secondIndex()))
+                == (domainCount == 1));
+    assertThat(
+            cluster
+                .runQuery("SELECT count(DISTINCT failure_domain) FROM system.nodes", 0)
+                .getRows())
+        .containsExactly(Integer.toString(domainCount));
+  }
+
+  @Test
+  void retriesAQueryThatLosesAWholeDomain() {
+    SimulatedCluster cluster = new SimulatedCluster(1).setDomainCount(3).startNodes(1, 6);
+    List<String> lostIds = List.of("w0", "w3");
+    lostIds.forEach(nodeId -> cluster.getProcess(nodeId).host().setIoDelay(Duration.ofSeconds(1)));
+    RecordedQuery query = cluster.startQuery("SELECT count(DISTINCT user_id) FROM events", 12);
+    cluster.getSimulation().runFor(Duration.ofMillis(200));
+
+    // Queued failures reach the attempt together, as those of one power failure do.
+    cluster.getProcess("c0").host().pause();
+    lostIds.forEach(nodeId -> cluster.getProcess(nodeId).host().crash());
+    cluster.getSimulation().runFor(Duration.ofMillis(50));
+    cluster.getProcess("c0").host().resume();
+
+    cluster.runUntil(query::hasEnded);
+    assertThat(query.getRows()).containsExactly("1009");
+    assertThat(query.getHandle().takeSnapshot().attemptCount()).isGreaterThan(1);
+  }
+}
