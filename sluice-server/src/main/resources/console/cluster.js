@@ -52,6 +52,7 @@ export function showCluster(status) {
     ...describeProblem("Queries and usage are missing, no answer from", status.unreachable_coordinators),
     ...describeProblem("Lost:", listWorkers((node) => node.lost_time)),
     ...describeProblem("Not responding:", listWorkers((node) => node.state === "suspected")),
+    ...describeProblem("Slow:", listWorkers((node) => node.slow_resource)),
     ...describeProblem("Table errors (see system.tables):", Object.keys(status.table_errors)),
   ];
   const coordinatorCount = Object.keys(status.coordinator_totals).length;
@@ -67,7 +68,7 @@ export function showHealth(text, hasProblem) {
 }
 
 function isActive(node) {
-  return node.state === "active";
+  return node.state === "active" && !node.slow_resource;
 }
 
 function describeProblem(label, nodeIds) {
@@ -76,6 +77,9 @@ function describeProblem(label, nodeIds) {
 }
 
 function renderState(node) {
+  if (node.state === "active" && node.slow_resource) {
+    return Object.assign(createElement("span", "failed", "slow"), { title: `slow_resource=${node.slow_resource}` });
+  }
   const state = createElement("span", isActive(node) ? "active" : "failed", node.state ?? `lost ${formatTime(node.lost_time)}`);
   return Object.assign(state, { title: node.reason ?? "" });
 }

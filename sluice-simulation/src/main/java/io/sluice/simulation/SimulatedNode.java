@@ -30,6 +30,7 @@ public final class SimulatedNode implements EventLoop {
   private final int yieldInterval;
 
   private long ioDelayNanos;
+  private int cpuSlowdown = 1;
   private boolean turnScheduled;
   private boolean paused;
   private boolean crashed;
@@ -59,6 +60,11 @@ public final class SimulatedNode implements EventLoop {
   /** Adds {@code delay} to each later I/O operation, as a slow disk does. */
   public void setIoDelay(Duration delay) {
     ioDelayNanos = delay.toNanos();
+  }
+
+  /** Leaves the node one part in {@code factor} of its cores' time, as a busy machine does. */
+  public void setCpuSlowdown(int factor) {
+    cpuSlowdown = factor;
   }
 
   public SimulatedDisk getDisk() {
@@ -140,11 +146,12 @@ public final class SimulatedNode implements EventLoop {
   }
 
   private void runTurn() {
-    long elapsedNanos = simulation.drawDelay(TURN_NANOS);
+    long elapsedNanos = cpuSlowdown * simulation.drawDelay(TURN_NANOS);
     turnScheduled =
         scheduler.runNextTask(
             () -> simulation.getRandom().nextInt(yieldInterval) == 0, elapsedNanos);
     if (turnScheduled) {
+      scheduler.recordRun(elapsedNanos, elapsedNanos / cpuSlowdown);
       scheduleAction(elapsedNanos / scheduler.getThreadCount(), this::runTurn);
     }
   }

@@ -49,4 +49,8 @@ class FailureDomainTest {
     assertThat(query.getRows()).containsExactly("1009");
     assertThat(query.getHandle().takeSnapshot().attemptCount()).isGreaterThan(1);
   }
+
+  private static String getDomain(WorkerRing ring, int workerIndex) {
+    return ring.getWorker(workerIndex).getDescription().failureDomain();
+  }
 }

@@ -1,5 +1,7 @@
 package io.sluice.cluster.api;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * A row of {@code system.nodes}.
  *
@@ -9,6 +11,7 @@ package io.sluice.cluster.api;
  * @param cpuMillis the CPU time of the process since it started
  * @param peerCount the nodes to which it has an open link
  * @param fillPercent how far a worker has loaded the hot columns of its units
+ * @param slowResource what makes a worker much slower than most others, or null
  */
 public record NodeSnapshot(
     String nodeId,
@@ -25,4 +28,5 @@ public record NodeSnapshot(
     int peerCount,
     long sentMessageCount,
     int fillPercent,
-    String failureDomain) {}
+    String failureDomain,
+    @Nullable String slowResource) {}

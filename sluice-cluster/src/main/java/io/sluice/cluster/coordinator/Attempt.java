@@ -157,6 +157,12 @@ final class Attempt {
     }
   }
 
+  void handleSlowWorkers() {
+    if (state == State.RESERVING || state == State.RUNNING) {
+      supervisor.handleSlowWorkers();
+    }
+  }
+
   /** Tells the workers that still run the attempt that it delivers rows. */
   void reportDelivery(boolean isClientBlocked) {
     for (int index = 0; index < usages.length && state == State.RUNNING; index++) {
@@ -272,6 +278,19 @@ final class Attempt {
       }
     }
     return false;
+  }
+
+  /** Returns the share of its rows that {@code worker} has scanned, or 1 if it has no part left. */
+  double estimateProgress(Member worker) {
+    int index = findRunningWorker(worker);
+    if (index < 0) {
+      return isQueued() && placement.shares().stream().anyMatch(share -> share.worker() == worker)
+          ? 0
+          : 1;
+    }
+    AttemptUsage usage = Objects.requireNonNull(usages[index]);
+    return (double) (usage.scannedRowCount() + usage.reusedRowCount())
+        / (double) Math.max(1, placement.shares().get(index).estimatedRowCount());
   }
 
   /** Cancels the attempt wherever it still runs or waits, and drops its result. Idempotent. */

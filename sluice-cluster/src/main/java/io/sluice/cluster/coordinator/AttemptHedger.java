@@ -7,13 +7,16 @@ import io.sluice.cluster.placement.QueryPlacer;
 import java.util.List;
 import java.util.Set;
 
-/** Adds attempts beside those that wait for a suspected or cold worker. Confined to the mailbox. */
+/**
+ * Adds attempts beside those that wait for a suspected, slow or cold worker. Confined to the
+ * mailbox.
+ */
 final class AttemptHedger {
   private final Membership membership;
   private final AttemptSupervisor supervisor;
   private final ResultDelivery delivery;
   private final HedgePolicy policy;
-  private final MailboxTimer coldWorkerTimer;
+  private final MailboxTimer slowerWorkerTimer;
 
   AttemptHedger(
       Membership membership,
@@ -24,17 +27,17 @@ final class AttemptHedger {
     this.supervisor = supervisor;
     this.delivery = delivery;
     this.policy = execution.getHedgePolicy();
-    this.coldWorkerTimer = execution.createTimer(this::hedgeColdAttempt);
+    this.slowerWorkerTimer = execution.createTimer(this::hedgeSlowerAttempt);
   }
 
   void handleStart(Attempt attempt) {
-    if (!findColdWorkers(attempt, membership.getView()).isEmpty()) {
-      coldWorkerTimer.startTimer(HedgePolicy.COLD_WORKER_DELAY_NANOS);
+    if (!findSlowerWorkers(attempt, membership.getView()).isEmpty()) {
+      slowerWorkerTimer.startTimer(HedgePolicy.SLOWER_WORKER_DELAY_NANOS);
     }
   }
 
   void cancelTimer() {
-    coldWorkerTimer.cancelTimer();
+    slowerWorkerTimer.cancelTimer();
   }
 
   /** Begins a further attempt on other workers if every live one waits for a suspected worker. */
@@ -48,21 +51,41 @@ final class AttemptHedger {
     }
   }
 
-  private void hedgeColdAttempt() {
+  /**
+   * Hedges an interactive attempt on a slow worker. Any other is replaced, if that pays: two heavy
+   * attempts would compete for memory and threads.
+   */
+  void handleSlowWorkers() {
+    List<Attempt> attempts = supervisor.getLiveAttempts();
+    if (attempts.size() != 1 || delivery.isCommitted()) {
+      return;
+    }
+    Attempt attempt = attempts.getFirst();
+    if (attempt.getPlacement().isInteractive()) {
+      hedgeSlowerAttempt();
+    } else if (membership.getView().ejections().workers().stream()
+            .anyMatch(
+                worker -> attempt.estimateProgress(worker) < HedgePolicy.MAX_ABANDONED_PROGRESS)
+        && policy.tryChargeHedge(attempt)) {
+      supervisor.replaceAttempt(attempt);
+    }
+  }
+
+  private void hedgeSlowerAttempt() {
     List<Attempt> attempts = supervisor.getLiveAttempts();
     if (attempts.size() == 1 && !delivery.isCommitted()) {
       ClusterView view = membership.getView();
-      Set<Member> coldWorkers = findColdWorkers(attempts.getFirst(), view);
-      if (!coldWorkers.isEmpty() && policy.tryChargeHedge(attempts.getFirst())) {
-        supervisor.addAttempt(view.excludeWorkers(coldWorkers));
+      Set<Member> slowerWorkers = findSlowerWorkers(attempts.getFirst(), view);
+      if (!slowerWorkers.isEmpty() && policy.tryChargeHedge(attempts.getFirst())) {
+        supervisor.addAttempt(view.excludeWorkers(slowerWorkers));
       }
     }
   }
 
   /** A resumed result needs the plan form that began it, so it stays where it is. */
-  private Set<Member> findColdWorkers(Attempt attempt, ClusterView view) {
+  private Set<Member> findSlowerWorkers(Attempt attempt, ClusterView view) {
     return delivery.hasDeliveredRows()
         ? Set.of()
-        : QueryPlacer.findColdWorkers(attempt.getPlacement(), view);
+        : QueryPlacer.findSlowerWorkers(attempt.getPlacement(), view);
   }
 }

@@ -178,8 +178,28 @@ final class AttemptSupervisor {
     record.recordStart(attempt.getAttemptId(), placement);
     hedger.handleStart(attempt);
     linkWatchdog.handleStart(placement);
+    if (placement.isInteractive()
+        && query.virtualRows().isEmpty()
+        && !delivery.hasDeliveredRows()) {
+      context
+          .shadows()
+          .startAttempts(
+              query.pruned(),
+              context.membership().getView().ejections(),
+              this::createShadowAssignment);
+    }
+    return defineAttempt(attempt.getAttemptId(), placement, workers);
+  }
+
+  private Assignment createShadowAssignment(Placement placement) {
+    List<NodeAddress> workers = List.of(placement.shares().getFirst().worker().getAddress());
+    return createAssignment(defineAttempt(context.allocateId(), placement, workers), placement, 0);
+  }
+
+  private AttemptDefinition defineAttempt(
+      long attemptId, Placement placement, List<NodeAddress> workers) {
     return new AttemptDefinition(
-        attempt.getAttemptId(),
+        attemptId,
         placement.form().plan(),
         query.parameters(),
         query.request().session().formatSettings(),
@@ -298,6 +318,16 @@ final class AttemptSupervisor {
 
   void handleSuspicion() {
     hedger.handleSuspicion();
+  }
+
+  void handleSlowWorkers() {
+    hedger.handleSlowWorkers();
+  }
+
+  /** Stops the only live {@code attempt}, and begins another on the current workers. */
+  void replaceAttempt(Attempt attempt) {
+    removeAttempt(attempt);
+    resumeAttempts();
   }
 
   /** Fails the query if one attempt's usage exceeds a limit. */

@@ -22,6 +22,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -240,6 +241,7 @@ final class ClusterInspector {
         usage.process().peerCount(),
         usage.process().sentMessageCount(),
         usage.getFillPercent(),
-        node.failureDomain());
+        node.failureDomain(),
+        Objects.toString(member.getSlowResource(), null));
   }
 }

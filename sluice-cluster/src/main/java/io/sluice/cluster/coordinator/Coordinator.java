@@ -109,6 +109,7 @@ public final class Coordinator implements QueryService {
             services.spoolSpace(),
             new CoordinatorContext.Counters(new LongAdder(), new LongAdder()),
             attempts,
+            new ShadowAttempts(),
             new ConcurrentHashMap<>(),
             localUsage,
             new AtomicLong(VectorHasher.hashLong(runtime.seed()) >>> 2 & ~1L));
@@ -126,10 +127,16 @@ public final class Coordinator implements QueryService {
     Transport transport = context.runtime().transport();
     transport.registerHandler(
         EndMessage.TYPE,
-        (_, end) -> routeToAttempt(end.usage().attemptId(), attempt -> attempt.handleEnd(end)));
+        (_, end) -> {
+          context.shadows().handleEnd(end.usage().attemptId());
+          routeToAttempt(end.usage().attemptId(), attempt -> attempt.handleEnd(end));
+        });
     transport.registerHandler(
         ChunkMessage.TYPE,
-        (_, chunk) -> routeToAttempt(chunk.attemptId(), attempt -> attempt.handleChunk(chunk)));
+        (_, chunk) -> {
+          context.shadows().cancelAttempt(chunk.attemptId());
+          routeToAttempt(chunk.attemptId(), attempt -> attempt.handleChunk(chunk));
+        });
     transport.registerHandler(GrantMessage.TYPE, (_, grant) -> handleGrant(grant));
     transport.registerHandler(
         RevokeMessage.TYPE,
@@ -170,7 +177,7 @@ public final class Coordinator implements QueryService {
 
   public NodeMonitor.Health getHealth() {
     ClusterView view = context.membership().getView();
-    int workerCount = view.hasActiveWorker() ? view.workers().getWorkerCount() : 0;
+    int workerCount = view.hasActiveWorker() ? view.ejections().ring().getWorkerCount() : 0;
     return new NodeMonitor.Health(
         workerCount > 0 && !context.queries().isDraining(), true, workerCount, 100);
   }
@@ -190,8 +197,16 @@ public final class Coordinator implements QueryService {
             "sluice_lost_nodes", "Nodes that left without draining.", lostNodes.listNodes().size()),
         new NodeMonitor.Metric(
             "sluice_active_workers",
-            "Workers that get new queries.",
+            "Workers that can take new queries.",
             getHealth().activeWorkerCount()),
+        new NodeMonitor.Metric(
+            "sluice_ejected_workers",
+            "Active workers that get only shadow attempts.",
+            getClusterView().ejections().workers().size()),
+        new NodeMonitor.Metric(
+            "sluice_shadow_attempts_total",
+            "Attempts on ejected workers, whose results are discarded.",
+            (double) context.shadows().getStartCount()),
         new NodeMonitor.Metric(
             "sluice_unfinished_queries",
             "Queries that run or wait.",
@@ -206,7 +221,7 @@ public final class Coordinator implements QueryService {
             context.counters().retryCount().doubleValue()),
         new NodeMonitor.Metric(
             "sluice_hedges_total",
-            "Attempts started beside one that waits for a suspected worker.",
+            "Attempts started because of a suspected, slow or cold worker.",
             context.counters().hedgeCount().doubleValue()));
   }
 
@@ -357,13 +372,22 @@ public final class Coordinator implements QueryService {
     @Override
     public void handleMemberFailure(Member member, String reason) {
       lostNodes.recordFailure(member, reason);
+      context.shadows().removeAttemptsOfEndedSessions();
       for (Attempt attempt : List.copyOf(context.attempts().values())) {
         attempt.submitAction(() -> attempt.handleMemberFailure(member, reason));
       }
     }
 
     @Override
+    public void handleSlowWorkers() {
+      for (Attempt attempt : List.copyOf(context.attempts().values())) {
+        attempt.submitAction(attempt::handleSlowWorkers);
+      }
+    }
+
+    @Override
     public void handleProgress(AttemptUsage usage) {
+      context.shadows().handleProgress(usage);
       routeToAttempt(usage.attemptId(), attempt -> attempt.handleProgress(usage));
     }
   }

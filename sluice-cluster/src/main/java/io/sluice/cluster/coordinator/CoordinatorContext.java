@@ -39,6 +39,7 @@ record CoordinatorContext(
     SpoolSpace spoolSpace,
     Counters counters,
     Map<Long, Attempt> attempts,
+    ShadowAttempts shadows,
     Map<Long, AttemptSupervisor> workerWaiters,
     Supplier<NodeUsage> localUsage,
     AtomicLong lastId) {

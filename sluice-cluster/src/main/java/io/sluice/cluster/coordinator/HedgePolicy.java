@@ -9,11 +9,19 @@ import java.util.concurrent.TimeUnit;
  * hedge is admitted like any other attempt, and shares the query's tenant slot.
  */
 final class HedgePolicy {
-  /** An attempt that takes longer on a worker that has just started is hedged on a warm one. */
-  static final long COLD_WORKER_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  /**
+   * An attempt that takes longer on a worker that is slow or has just started is hedged on a faster
+   * one.
+   */
+  static final long SLOWER_WORKER_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   /** Only an interactive attempt that has used less is hedged. Others wait for the eviction. */
   private static final long MAX_HEDGED_CPU_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /**
+   * An ejected worker needs as long for the rest of its rows as the others do for a new attempt.
+   */
+  static final double MAX_ABANDONED_PROGRESS = 0.7;
 
   private static final int MAX_HEDGE_COUNT = 3;
 

@@ -10,11 +10,16 @@ import java.util.Set;
  *
  * @param members all nodes that have answered a probe
  * @param workers the workers for new attempts: the active ones or, if there is none, the suspected.
- *     Those that are loading their caches are left out, unless they are the majority
+ *     Those that are loading their caches are left out, unless they are the majority, and so are
+ *     those of {@code ejections}
  * @param connectedWorkers the subset of {@code workers} for attempts that span several of them
  */
 public record ClusterView(
-    List<Member> members, WorkerRing workers, WorkerRing connectedWorkers, int coordinatorCount) {
+    List<Member> members,
+    WorkerRing workers,
+    WorkerRing connectedWorkers,
+    Ejections ejections,
+    int coordinatorCount) {
   /** Returns whether {@link #workers} are active rather than suspected. */
   public boolean hasActiveWorker() {
     return workers.getWorkerCount() > 0 && workers.getWorker(0).state == Member.State.ACTIVE;
@@ -33,7 +38,7 @@ public record ClusterView(
             workers.getMap());
     return ring.getWorkerCount() == 0
         ? this
-        : new ClusterView(members, ring, ring, coordinatorCount);
+        : new ClusterView(members, ring, ring, ejections, coordinatorCount);
   }
 
   /** Returns the coordinators other than the local one. */
@@ -60,12 +65,16 @@ public record ClusterView(
     }
     List<Member> loadedWorkers = workers.stream().filter(worker -> !worker.isLoading).toList();
     workers = 2 * loadedWorkers.size() >= workers.size() ? loadedWorkers : workers;
-    WorkerRing ring = new WorkerRing(workers, map);
+    Ejections ejections = Ejections.selectWorkers(new WorkerRing(workers, map));
+    workers = workers.stream().filter(worker -> !ejections.workers().contains(worker)).toList();
+    WorkerRing ring =
+        ejections.workers().isEmpty() ? ejections.ring() : new WorkerRing(workers, map);
     List<Member> connected = failedLinks.selectConnectedWorkers(workers);
     return new ClusterView(
         members,
         ring,
         connected.size() == workers.size() ? ring : new WorkerRing(connected, map),
+        ejections,
         (int)
             members.stream()
                 .filter(member -> member.getDescription().role().isCoordinator())

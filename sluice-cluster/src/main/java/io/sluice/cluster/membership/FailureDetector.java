@@ -44,6 +44,10 @@ final class FailureDetector {
     }
   }
 
+  boolean isProbePending() {
+    return isProbePending;
+  }
+
   boolean isProbeDue(int intervalTicks) {
     return !isProbePending && ticksSinceProbe >= intervalTicks;
   }

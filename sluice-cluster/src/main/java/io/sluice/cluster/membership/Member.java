@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLong;
@@ -50,6 +51,9 @@ public final class Member {
 
   private static final int BACKLOG_ATTEMPTS_PER_THREAD = 8;
 
+  /** The second keeps a thread busy while the end of the first is on its way. */
+  private static final int SHADOW_ATTEMPTS_PER_THREAD = 2;
+
   /** A process that has just started is assumed to be this many times slower. */
   private static final int COLD_SLOWDOWN_FACTOR = 4;
 
@@ -69,6 +73,8 @@ public final class Member {
   final long sessionId;
   final NodeAddress joinTarget;
   final FailureDetector detector = new FailureDetector();
+  final WorkerSpeed speed = new WorkerSpeed();
+  long lastProbeNanos;
   volatile State state = State.JOINING;
   volatile boolean isDraining;
   volatile boolean isLoading;
@@ -89,6 +95,7 @@ public final class Member {
   private final NodeAddress address;
   private final NodeDescription description;
   private final long placementHash;
+  private final Semaphore shadowSlots;
   private final @Nullable StartEncoder encoder;
   private final Map<Long, Long> remoteCpuNanos = new ConcurrentHashMap<>();
   private final AtomicInteger attemptCount = new AtomicInteger();
@@ -105,6 +112,7 @@ public final class Member {
     this.description = join.node();
     this.joinTarget = join.target();
     this.sessionId = sessionId;
+    this.shadowSlots = new Semaphore(SHADOW_ATTEMPTS_PER_THREAD * description.threadCount());
     this.placementHash = VectorHasher.hashValue(Value.fromText(description.nodeId()));
     this.encoder =
         address.equals(transport.getLocalAddress())
@@ -150,6 +158,20 @@ public final class Member {
 
   public CacheProgress getCacheProgress() {
     return cacheProgress;
+  }
+
+  /** Returns what makes the worker much slower than most others, or null if it is not. */
+  public @Nullable SlowResource getSlowResource() {
+    return speed.getSlowResource();
+  }
+
+  public boolean isSlow() {
+    return getSlowResource() != null;
+  }
+
+  /** Returns the limit on this coordinator's shadow attempts on the worker. */
+  public Semaphore getShadowSlots() {
+    return shadowSlots;
   }
 
   public NodeUsage getUsage() {
@@ -263,14 +285,17 @@ public final class Member {
   }
 
   /**
-   * Returns whether the node has just started, and {@code other} has run for much longer and has no
-   * backlog that makes it the slower one.
+   * Returns whether the node is slow or has just started, unlike {@code other}, which also has no
+   * backlog that outweighs this.
    */
-  public boolean isColderThan(Member other) {
+  public boolean isSlowerThan(Member other) {
     long uptimeMillis = usage.process().uptimeMillis();
-    return isWarmingUp()
-        && other.usage.process().uptimeMillis()
-            > uptimeMillis + uptimeMillis / 4 + START_SKEW_MILLIS
+    boolean isColder =
+        isWarmingUp()
+            && other.usage.process().uptimeMillis()
+                > uptimeMillis + uptimeMillis / 4 + START_SKEW_MILLIS;
+    return (isColder || isSlow())
+        && !other.isSlow()
         && other.countAttemptsPerThread()
             <= BACKLOG_ATTEMPTS_PER_THREAD + COLD_SLOWDOWN_FACTOR * countAttemptsPerThread();
   }
@@ -318,7 +343,8 @@ public final class Member {
   }
 
   /** Sends a probe. {@code ownedRows} is null if the node is not among the current workers. */
-  void sendProbe(@Nullable OwnedRows ownedRows, PlacementMap map) {
+  void sendProbe(@Nullable OwnedRows ownedRows, PlacementMap map, long nowNanos) {
+    lastProbeNanos = nowNanos;
     List<ProbeMessage.RemoteCpu> times = new ArrayList<>();
     remoteCpuNanos.forEach((attemptId, cpuNanos) -> {
       times.add(new ProbeMessage.RemoteCpu(attemptId, cpuNanos));

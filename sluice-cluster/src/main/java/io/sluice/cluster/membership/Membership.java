@@ -27,6 +27,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class Membership {
   private static final Logger LOGGER = LoggerFactory.getLogger(Membership.class);
+  private static final long MAX_JITTER_NANOS = FailureDetector.TICK_NANOS;
   private static final int BUSY_PROBE_TICKS = 2;
   private static final int IDLE_PROBE_TICKS = 20;
   private static final int MAX_PROBE_TICKS = 80;
@@ -39,8 +40,10 @@ public final class Membership {
   private final Map<String, Member> membersById = new HashMap<>();
   private final FailedLinks failedLinks = new FailedLinks();
   private final OwnershipTracker ownership = new OwnershipTracker();
+  private final OutlierDetector outliers = new OutlierDetector();
   private long sessionCount;
   private long tickCount;
+  private long previousJitterNanos;
 
   /** The link failures that were reported since the last tick. */
   private int linkReportCount;
@@ -115,7 +118,7 @@ public final class Membership {
     listener.handleJoin(member);
     members.put(sender, member);
     membersById.put(member.getNodeId(), member);
-    member.sendProbe(null, ownership.getLatestMap());
+    member.sendProbe(null, ownership.getLatestMap(), runtime.clock().getNanos());
   }
 
   private void handleStatus(NodeAddress sender, StatusMessage status) {
@@ -126,7 +129,12 @@ public final class Membership {
     if (member.isLoading != status.isLoading()) {
       scheduleViewRefresh();
     }
-    member.recordStatus(status, runtime.clock().getNanos());
+    long nowNanos = runtime.clock().getNanos();
+    if (member.detector.isProbePending()) {
+      outliers.recordAnswer(
+          member, nowNanos - member.lastProbeNanos, status.usage().serviceTimes());
+    }
+    member.recordStatus(status, nowNanos);
     if (status.map() instanceof PlacementMap map) {
       offerMap(map);
     }
@@ -155,7 +163,13 @@ public final class Membership {
     if (isClosed) {
       return;
     }
-    runtime.eventLoop().scheduleAction(FailureDetector.TICK_NANOS, this::handleTick);
+    // Without jitter, probes could keep missing the periodic pauses of a throttled process.
+    long jitterNanos = Math.floorMod(VectorHasher.hashLong(tickCount), MAX_JITTER_NANOS);
+    runtime
+        .eventLoop()
+        .scheduleAction(
+            FailureDetector.TICK_NANOS + jitterNanos - previousJitterNanos, this::handleTick);
+    previousJitterNanos = jitterNanos;
     int busyTicks =
         Math.clamp(members.size() / BUSY_PROBES_PER_TICK, BUSY_PROBE_TICKS, MAX_PROBE_TICKS);
     int idleTicks =
@@ -164,7 +178,10 @@ public final class Membership {
     for (Member member : List.copyOf(members.values())) {
       member.detector.recordTick();
       if (isProbeDue(member, busyTicks, idleTicks)) {
-        member.sendProbe(ownership.findOwnedRows(member, view), ownership.getLatestMap());
+        member.sendProbe(
+            ownership.findOwnedRows(member, view),
+            ownership.getLatestMap(),
+            runtime.clock().getNanos());
       } else if (member.detector.hasFailed()) {
         long timeoutMillis =
             FailureDetector.EVICTION_TICKS * FailureDetector.TICK_NANOS / 1_000_000;
@@ -179,7 +196,10 @@ public final class Membership {
     boolean hasExpiredLinks =
         ++tickCount % IDLE_PROBE_TICKS == 0
             && failedLinks.removeStaleLinks(runtime.clock().getNanos());
+    List<Member> rejudgedWorkers = outliers.recordTick(view.listJoinedWorkers());
     if (ownership.tryActivateMap(view)
+        || !rejudgedWorkers.isEmpty()
+        || (tickCount % IDLE_PROBE_TICKS == 0 && view.ejections().isOutdated())
         || hasExpiredLinks
         || linkReportCount > 1
         || !newSuspects.isEmpty()) {
@@ -187,6 +207,9 @@ public final class Membership {
     }
     linkReportCount = 0;
     newSuspects.forEach(member -> listener.handleMemberFailure(member, "a probe is overdue"));
+    if (rejudgedWorkers.stream().anyMatch(Member::isSlow)) {
+      listener.handleSlowWorkers();
+    }
   }
 
   /** A new view hastens only the probes of the members whose rows it changes. */
@@ -195,6 +218,7 @@ public final class Membership {
         || (member.detector.isProbeDue(busyTicks)
             && (member.isBusy()
                 || member.isLoading
+                || member.speed.needsSamples()
                 || member.needsRows(ownership.findOwnedRows(member, view))));
   }
 

@@ -9,6 +9,9 @@ public interface MembershipListener {
   /** Reports that {@code member} is suspected, or has left for {@code reason}. */
   void handleMemberFailure(Member member, String reason);
 
+  /** Reports that a worker has become slow. */
+  default void handleSlowWorkers() {}
+
   void handleProgress(AttemptUsage usage);
 
   /** Reports a new member, before it gets any work. */

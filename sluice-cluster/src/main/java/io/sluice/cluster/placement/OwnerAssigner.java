@@ -42,7 +42,7 @@ final class OwnerAssigner {
         Member preferred = ownerChooser.apply(key, rowCount);
         if (!ownersByKey.containsValue(preferred)
             || !ring.findOwners(key).isReplicable()
-            || Objects.requireNonNull(ownersByKey.get(key)).isColderThan(preferred)) {
+            || Objects.requireNonNull(ownersByKey.get(key)).isSlowerThan(preferred)) {
           ownersByKey.put(key, preferred);
         }
       });

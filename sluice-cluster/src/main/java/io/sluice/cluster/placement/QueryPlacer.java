@@ -111,30 +111,30 @@ public final class QueryPlacer {
   }
 
   /**
-   * Returns the workers of an interactive {@code placement} that have just started, and whose rows
-   * have an owner that has run for much longer.
+   * Returns the workers of an interactive {@code placement} that are slow or have just started, and
+   * whose rows have a faster owner.
    */
-  public static Set<Member> findColdWorkers(Placement placement, ClusterView view) {
-    Set<Member> coldWorkers = Set.of();
+  public static Set<Member> findSlowerWorkers(Placement placement, ClusterView view) {
+    Set<Member> slowerWorkers = Set.of();
     for (Placement.Share share : placement.shares()) {
       if (placement.isInteractive()
-          && share.worker().isWarmingUp()
+          && (share.worker().isWarmingUp() || share.worker().isSlow())
           && view.hasActiveWorker()
-          && hasWarmerOwner(share, view.workers())) {
-        coldWorkers = new HashSet<>(coldWorkers);
-        coldWorkers.add(share.worker());
+          && hasFasterOwner(share, view.workers())) {
+        slowerWorkers = new HashSet<>(slowerWorkers);
+        slowerWorkers.add(share.worker());
       }
     }
-    return coldWorkers;
+    return slowerWorkers;
   }
 
-  private static boolean hasWarmerOwner(Placement.Share share, WorkerRing ring) {
+  private static boolean hasFasterOwner(Placement.Share share, WorkerRing ring) {
     for (List<Split> splits : share.splits()) {
       if (!splits.isEmpty()) {
         WorkerRing.Owners owners = ring.findOwners(splits.getFirst().placementKey());
-        return share.worker().isColderThan(ring.getWorker(owners.firstIndex()))
+        return share.worker().isSlowerThan(ring.getWorker(owners.firstIndex()))
             || (owners.hasStandby()
-                && share.worker().isColderThan(ring.getWorker(owners.secondIndex())));
+                && share.worker().isSlowerThan(ring.getWorker(owners.secondIndex())));
       }
     }
     return false;
@@ -188,12 +188,12 @@ public final class QueryPlacer {
   }
 
   private static Placement createSingleInstance(PrunedQuery query, Member worker) {
+    return createSingleInstance(
+        query, new Placement.Share(worker, query.splits(), query.estimatedRowCount()));
+  }
+
+  static Placement createSingleInstance(PrunedQuery query, Placement.Share share) {
     return new Placement(
-        query.statement().getSingleStageForm(),
-        List.of(new Placement.Share(worker, query.splits(), query.estimatedRowCount())),
-        List.of(),
-        1,
-        1,
-        true);
+        query.statement().getSingleStageForm(), List.of(share), List.of(), 1, 1, true);
   }
 }

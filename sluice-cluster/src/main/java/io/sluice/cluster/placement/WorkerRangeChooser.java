@@ -82,7 +82,7 @@ final class WorkerRangeChooser {
     WorkerRing.Owners owners = ring.findOwners(key);
     int chosenIndex = owners.firstIndex();
     if (owners.hasStandby()
-        && isColdAndBusy(ring.getWorker(chosenIndex), ring.getWorker(owners.secondIndex()))) {
+        && isSlowAndBusy(ring.getWorker(chosenIndex), ring.getWorker(owners.secondIndex()))) {
       chosenIndex = owners.secondIndex();
     }
     if (share * ringSize < MIN_REPLICATED_LOAD * workerCount
@@ -97,7 +97,7 @@ final class WorkerRangeChooser {
                   > OVERLOAD_FACTOR * (second.getWorkPerThread() + rowCount);
       return isOverloaded
               && second.getCacheProgress().hasStoredStandbyRows()
-              && !isColdAndBusy(second, ring.getWorker(chosenIndex))
+              && !isSlowAndBusy(second, ring.getWorker(chosenIndex))
           ? owners.secondIndex()
           : chosenIndex;
     }
@@ -122,7 +122,7 @@ final class WorkerRangeChooser {
       long load = sumLoad(ring, index, workerCount);
       if (load < chosenLoad
           && !worker.getCacheProgress().isFillingCache()
-          && !isColdAndBusy(worker, ring.getWorker(chosenIndex))) {
+          && !isSlowAndBusy(worker, ring.getWorker(chosenIndex))) {
         chosenIndex = index % ringSize;
         chosenLoad = load;
       }
@@ -130,8 +130,8 @@ final class WorkerRangeChooser {
     return chosenIndex;
   }
 
-  private boolean isColdAndBusy(Member worker, Member alternative) {
-    return isInteractive && !worker.hasFreeThread() && worker.isColderThan(alternative);
+  private boolean isSlowAndBusy(Member worker, Member alternative) {
+    return isInteractive && !worker.hasFreeThread() && worker.isSlowerThan(alternative);
   }
 
   /** Assumes one worker for each attempt, and as many attempts on each other coordinator. */

@@ -15,8 +15,10 @@ public record NodeUsage(
     long queryBytes,
     long liveInstanceCount,
     double fillShare,
-    ProcessUsage process) {
-  public static final NodeUsage NONE = new NodeUsage(0, 0, 0, 0, 0, ProcessUsage.NONE);
+    ProcessUsage process,
+    ServiceTimes serviceTimes) {
+  public static final NodeUsage NONE =
+      new NodeUsage(0, 0, 0, 0, 0, ProcessUsage.NONE, ServiceTimes.NONE);
 
   public int getFillPercent() {
     return (int) (100 * fillShare);
@@ -29,7 +31,8 @@ public record NodeUsage(
         input.readLong(),
         input.readLong(),
         input.readDouble(),
-        ProcessUsage.decode(input));
+        ProcessUsage.decode(input),
+        ServiceTimes.decode(input));
   }
 
   void encode(ByteBuf output) {
@@ -40,5 +43,6 @@ public record NodeUsage(
         .writeLong(liveInstanceCount)
         .writeDouble(fillShare);
     process.encode(output);
+    serviceTimes.encode(output);
   }
 }

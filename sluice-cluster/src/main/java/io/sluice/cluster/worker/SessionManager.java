@@ -10,6 +10,7 @@ import io.sluice.cluster.protocol.NodeDescription;
 import io.sluice.cluster.protocol.NodeUsage;
 import io.sluice.cluster.protocol.PlacementMap;
 import io.sluice.cluster.protocol.ProbeMessage;
+import io.sluice.cluster.protocol.ServiceTimes;
 import io.sluice.cluster.protocol.StatusMessage;
 import io.sluice.runtime.io.DiskProbe;
 import io.sluice.runtime.memory.MemoryPool;
@@ -28,6 +29,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -57,6 +59,7 @@ public final class SessionManager {
 
   private volatile Consumer<PlacementMap> mapListener = _ -> {};
   private volatile @Nullable DiskWatchdog diskWatchdog;
+  private volatile Supplier<ServiceTimes> serviceTimes = () -> ServiceTimes.NONE;
   private volatile boolean isDraining;
   private volatile boolean isClosed;
 
@@ -121,7 +124,8 @@ public final class SessionManager {
         pool.getQueryBytes(),
         liveInstanceCount.sum(),
         segmentCache == null ? 1 : segmentCache.getWarmUp().getFillShare(),
-        runtime.processUsage().get());
+        runtime.processUsage().get(),
+        serviceTimes.get());
   }
 
   public List<InstanceWait> listWaits() {
@@ -148,6 +152,10 @@ public final class SessionManager {
 
   void addLiveInstances(int count) {
     liveInstanceCount.add(count);
+  }
+
+  void reportServiceTimes(Supplier<ServiceTimes> source) {
+    serviceTimes = source;
   }
 
   void watchDisk(DiskProbe probe) {

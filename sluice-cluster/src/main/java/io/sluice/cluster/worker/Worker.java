@@ -13,6 +13,7 @@ import io.sluice.cluster.protocol.EndMessage;
 import io.sluice.cluster.protocol.GrantMessage;
 import io.sluice.cluster.protocol.ReserveMessage;
 import io.sluice.cluster.protocol.RevokeMessage;
+import io.sluice.cluster.protocol.ServiceTimes;
 import io.sluice.cluster.protocol.StartMessage;
 import io.sluice.cluster.protocol.TenantSlotMessage;
 import io.sluice.execution.operator.FastPath;
@@ -65,6 +66,11 @@ public final class Worker {
     this.services = services;
     this.sessions = sessions;
     sessions.watchDisk(services.diskProbe());
+    sessions.reportServiceTimes(() ->
+        new ServiceTimes(
+            services.scheduler().measureRunTimes(),
+            services.segmentCache().getDiskReadNanos(),
+            services.segmentCache().getDiskReadCount()));
     this.admission = new AdmissionControl(settings, runtime, services.scheduler().getThreadCount());
     services.scheduler().setTenantWeights(settings.tenants().weights());
   }

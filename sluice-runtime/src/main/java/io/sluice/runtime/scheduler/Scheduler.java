@@ -12,4 +12,6 @@ public interface Scheduler {
 
   /** Returns the number of compute threads. */
   int getThreadCount();
+
+  RunTimes measureRunTimes();
 }

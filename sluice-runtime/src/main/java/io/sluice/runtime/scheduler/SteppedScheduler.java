@@ -7,6 +7,7 @@ import java.util.concurrent.Executor;
 public final class SteppedScheduler extends AbstractScheduler {
   private final RunQueue.Turn turn = new RunQueue.Turn();
   private final Executor admission;
+  private RunTimes runTimes = new RunTimes(0, 0);
 
   /**
    * Creates a scheduler that reports {@code threadCount} threads.
@@ -27,6 +28,16 @@ public final class SteppedScheduler extends AbstractScheduler {
     boolean requeue = Objects.requireNonNull(turn.task).runOnce(quantum);
     runQueue.finishTurn(turn, elapsedNanos, requeue);
     return true;
+  }
+
+  /** Adds a run to {@link #measureRunTimes}. */
+  public void recordRun(long elapsedNanos, long cpuNanos) {
+    runTimes = new RunTimes(runTimes.elapsedNanos() + elapsedNanos, runTimes.cpuNanos() + cpuNanos);
+  }
+
+  @Override
+  public RunTimes measureRunTimes() {
+    return runTimes;
   }
 
   @Override

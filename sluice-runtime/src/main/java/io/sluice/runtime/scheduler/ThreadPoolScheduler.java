@@ -6,6 +6,7 @@ import java.lang.management.ThreadMXBean;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -108,6 +109,19 @@ public final class ThreadPoolScheduler extends AbstractScheduler implements Auto
     contention.close();
     longSteps.close();
     threads.forEach(LockSupport::unpark);
+  }
+
+  @Override
+  public RunTimes measureRunTimes() {
+    long elapsedNanos = 0;
+    long cpuNanos = 0;
+    for (ComputeThread thread : threads) {
+      if (thread instanceof ForegroundThread foreground) {
+        elapsedNanos += foreground.totalRunNanos.getOpaque();
+        cpuNanos += thread.threadClocks.getThreadCpuTime(thread.threadId());
+      }
+    }
+    return new RunTimes(elapsedNanos, cpuNanos);
   }
 
   @Override
@@ -374,6 +388,8 @@ public final class ThreadPoolScheduler extends AbstractScheduler implements Auto
     /** The thread's CPU time at the start of the run, or -1 if the clock was not read. */
     private long startCpuNanos;
 
+    private final AtomicLong totalRunNanos = new AtomicLong();
+
     ForegroundThread(int index) {
       super("sluice-compute-" + index);
     }
@@ -406,6 +422,7 @@ public final class ThreadPoolScheduler extends AbstractScheduler implements Auto
     /** A wait for a core must not lower a large light query to the levels of the heavy ones. */
     @Override
     long measureCpuNanos(long elapsedNanos) {
+      totalRunNanos.setOpaque(totalRunNanos.getPlain() + elapsedNanos);
       return startCpuNanos < 0
           ? elapsedNanos
           : Math.min(elapsedNanos, threadClocks.getCurrentThreadCpuTime() - startCpuNanos);

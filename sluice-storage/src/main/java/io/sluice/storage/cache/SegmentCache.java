@@ -294,6 +294,14 @@ public final class SegmentCache {
     return diskTier == null ? 0 : diskTier.getUsedBytes();
   }
 
+  public long getDiskReadNanos() {
+    return resources.diskTier() instanceof DiskTier diskTier ? diskTier.getReadNanos() : 0;
+  }
+
+  public long getDiskReadCount() {
+    return resources.diskTier() instanceof DiskTier diskTier ? diskTier.getReadCount() : 0;
+  }
+
   public long getDiskReadBytes() {
     DiskTier diskTier = resources.diskTier();
     return diskTier == null ? 0 : diskTier.getReadBytes();

@@ -77,6 +77,8 @@ public final class DiskTier implements AutoCloseable {
   private final NavigableMap<Long, LogFile> files = new ConcurrentSkipListMap<>();
   private final AtomicLong usedBytes = new AtomicLong();
   private final LongAdder readBytes = new LongAdder();
+  private final LongAdder readNanos = new LongAdder();
+  private final LongAdder readCount = new LongAdder();
 
   @GuardedBy("this")
   private @Nullable LogFile openFile;
@@ -173,6 +175,14 @@ public final class DiskTier implements AutoCloseable {
         .collect(Collectors.toSet());
   }
 
+  public long getReadNanos() {
+    return readNanos.sum();
+  }
+
+  public long getReadCount() {
+    return readCount.sum();
+  }
+
   public long getReadBytes() {
     return readBytes.sum();
   }
@@ -209,8 +219,10 @@ public final class DiskTier implements AutoCloseable {
     }
   }
 
-  void addReadBytes(int byteCount) {
+  void recordRead(int byteCount, long elapsedNanos) {
     readBytes.add(byteCount);
+    readNanos.add(elapsedNanos);
+    readCount.increment();
   }
 
   /** The file may just have been deleted. Deleting a damaged one here would wait for a writer. */

@@ -74,8 +74,9 @@ public final class RecordReader {
   }
 
   void readFile(long offset, ByteBuffer buffer, int minByteCount) throws IOException {
+    long startNanos = System.nanoTime();
     file.readAligned(offset, buffer, minByteCount);
-    tier.addReadBytes(buffer.position());
+    tier.recordRead(buffer.position(), System.nanoTime() - startNanos);
   }
 
   private ByteBuffer readHeader(TransferBuffer buffer, long readEnd) throws IOException {

@@ -6,6 +6,7 @@ import io.sluice.cluster.protocol.JoinMessage;
 import io.sluice.cluster.protocol.NodeDescription;
 import io.sluice.cluster.protocol.NodeUsage;
 import io.sluice.cluster.protocol.PlacementMap;
+import io.sluice.cluster.protocol.ServiceTimes;
 import io.sluice.cluster.protocol.StatusMessage;
 import io.sluice.runtime.transport.NodeAddress;
 import io.sluice.runtime.transport.Transport;
@@ -46,7 +47,8 @@ public final class TestMembers {
   }
 
   public static void setUptime(Member worker, long uptimeMillis) {
-    NodeUsage usage = new NodeUsage(0, 0, 0, 0, 1, new ProcessUsage(uptimeMillis, 0, 0, 0, 0));
+    NodeUsage usage =
+        new NodeUsage(0, 0, 0, 0, 1, new ProcessUsage(uptimeMillis, 0, 0, 0, 0), ServiceTimes.NONE);
     worker.recordStatus(
         new StatusMessage(
             worker.getSessionId(), false, false, PreloadState.STORED, 0, null, usage, List.of()),

@@ -330,8 +330,8 @@ class QueryPlacerTest {
     PrunedQuery query = createTenantQuery(1, 0);
 
     Placement placement = placeQuery(query, 0, reducedView);
-    assertThat(QueryPlacer.findColdWorkers(placement, completeView)).containsExactly(coldOwner);
-    assertThat(QueryPlacer.findColdWorkers(placement, reducedView)).isEmpty();
+    assertThat(QueryPlacer.findSlowerWorkers(placement, completeView)).containsExactly(coldOwner);
+    assertThat(QueryPlacer.findSlowerWorkers(placement, reducedView)).isEmpty();
 
     coldOwner.addInteractiveLoad(0, 1, 1);
     assertThat(listWorkers(placeQuery(query, 0, completeView))).containsExactly(workers.get(0));

@@ -1,0 +1,136 @@
+package io.sluice.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sluice.cluster.membership.Member;
+import io.sluice.simulation.Simulation;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class SlowWorkerTest {
+  private static final List<String> WORKER_IDS = List.of("w0", "w1", "w2", "w3", "w4");
+  private static final String HEAVY_QUERY =
+      "SELECT count(*) FROM events, generate_series(1, 300 + amount * 0) AS s (n) WHERE n + amount > 0";
+
+  private final SimulatedCluster cluster = new SimulatedCluster(3).startNodes(1, WORKER_IDS.size());
+  private final Simulation simulation = cluster.getSimulation();
+
+  @Test
+  void ejectsAWorkerThatLacksCpuTimeUntilItRecovers() {
+    runLightQueries(Duration.ofSeconds(2));
+    setCpuSlowdown("w1", 40);
+    runLightQueries(Duration.ofSeconds(5));
+
+    // Only shadow attempts keep the verdict for longer than its hold time.
+    assertThat(runLightQueries(Duration.ofSeconds(12))).doesNotContain("w1");
+    assertThat(listSlowNodes()).containsExactly("\"w1\",\"cpu\"");
+
+    setCpuSlowdown("w1", 1);
+    runLightQueries(Duration.ofSeconds(6));
+    assertThat(runLightQueries(Duration.ofSeconds(1))).contains("w1");
+    cluster.assertReleasedWithin(Duration.ofSeconds(2));
+  }
+
+  @Test
+  void ejectsAnIdleWorkerBehindASlowLinkUntilItRecovers() {
+    setLinkDelay("w1", Duration.ofMillis(30));
+    simulation.runFor(Duration.ofSeconds(30));
+    assertThat(listSlowNodes()).containsExactly("\"w1\",\"round_trip\"");
+    assertThat(runLightQueries(Duration.ofSeconds(1))).doesNotContain("w1");
+
+    setLinkDelay("w1", Duration.ZERO);
+    simulation.runFor(Duration.ofSeconds(6));
+    assertThat(runLightQueries(Duration.ofSeconds(1))).contains("w1");
+  }
+
+  @Test
+  void ejectsNobodyForUniformDelaysOrOnePause() {
+    runLightQueries(Duration.ofSeconds(2));
+    for (String workerId : WORKER_IDS) {
+      setCpuSlowdown(workerId, 40);
+      setLinkDelay(workerId, Duration.ofMillis(30));
+    }
+    cluster.getProcess("w2").host().pause();
+    simulation.scheduleAction(
+        Duration.ofSeconds(2).toNanos(), cluster.getProcess("w2").host()::resume);
+
+    for (int round = 0; round < 10; round++) {
+      runLightQueries(Duration.ofSeconds(1));
+      assertThat(listSlowNodes()).isEmpty();
+    }
+  }
+
+  @Test
+  void keepsASlowWorkerThatIsTheLastOwnerOfAUnit() {
+    setLinkDelay("w1", Duration.ofMillis(30));
+    cluster.runUntil(() -> listEjectedIds().contains("w1"));
+
+    cluster.getProcess("w2").host().crash();
+    simulation.runFor(Duration.ofSeconds(1));
+
+    assertThat(listSlowNodes()).hasSize(1);
+    assertThat(listEjectedIds()).isEmpty();
+  }
+
+  @Test
+  void replacesAHeavyAttemptThatWaitsForASlowWorker() {
+    simulation.runFor(Duration.ofSeconds(2));
+    setCpuSlowdown("w1", 20_000);
+    setLinkDelay("w1", Duration.ofMillis(30));
+    RecordedQuery query = cluster.startQuery(HEAVY_QUERY, 0);
+
+    assertThat(simulation.runUntil(query::hasEnded, Duration.ofSeconds(5))).isTrue();
+    assertThat(query.getRows()).containsExactly(Integer.toString(300 * SimulatedCluster.ROW_COUNT));
+    assertThat(query.getHandle().takeSnapshot().attemptCount()).isEqualTo(2);
+    cluster.assertReleasedWithin(Duration.ofMinutes(2));
+  }
+
+  /**
+   * Queries each tenant ten times a second, and returns the ids of the workers of their first
+   * attempts.
+   */
+  private Set<String> runLightQueries(Duration duration) {
+    Set<String> workerIds = new HashSet<>();
+    long endNanos = simulation.getNanos() + duration.toNanos();
+    while (simulation.getNanos() < endNanos) {
+      List<RecordedQuery> queries =
+          IntStream.range(0, SimulatedCluster.TENANT_COUNT)
+              .mapToObj(tenant ->
+                  cluster.startQuery(
+                      "SELECT count(amount) FROM events WHERE tenant_id = " + tenant, 0))
+              .toList();
+      queries.forEach(query -> workerIds.addAll(query.getHandle().takeSnapshot().workerIds()));
+      simulation.runFor(Duration.ofMillis(100));
+      cluster.runUntil(() -> queries.stream().allMatch(RecordedQuery::hasEnded));
+      for (RecordedQuery query : queries) {
+        assertThat(query.getRows()).containsExactly("1000");
+      }
+    }
+    return workerIds;
+  }
+
+  private List<String> listSlowNodes() {
+    return cluster
+        .runQuery(
+            "SELECT node_id, slow_resource FROM system.nodes WHERE slow_resource IS NOT NULL", 0)
+        .getRows();
+  }
+
+  private List<String> listEjectedIds() {
+    return cluster.getProcess("c0").node().getClusterView().ejections().workers().stream()
+        .map(Member::getNodeId)
+        .toList();
+  }
+
+  private void setCpuSlowdown(String workerId, int factor) {
+    cluster.getProcess(workerId).host().setCpuSlowdown(factor);
+  }
+
+  private void setLinkDelay(String workerId, Duration delay) {
+    simulation.getNetwork().setDelay(SimulatedCluster.getAddress(workerId), delay.toNanos());
+  }
+}
