@@ -20,7 +20,10 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** An aggregate as two: a lower one by finer keys, and an upper one that combines its results. */
+/**
+ * An aggregate as two: a lower one by finer keys, and an upper one that combines its results. A
+ * DISTINCT call stays in the upper one, so its operands must be among the lower keys.
+ */
 final class AggregateSplit {
   private static final Set<String> IDEMPOTENT_FUNCTIONS =
       Set.of("min", "max", "bool_and", "bool_or", "every", "bit_and", "bit_or");
@@ -43,9 +46,22 @@ final class AggregateSplit {
     return aggregate.calls().stream().map(Assignment::value).allMatch(AggregateSplit::canSplitCall);
   }
 
+  /** Like {@link #canSplit}, but accepts {@code count(DISTINCT)} too. */
+  static boolean canSplitAroundDistinctCounts(Aggregate aggregate) {
+    return aggregate.calls().stream().map(Assignment::value).allMatch(call -> canSplitCall(call) || call.name().equals("count"));
+  }
+
+  static Set<ColumnReference> listDistinctOperands(Aggregate aggregate) {
+    return collectOperands(aggregate.calls().stream().filter(call -> call.value().distinct()).toList());
+  }
+
   static Set<ColumnReference> listOperands(Aggregate aggregate) {
+    return collectOperands(aggregate.calls());
+  }
+
+  private static Set<ColumnReference> collectOperands(List<Assignment<AggregateCall>> calls) {
     Set<ColumnReference> operands = new LinkedHashSet<>();
-    for (Assignment<AggregateCall> call : aggregate.calls()) {
+    for (Assignment<AggregateCall> call : calls) {
       call.value().arguments().forEach(argument -> Expressions.collectColumns(argument, operands));
       if (call.value().filter() != null) {
         operands.add(call.value().filter());
@@ -78,6 +94,10 @@ final class AggregateSplit {
 
   /** Returns the value of {@code call} in terms of the upper aggregate's results. */
   private Expression splitCall(AggregateCall call) {
+    if (call.distinct()) {
+      upperCalls.add(new Assignment<>(allocator.allocateColumn(call.type()), call));
+      return upperCalls.getLast().column();
+    }
     if (call.name().equals("sum")) {
       return convertType(addSums(call), call.type());
     }

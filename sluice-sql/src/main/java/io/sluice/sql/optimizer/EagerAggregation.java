@@ -41,6 +41,9 @@ final class EagerAggregation {
   /** A join that keeps a smaller share of the facts is better done first. */
   private static final double MIN_MATCHED_SHARE = 0.25;
 
+  private static final double MIN_LARGE_DIMENSION_ROW_COUNT = 1 << 20;
+  private static final double MIN_FACTS_PER_DISTINCT_VALUE = 4;
+
   private static final Set<String> SAFE_DECIMAL_OPERATORS = Set.of("+", "-", "*");
 
   private final Aggregate aggregate;
@@ -67,9 +70,12 @@ final class EagerAggregation {
     LogicalPlan rewritten =
         PlanRewriter.mapInputs(plan, input -> aggregateEagerly(input, allocator, estimator));
     if (!(rewritten instanceof Aggregate aggregate)
-        || !AggregateSplit.canSplit(aggregate)
+        || !AggregateSplit.canSplitAroundDistinctCounts(aggregate)
         || Plans.isVolatile(aggregate)) {
       return rewritten;
+    }
+    if (!AggregateSplit.canSplit(aggregate)) {
+      return Objects.requireNonNullElse(new EagerAggregation(aggregate, estimator).splitAggregate(allocator), aggregate);
     }
     if (UnnestAggregation.trySplit(aggregate, allocator) instanceof LogicalPlan unnested) {
       return unnested;
@@ -119,6 +125,11 @@ final class EagerAggregation {
       collectColumns(value, lowerKeys);
     }
     lowerKeys.retainAll(factColumns);
+    Set<ColumnReference> distinctOperands = AggregateSplit.listDistinctOperands(aggregate);
+    if (!AggregateSplit.canSplit(aggregate) && !isWorthGroupingBy(distinctOperands, dimension)) {
+      return null;
+    }
+    lowerKeys.addAll(distinctOperands);
     Set<ColumnReference> operands = AggregateSplit.listOperands(aggregate);
     double factCount = estimateJoinedRowCount(facts, lowerConditions);
     if (!lowerKeys.stream().allMatch(key -> key.type().hasBitwiseEquality())
@@ -142,6 +153,17 @@ final class EagerAggregation {
             joinRelations(upperRelations, upperConditions),
             new LinkedHashSet<>(aggregate.keys()),
             definitions));
+  }
+
+  /**
+   * The operand of a DISTINCT call divides the lower groups. That still pays if its values repeat,
+   * as a session's id does, and every fact would otherwise probe a table that may have to spill.
+   */
+  private boolean isWorthGroupingBy(Set<ColumnReference> distinctOperands, LogicalPlan dimension) {
+    LogicalPlan facts = relations.getFirst();
+    return Plans.getOutputSet(facts).containsAll(distinctOperands)
+        && estimator.estimateRowCount(dimension) >= MIN_LARGE_DIMENSION_ROW_COUNT
+        && estimator.estimateBaseRowCount(facts) >= MIN_FACTS_PER_DISTINCT_VALUE * estimator.multiplyDistinctCounts(distinctOperands);
   }
 
   private double estimateJoinedRowCount(List<LogicalPlan> inputs, List<Expression> conjuncts) {
