@@ -59,7 +59,11 @@ public final class BatchBuilder {
   }
 
   public long getRetainedBytes() {
-    return viewBatch().getRetainedBytes();
+    long byteCount = 0;
+    for (FlatVector column : columns) {
+      byteCount += column.getRetainedBytes();
+    }
+    return byteCount;
   }
 
   /** Returns the rows as a batch that is valid until the builder changes. */

@@ -2,6 +2,7 @@ package io.sluice.simulation;
 
 import io.sluice.runtime.io.TemporaryStorage;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /** Temporary files in memory, with injectable faults. Not thread-safe. */
@@ -35,24 +36,25 @@ public final class SimulatedDisk implements TemporaryStorage {
     private boolean closed;
 
     @Override
-    public void writeBytes(long position, byte[] source) throws IOException {
+    public void writeBytes(long position, ByteBuffer source) throws IOException {
       checkOpen();
       if (full) {
         throw new IOException("No space left on device");
       }
-      int endPosition = Math.toIntExact(position + source.length);
+      int endPosition = Math.toIntExact(position + source.remaining());
       if (endPosition > content.length) {
         content = Arrays.copyOf(content, Math.max(endPosition, 2 * content.length));
       }
-      System.arraycopy(source, 0, content, (int) position, source.length);
+      source.get(source.position(), content, (int) position, source.remaining());
     }
 
     @Override
-    public void readBytes(long position, byte[] target) throws IOException {
+    public void readBytes(long position, ByteBuffer target) throws IOException {
       checkOpen();
-      System.arraycopy(content, (int) position, target, 0, target.length);
+      target.put(target.position(), content, (int) position, target.remaining());
       if (corrupting) {
-        target[target.length / 2] ^= 1;
+        int index = target.position() + target.remaining() / 2;
+        target.put(index, (byte) (target.get(index) ^ 1));
       }
     }
 

@@ -5,6 +5,7 @@ import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.runtime.io.TemporaryStorage.TemporaryFile;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -131,7 +132,7 @@ final class ResultSpool {
       file = openFile;
     }
     // The next chunk overwrites the unused end of the array, which saves a copy.
-    openFile.writeBytes(position, chunk.data());
+    openFile.writeBytes(position, ByteBuffer.wrap(chunk.data()));
     return new Entry(
         position, chunk.length(), chunk.rowCount(), chunk.checksum(), computeCrc(chunk));
   }
@@ -140,7 +141,7 @@ final class ResultSpool {
     ResultChunk chunk =
         new ResultChunk(
             new byte[entry.length()], entry.length(), entry.rowCount(), entry.rowChecksum());
-    Objects.requireNonNull(file).readBytes(entry.position(), chunk.data());
+    Objects.requireNonNull(file).readBytes(entry.position(), ByteBuffer.wrap(chunk.data()));
     long crc = computeCrc(chunk);
     if (crc != entry.crc()) {
       throw new QueryException(

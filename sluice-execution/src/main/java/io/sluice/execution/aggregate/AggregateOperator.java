@@ -6,6 +6,7 @@ import io.sluice.execution.operator.OperatorContext;
 import io.sluice.execution.operator.OperatorStatus;
 import io.sluice.execution.state.StateArena;
 import io.sluice.runtime.memory.MemoryAccount;
+import io.sluice.runtime.scheduler.WaitReason;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * input, the spilled DISTINCT pairs are deduplicated and folded into states, the rows of holistic
  * calls are sorted and reduced to results, and then all spilled states are merged one partition at
  * a time.
+ *
+ * <p>After a table that hardly reduced its input, the following rows go to a spill by key as they
+ * are, and then another table is tried.
  */
 final class AggregateOperator implements MergingAggregation {
   private enum Phase {
@@ -32,6 +36,8 @@ final class AggregateOperator implements MergingAggregation {
 
   /** Partitions that are still too large at this level consist of single huge groups. */
   private static final int MAX_SPILL_LEVEL = 8;
+
+  private static final int SPILLED_ROWS_PER_TABLE_ROW = 32;
 
   private final AggregationPlan plan;
   private final OperatorContext context;
@@ -53,6 +59,8 @@ final class AggregateOperator implements MergingAggregation {
 
   private int distinctInputIndex;
   private int emittedGroupCount;
+  private long tableRowCount;
+  private long rowsToSpill;
 
   /** Creates an operator whose input has been partitioned {@code level} times by spilling. */
   AggregateOperator(AggregationPlan plan, OperatorContext context, int level) {
@@ -71,6 +79,13 @@ final class AggregateOperator implements MergingAggregation {
       output = getTable().convertToResults(input);
       input = null;
       return OperatorStatus.HAS_OUTPUT;
+    }
+    if (input != null && rowsToSpill > 0 && !spilling) {
+      if (!getSpill().tryWriteInput(input)) {
+        return context.blockOn(WaitReason.SPILL);
+      }
+      rowsToSpill -= input.getRowCount();
+      input = null;
     }
     // A table that is converting its keys from codes to values may have to spill before the input.
     boolean hasInput = !spilling && !addPendingInput();
@@ -174,6 +189,7 @@ final class AggregateOperator implements MergingAggregation {
       if (!added) {
         return false;
       }
+      tableRowCount += input.getRowCount();
       input = null;
     }
     if (inputState != null && !getTable().addStateBatch(inputState)) {
@@ -237,12 +253,21 @@ final class AggregateOperator implements MergingAggregation {
 
   private void startSpill(Phase nextPhase) {
     if (spill == null) {
-      spill = new AggregationSpill(plan, context, level);
+      spill = new AggregationSpill(plan, context, level, holdsPairs() ? getGroupCount() : 0);
     }
+    rowsToSpill =
+        spill.isByKey() && !reducesInput() ? SPILLED_ROWS_PER_TABLE_ROW * tableRowCount : 0;
+    tableRowCount = 0;
     spill.startTable(emittedGroupCount, holdsPairs());
     spilling = true;
     isSpillRequested = false;
-    phase = nextPhase;
+    phase = spill.isByKey() && nextPhase == Phase.FOLDING_PAIRS ? Phase.MERGING_STATES : nextPhase;
+  }
+
+  /** The lists of DISTINCT values lose their duplicates only after the input. */
+  private boolean reducesInput() {
+    return !(plan.readsStates && plan.distinctInputs.length > 0)
+        && tableRowCount >= (long) StateBatch.MIN_REDUCTION * getTable().getEntryCount();
   }
 
   private OperatorStatus continueSpill() {
@@ -320,7 +345,7 @@ final class AggregateOperator implements MergingAggregation {
       if (holisticStatus != OperatorStatus.FINISHED) {
         return holisticStatus;
       }
-      replay = getSpill().replayStates();
+      replay = getSpill().replayStates(topGroupFilter);
     }
     OperatorStatus status = replay.advance();
     output = status == OperatorStatus.HAS_OUTPUT ? replay.getOutput() : null;

@@ -239,6 +239,13 @@ public final class AggregationPlan implements MergingAggregation.Factory {
     return Stream.concat(keyTypes.stream(), distinctInputs[inputIndex].types().stream()).toList();
   }
 
+  /** The same for the rows of a {@link StateBatch}, which has lists if the input has. */
+  List<DataType> getDistinctStateTypes(int inputIndex) {
+    return readsStates
+        ? Stream.concat(keyTypes.stream(), Stream.of(DataType.BYTEA)).toList()
+        : getPairTypes(inputIndex);
+  }
+
   /** At most one spilled row of a group has the result of a holistic call. */
   private AggregateCall createMergeCall(AggregateCall call) {
     return writesStates || AggregateCatalog.isDecomposable(call)

@@ -1,6 +1,7 @@
 package io.sluice.execution.aggregate;
 
 import io.sluice.columnar.Batch;
+import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int64Vector;
@@ -10,6 +11,7 @@ import io.sluice.execution.aggregate.accumulator.Accumulator;
 import io.sluice.execution.aggregate.accumulator.CountAccumulator;
 import io.sluice.execution.aggregate.call.Aggregator;
 import io.sluice.execution.aggregate.distinct.CodedDistinctSet;
+import io.sluice.execution.aggregate.distinct.DistinctLists;
 import io.sluice.execution.aggregate.distinct.DistinctSet;
 import io.sluice.execution.aggregate.distinct.HashedDistinctSet;
 import io.sluice.execution.aggregate.distinct.ListDistinctSet;
@@ -37,6 +39,7 @@ final class CompleteTable extends AggregationTable {
   private boolean hasPendingBatch;
   private FlatVector @Nullable [] resultColumns;
   private int[] pairGroupIds = {};
+  private @Nullable BytesVector spilledLists;
 
   CompleteTable(AggregationPlan plan, QueryContext query, StateArena arena) {
     super(plan, query, arena);
@@ -66,11 +69,16 @@ final class CompleteTable extends AggregationTable {
         return true;
       }
     }
+    return getEntryCount() >= KeyTable.MAX_KEY_COUNT - Batch.MAX_ROW_COUNT;
+  }
+
+  /** Returns the size of the largest structure: the groups, or the values of a DISTINCT input. */
+  int getEntryCount() {
     int entryCount = getGroupCount();
     for (DistinctSet distinctSet : distinctSets) {
       entryCount = Math.max(entryCount, distinctSet.getEntryCount());
     }
-    return entryCount >= KeyTable.MAX_KEY_COUNT - Batch.MAX_ROW_COUNT;
+    return entryCount;
   }
 
   /** Adds a batch of the plan's input. */
@@ -100,15 +108,17 @@ final class CompleteTable extends AggregationTable {
     Batch rows = state.rows();
     int[] groupIds = grouper.getGroups().getGroupIds();
     if (state.distinctIndex() == StateBatch.CALL_STATES) {
-      int call = plan.distinctInputs[0].callIndexes()[0];
-      long[] counts =
-          ((Int64Vector)
-                  aggregators[call]
-                      .getAccumulator()
-                      .flattenVector(rows.getColumn(plan.spilledStateIndexes[call])))
-              .getValues();
-      for (int row = 0; row < rows.getRowCount(); row++) {
-        addDistinctCount(0, groupIds[row], counts[row]);
+      for (int index = 0; index < distinctSets.length; index++) {
+        int call = plan.distinctInputs[index].callIndexes()[0];
+        long[] counts =
+            ((Int64Vector)
+                    aggregators[call]
+                        .getAccumulator()
+                        .flattenVector(rows.getColumn(plan.spilledStateIndexes[call])))
+                .getValues();
+        for (int row = 0; row < rows.getRowCount(); row++) {
+          addDistinctCount(index, groupIds[row], counts[row]);
+        }
       }
     } else {
       ColumnVector values = rows.getColumn(keyCount);
@@ -256,6 +266,15 @@ final class CompleteTable extends AggregationTable {
 
   /** Removes and returns the next pairs of a DISTINCT input, or returns null at their end. */
   @Nullable Batch readDistinctPairs(int inputIndex) {
+    return readDistinctValues(inputIndex, false);
+  }
+
+  /** Like {@link #readDistinctPairs}, in the form that {@link #addStateBatch} accepts. */
+  @Nullable Batch readDistinctStates(int inputIndex) {
+    return readDistinctValues(inputIndex, plan.readsStates);
+  }
+
+  private @Nullable Batch readDistinctValues(int inputIndex, boolean formsLists) {
     DistinctSet distinctSet = distinctSets[inputIndex];
     long rowBytes = grouper.getMaxKeyBytes() + distinctSet.getMaxValueBytes();
     int maxCount =
@@ -265,6 +284,12 @@ final class CompleteTable extends AggregationTable {
     int count = distinctSet.readNextPairs(pairGroupIds, values, maxCount);
     if (count == 0) {
       return null;
+    }
+    if (formsLists) {
+      spilledLists = spilledLists == null ? arena.createBytesVector() : spilledLists;
+      DistinctLists.encodeRuns(values[0], pairGroupIds, count, spilledLists);
+      values[0] = spilledLists;
+      count = spilledLists.getRowCount();
     }
     ColumnVector[] columns = new ColumnVector[keyCount + values.length];
     grouper.readKeys(pairGroupIds, count, columns);

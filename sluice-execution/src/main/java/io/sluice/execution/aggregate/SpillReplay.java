@@ -6,9 +6,10 @@ import io.sluice.execution.operator.OperatorContext;
 import io.sluice.execution.operator.OperatorStatus;
 import io.sluice.execution.spill.PartitionedSpiller;
 import io.sluice.execution.spill.SpillReader;
-import io.sluice.execution.spill.SpillRun;
 import io.sluice.runtime.scheduler.WaitReason;
+import java.util.List;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,18 +17,28 @@ import org.jspecify.annotations.Nullable;
  * may spill again.
  */
 final class SpillReplay implements Operator {
-  private final PartitionedSpiller spiller;
+  /** Spilled rows, and the method by which an operator accepts them. */
+  record Source(PartitionedSpiller spiller, BiConsumer<AggregateOperator, Batch> consumer) {}
+
+  private final List<Source> sources;
+  private final @Nullable TopGroupFilter filter;
   private final AggregationPlan plan;
   private final OperatorContext context;
   private final int level;
-  private int nextPartition;
+  private int partition;
+  private int sourceIndex;
   private @Nullable SpillReader reader;
   private @Nullable AggregateOperator operator;
 
-  /** Takes ownership of {@code spiller}, whose partitions are aggregated at {@code level}. */
+  /** Takes ownership of {@code sources}, whose equal partitions are aggregated at {@code level}. */
   SpillReplay(
-      PartitionedSpiller spiller, AggregationPlan plan, OperatorContext context, int level) {
-    this.spiller = spiller;
+      List<Source> sources,
+      AggregationPlan plan,
+      @Nullable TopGroupFilter filter,
+      OperatorContext context,
+      int level) {
+    this.sources = sources;
+    this.filter = filter;
     this.plan = plan;
     this.context = context;
     this.level = level;
@@ -35,24 +46,15 @@ final class SpillReplay implements Operator {
 
   @Override
   public OperatorStatus advance() {
-    if (operator == null || reader == null) {
+    if (operator == null) {
       return openNextPartition();
     }
     OperatorStatus status = operator.advance();
-    if (status == OperatorStatus.FINISHED) {
-      closePartition();
-    } else if (status != OperatorStatus.NEEDS_INPUT) {
-      return status;
-    } else if (reader.isFinished()) {
-      reader.close();
-      operator.finishInput();
-    } else {
-      Batch batch = reader.pollBatch();
-      if (batch == null) {
-        return context.blockOn(WaitReason.SPILL);
-      }
-      operator.addInput(batch);
+    if (status != OperatorStatus.FINISHED) {
+      return status == OperatorStatus.NEEDS_INPUT ? supplyInput(operator) : status;
     }
+    closePartition();
+    partition++;
     return OperatorStatus.IN_PROGRESS;
   }
 
@@ -69,15 +71,38 @@ final class SpillReplay implements Operator {
   @Override
   public void close() {
     closePartition();
-    spiller.close();
+    sources.forEach(source -> source.spiller().close());
+  }
+
+  private OperatorStatus supplyInput(AggregateOperator target) {
+    if (sourceIndex == sources.size()) {
+      target.finishInput();
+      return OperatorStatus.IN_PROGRESS;
+    }
+    Source source = sources.get(sourceIndex);
+    if (reader == null) {
+      reader = source.spiller().getRun(partition).openReader(context.getWaker());
+    }
+    if (reader.isFinished()) {
+      closeReader();
+      sourceIndex++;
+    } else if (reader.pollTransientBatch() instanceof Batch batch) {
+      source.consumer().accept(target, batch);
+    } else {
+      return context.blockOn(WaitReason.SPILL);
+    }
+    return OperatorStatus.IN_PROGRESS;
   }
 
   private OperatorStatus openNextPartition() {
-    while (nextPartition < PartitionedSpiller.PARTITION_COUNT) {
-      SpillRun run = spiller.getRun(nextPartition++);
-      if (run.getRowCount() > 0) {
-        reader = run.openReader(context.getWaker());
+    for (; partition < sources.getFirst().spiller().getPartitionCount(); partition++) {
+      if (sources.stream()
+          .anyMatch(source -> source.spiller().getRun(partition).getRowCount() > 0)) {
+        sourceIndex = 0;
         operator = new AggregateOperator(plan, context, level);
+        if (filter != null) {
+          operator.setTopGroupFilter(filter);
+        }
         return OperatorStatus.IN_PROGRESS;
       }
     }
@@ -85,11 +110,17 @@ final class SpillReplay implements Operator {
   }
 
   private void closePartition() {
-    if (operator != null && reader != null) {
+    if (operator != null) {
       operator.close();
-      reader.close();
+      operator = null;
     }
-    operator = null;
-    reader = null;
+    closeReader();
+  }
+
+  private void closeReader() {
+    if (reader != null) {
+      reader.close();
+      reader = null;
+    }
   }
 }

@@ -21,13 +21,19 @@ final class RowPartitioner {
   private final int columnCount;
   private final int[] keyIndexes;
   private final PartitionedSpiller spiller;
+  private long[] hashes = {};
 
   RowPartitioner(
       List<DataType> types, int[] keyIndexes, int level, QueryContext query, Waker waker) {
     this.columnCount = types.size();
     this.keyIndexes = keyIndexes;
     this.spiller =
-        new PartitionedSpiller(query.getService(SpillContext.class), types, level, waker);
+        new PartitionedSpiller(
+            query.getService(SpillContext.class),
+            types,
+            level,
+            PartitionedSpiller.MIN_BUFFER_BYTES,
+            waker);
   }
 
   PartitionedSpiller getSpiller() {
@@ -43,7 +49,9 @@ final class RowPartitioner {
   }
 
   synchronized void appendBatch(Batch batch) {
-    long[] hashes = new long[batch.getRowCount()];
+    if (hashes.length < batch.getRowCount()) {
+      hashes = new long[batch.getRowCount()];
+    }
     VectorHasher.hashRows(batch, keyIndexes, hashes);
     spiller.appendBatch(batch, hashes);
   }

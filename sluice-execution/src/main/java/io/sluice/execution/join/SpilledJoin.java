@@ -59,7 +59,7 @@ final class SpilledJoin implements Operator {
       partitionJoin.close();
       partitionJoin = null;
     }
-    if (nextPartition == PartitionedSpiller.PARTITION_COUNT) {
+    if (nextPartition == rightPartitions.getPartitionCount()) {
       return OperatorStatus.FINISHED;
     }
     SpillRun left = leftPartitioner.getSpiller().getRun(nextPartition);
@@ -85,7 +85,7 @@ final class SpilledJoin implements Operator {
     if (leftFinisher.getAsBoolean()) {
       leftPartitioner.flushBuffers();
     } else {
-      nextPartition = PartitionedSpiller.PARTITION_COUNT;
+      nextPartition = rightPartitions.getPartitionCount();
     }
   }
 
@@ -104,7 +104,7 @@ final class SpilledJoin implements Operator {
   /** A partition that received most of the rows has one dominant key, which no hash can split. */
   private boolean canSplit(SpillRun right) {
     long totalRowCount = 0;
-    for (int partition = 0; partition < PartitionedSpiller.PARTITION_COUNT; partition++) {
+    for (int partition = 0; partition < rightPartitions.getPartitionCount(); partition++) {
       totalRowCount += rightPartitions.getRun(partition).getRowCount();
     }
     return right.getRowCount() <= totalRowCount - totalRowCount / 4;

@@ -2,7 +2,7 @@ package io.sluice.execution.spill;
 
 import io.airlift.compress.v3.lz4.Lz4Compressor;
 import io.airlift.compress.v3.lz4.Lz4Decompressor;
-import java.util.Arrays;
+import java.nio.ByteBuffer;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** Compresses the blocks of one file with LZ4, as long as that pays. Thread-safe. */
@@ -20,29 +20,37 @@ final class BlockCompressor {
 
   private final AtomicInteger pausedBlockCount = new AtomicInteger();
 
-  /** Returns {@code encoded} itself, or a shorter array. */
-  byte[] compressBlock(byte[] encoded) {
-    if (encoded.length < MIN_BLOCK_BYTES
-        || encoded.length > MAX_BLOCK_BYTES
+  /**
+   * Returns {@code encoded} itself, or a shorter buffer that is valid until the thread's next call.
+   */
+  ByteBuffer compressBlock(ByteBuffer encoded) {
+    int encodedBytes = encoded.limit();
+    if (encodedBytes < MIN_BLOCK_BYTES
+        || encodedBytes > MAX_BLOCK_BYTES
         || pausedBlockCount.getAndUpdate(count -> Math.max(0, count - 1)) > 0) {
       return encoded;
     }
     Lz4Compressor compressor = COMPRESSORS.get();
-    byte[] buffer = new byte[compressor.maxCompressedLength(encoded.length)];
-    int length = compressor.compress(encoded, 0, encoded.length, buffer, 0, buffer.length);
-    if (length > encoded.length - encoded.length / 3) {
+    ByteBuffer buffer =
+        ScratchBuffer.COMPRESSED.getBuffer(compressor.maxCompressedLength(encodedBytes));
+    int length =
+        compressor.compress(encoded.array(), 0, encodedBytes, buffer.array(), 0, buffer.limit());
+    if (length > encodedBytes - encodedBytes / 3) {
       pausedBlockCount.set(PAUSE_BLOCK_COUNT);
       return encoded;
     }
-    return Arrays.copyOf(buffer, length);
+    return buffer.limit(length);
   }
 
-  static byte[] decompressBlock(byte[] stored, int encodedBytes) {
-    if (stored.length == encodedBytes) {
-      return stored;
-    }
-    byte[] encoded = new byte[encodedBytes];
-    Lz4Decompressor.create().decompress(stored, 0, stored.length, encoded, 0, encodedBytes);
-    return encoded;
+  /** Fills the rest of {@code target}. */
+  static void decompressBlock(ByteBuffer stored, ByteBuffer target) {
+    Lz4Decompressor.create()
+        .decompress(
+            stored.array(),
+            0,
+            stored.limit(),
+            target.array(),
+            target.position(),
+            target.remaining());
   }
 }

@@ -1,5 +1,6 @@
 package io.sluice.execution.spill;
 
+import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 
 /**
@@ -8,9 +9,9 @@ import java.util.zip.CRC32C;
  * @param byteCount the size in the file, which is less than {@code encodedBytes} if compressed
  */
 record SpillBlock(long position, int byteCount, int encodedBytes, int checksum) {
-  static int computeChecksum(byte[] bytes) {
+  static int computeChecksum(ByteBuffer bytes) {
     CRC32C checksum = new CRC32C();
-    checksum.update(bytes);
+    checksum.update(bytes.duplicate());
     return (int) checksum.getValue();
   }
 }

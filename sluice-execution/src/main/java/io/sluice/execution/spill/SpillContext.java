@@ -34,7 +34,7 @@ public final class SpillContext {
    * @param waker called when the file becomes writable again, or a write fails
    */
   public SpillFile createFile(Waker waker) {
-    return new SpillFile(this, waker);
+    return new SpillFile(this, waker, 0);
   }
 
   /** Returns the bytes that the query has spilled on this node so far, before compression. */

@@ -14,6 +14,7 @@ import io.sluice.runtime.scheduler.Waker;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
@@ -27,9 +28,9 @@ import org.slf4j.LoggerFactory;
 /**
  * A temporary file of interleaved {@link SpillRun}s. Thread-safe.
  *
- * <p>Appended blocks wait in a queue, reserved from the query's memory, which at most one I/O
- * operation drains at a time. The writer bounds that queue by waiting while {@link #isWritable} is
- * false. After a failed write, every later call throws that failure.
+ * <p>Appended blocks collect in a buffer. Full buffers wait in a queue, reserved from the query's
+ * memory, which at most one I/O operation drains at a time. The writer bounds that queue by waiting
+ * while {@link #isWritable} is false. After a failed write, every later call throws that failure.
  */
 public final class SpillFile implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(SpillFile.class);
@@ -44,6 +45,10 @@ public final class SpillFile implements AutoCloseable {
 
   private final SpillContext context;
   private final Waker writerWaker;
+
+  /** The size of the reused buffers, or 0 if each block is written by itself, without delay. */
+  private final int bufferBytes;
+
   private final BlockCompressor compressor = new BlockCompressor();
 
   @GuardedBy("this")
@@ -53,7 +58,14 @@ public final class SpillFile implements AutoCloseable {
   private final MemoryAccount indexMemory;
 
   @GuardedBy("this")
-  private final ArrayDeque<byte[]> pendingBlocks = new ArrayDeque<>();
+  private final ArrayDeque<ByteBuffer> pendingBuffers = new ArrayDeque<>();
+
+  /** Empty unless there is an {@link #openBuffer}. */
+  @GuardedBy("this")
+  private final ArrayDeque<ByteBuffer> freeBuffers = new ArrayDeque<>();
+
+  @GuardedBy("this")
+  private @Nullable ByteBuffer openBuffer;
 
   @GuardedBy("this")
   private final Set<Waker> waiters = new LinkedHashSet<>();
@@ -75,7 +87,8 @@ public final class SpillFile implements AutoCloseable {
 
   private volatile @Nullable TemporaryFile file;
 
-  SpillFile(SpillContext context, Waker writerWaker) {
+  SpillFile(SpillContext context, Waker writerWaker, int bufferBytes) {
+    this.bufferBytes = bufferBytes;
     this.context = context;
     this.writerWaker = writerWaker;
     this.pendingMemory = context.createAccount();
@@ -89,7 +102,8 @@ public final class SpillFile implements AutoCloseable {
 
   /** Returns whether to append more. If not, the caller waits with {@link WaitReason#SPILL}. */
   public synchronized boolean isWritable() {
-    return awaitPosition(appendedBytes - MAX_PENDING_BYTES, writerWaker);
+    return awaitPosition(
+        appendedBytes - Math.max(MAX_PENDING_BYTES, 4L * bufferBytes), writerWaker);
   }
 
   /** Deletes the file and all its runs. Idempotent. */
@@ -101,7 +115,13 @@ public final class SpillFile implements AutoCloseable {
       }
       closed = true;
       indexMemory.releaseAll();
+      if (openBuffer != null) {
+        freeBuffers.add(openBuffer);
+        openBuffer = null;
+      }
+      releaseBuffers(freeBuffers);
       waiters.clear();
+      releaseBuffers(pendingBuffers);
       if (writing || appendedBytes == 0) {
         return;
       }
@@ -114,32 +134,84 @@ public final class SpillFile implements AutoCloseable {
   }
 
   SpillBlock appendBatch(Batch batch) {
-    byte[] encoded = new byte[BatchCodec.getEncodedBytes(batch)];
-    BatchCodec.encodeBatch(batch, ByteBuffer.wrap(encoded));
-    byte[] bytes = compressor.compressBlock(encoded);
-    int byteCount = bytes.length;
+    ByteBuffer encoded = ScratchBuffer.ENCODED.getBuffer(BatchCodec.getEncodedBytes(batch));
+    BatchCodec.encodeBatch(batch, encoded.duplicate());
+    ByteBuffer bytes = compressor.compressBlock(encoded);
+    int byteCount = bytes.limit();
     int checksum = SpillBlock.computeChecksum(bytes);
     SpillBlock block;
     synchronized (this) {
       checkUsable();
       indexMemory.reserve(INDEX_BYTES_PER_BLOCK);
-      pendingMemory.reserve(HeapRegions.measureArray(byteCount));
+      context.reserveSpace(byteCount, encoded.limit());
       try {
-        context.reserveSpace(byteCount, encoded.length);
+        bufferBlock(bytes);
       } catch (QueryException exception) {
-        pendingMemory.release(HeapRegions.measureArray(byteCount));
+        context.releaseSpace(byteCount);
         throw exception;
       }
-      block = new SpillBlock(appendedBytes, byteCount, encoded.length, checksum);
+      block = new SpillBlock(appendedBytes, byteCount, encoded.limit(), checksum);
       appendedBytes += byteCount;
-      pendingBlocks.add(bytes);
-      if (writing) {
-        return block;
+    }
+    startWrite();
+    return block;
+  }
+
+  /** Writes the buffered blocks, which makes them readable, and frees the buffers. */
+  void flushBuffers() {
+    synchronized (this) {
+      queueOpenBuffer();
+      releaseBuffers(freeBuffers);
+    }
+    startWrite();
+  }
+
+  @GuardedBy("this")
+  private void bufferBlock(ByteBuffer bytes) {
+    int byteCount = bytes.limit();
+    if (byteCount > bufferBytes) {
+      pendingMemory.reserve(HeapRegions.measureArray(byteCount));
+      queueOpenBuffer();
+      releaseBuffers(freeBuffers);
+      boolean ownsArray = byteCount > ScratchBuffer.CAPACITY_BYTES && byteCount == bytes.capacity();
+      pendingBuffers.add(
+          ownsArray ? bytes : ByteBuffer.allocate(byteCount).put(bytes).flip());
+      return;
+    }
+    if (openBuffer == null || openBuffer.remaining() < byteCount) {
+      if (freeBuffers.isEmpty()) {
+        pendingMemory.reserve(HeapRegions.measureArray(bufferBytes));
+        freeBuffers.add(ByteBuffer.allocate(bufferBytes));
+      }
+      queueOpenBuffer();
+      openBuffer = freeBuffers.removeLast();
+    }
+    openBuffer.put(bytes);
+  }
+
+  @GuardedBy("this")
+  private void queueOpenBuffer() {
+    if (openBuffer != null) {
+      pendingBuffers.add(openBuffer.flip());
+      openBuffer = null;
+    }
+  }
+
+  @GuardedBy("this")
+  private void releaseBuffers(ArrayDeque<ByteBuffer> buffers) {
+    while (!buffers.isEmpty()) {
+      pendingMemory.release(HeapRegions.measureArray(buffers.remove().capacity()));
+    }
+  }
+
+  private void startWrite() {
+    synchronized (this) {
+      if (writing || pendingBuffers.isEmpty()) {
+        return;
       }
       writing = true;
     }
-    context.executeIo(this::writeBlocks);
-    return block;
+    context.executeIo(this::writeBuffers);
   }
 
   /**
@@ -163,9 +235,11 @@ public final class SpillFile implements AutoCloseable {
         .anyMatch(error.getMessage()::startsWith);
   }
 
-  /** Reads and verifies a written block. Blocks the thread. */
-  byte[] readBlock(SpillBlock block) {
-    byte[] bytes = new byte[block.byteCount()];
+  /** Reads and verifies a written block into the rest of {@code target}. Blocks the thread. */
+  void readBlock(SpillBlock block, ByteBuffer target) {
+    boolean isCompressed = block.byteCount() < block.encodedBytes();
+    ByteBuffer bytes =
+        isCompressed ? ScratchBuffer.COMPRESSED.getBuffer(block.byteCount()) : target;
     try {
       Objects.requireNonNull(file).readBytes(block.position(), bytes);
     } catch (IOException exception) {
@@ -179,7 +253,9 @@ public final class SpillFile implements AutoCloseable {
               + "%d has checksum=%08x, expected_checksum=%08x"
                   .formatted(block.position(), checksum, block.checksum()));
     }
-    return BlockCompressor.decompressBlock(bytes, block.encodedBytes());
+    if (isCompressed) {
+      BlockCompressor.decompressBlock(bytes, target);
+    }
   }
 
   @GuardedBy("this")
@@ -192,23 +268,20 @@ public final class SpillFile implements AutoCloseable {
     }
   }
 
-  /** Writes the blocks that are queued now, and submits itself again for any that follow. */
-  private void writeBlocks() {
-    List<byte[]> blocks;
-    long startPosition;
+  /** Writes the buffers that are queued now, and submits itself again for any that follow. */
+  private void writeBuffers() {
+    List<ByteBuffer> buffers;
+    long position;
     synchronized (this) {
-      blocks = closed ? List.of() : List.copyOf(pendingBlocks);
-      pendingBlocks.clear();
-      startPosition = writtenBytes;
+      buffers = List.copyOf(pendingBuffers);
+      pendingBuffers.clear();
+      position = writtenBytes;
     }
-    long position = startPosition;
-    long heapBytes = 0;
     QueryException writeFailure = null;
     try {
-      for (byte[] block : blocks) {
-        openFile().writeBytes(position, block);
-        position += block.length;
-        heapBytes += HeapRegions.measureArray(block.length);
+      for (ByteBuffer buffer : buffers) {
+        openFile().writeBytes(position, buffer);
+        position += buffer.limit();
       }
     } catch (IOException exception) {
       writeFailure =
@@ -217,7 +290,7 @@ public final class SpillFile implements AutoCloseable {
     } catch (Throwable exception) {
       writeFailure = QueryException.wrapFailure(exception);
     }
-    completeWrite(position - startPosition, heapBytes, writeFailure);
+    completeWrite(position, buffers, writeFailure);
   }
 
   /** The JDK reports ENOSPC and EDQUOT only by their text. Other errors get a further attempt. */
@@ -229,20 +302,25 @@ public final class SpillFile implements AutoCloseable {
   }
 
   private void completeWrite(
-      long byteCount, long heapBytes, @Nullable QueryException writeFailure) {
+      long endPosition, List<ByteBuffer> buffers, @Nullable QueryException writeFailure) {
     List<Waker> wakers;
     Runnable nextOperation = null;
     synchronized (this) {
-      writtenBytes += byteCount;
-      pendingMemory.release(heapBytes);
-      failure = writeFailure;
-      if (closed || failure != null) {
-        pendingBlocks.clear();
-        pendingMemory.releaseAll();
+      writtenBytes = endPosition;
+      for (ByteBuffer buffer : buffers) {
+        if (openBuffer != null && buffer.capacity() == bufferBytes) {
+          freeBuffers.add(buffer.clear());
+        } else {
+          pendingMemory.release(HeapRegions.measureArray(buffer.capacity()));
+        }
       }
-      writing = !pendingBlocks.isEmpty();
+      failure = failure == null ? writeFailure : failure;
+      if (failure != null) {
+        releaseBuffers(pendingBuffers);
+      }
+      writing = !pendingBuffers.isEmpty();
       if (writing) {
-        nextOperation = this::writeBlocks;
+        nextOperation = this::writeBuffers;
       } else if (closed) {
         nextOperation = this::deleteFile;
       }

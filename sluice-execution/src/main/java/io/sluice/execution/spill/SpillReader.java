@@ -2,6 +2,7 @@ package io.sluice.execution.spill;
 
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.BatchCodec;
+import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DataType;
 import io.sluice.execution.operator.Operator;
 import io.sluice.runtime.io.IoFuture;
@@ -10,8 +11,7 @@ import io.sluice.runtime.memory.MemoryAccount;
 import io.sluice.runtime.scheduler.WaitReason;
 import io.sluice.runtime.scheduler.Waker;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -20,16 +20,23 @@ import org.jspecify.annotations.Nullable;
  * It reserves its buffers and the current batch from the query's memory.
  */
 public final class SpillReader implements AutoCloseable {
-  /** One I/O operation reads consecutive blocks of the run until it has this many bytes. */
-  static final int READ_BYTES = 96 << 10;
+  /** One I/O operation reads consecutive blocks of the run up to this size, and at least one. */
+  static final int READ_BYTES = 128 << 10;
 
   private final SpillFile file;
   private final List<SpillBlock> blocks;
   private final List<DataType> types;
   private final Waker waker;
   private final MemoryAccount memory;
-  private final ArrayDeque<byte[]> loadedBlocks = new ArrayDeque<>();
-  private @Nullable IoFuture<List<byte[]>> pendingRead;
+
+  /** The blocks of the last completed read, from the next one on. */
+  private ByteBuffer loadedBlocks = ByteBuffer.allocate(0);
+
+  /** The buffer of the pending or the next read. */
+  private ByteBuffer readBuffer = loadedBlocks;
+
+  private @Nullable IoFuture<ByteBuffer> pendingRead;
+  private final @Nullable ColumnVector[] reusableColumns;
   private int requestedCount;
   private int returnedCount;
   private long currentBatchBytes;
@@ -39,6 +46,7 @@ public final class SpillReader implements AutoCloseable {
     this.blocks = blocks;
     this.types = types;
     this.waker = waker;
+    this.reusableColumns = new ColumnVector[types.size()];
     this.memory = file.getContext().createAccount();
   }
 
@@ -48,25 +56,41 @@ public final class SpillReader implements AutoCloseable {
    * WaitReason#SPILL}.
    */
   public @Nullable Batch pollBatch() {
+    return decodeNextBatch(new ColumnVector[types.size()]);
+  }
+
+  /** Like {@link #pollBatch}, but the next call overwrites the batch. */
+  public @Nullable Batch pollTransientBatch() {
+    Batch batch = decodeNextBatch(reusableColumns);
+    if (batch != null) {
+      boolean isSmall = currentBatchBytes <= 2L * READ_BYTES;
+      Arrays.setAll(reusableColumns, index -> isSmall ? batch.getColumn(index) : null);
+    }
+    return batch;
+  }
+
+  private @Nullable Batch decodeNextBatch(@Nullable ColumnVector[] reusable) {
     memory.release(currentBatchBytes);
     currentBatchBytes = 0;
-    if (loadedBlocks.isEmpty()) {
+    if (!loadedBlocks.hasRemaining()) {
       startRead();
       if (pendingRead == null || !pendingRead.isDone()) {
         return null;
       }
-      loadedBlocks.addAll(pendingRead.getResult());
+      readBuffer = loadedBlocks;
+      loadedBlocks = pendingRead.getResult();
       pendingRead = null;
     }
-    byte[] bytes = loadedBlocks.remove();
-    currentBatchBytes = HeapRegions.measureArray(bytes.length);
     returnedCount++;
     startRead();
-    Batch batch = BatchCodec.decodeBatch(ByteBuffer.wrap(bytes), types);
-    // Packed integers grow when they are decoded.
-    long addedBytes = Math.max(0, batch.getRetainedBytes() - currentBatchBytes);
-    memory.reserve(addedBytes);
-    currentBatchBytes += addedBytes;
+    Batch batch = BatchCodec.decodeBatch(loadedBlocks, types, reusable);
+    if (!loadedBlocks.hasRemaining()
+        && (requestedCount == blocks.size() || loadedBlocks.capacity() > READ_BYTES)) {
+      memory.release(HeapRegions.measureArray(loadedBlocks.capacity()));
+      loadedBlocks = ByteBuffer.allocate(0);
+    }
+    memory.reserve(batch.getRetainedBytes());
+    currentBatchBytes = batch.getRetainedBytes();
     return batch;
   }
 
@@ -75,7 +99,7 @@ public final class SpillReader implements AutoCloseable {
    * false if a read is in progress.
    */
   public boolean supplyInput(Operator operator) {
-    Batch batch = pollBatch();
+    Batch batch = pollTransientBatch();
     if (batch != null) {
       operator.addInput(batch);
     } else if (isFinished()) {
@@ -93,7 +117,9 @@ public final class SpillReader implements AutoCloseable {
   /** Releases the reader's memory. Idempotent. */
   @Override
   public void close() {
-    loadedBlocks.clear();
+    loadedBlocks = ByteBuffer.allocate(0);
+    readBuffer = loadedBlocks;
+    Arrays.fill(reusableColumns, null);
     pendingRead = null;
     currentBatchBytes = 0;
     memory.releaseAll();
@@ -104,24 +130,32 @@ public final class SpillReader implements AutoCloseable {
       return;
     }
     int endIndex = requestedCount;
-    long byteCount = 0;
-    while (endIndex < blocks.size() && byteCount < READ_BYTES) {
-      byteCount += HeapRegions.measureArray(blocks.get(endIndex++).encodedBytes());
-    }
+    int byteCount = 0;
+    do {
+      byteCount += blocks.get(endIndex++).encodedBytes();
+    } while (endIndex < blocks.size()
+        && blocks.get(endIndex).encodedBytes() <= READ_BYTES - byteCount);
     SpillBlock lastBlock = blocks.get(endIndex - 1);
     if (file.awaitPosition(lastBlock.position() + lastBlock.byteCount(), waker)) {
-      memory.reserve(byteCount);
+      if (readBuffer.capacity() < byteCount) {
+        int capacity = endIndex == blocks.size() ? byteCount : Math.max(byteCount, READ_BYTES);
+        memory.reserve(
+            HeapRegions.measureArray(capacity) - HeapRegions.measureArray(readBuffer.capacity()));
+        readBuffer = ByteBuffer.allocate(capacity);
+      }
+      ByteBuffer target = readBuffer;
       List<SpillBlock> requestedBlocks = List.copyOf(blocks.subList(requestedCount, endIndex));
       requestedCount = endIndex;
-      pendingRead = file.getContext().submitIo(() -> readBlocks(requestedBlocks), waker);
+      pendingRead = file.getContext().submitIo(() -> readBlocks(requestedBlocks, target), waker);
     }
   }
 
-  private List<byte[]> readBlocks(List<SpillBlock> requestedBlocks) {
-    List<byte[]> contents = new ArrayList<>(requestedBlocks.size());
+  private ByteBuffer readBlocks(List<SpillBlock> requestedBlocks, ByteBuffer target) {
+    target.clear();
     for (SpillBlock block : requestedBlocks) {
-      contents.add(file.readBlock(block));
+      file.readBlock(block, target.limit(target.position() + block.encodedBytes()));
+      target.position(target.limit());
     }
-    return contents;
+    return target.flip();
   }
 }

@@ -202,7 +202,7 @@ final class JoinOperatorTest {
             .asLongStream()
             .filter(key ->
                 PartitionedSpiller.computePartition(
-                        VectorHasher.combineHashes(0, VectorHasher.hashLong(key)), 0)
+                        VectorHasher.combineHashes(0, VectorHasher.hashLong(key)), 0, 16)
                     < 2)
             .limit(200_000)
             .toArray();

@@ -29,6 +29,8 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SpillFileTest {
   private static final List<DataType> TYPES = List.of(DataType.BIGINT);
@@ -51,10 +53,12 @@ class SpillFileTest {
     assertThat(node.getDisk().getOpenFileCount()).isZero();
   }
 
-  @Test
-  void partitionsReturnTheirRowsInOrderWithBoundedMemory() {
+  @ParameterizedTest
+  @ValueSource(ints = {256 << 10, 512 << 10, 2 << 20})
+  void partitionsReturnTheirRowsInOrderWithBoundedMemory(int bufferBytes) {
     int rowCount = 200 * Batch.MAX_ROW_COUNT;
-    try (PartitionedSpiller spiller = new PartitionedSpiller(context, TYPES, 1, waker)) {
+    try (PartitionedSpiller spiller =
+        new PartitionedSpiller(context, TYPES, 1, bufferBytes, waker)) {
       for (int start = 0; start < rowCount; start += Batch.MAX_ROW_COUNT) {
         while (!spiller.isWritable()) {
           waitForWakeUp();
@@ -63,17 +67,18 @@ class SpillFileTest {
         spiller.appendBatch(createBatch(values), values);
       }
       spiller.flushBuffers();
-      for (int partition = 0; partition < PartitionedSpiller.PARTITION_COUNT; partition++) {
+      for (int partition = 0; partition < spiller.getPartitionCount(); partition++) {
         int expectedPartition = partition;
         assertThat(readValues(spiller.getRun(partition)))
             .isEqualTo(
                 LongStream.range(0, rowCount)
-                    .filter(
-                        value -> PartitionedSpiller.computePartition(value, 1) == expectedPartition)
+                    .filter(value ->
+                        PartitionedSpiller.computePartition(value, 1, spiller.getPartitionCount())
+                            == expectedPartition)
                     .toArray());
       }
     }
-    assertThat(pool.getPeakBytes()).isLessThan(2 << 20);
+    assertThat(pool.getPeakBytes()).isLessThan(Math.max(2 << 20, 2L * bufferBytes));
   }
 
   @Test

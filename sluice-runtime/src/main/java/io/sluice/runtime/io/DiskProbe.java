@@ -1,6 +1,7 @@
 package io.sluice.runtime.io;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.concurrent.Executor;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,7 +41,7 @@ public final class DiskProbe {
     try {
       TemporaryStorage.TemporaryFile file = storage.createFile();
       try {
-        file.writeBytes(0, new byte[1]);
+        file.writeBytes(0, ByteBuffer.allocate(1));
       } finally {
         file.close();
       }

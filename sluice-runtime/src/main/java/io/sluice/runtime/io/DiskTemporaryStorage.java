@@ -52,18 +52,18 @@ public final class DiskTemporaryStorage implements TemporaryStorage {
 
   private record DiskFile(FileChannel channel) implements TemporaryFile {
     @Override
-    public void writeBytes(long position, byte[] source) throws IOException {
+    public void writeBytes(long position, ByteBuffer source) throws IOException {
       int offset = 0;
-      while (offset < source.length) {
-        offset += channel.write(wrapSlice(source, offset), position + offset);
+      while (offset < source.remaining()) {
+        offset += channel.write(sliceBuffer(source, offset), position + offset);
       }
     }
 
     @Override
-    public void readBytes(long position, byte[] target) throws IOException {
+    public void readBytes(long position, ByteBuffer target) throws IOException {
       int offset = 0;
-      while (offset < target.length) {
-        int byteCount = channel.read(wrapSlice(target, offset), position + offset);
+      while (offset < target.remaining()) {
+        int byteCount = channel.read(sliceBuffer(target, offset), position + offset);
         if (byteCount < 0) {
           throw new EOFException("Temporary file ends at position=" + (position + offset));
         }
@@ -76,8 +76,9 @@ public final class DiskTemporaryStorage implements TemporaryStorage {
       channel.close();
     }
 
-    private static ByteBuffer wrapSlice(byte[] bytes, int offset) {
-      return ByteBuffer.wrap(bytes, offset, Math.min(bytes.length - offset, MAX_TRANSFER_BYTES));
+    private static ByteBuffer sliceBuffer(ByteBuffer buffer, int offset) {
+      return buffer.slice(
+          buffer.position() + offset, Math.min(buffer.remaining() - offset, MAX_TRANSFER_BYTES));
     }
   }
 }

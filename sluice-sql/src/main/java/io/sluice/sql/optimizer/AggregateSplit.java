@@ -48,11 +48,14 @@ final class AggregateSplit {
 
   /** Like {@link #canSplit}, but accepts {@code count(DISTINCT)} too. */
   static boolean canSplitAroundDistinctCounts(Aggregate aggregate) {
-    return aggregate.calls().stream().map(Assignment::value).allMatch(call -> canSplitCall(call) || call.name().equals("count"));
+    return aggregate.calls().stream()
+        .map(Assignment::value)
+        .allMatch(call -> canSplitCall(call) || call.name().equals("count"));
   }
 
   static Set<ColumnReference> listDistinctOperands(Aggregate aggregate) {
-    return collectOperands(aggregate.calls().stream().filter(call -> call.value().distinct()).toList());
+    return collectOperands(
+        aggregate.calls().stream().filter(call -> call.value().distinct()).toList());
   }
 
   static Set<ColumnReference> listOperands(Aggregate aggregate) {

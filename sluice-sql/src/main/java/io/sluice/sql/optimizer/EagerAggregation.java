@@ -75,7 +75,8 @@ final class EagerAggregation {
       return rewritten;
     }
     if (!AggregateSplit.canSplit(aggregate)) {
-      return Objects.requireNonNullElse(new EagerAggregation(aggregate, estimator).splitAggregate(allocator), aggregate);
+      return Objects.requireNonNullElse(
+          new EagerAggregation(aggregate, estimator).splitAggregate(allocator), aggregate);
     }
     if (UnnestAggregation.trySplit(aggregate, allocator) instanceof LogicalPlan unnested) {
       return unnested;
@@ -163,7 +164,8 @@ final class EagerAggregation {
     LogicalPlan facts = relations.getFirst();
     return Plans.getOutputSet(facts).containsAll(distinctOperands)
         && estimator.estimateRowCount(dimension) >= MIN_LARGE_DIMENSION_ROW_COUNT
-        && estimator.estimateBaseRowCount(facts) >= MIN_FACTS_PER_DISTINCT_VALUE * estimator.multiplyDistinctCounts(distinctOperands);
+        && estimator.estimateBaseRowCount(facts)
+            >= MIN_FACTS_PER_DISTINCT_VALUE * estimator.multiplyDistinctCounts(distinctOperands);
   }
 
   private double estimateJoinedRowCount(List<LogicalPlan> inputs, List<Expression> conjuncts) {

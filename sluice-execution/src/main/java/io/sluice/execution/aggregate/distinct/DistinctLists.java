@@ -84,6 +84,22 @@ public final class DistinctLists {
     return true;
   }
 
+  /**
+   * Replaces {@code lists} with one list for each run of equal {@code groupIds} among the rows of
+   * {@code values}, and moves the id of each run to the start of {@code groupIds}.
+   */
+  public static void encodeRuns(
+      ColumnVector values, int[] groupIds, int rowCount, BytesVector lists) {
+    lists.clear();
+    for (int startRow = 0, endRow = 1; startRow < rowCount; endRow++) {
+      if (endRow == rowCount || groupIds[endRow] != groupIds[startRow]) {
+        groupIds[lists.getRowCount()] = groupIds[startRow];
+        lists.appendReserved(writeValues(values, startRow, endRow, lists, 0));
+        startRow = endRow;
+      }
+    }
+  }
+
   /** Returns a bound on the encoded length of the values of {@code column}. */
   static int getMaxValueLength(ColumnVector column) {
     return VectorRows.getMaxValueBytes(column)
