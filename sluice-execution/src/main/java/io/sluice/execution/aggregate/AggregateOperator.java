@@ -6,6 +6,7 @@ import io.sluice.execution.operator.OperatorContext;
 import io.sluice.execution.operator.OperatorStatus;
 import io.sluice.execution.state.StateArena;
 import io.sluice.runtime.memory.MemoryAccount;
+import io.sluice.runtime.memory.QueryMemory;
 import io.sluice.runtime.scheduler.WaitReason;
 import java.util.Arrays;
 import java.util.Objects;
@@ -243,7 +244,25 @@ final class AggregateOperator implements MergingAggregation {
     } else {
       memory.markUnspillable();
     }
-    return divisible && (isSpillRequested || arena.isExhausted() || table.isFull());
+    return divisible
+        && (isSpillRequested || arena.isExhausted() || table.isFull() || prefersSpill());
+  }
+
+  /**
+   * Returns whether to spill a table that could still grow. One that does not reduce its input
+   * after an earlier spill gains nothing by growing. Spilled partitions may be larger than the
+   * first table, so that rows are rarely written twice.
+   */
+  private boolean prefersSpill() {
+    long bytes = arena.getReservedBytes();
+    if (bytes < QueryMemory.WORKING_STATE_BYTES
+        || phase != Phase.READING_INPUT
+        || !(spill == null
+            ? AggregationSpill.canSpillByKey(plan, getGroupCount())
+            : spill.isByKey())) {
+      return false;
+    }
+    return (spill != null && !reducesInput()) || context.displacesCache(bytes >> level);
   }
 
   /** Returns whether the table's DISTINCT calls are incomplete, and so are spilled as pairs. */

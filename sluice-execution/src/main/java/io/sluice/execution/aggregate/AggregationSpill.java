@@ -53,7 +53,7 @@ final class AggregationSpill implements AutoCloseable {
 
   /** Creates the spill of a first table, of which {@code openGroupCount} groups are unfinished. */
   AggregationSpill(AggregationPlan plan, OperatorContext context, int level, int openGroupCount) {
-    this.isByKey = !plan.collectsRows && openGroupCount >= MIN_GROUP_COUNT_BY_KEY;
+    this.isByKey = canSpillByKey(plan, openGroupCount);
     this.bufferBytes =
         context.getQuery().getMemory().getReservedBytes()
             / context.getInstanceId().localCount()
@@ -72,6 +72,10 @@ final class AggregationSpill implements AutoCloseable {
         holisticSpills.add(new HolisticSpill(plan, call, context));
       }
     }
+  }
+
+  static boolean canSpillByKey(AggregationPlan plan, int groupCount) {
+    return !plan.collectsRows && groupCount >= MIN_GROUP_COUNT_BY_KEY;
   }
 
   boolean isByKey() {

@@ -214,6 +214,7 @@ final class UniqueKeyBypass implements MergingAggregation {
       abandoned |=
           arena.isExhausted()
               || arena.getReservedBytes() > maxBytes
+              || context.displacesCache(arena.getReservedBytes())
               || merging.hasSpilled()
               || filter.getKeyCount() >= RowStore.MAX_ROW_COUNT
               || (!inputFinished && filter.estimateDistinctShare() < MIN_DISTINCT_SHARE);

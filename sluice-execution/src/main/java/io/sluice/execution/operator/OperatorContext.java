@@ -40,4 +40,9 @@ public interface OperatorContext {
   default MemoryAccount createMemoryAccount() {
     return getQuery().getMemory().createAccount();
   }
+
+  /** See {@link io.sluice.runtime.memory.QueryMemory#displacesCache}. */
+  default boolean displacesCache(long stateBytes) {
+    return getQuery().getMemory().displacesCache(stateBytes, getInstanceId().localCount());
+  }
 }

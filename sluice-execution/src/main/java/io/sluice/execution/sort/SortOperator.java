@@ -167,7 +167,7 @@ final class SortOperator implements Operator {
 
   private boolean mustSpillBuffer() {
     return buffer != null
-        && buffer.mustSpill()
+        && (buffer.mustSpill() || context.displacesCache(buffer.getMemory().getReservedBytes()))
         && buffer.getMemory().getReservedBytes() >= MIN_RUN_BYTES;
   }
 

@@ -2,6 +2,7 @@ package io.sluice.execution.spill;
 
 import io.airlift.compress.v3.lz4.Lz4Compressor;
 import io.airlift.compress.v3.lz4.Lz4Decompressor;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -34,7 +35,7 @@ final class BlockCompressor {
     ByteBuffer buffer =
         ScratchBuffer.COMPRESSED.getBuffer(compressor.maxCompressedLength(encodedBytes));
     int length =
-        compressor.compress(encoded.array(), 0, encodedBytes, buffer.array(), 0, buffer.limit());
+        compressor.compress(MemorySegment.ofBuffer(encoded), MemorySegment.ofBuffer(buffer));
     if (length > encodedBytes - encodedBytes / 3) {
       pausedBlockCount.set(PAUSE_BLOCK_COUNT);
       return encoded;
@@ -45,12 +46,6 @@ final class BlockCompressor {
   /** Fills the rest of {@code target}. */
   static void decompressBlock(ByteBuffer stored, ByteBuffer target) {
     Lz4Decompressor.create()
-        .decompress(
-            stored.array(),
-            0,
-            stored.limit(),
-            target.array(),
-            target.position(),
-            target.remaining());
+        .decompress(MemorySegment.ofBuffer(stored), MemorySegment.ofBuffer(target));
   }
 }

@@ -14,7 +14,6 @@ import io.sluice.runtime.scheduler.Waker;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
@@ -174,8 +173,7 @@ public final class SpillFile implements AutoCloseable {
       queueOpenBuffer();
       releaseBuffers(freeBuffers);
       boolean ownsArray = byteCount > ScratchBuffer.CAPACITY_BYTES && byteCount == bytes.capacity();
-      pendingBuffers.add(
-          ownsArray ? bytes : ByteBuffer.allocate(byteCount).put(bytes).flip());
+      pendingBuffers.add(ownsArray ? bytes : ByteBuffer.allocate(byteCount).put(bytes).flip());
       return;
     }
     if (openBuffer == null || openBuffer.remaining() < byteCount) {

@@ -14,6 +14,7 @@ import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.Values;
 import io.sluice.columnar.VectorHasher;
+import io.sluice.execution.operator.FastPath;
 import io.sluice.function.aggregate.AggregateCatalog;
 import io.sluice.function.aggregate.AggregateSignature;
 import io.sluice.plan.AggregateCall;
@@ -117,6 +118,38 @@ final class RandomAggregationTest {
         runner.runSingle(RandomEncoder.encodeRows(TYPES, rows, random)),
         ReferenceAggregates.aggregateRows(rows, keyIndexes, calls));
     assertThat(runner.getSpilledBytes()).isPositive();
+  }
+
+  /** Some seeds have one frequent key, whose partition then spills by value. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5})
+  void spillsInputRowsByKey(int seed) {
+    Random random = new Random(VectorHasher.hashLong(seed));
+    List<List<Value>> rows = createRows(80_000, 70_000, random);
+    for (List<Value> row : rows) {
+      row.set(
+          TEXT_KEY,
+          seed % 3 == 0 && random.nextBoolean() ? Value.fromText("frequent") : row.get(TEXT_KEY));
+    }
+    List<Integer> keyIndexes = List.of(TEXT_KEY, WIDE_KEY).subList(0, 1 + seed % 3 % 2);
+    List<AggregateCall> calls =
+        new ArrayList<>(
+            Stream.generate(() -> createCall(random))
+                .filter(AggregateCatalog::hasPartialState)
+                .limit(4)
+                .toList());
+    for (int column : List.of(TEXT, UUID_KEY).subList(0, 2 - seed % 3)) {
+      calls.add(createCall("count", column, true, random.nextBoolean()));
+    }
+    List<Batch> batches = RandomEncoder.encodeRows(TYPES, rows, random);
+    List<List<Value>> expected = ReferenceAggregates.aggregateRows(rows, keyIndexes, calls);
+    AggregationRunner runner = new AggregationRunner(TYPES, keyIndexes, calls).limitMemory(8 << 20);
+    for (boolean hasTwoSteps : List.of(false, true)) {
+      long previousCount = FastPath.SPILLED_INPUT_ROWS.getUseCount();
+      assertSameRows(
+          hasTwoSteps ? runner.runInTwoSteps(batches, 3) : runner.runSingle(batches), expected);
+      assertThat(FastPath.SPILLED_INPUT_ROWS.getUseCount()).isGreaterThan(previousCount);
+    }
   }
 
   /** The small pool makes the FINAL step spill, and the skewed key makes one group oversized. */

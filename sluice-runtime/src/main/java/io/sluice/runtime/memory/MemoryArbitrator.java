@@ -143,8 +143,9 @@ public final class MemoryArbitrator {
     }
   }
 
-  synchronized void removeAttempt(QueryMemory query) {
-    attempts.remove(query);
+  /** Returns whether {@code query} was admitted. */
+  synchronized boolean removeAttempt(QueryMemory query) {
+    return attempts.remove(query);
   }
 
   private void removeRequest(MemoryRequest<?> request) {

@@ -60,6 +60,7 @@ public final class MemoryPool {
   private final List<EvictableCache> caches = new CopyOnWriteArrayList<>();
   private final PagePool pagePool;
   private final MemoryArbitrator arbitrator;
+  private final MissRate lightMissRate;
 
   @GuardedBy("this")
   private final Set<QueryMemory> largeQueries = new LinkedHashSet<>();
@@ -88,6 +89,7 @@ public final class MemoryPool {
     this.capacityBytes = capacityBytes;
     this.largeQueryBytes = computeShare(LARGE_QUERY_SHARE);
     this.reserveBytes = Math.clamp(RESERVE_BYTES, capacityBytes / 20, capacityBytes / 10);
+    this.lightMissRate = new MissRate(clock);
     this.arbitrator = new MemoryArbitrator(this, clock, eventLoop);
     this.pagePool = new PagePool(new CacheMemory(this), capacityBytes / 8);
 
@@ -142,6 +144,10 @@ public final class MemoryPool {
 
   public synchronized long getPeakBytes() {
     return peakBytes;
+  }
+
+  MissRate getLightMissRate() {
+    return lightMissRate;
   }
 
   public MemoryArbitrator getArbitrator() {

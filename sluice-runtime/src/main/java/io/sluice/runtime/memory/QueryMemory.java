@@ -22,6 +22,12 @@ import org.jspecify.annotations.Nullable;
  * and inspects other queries.
  */
 public final class QueryMemory {
+  /** State of this size spills with its full fan-out, so that more of it saves little work. */
+  public static final long WORKING_STATE_BYTES = 8 << 20;
+
+  /** While the cache is short, one operator's instances keep this fraction of the pool. */
+  private static final int CONTENDED_POOL_DIVISOR = 24;
+
   private static final long OVER_QUERY_LIMIT = -1;
   private static final long OVER_QUOTA = -2;
 
@@ -63,6 +69,7 @@ public final class QueryMemory {
   private volatile long grantedBytes;
   private volatile boolean isOverdrawn;
   private volatile boolean isClosed;
+  private volatile boolean hasMissedCache;
 
   QueryMemory(MemoryPool pool, MemoryOwner owner, long limitBytes, @Nullable MemoryQuota quota) {
     this.quota = quota;
@@ -114,6 +121,25 @@ public final class QueryMemory {
         : null;
   }
 
+  /** Records that the query reads rows that the memory cache lacks. */
+  public void recordCacheMiss() {
+    hasMissedCache = true;
+  }
+
+  /**
+   * Returns whether one of an operator's {@code instanceCount} instances should spill its {@code
+   * stateBytes}, although they fit, because light queries miss the cache that those bytes displace.
+   * Only operators whose spill costs little ask this.
+   */
+  public boolean displacesCache(long stateBytes, int instanceCount) {
+    return stateBytes
+            > Math.max(
+                WORKING_STATE_BYTES,
+                pool.getCapacityBytes() / CONTENDED_POOL_DIVISOR / instanceCount)
+        && owner.getPriority() != MemoryPriority.LIGHT
+        && pool.getLightMissRate().isHigh();
+  }
+
   /** Records that the query has pinned {@code bytes} of a cache, or unpinned them if negative. */
   public void addPinnedBytes(long bytes) {
     pinnedBytes.addAndGet(bytes);
@@ -158,8 +184,10 @@ public final class QueryMemory {
     isClosed = true;
     retainedObjects.releaseAll();
     releaseMinimum();
-    if (isAttempt()) {
-      pool.getArbitrator().removeAttempt(this);
+    if (isAttempt()
+        && pool.getArbitrator().removeAttempt(this)
+        && owner.getPriority() == MemoryPriority.LIGHT) {
+      pool.getLightMissRate().recordAttempt(hasMissedCache);
     }
     pool.getArbitrator().scheduleRound();
   }

@@ -124,6 +124,25 @@ class MemoryArbitratorTest {
   }
 
   @Test
+  void heavyStateDisplacesTheCacheOnlyWhileLightQueriesMiss() {
+    QueryMemory heavy = new TestAttempt(MemoryPriority.LONG, 1).memory;
+    for (boolean misses : List.of(false, true)) {
+      for (int count = 0; count < 100; count++) {
+        QueryMemory light = new TestAttempt(MemoryPriority.LIGHT, 0).memory;
+        if (misses) {
+          light.recordCacheMiss();
+        }
+        assertThat(light.displacesCache(20 * MEBIBYTE, 1)).isFalse();
+        light.close();
+      }
+      assertThat(heavy.displacesCache(20 * MEBIBYTE, 1)).isEqualTo(misses);
+      assertThat(heavy.displacesCache(MEBIBYTE, 8)).isFalse();
+    }
+    loop.advanceMillis(6_000);
+    assertThat(heavy.displacesCache(20 * MEBIBYTE, 1)).isFalse();
+  }
+
+  @Test
   void lightRequestPreemptsTheYoungestHeavyAttempt() {
     List<TestAttempt> heavy =
         Stream.generate(() -> new TestAttempt(MemoryPriority.LONG, 29)).limit(3).toList();

@@ -335,6 +335,7 @@ final class ReadScheduler {
 
     @Override
     public @Nullable MemoryGrant takeGrant(long bytes) {
+      memory.recordCacheMiss();
       CompletableFuture<MemoryGrant> request =
           awaitedGrant != null ? awaitedGrant : memory.requestGrant(bytes);
       awaitedGrant = null;
