@@ -1,12 +1,18 @@
-"""Queries succeed on the other workers while one worker lacks its data volume. CONTROL=1 gives it the data."""
+"""A worker that lacks its data volume is not ready, and queries succeed on the others. CONTROL=1 gives it the data."""
 
-from harness import run_check
+import json
+import urllib.request
+
+from harness import BASE_PORT, IS_CONTROL, run_check
 from unmounted_worker import ROW_COUNT, ROWS_PER_TENANT, TABLE_NAMES, check_sum, start_cluster
 
 
 def find_violations() -> list[str]:
     violations = []
     with start_cluster() as cluster, cluster.connect() as connection:
+        with urllib.request.urlopen(f"http://127.0.0.1:{BASE_PORT + 40}/health") as response:
+            if json.load(response)["ready"] and not IS_CONTROL:
+                violations.append("the worker without data is ready")
         for tenant_id in range(20):
             for name in TABLE_NAMES:
                 violations += check_sum(connection, name, ROW_COUNT)

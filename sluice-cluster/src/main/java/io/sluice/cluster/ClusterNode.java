@@ -4,6 +4,7 @@ import com.sun.management.OperatingSystemMXBean;
 import io.sluice.cluster.api.NodeMonitor;
 import io.sluice.cluster.api.QueryService;
 import io.sluice.cluster.balance.PlacementMapFile;
+import io.sluice.cluster.balance.UpgradeHalves;
 import io.sluice.cluster.cache.CacheAdvisor;
 import io.sluice.cluster.cache.CacheAgent;
 import io.sluice.cluster.cache.ExtractService;
@@ -161,6 +162,15 @@ public final class ClusterNode implements AutoCloseable {
 
   public void setTenantPolicy(TenantPolicy policy) {
     node.setTenantPolicy(policy);
+  }
+
+  /** See {@link Node#setDataPresence}. */
+  public void setDataPresence(boolean hasData) {
+    node.setDataPresence(hasData);
+  }
+
+  public void setUpgradeHalves(UpgradeHalves halves) {
+    node.setUpgradeHalves(halves);
   }
 
   public MemoryPool getMemoryPool() {

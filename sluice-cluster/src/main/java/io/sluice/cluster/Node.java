@@ -6,6 +6,7 @@ import io.sluice.cluster.api.InstanceWait;
 import io.sluice.cluster.api.NodeMonitor;
 import io.sluice.cluster.api.NodeMonitor.Metric;
 import io.sluice.cluster.api.QueryService;
+import io.sluice.cluster.balance.UpgradeHalves;
 import io.sluice.cluster.config.NodeRole;
 import io.sluice.cluster.config.NodeRuntime;
 import io.sluice.cluster.config.NodeSettings;
@@ -106,6 +107,18 @@ public final class Node implements NodeMonitor {
     }
   }
 
+  /** Sets whether the node's data location has a table. A worker needs one if a coordinator has. */
+  public void setDataPresence(boolean hasData) {
+    sessions.setDataPresence(hasData);
+    if (coordinator != null) {
+      coordinator.setDataPresence(hasData);
+    }
+  }
+
+  public void setUpgradeHalves(UpgradeHalves halves) {
+    requireNonNull(coordinator, "the node is not a coordinator").setUpgradeHalves(halves);
+  }
+
   /** Stops taking new queries and attempts. Those that have begun continue. */
   public void startDraining() {
     if (coordinator != null) {
@@ -135,14 +148,15 @@ public final class Node implements NodeMonitor {
   public Health getHealth() {
     int fillPercent = sessions.measureUsage().getFillPercent();
     if (coordinator == null) {
-      return new Health(sessions.isReady(), false, 0, fillPercent);
+      return new Health(sessions.isReady(), false, 0, fillPercent, 0);
     }
     Health health = coordinator.getHealth();
     return new Health(
         sessions.hasWarmedUp() && health.isReady(),
         health.isCatalogLoaded(),
         health.activeWorkerCount(),
-        fillPercent);
+        fillPercent,
+        health.halvedPercent());
   }
 
   @Override

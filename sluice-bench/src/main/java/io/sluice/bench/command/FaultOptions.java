@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -21,6 +22,9 @@ final class FaultOptions {
 
   @Option(names = "--workers", description = "Worker processes.")
   int workerCount = 8;
+
+  @Option(names = "--domains", description = "Failure domains. With 0, each node has its own.")
+  int domainCount;
 
   @Option(names = "--threads", description = "Compute threads of each node.")
   int threadCount = 1;
@@ -40,7 +44,7 @@ final class FaultOptions {
   int faultCount = 20;
 
   @Option(names = "--kind", split = ",", description = "Any of ${COMPLETION-CANDIDATES}.")
-  List<Fault> kinds = List.of(Fault.values());
+  List<Fault> kinds = List.copyOf(EnumSet.range(Fault.KILL, Fault.CORRUPT_PACKETS));
 
   @Option(names = "--interval", description = "Mean seconds between the starts of two faults.")
   double intervalSeconds = 9;
@@ -60,6 +64,7 @@ final class FaultOptions {
       throws IOException, InterruptedException {
     ConfigurationException.checkRange("--coordinators", coordinatorCount, 1, 100);
     ConfigurationException.checkRange("--workers", workerCount, 1, 100);
+    ConfigurationException.checkRange("--domains", domainCount, 0, workerCount);
     List<String> arguments = new ArrayList<>(nodeOptions);
     arguments.add("--data=" + dataDirectory.toAbsolutePath());
     Path directory =
@@ -71,6 +76,7 @@ final class FaultOptions {
             directory.toRealPath(),
             coordinatorCount,
             workerCount,
+            domainCount,
             threadCount,
             ByteSize.parseSize(memoryCap),
             arguments),

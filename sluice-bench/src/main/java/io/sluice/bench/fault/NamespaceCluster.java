@@ -30,12 +30,14 @@ public final class NamespaceCluster implements AutoCloseable {
    * The shape of a cluster.
    *
    * @param stateDirectory a new or empty directory
+   * @param domainCount the failure domains, or 0 if each node has its own
    * @param nodeArguments further options of {@code sluice node}
    */
   public record Settings(
       Path stateDirectory,
       int coordinatorCount,
       int workerCount,
+      int domainCount,
       int threadCount,
       ByteSize memoryCap,
       List<String> nodeArguments) {}
@@ -127,6 +129,11 @@ public final class NamespaceCluster implements AutoCloseable {
     return processes;
   }
 
+  List<String> createJvmOptions(String extraOptions) {
+    return JvmOptions.createOptions(
+        CommonOptions.Profile.STANDARD, settings.memoryCap, settings.threadCount, extraOptions);
+  }
+
   private void initializeSecurity() throws IOException {
     String hosts =
         "--hosts="
@@ -146,6 +153,8 @@ public final class NamespaceCluster implements AutoCloseable {
     Collections.addAll(
         arguments,
         "--node-id=" + nodeId,
+        "--failure-domain=domain-"
+            + (settings.domainCount == 0 ? hostIndex : hostIndex % settings.domainCount),
         "--role=" + role,
         "--threads=" + settings.threadCount,
         "--memory=" + settings.memoryCap,
@@ -163,8 +172,7 @@ public final class NamespaceCluster implements AutoCloseable {
         INTERNAL_PORT,
         System.getProperty("user.dir"),
         network.getCommandPrefix(hostIndex),
-        JvmOptions.createOptions(
-            CommonOptions.Profile.STANDARD, settings.memoryCap, settings.threadCount, ""),
+        createJvmOptions(""),
         arguments);
   }
 

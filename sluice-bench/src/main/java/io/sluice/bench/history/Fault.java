@@ -1,6 +1,6 @@
 package io.sluice.bench.history;
 
-/** What happens to one node. Each fault ends with the node running and reachable again. */
+/** What happens to nodes. Each fault ends with them running and reachable again. */
 public enum Fault {
   /** SIGKILL, then a start. */
   KILL,
@@ -27,7 +27,20 @@ public enum Fault {
   /** Some packets to and from other nodes are lost. */
   LOSS,
   /** Some packets to and from other nodes are changed so that TCP's checksum still matches. */
-  CORRUPT_PACKETS;
+  CORRUPT_PACKETS,
+  /** SIGSTOP and SIGCONT in turns, which leave the node a fifth of each 50 ms. */
+  SLOW,
+  /** {@link #KILL} of all nodes of a failure domain. */
+  KILL_DOMAIN,
+  /** {@link #CUT} of all nodes of a failure domain. */
+  CUT_DOMAIN,
+  /** An upgrade of all nodes to another protocol version. */
+  UPGRADE;
+
+  /** Returns whether the fault has several nodes, and so overlaps no other. */
+  public boolean isExclusive() {
+    return this == KILL_DOMAIN || this == CUT_DOMAIN || this == UPGRADE;
+  }
 
   /** Returns whether the node's process ends. */
   public boolean endsProcess() {
@@ -37,8 +50,9 @@ public enum Fault {
   /** Returns whether no coordinator completes a round trip to the node during the fault. */
   public boolean silencesNode() {
     return switch (this) {
-      case KILL, WIPE, DAMAGE, PAUSE, CUT, CUT_INBOUND, CUT_OUTBOUND -> true;
-      case RESTART, CORRUPT_FILES, CUT_LINK, DELAY, LOSS, CORRUPT_PACKETS -> false;
+      case KILL, WIPE, DAMAGE, PAUSE, CUT, CUT_INBOUND, CUT_OUTBOUND, KILL_DOMAIN, CUT_DOMAIN ->
+          true;
+      case RESTART, CORRUPT_FILES, CUT_LINK, DELAY, LOSS, CORRUPT_PACKETS, SLOW, UPGRADE -> false;
     };
   }
 

@@ -12,8 +12,14 @@ public interface NodeMonitor {
    * @param isCatalogLoaded whether this coordinator has listed the tables at least once
    * @param activeWorkerCount the workers to which this coordinator sends queries
    * @param fillPercent see {@link NodeSnapshot}
+   * @param halvedPercent how far each half of an upgrade has stored all units
    */
-  record Health(boolean isReady, boolean isCatalogLoaded, int activeWorkerCount, int fillPercent) {}
+  record Health(
+      boolean isReady,
+      boolean isCatalogLoaded,
+      int activeWorkerCount,
+      int fillPercent,
+      int halvedPercent) {}
 
   /** One Prometheus sample. It is a counter if its name ends in {@code _total}, else a gauge. */
   record Metric(String name, String help, double value, Map<String, String> labels) {

@@ -66,6 +66,7 @@ public final class Balancer {
   private long planningNanos;
   private long decayNanos;
   private volatile long ownVersion;
+  private volatile UpgradeHalves halves = UpgradeHalves.NONE;
   private volatile boolean isClosed;
 
   public Balancer(
@@ -85,6 +86,14 @@ public final class Balancer {
 
   public void startBalancing() {
     scheduleTick();
+  }
+
+  public UpgradeHalves getHalves() {
+    return halves;
+  }
+
+  public void setHalves(UpgradeHalves newHalves) {
+    halves = newHalves;
   }
 
   public void stopBalancing() {
@@ -153,17 +162,24 @@ public final class Balancer {
         .forEach(hash ->
             activeNanos.putIfAbsent(hash, nanos - ABSENCE_TIMEOUT_NANOS + JOIN_TIMEOUT_NANOS));
     activeWorkers.forEach(worker -> activeNanos.put(worker.getPlacementHash(), nanos));
+    if (halves.isActive()) {
+      activeNanos.replaceAll((_, _) -> nanos);
+    }
     return activeNanos.entrySet().stream()
         .filter(entry -> nanos - entry.getValue() < ABSENCE_TIMEOUT_NANOS)
         .map(Map.Entry::getKey)
         .toList();
   }
 
-  /** Returns, for each of {@code workerHashes}, the lowest hash in its failure domain. */
+  /** Returns, for each of {@code workerHashes}, a number that identifies its failure domain. */
   private List<Long> updateDomains(List<Member> activeWorkers, List<Long> workerHashes) {
     activeWorkers.forEach(
         worker -> domains.put(worker.getPlacementHash(), worker.getDescription().failureDomain()));
     domains.keySet().retainAll(Set.copyOf(workerHashes));
+    UpgradeHalves currentHalves = halves;
+    if (currentHalves.spansBothHalves(workerHashes)) {
+      return workerHashes.stream().map(currentHalves::getHalfIndex).toList();
+    }
     Map<Long, Long> domainIds = new HashMap<>();
     for (List<Map.Entry<Long, String>> group :
         FailureDomains.groupWorkers(List.copyOf(domains.entrySet()), Map.Entry::getValue)) {

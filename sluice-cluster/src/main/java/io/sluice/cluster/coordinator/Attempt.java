@@ -157,6 +157,13 @@ final class Attempt {
     }
   }
 
+  /** Lets a draining worker finish although the client does not read. */
+  void handleDrain() {
+    if (state == State.RUNNING && hasDrainingWorker()) {
+      supervisor.spoolIfCommitted();
+    }
+  }
+
   void handleSlowWorkers() {
     if (state == State.RESERVING || state == State.RUNNING) {
       supervisor.handleSlowWorkers();

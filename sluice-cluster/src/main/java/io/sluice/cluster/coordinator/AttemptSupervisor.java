@@ -234,8 +234,15 @@ final class AttemptSupervisor {
       }
       stopAttemptsExcept(attempt);
       delivery.commitAttempt(attempt, error -> handleResultFailure(attempt, error));
+      attempt.handleDrain();
     }
     delivery.deliverResult();
+  }
+
+  void spoolIfCommitted() {
+    if (delivery.isCommitted()) {
+      delivery.startSpooling();
+    }
   }
 
   /** Frees the memory of {@code attempt} without its client's notice. */

@@ -16,6 +16,7 @@ import io.sluice.cluster.api.QueryStatistics;
 import io.sluice.cluster.api.SessionState;
 import io.sluice.cluster.api.StatementDescription;
 import io.sluice.cluster.balance.Balancer;
+import io.sluice.cluster.balance.UpgradeHalves;
 import io.sluice.cluster.config.NodeRuntime;
 import io.sluice.cluster.config.NodeSettings;
 import io.sluice.cluster.config.TenantPolicy;
@@ -151,6 +152,14 @@ public final class Coordinator implements QueryService {
     context.tenantSlots().setPolicy(policy);
   }
 
+  public void setDataPresence(boolean hasData) {
+    context.membership().setDataPresence(hasData);
+  }
+
+  public void setUpgradeHalves(UpgradeHalves halves) {
+    balancer.setHalves(halves);
+  }
+
   /** Refuses further queries with a retryable error. */
   public void startDraining() {
     context.queries().startDraining();
@@ -179,7 +188,11 @@ public final class Coordinator implements QueryService {
     ClusterView view = context.membership().getView();
     int workerCount = view.hasActiveWorker() ? view.ejections().ring().getWorkerCount() : 0;
     return new NodeMonitor.Health(
-        workerCount > 0 && !context.queries().isDraining(), true, workerCount, 100);
+        workerCount > 0 && !context.queries().isDraining(),
+        true,
+        workerCount,
+        100,
+        balancer.getHalves().computeHalvedPercent(view));
   }
 
   public List<NodeMonitor.Metric> collectMetrics() {
@@ -382,6 +395,13 @@ public final class Coordinator implements QueryService {
     public void handleSlowWorkers() {
       for (Attempt attempt : List.copyOf(context.attempts().values())) {
         attempt.submitAction(attempt::handleSlowWorkers);
+      }
+    }
+
+    @Override
+    public void handleDrain() {
+      for (Attempt attempt : List.copyOf(context.attempts().values())) {
+        attempt.submitAction(attempt::handleDrain);
       }
     }
 

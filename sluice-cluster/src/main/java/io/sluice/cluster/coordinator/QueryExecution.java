@@ -245,7 +245,7 @@ final class QueryExecution implements QueryHandle {
    * file or wrong statistics. No row may have been delivered. The query keeps its tenant's slot.
    */
   void retryOnNewSnapshot(CachedQuery plan, QueryException error) {
-    if (!retryPolicy.tryChargeRefresh()) {
+    if (!retryPolicy.tryChargeRefresh(getAgeNanos(), record.getCpuNanos())) {
       failQuery(error);
       return;
     }

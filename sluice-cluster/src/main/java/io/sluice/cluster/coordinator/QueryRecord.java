@@ -88,6 +88,10 @@ final class QueryRecord {
     return isValid ? HexFormat.fromHexDigitsToLong(queryId) : null;
   }
 
+  synchronized long getCpuNanos() {
+    return cpuNanos;
+  }
+
   long getSequenceId() {
     return sequenceId;
   }

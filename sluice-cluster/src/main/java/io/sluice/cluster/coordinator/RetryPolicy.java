@@ -5,6 +5,7 @@ import io.sluice.cluster.placement.Placement;
 import io.sluice.execution.spill.SpillFile;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
+import io.sluice.runtime.scheduler.PriorityLevels;
 import io.sluice.runtime.transport.TransportConfig;
 import java.util.HashSet;
 import java.util.Set;
@@ -44,6 +45,11 @@ final class RetryPolicy {
 
   /** Each takes up to 5 s, and a query of a whole table may never get a snapshot. */
   private static final int MAX_UNCERTAIN_REFRESH_COUNT = 4;
+
+  /** A heavy query gets this many retries after changed files, and more only within the period. */
+  private static final int MIN_REFRESH_COUNT = 2;
+
+  private static final long REFRESH_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   private final RetryBudget budget;
   private final long maxMemoryBytes;
@@ -158,10 +164,16 @@ final class RetryPolicy {
     return avoidsLinks;
   }
 
-  /** Records that a file has changed, and returns whether to retry on a new snapshot. */
-  boolean tryChargeRefresh() {
-    refreshCount++;
-    return tryChargeAttempt();
+  /**
+   * Records that a file has changed, and returns whether to retry on a new snapshot. A query whose
+   * attempts are light gets all of them, and any other only those within a period.
+   *
+   * @param cpuNanos of all attempts of the query so far
+   */
+  boolean tryChargeRefresh(long ageNanos, long cpuNanos) {
+    boolean isHeavy = cpuNanos / attemptCount > PriorityLevels.MAX_LIGHT_CPU_NANOS;
+    boolean hasExpired = ++refreshCount > MIN_REFRESH_COUNT && ageNanos >= REFRESH_PERIOD_NANOS;
+    return !(isHeavy && hasExpired) && tryChargeAttempt();
   }
 
   /**

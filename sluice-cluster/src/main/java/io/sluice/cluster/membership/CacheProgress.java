@@ -11,7 +11,7 @@ public final class CacheProgress {
   private static final long FILL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   /** The furthest state since the worker's rows last changed. */
-  private PreloadState reachedState = PreloadState.LOADING_FIRST;
+  private volatile PreloadState reachedState = PreloadState.LOADING_FIRST;
 
   private volatile PreloadState currentState = PreloadState.MEMORY_LOADED;
   private volatile boolean hasFilledCache;
@@ -29,6 +29,11 @@ public final class CacheProgress {
   /** Returns whether the worker's disk tier has the rows of which it is the second owner. */
   public boolean hasStoredStandbyRows() {
     return currentState == PreloadState.STORED;
+  }
+
+  /** Returns whether the worker has stored all of its rows since they last changed. */
+  public boolean hasStoredAssignedRows() {
+    return hasReachedState(PreloadState.STORED);
   }
 
   boolean hasReachedState(PreloadState expected) {

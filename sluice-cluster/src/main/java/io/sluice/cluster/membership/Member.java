@@ -113,13 +113,17 @@ public final class Member {
     this.joinTarget = join.target();
     this.sessionId = sessionId;
     this.shadowSlots = new Semaphore(SHADOW_ATTEMPTS_PER_THREAD * description.threadCount());
-    this.placementHash = VectorHasher.hashValue(Value.fromText(description.nodeId()));
+    this.placementHash = computePlacementHash(description.nodeId());
     this.encoder =
         address.equals(transport.getLocalAddress())
             ? null
             : new StartEncoder(
                 sessionId,
                 Math.max(MIN_DICTIONARY_BYTES, description.poolBytes() / DICTIONARY_SHARE_DIVISOR));
+  }
+
+  public static long computePlacementHash(String nodeId) {
+    return VectorHasher.hashValue(Value.fromText(nodeId));
   }
 
   public NodeAddress getAddress() {
@@ -343,7 +347,7 @@ public final class Member {
   }
 
   /** Sends a probe. {@code ownedRows} is null if the node is not among the current workers. */
-  void sendProbe(@Nullable OwnedRows ownedRows, PlacementMap map, long nowNanos) {
+  void sendProbe(@Nullable OwnedRows ownedRows, PlacementMap map, boolean hasData, long nowNanos) {
     lastProbeNanos = nowNanos;
     List<ProbeMessage.RemoteCpu> times = new ArrayList<>();
     remoteCpuNanos.forEach((attemptId, cpuNanos) -> {
@@ -364,6 +368,7 @@ public final class Member {
             isChanged ? ownedRows : null,
             map.getVersion(),
             map.getVersion() > mapVersion ? map : null,
-            times));
+            times,
+            hasData));
   }
 }

@@ -51,6 +51,7 @@ public final class Membership {
   private boolean isViewRefreshPending;
   private volatile ClusterView view =
       ClusterView.createView(List.of(), failedLinks, PlacementMap.EMPTY);
+  private volatile boolean hasData;
   private volatile boolean isClosed;
 
   public Membership(NodeRuntime runtime, MembershipListener listener) {
@@ -92,6 +93,11 @@ public final class Membership {
     }
   }
 
+  /** Sets whether probes tell the workers that the data location has a table. */
+  public void setDataPresence(boolean hasTable) {
+    hasData = hasTable;
+  }
+
   public void stopProbing() {
     isClosed = true;
   }
@@ -118,7 +124,7 @@ public final class Membership {
     listener.handleJoin(member);
     members.put(sender, member);
     membersById.put(member.getNodeId(), member);
-    member.sendProbe(null, ownership.getLatestMap(), runtime.clock().getNanos());
+    member.sendProbe(null, ownership.getLatestMap(), hasData, runtime.clock().getNanos());
   }
 
   private void handleStatus(NodeAddress sender, StatusMessage status) {
@@ -144,6 +150,9 @@ public final class Membership {
       LOGGER.info("Node {} at {} is {}", member.getNodeId(), sender, state);
       member.state = state;
       scheduleViewRefresh();
+      if (status.isDraining()) {
+        listener.handleDrain();
+      }
     }
   }
 
@@ -181,6 +190,7 @@ public final class Membership {
         member.sendProbe(
             ownership.findOwnedRows(member, view),
             ownership.getLatestMap(),
+            hasData,
             runtime.clock().getNanos());
       } else if (member.detector.hasFailed()) {
         long timeoutMillis =

@@ -12,6 +12,9 @@ public interface MembershipListener {
   /** Reports that a worker has become slow. */
   default void handleSlowWorkers() {}
 
+  /** Reports that a node has begun to drain. */
+  default void handleDrain() {}
+
   void handleProgress(AttemptUsage usage);
 
   /** Reports a new member, before it gets any work. */

@@ -129,7 +129,8 @@ final class OwnershipTracker {
           index -> Objects.requireNonNull(rows.get(ring.getWorker(index)));
       WorkerRing.Owners owners = ring.findOwners(unit.getKey());
       addUnit(unit, rowsByIndex.apply(owners.firstIndex()).first());
-      if (owners.secondIndex() != owners.firstIndex()) {
+      // An absent owner soon returns or leaves the map. Until then, no substitute copies its units.
+      if (owners.secondIndex() != owners.firstIndex() && owners.hasStandby()) {
         addUnit(unit, rowsByIndex.apply(owners.secondIndex()).second());
       }
       for (int rank = 0; rank < Math.min(unit.replicaCount(), ring.getWorkerCount() - 2); rank++) {

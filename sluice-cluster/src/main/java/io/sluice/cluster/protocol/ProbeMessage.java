@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param ownedRows null if they are unchanged
  * @param mapVersion that of the coordinator's latest placement map
  * @param map that map, if the node may lack it
+ * @param hasData whether the coordinator's data location has a table
  */
 public record ProbeMessage(
     long sessionId,
@@ -23,7 +24,8 @@ public record ProbeMessage(
     @Nullable OwnedRows ownedRows,
     long mapVersion,
     @Nullable PlacementMap map,
-    List<RemoteCpu> remoteCpuTimes)
+    List<RemoteCpu> remoteCpuTimes,
+    boolean hasData)
     implements Message {
   public static final MessageType<ProbeMessage> TYPE =
       new MessageType<>(MessageCodes.PROBE, ProbeMessage::decode);
@@ -49,6 +51,7 @@ public record ProbeMessage(
     PlacementMap.encode(output.writeLong(mapVersion), map);
     WirePrimitives.writeList(
         output, remoteCpuTimes, time -> output.writeLong(time.attemptId).writeLong(time.cpuNanos));
+    output.writeBoolean(hasData);
   }
 
   private static ProbeMessage decode(ByteBuf input) {
@@ -58,6 +61,7 @@ public record ProbeMessage(
         input.readBoolean() ? OwnedRows.decode(input) : null,
         input.readLong(),
         PlacementMap.decode(input),
-        WirePrimitives.readList(input, () -> new RemoteCpu(input.readLong(), input.readLong())));
+        WirePrimitives.readList(input, () -> new RemoteCpu(input.readLong(), input.readLong())),
+        input.readBoolean());
   }
 }

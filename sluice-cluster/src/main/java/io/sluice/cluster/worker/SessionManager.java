@@ -60,6 +60,8 @@ public final class SessionManager {
   private volatile Consumer<PlacementMap> mapListener = _ -> {};
   private volatile @Nullable DiskWatchdog diskWatchdog;
   private volatile Supplier<ServiceTimes> serviceTimes = () -> ServiceTimes.NONE;
+  private volatile boolean hasData = true;
+  private volatile boolean lacksData;
   private volatile boolean isDraining;
   private volatile boolean isClosed;
 
@@ -87,6 +89,10 @@ public final class SessionManager {
     offerMap(storedMap);
   }
 
+  public void setDataPresence(boolean hasTable) {
+    hasData = hasTable;
+  }
+
   /** Tells the coordinators to send no further attempts. */
   public void startDraining() {
     isDraining = true;
@@ -96,10 +102,10 @@ public final class SessionManager {
 
   /**
    * Returns whether the node has a session and does not drain, and if it is a worker, whether it
-   * has warmed up and its disk answers.
+   * has warmed up, has its data and its disk answers.
    */
   public boolean isReady() {
-    return !isDraining && !sessions.isEmpty() && !hasStalledDisk() && hasWarmedUp();
+    return !isDraining && !sessions.isEmpty() && !hasStalledDisk() && !lacksData && hasWarmedUp();
   }
 
   /** Returns whether the node has no worker, or one whose warm-up has ended. */
@@ -185,6 +191,7 @@ public final class SessionManager {
       }
     }
     session.renewLease();
+    compareData(probe.hasData());
     if (probe.map() instanceof PlacementMap map) {
       offerMap(map);
       mapListener.accept(map);
@@ -202,6 +209,14 @@ public final class SessionManager {
     session.getAttempts().forEach(attempt -> attempt.reportProgress(progress));
     sendStatus(session, probe.mapVersion(), progress);
     session.getAttempts().forEach(WorkerAttempt::resumeStallChecks);
+  }
+
+  private void compareData(boolean coordinatorHasData) {
+    boolean lackedData = lacksData;
+    lacksData = coordinatorHasData && !hasData;
+    if (lacksData && !lackedData) {
+      LOGGER.warn("--data has no table, unlike that of a coordinator; mount its volume");
+    }
   }
 
   private void handleDrainBarrier(NodeAddress sender, DrainBarrierMessage barrier) {
@@ -223,7 +238,9 @@ public final class SessionManager {
         new StatusMessage(
             session.getSessionId(),
             isDraining,
-            hasStalledDisk() || (segmentCache != null && segmentCache.getWarmUp().isLoading()),
+            hasStalledDisk()
+                || lacksData
+                || (segmentCache != null && segmentCache.getWarmUp().isLoading()),
             segmentCache == null ? PreloadState.STORED : segmentCache.getPreloadState(),
             map.getVersion(),
             map.getVersion() > coordinatorMapVersion ? map : null,

@@ -25,6 +25,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -261,8 +262,9 @@ public final class NettyTransport implements Transport, AutoCloseable {
       @Override
       protected void initChannel(SocketChannel channel) {
         configureSocket(channel);
-        SslContext tls = peer == null ? config.serverTls() : config.clientTls();
-        if (tls != null) {
+        Supplier<SslContext> tlsSource = peer == null ? config.serverTls() : config.clientTls();
+        if (tlsSource != null) {
+          SslContext tls = tlsSource.get();
           SslHandler handler =
               peer == null
                   ? tls.newHandler(channel.alloc())

@@ -2,6 +2,7 @@ package io.sluice.runtime.transport;
 
 import io.netty.handler.ssl.SslContext;
 import java.time.Duration;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param port 0 takes a free port
  * @param advertisedHost the host at which peers reach this node
- * @param serverTls with {@code clientTls}, encrypts every link; both are null for plain TCP
+ * @param serverTls with {@code clientTls}, returns the context of each new link; both are null for
+ *     plain TCP
  * @param heartbeatInterval a link that receives nothing for {@link #MISSED_HEARTBEAT_LIMIT}
  *     intervals fails; a node with hundreds of peers waits up to 4 intervals longer
  * @param retainedPeerCount with more peers than this, idle links are closed
@@ -18,8 +20,8 @@ public record TransportConfig(
     String listenHost,
     int port,
     String advertisedHost,
-    @Nullable SslContext serverTls,
-    @Nullable SslContext clientTls,
+    @Nullable Supplier<SslContext> serverTls,
+    @Nullable Supplier<SslContext> clientTls,
     Duration heartbeatInterval,
     int retainedPeerCount) {
   /** Creates settings that keep idle links to up to 256 peers. */
@@ -27,8 +29,8 @@ public record TransportConfig(
       String listenHost,
       int port,
       String advertisedHost,
-      @Nullable SslContext serverTls,
-      @Nullable SslContext clientTls,
+      @Nullable Supplier<SslContext> serverTls,
+      @Nullable Supplier<SslContext> clientTls,
       Duration heartbeatInterval) {
     this(
         listenHost,
@@ -42,6 +44,7 @@ public record TransportConfig(
 
   private static final int DEFAULT_RETAINED_PEER_COUNT = 256;
   public static final Duration DEFAULT_HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
+  public static final String PROTOCOL_VERSION_PROPERTY = "sluice.protocol.version";
   public static final int MISSED_HEARTBEAT_LIMIT = 8;
 
   /** Creates the settings for plain TCP on a free loopback port. */

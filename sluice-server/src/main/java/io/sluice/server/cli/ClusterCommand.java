@@ -2,16 +2,21 @@ package io.sluice.server.cli;
 
 import io.sluice.server.config.CommonOptions;
 import io.sluice.server.launcher.ClusterOptions;
+import io.sluice.server.launcher.ClusterUpgrade;
 import io.sluice.server.launcher.LocalCluster;
 import io.sluice.server.launcher.NodeDefinition;
 import io.sluice.server.launcher.NodeProcess;
 import io.sluice.server.launcher.PortAllocator;
+import io.sluice.server.launcher.RollingRestart;
 import io.sluice.server.node.SluiceNode;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -50,6 +55,15 @@ final class ClusterCommand {
     LocalCluster openCluster() {
       return new LocalCluster(stateDirectory);
     }
+  }
+
+  /** The options of the commands that restart all nodes in turn. */
+  static final class RollOptions {
+    @Option(
+        names = "--ready-timeout",
+        paramLabel = "DURATION",
+        description = "Stops the command if nodes make no progress for this long. Default: 5min.")
+    Duration readyTimeout = Duration.ofMinutes(5);
   }
 
   @Command(name = "start", description = "Starts the nodes and returns once they answer queries.")
@@ -139,6 +153,46 @@ final class ClusterCommand {
       @Option(names = "--node", required = true, paramLabel = "NODE_ID") String nodeId)
       throws Exception {
     state.openCluster().restartNode(nodeId);
+  }
+
+  @Command(
+      name = "roll",
+      description = "Restarts all nodes by failure domain, while the others are ready.")
+  void rollCluster(@Mixin StateOptions state, @Mixin RollOptions options) throws Exception {
+    createRestart(state.openCluster(), options).rollCluster();
+  }
+
+  @Command(
+      name = "upgrade",
+      description = "Moves the running cluster to this build, in two halves.")
+  void upgradeCluster(@Mixin StateOptions state, @Mixin RollOptions options) throws Exception {
+    LocalCluster cluster = state.openCluster();
+    new ClusterUpgrade(cluster, createRestart(cluster, options), ClusterCommand::upgradeDefinition)
+        .upgradeCluster();
+  }
+
+  private RollingRestart createRestart(LocalCluster cluster, RollOptions options) {
+    PrintWriter output = spec.commandLine().getOut();
+    return new RollingRestart(
+        cluster,
+        options.readyTimeout,
+        line -> {
+          output.println(line);
+          output.flush();
+        });
+  }
+
+  /** Returns {@code node} with the class path and the JVM options of this build. */
+  private static NodeDefinition upgradeDefinition(NodeDefinition node) {
+    String[] arguments =
+        Stream.concat(Stream.of("node"), node.arguments().stream()).toArray(String[]::new);
+    NodeCommand command =
+        SluiceMain.createCommandLine(Map.of())
+            .parseArgs(arguments)
+            .asCommandLineList()
+            .getLast()
+            .getCommand();
+    return node.replaceJvmOptions(command.createJvmOptions());
   }
 
   @Command(name = "stop", description = "Stops every process of the cluster.")

@@ -7,6 +7,7 @@ import io.sluice.server.node.HeapSizer;
 import io.sluice.server.node.JvmThreads;
 import io.sluice.server.node.SluiceNode;
 import java.io.PrintWriter;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import picocli.CommandLine.Command;
@@ -27,6 +28,14 @@ final class NodeCommand implements Callable<Integer> {
       description = "Prints the JVM options for this configuration instead of running.")
   boolean isPrintingJvmOptions;
 
+  List<String> createJvmOptions() {
+    return JvmOptions.createOptions(
+        options.common.profile,
+        options.getMemoryCap(),
+        options.threadCount,
+        options.common.javaOptions);
+  }
+
   @Override
   public Integer call() throws InterruptedException {
     options.validateOptions();
@@ -35,12 +44,7 @@ final class NodeCommand implements Callable<Integer> {
         SluiceNode.checkConfigurationFiles(options);
       }
       PrintWriter output = spec.commandLine().getOut();
-      JvmOptions.createOptions(
-              options.common.profile,
-              options.getMemoryCap(),
-              options.threadCount,
-              options.common.javaOptions)
-          .forEach(output::println);
+      createJvmOptions().forEach(output::println);
       output.flush();
       return 0;
     }

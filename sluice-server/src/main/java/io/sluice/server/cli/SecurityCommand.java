@@ -2,6 +2,7 @@ package io.sluice.server.cli;
 
 import io.sluice.server.config.ConfigurationException;
 import io.sluice.server.config.OptionSources;
+import io.sluice.server.security.CertificateRotation;
 import io.sluice.server.security.SecurityDirectory;
 import io.sluice.server.security.SecurityEditor;
 import io.sluice.server.security.User;
@@ -62,6 +63,23 @@ final class SecurityCommand {
         "Created %s. The password of user %s is in %s; nodes do not need that file."
             .formatted(
                 files.directory(), User.DEFAULT_NAME, files.getPasswordFile(User.DEFAULT_NAME)));
+  }
+
+  @Command(
+      name = "rotate",
+      description = "Replaces the certificates of running nodes, in three steps.")
+  void rotateCertificates(
+      @Mixin DirectoryOptions options,
+      @Parameters(paramLabel = "STEP", description = "prepare, activate or finish.")
+          CertificateRotation.Step step)
+      throws GeneralSecurityException, InterruptedException {
+    new CertificateRotation(options.getFiles()).applyStep(step);
+    printLine(
+        switch (step) {
+          case PREPARE -> "Copy ca.crt to all nodes and clients, and then run 'rotate activate'.";
+          case ACTIVATE -> "Copy node.crt and node.key to all nodes, and then run 'rotate finish'.";
+          case FINISH -> "Copy ca.crt to all nodes and clients.";
+        });
   }
 
   @Command(name = "set-user", description = "Adds a user, or replaces one's password and tenant.")

@@ -136,8 +136,8 @@ public final class CommonOptions {
   @Option(
       names = "--drain-timeout",
       paramLabel = "DURATION",
-      description = "Time that running queries get after SIGTERM. Default: 25s.")
-  public Duration drainTimeout = Duration.ofSeconds(25);
+      description = "Time that running queries get after SIGTERM. Default: 5min.")
+  public Duration drainTimeout = Duration.ofMinutes(5);
 
   @Option(
       names = "--log-level",

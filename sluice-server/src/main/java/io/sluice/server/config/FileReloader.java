@@ -3,11 +3,13 @@ package io.sluice.server.config;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,7 +26,7 @@ public final class FileReloader {
   private static final long MAX_POLL_AGE_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long OVERDUE_POLL_TIMEOUT_MILLIS = 250;
 
-  private final Path file;
+  private final List<Path> files;
   private final Executor executor;
   private final Runnable loadAction;
   private String loadedVersion;
@@ -36,9 +38,9 @@ public final class FileReloader {
   private final AtomicReference<@Nullable CompletableFuture<Boolean>> overduePoll =
       new AtomicReference<>();
 
-  private FileReloader(Path file, Executor executor, Runnable loadAction) {
+  private FileReloader(List<Path> files, Executor executor, Runnable loadAction) {
     this.executor = executor;
-    this.file = file;
+    this.files = files;
     this.loadAction = loadAction;
     this.loadedVersion = readVersion();
   }
@@ -49,7 +51,13 @@ public final class FileReloader {
    */
   public static FileReloader loadAndWatch(
       Path file, ScheduledExecutorService executor, Runnable loadAction) {
-    FileReloader reloader = new FileReloader(file, executor, loadAction);
+    return loadAndWatch(List.of(file), executor, loadAction);
+  }
+
+  /** The same, for a change of any of {@code files}. */
+  public static FileReloader loadAndWatch(
+      List<Path> files, ScheduledExecutorService executor, Runnable loadAction) {
+    FileReloader reloader = new FileReloader(files, executor, loadAction);
     loadAction.run();
     executor.scheduleWithFixedDelay(
         reloader::pollFile, POLL_INTERVAL_MILLIS, POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
@@ -91,7 +99,7 @@ public final class FileReloader {
     try {
       loadAction.run();
       loadedVersion = version;
-      LOGGER.atInfo().addKeyValue("file", file).log("reloaded file");
+      LOGGER.atInfo().addKeyValue("file", describeFiles()).log("reloaded file");
     } catch (RuntimeException e) {
       if (version.equals(failedVersion)) {
         return;
@@ -99,13 +107,21 @@ public final class FileReloader {
       failedVersion = version;
       LOGGER
           .atError()
-          .addKeyValue("file", file)
+          .addKeyValue("file", describeFiles())
           .addKeyValue("reason", e.getMessage())
           .log("keeping the previous version of the file");
     }
   }
 
+  private String describeFiles() {
+    return files.stream().map(Path::toString).collect(Collectors.joining(", "));
+  }
+
   private String readVersion() {
+    return files.stream().map(FileReloader::readFileVersion).collect(Collectors.joining(","));
+  }
+
+  private static String readFileVersion(Path file) {
     try {
       // The change time also reveals a copy that preserves the modification time.
       return Files.readAttributes(file, "unix:fileKey,lastModifiedTime,ctime,size").toString();

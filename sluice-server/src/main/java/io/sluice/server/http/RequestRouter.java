@@ -110,6 +110,7 @@ final class RequestRouter {
       boolean catalogLoaded,
       int activeWorkerCount,
       int fillPercent,
+      int halvedPercent,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String clusterId) {}
 
   private void sendHealth(boolean requiresReadiness, Response response) {
@@ -126,6 +127,7 @@ final class RequestRouter {
             health.isCatalogLoaded(),
             health.activeWorkerCount(),
             health.fillPercent(),
+            health.halvedPercent(),
             System.getProperty(NodeOptions.CLUSTER_ID_PROPERTY)));
   }
 

@@ -2,25 +2,22 @@ package io.sluice.server.launcher;
 
 import io.sluice.server.config.ConfigurationException;
 import io.sluice.server.config.DurableFiles;
+import io.sluice.server.node.SluiceNode;
 import java.io.IOException;
-import java.io.InputStream;
-import java.net.HttpURLConnection;
-import java.net.Proxy;
-import java.net.URI;
-import java.net.URISyntaxException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
 import java.util.Queue;
 import java.util.UUID;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import tools.jackson.core.JacksonException;
-import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** The node processes that one state directory describes. */
@@ -33,7 +30,6 @@ public final class LocalCluster {
 
   private static final Duration KILL_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
-  private static final int HEALTH_TIMEOUT_MILLIS = 5_000;
   private static final JsonMapper JSON = JsonMapper.shared();
 
   private final Path stateDirectory;
@@ -50,8 +46,7 @@ public final class LocalCluster {
     }
     try {
       return Arrays.stream(JSON.readValue(getDefinitionFile(), NodeDefinition[].class))
-          .map(definition ->
-              new NodeProcess(definition, stateDirectory.resolve(definition.nodeId())))
+          .map(this::getProcess)
           .toList();
     } catch (JacksonException e) {
       throw new ConfigurationException(
@@ -75,14 +70,11 @@ public final class LocalCluster {
     try (var _ = CommandLock.lockCluster(stateDirectory)) {
       checkNotRunning();
       UUID clusterId = UUID.randomUUID();
-      DurableFiles.writeFile(
-          getDefinitionFile(),
-          JSON.writerWithDefaultPrettyPrinter()
-              .writeValueAsString(
-                  definitions.stream()
-                      .map(node -> node.bindToCluster(clusterId, System.getenv()))
-                      .toList()),
-          DurableFiles.PUBLIC_PERMISSIONS);
+      writeDefinitions(
+          definitions.stream()
+              .map(node -> node.bindToCluster(clusterId, System.getenv()))
+              .toList());
+      deleteUpgradeFiles();
       try {
         startNodes(listNodes());
       } catch (IOException | InterruptedException | RuntimeException e) {
@@ -117,6 +109,58 @@ public final class LocalCluster {
     }
   }
 
+  /** Returns the definitions of the nodes, and throws if there are none. */
+  List<NodeDefinition> listDefinitions() {
+    List<NodeDefinition> definitions =
+        listNodes().stream().map(NodeProcess::getDefinition).toList();
+    if (definitions.isEmpty()) {
+      throw new ConfigurationException("no cluster runs in --state-directory=" + stateDirectory);
+    }
+    return definitions;
+  }
+
+  NodeProcess getProcess(NodeDefinition definition) {
+    return new NodeProcess(definition, stateDirectory.resolve(definition.nodeId()));
+  }
+
+  /**
+   * Drains nodes together, and starts them with {@code definitions}, which later restarts use too.
+   */
+  void replaceNodes(List<NodeDefinition> definitions) throws IOException, InterruptedException {
+    try (var _ = CommandLock.lockCluster(stateDirectory)) {
+      Map<String, NodeDefinition> definitionsById = new LinkedHashMap<>();
+      Stream.concat(listDefinitions().stream(), definitions.stream())
+          .forEach(definition -> definitionsById.put(definition.nodeId(), definition));
+      List<NodeProcess> nodes = definitions.stream().map(this::getProcess).toList();
+      for (NodeProcess node : nodes) {
+        node.checkStartable(START_TIMEOUT);
+      }
+      writeDefinitions(List.copyOf(definitionsById.values()));
+      stopNodes(nodes, definitions.getFirst().findDrainTimeout());
+      definitions.forEach(LocalCluster::checkNoOtherNodeAnswers);
+      var _ = startProcesses(nodes);
+    }
+  }
+
+  /** Returns the file that exists from the first restart of an upgrade until its end. */
+  Path getUpgradeMarker() {
+    return stateDirectory.resolve("upgrading");
+  }
+
+  void deleteUpgradeFiles() throws IOException {
+    Files.deleteIfExists(getUpgradeMarker());
+    for (NodeProcess node : listNodes()) {
+      Files.deleteIfExists(node.resolveFile(SluiceNode.UPGRADE_HALF_FILE_NAME));
+    }
+  }
+
+  private void writeDefinitions(List<NodeDefinition> definitions) throws IOException {
+    DurableFiles.writeFile(
+        getDefinitionFile(),
+        JSON.writerWithDefaultPrettyPrinter().writeValueAsString(definitions),
+        DurableFiles.PUBLIC_PERMISSIONS);
+  }
+
   private NodeProcess findNode(String nodeId) {
     return listNodes().stream()
         .filter(node -> node.getDefinition().nodeId().equals(nodeId))
@@ -135,6 +179,16 @@ public final class LocalCluster {
   private record StartingNode(NodeProcess node, Process process) {}
 
   private void startNodes(List<NodeProcess> nodes) throws IOException, InterruptedException {
+    for (StartingNode started : startProcesses(nodes)) {
+      if (started.node().getDefinition().role().isCoordinator()) {
+        waitUntilHealthy(started, this::isCoordinatorReady);
+      }
+    }
+  }
+
+  /** Starts {@code nodes}, and returns once each answers a health check. */
+  private static List<StartingNode> startProcesses(List<NodeProcess> nodes)
+      throws IOException, InterruptedException {
     // Starting more JVMs than this at once only delays the heartbeats of those that run.
     int concurrency = Math.max(8, 2 * Runtime.getRuntime().availableProcessors());
     Queue<StartingNode> startingNodes = new ArrayDeque<>();
@@ -149,31 +203,23 @@ public final class LocalCluster {
     while (!startingNodes.isEmpty()) {
       waitUntilHealthy(startingNodes.remove(), _ -> true);
     }
-    for (StartingNode started : startedNodes) {
-      if (started.node().getDefinition().role().isCoordinator()) {
-        waitUntilHealthy(started, this::isCoordinatorReady);
-      }
-    }
+    return startedNodes;
   }
 
   /** Returns whether the catalog is loaded and every responsive local worker has joined. */
-  private boolean isCoordinatorReady(JsonNode health) {
-    if (!health.path("catalog_loaded").asBoolean(false)) {
-      return false;
-    }
-    List<NodeProcess> runningWorkers =
+  private boolean isCoordinatorReady(NodeHealth health) {
+    return health.hasWorkers(
         listNodes().stream()
             .filter(node -> node.getDefinition().role().isWorker())
             .filter(node -> node.findProcess().isPresent() && !node.isPaused())
-            .toList();
-    return health.path("active_worker_count").asInt(0) >= runningWorkers.size();
+            .count());
   }
 
-  private static void waitUntilHealthy(StartingNode starting, Predicate<JsonNode> condition)
+  private static void waitUntilHealthy(StartingNode starting, Predicate<NodeHealth> condition)
       throws IOException, InterruptedException {
     NodeProcess node = starting.node();
     long startNanos = System.nanoTime();
-    while (!testHealth(node.getDefinition(), condition)) {
+    while (NodeHealth.fetchHealth(node.getDefinition()).filter(condition).isEmpty()) {
       boolean hasExited = starting.process().waitFor(POLL_INTERVAL);
       if (hasExited || System.nanoTime() - startNanos > START_TIMEOUT.toNanos()) {
         throw new ConfigurationException(
@@ -191,38 +237,10 @@ public final class LocalCluster {
 
   /** Throws if the HTTP port of the stopped {@code node} answers a health check. */
   private static void checkNoOtherNodeAnswers(NodeDefinition node) {
-    if (fetchHealth(node).isPresent()) {
+    if (NodeHealth.fetchFromPort(node).isPresent()) {
       throw new ConfigurationException(
           "cannot start node %s: port %d on %s is in use"
               .formatted(node.nodeId(), node.httpPort(), node.host()));
-    }
-  }
-
-  private static boolean testHealth(NodeDefinition node, Predicate<JsonNode> condition) {
-    return fetchHealth(node)
-        .filter(health -> isFromNode(health, node))
-        .filter(condition)
-        .isPresent();
-  }
-
-  /** All local clusters have the same node ids. An earlier release reports no cluster id. */
-  private static boolean isFromNode(JsonNode health, NodeDefinition node) {
-    String clusterId = health.path("cluster_id").asString("");
-    return health.path("node_id").asString("").equals(node.nodeId())
-        && (clusterId.isEmpty() || node.hasClusterId(clusterId));
-  }
-
-  private static Optional<JsonNode> fetchHealth(NodeDefinition node) {
-    try {
-      URI uri = new URI("http", null, node.host(), node.httpPort(), "/health", null, null);
-      HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
-      connection.setConnectTimeout(HEALTH_TIMEOUT_MILLIS);
-      connection.setReadTimeout(HEALTH_TIMEOUT_MILLIS);
-      try (InputStream body = connection.getInputStream()) {
-        return Optional.of(JSON.readTree(body));
-      }
-    } catch (IOException | URISyntaxException | JacksonException _) {
-      return Optional.empty();
     }
   }
 

@@ -7,6 +7,7 @@ import io.sluice.server.config.NodeOptions;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +35,6 @@ public record NodeDefinition(
     List<String> jvmOptions,
     List<String> arguments,
     @Nullable List<String> requiredVariableNames) {
-  private static final String DRAIN_TIMEOUT_FLAG = "--drain-timeout=";
   private static final String CLUSTER_ID_PREFIX = "-D" + NodeOptions.CLUSTER_ID_PROPERTY + "=";
 
   /** Defines a node that has yet to start. */
@@ -97,12 +97,40 @@ public record NodeDefinition(
     return argument.startsWith(CLUSTER_ID_PREFIX) && jvmOptions.contains(argument);
   }
 
-  /** Returns the node's {@code --drain-timeout}. The last flag counts. */
+  /** Returns this definition with other JVM options, in the same cluster. */
+  public NodeDefinition replaceJvmOptions(List<String> newOptions) {
+    List<String> options =
+        Stream.concat(newOptions.stream(), jvmOptions.stream().filter(this::isClusterId)).toList();
+    return new NodeDefinition(
+        nodeId,
+        role,
+        host,
+        pgPort,
+        httpPort,
+        internalPort,
+        workingDirectory,
+        commandPrefix,
+        options,
+        arguments,
+        requiredVariableNames);
+  }
+
   Duration findDrainTimeout() {
-    return arguments.reversed().stream()
-        .filter(argument -> argument.startsWith(DRAIN_TIMEOUT_FLAG))
-        .map(argument -> Durations.parseDuration(argument.substring(DRAIN_TIMEOUT_FLAG.length())))
-        .findFirst()
+    return findFlag("--drain-timeout=")
+        .map(Durations::parseDuration)
         .orElseGet(() -> new CommonOptions().drainTimeout);
+  }
+
+  /** Returns the node's {@code --failure-domain}, or else its id. */
+  public String findFailureDomain() {
+    return findFlag("--failure-domain=").filter(domain -> !domain.isEmpty()).orElse(nodeId);
+  }
+
+  /** Returns the value of the last argument that starts with {@code prefix}. */
+  private Optional<String> findFlag(String prefix) {
+    return arguments.reversed().stream()
+        .filter(argument -> argument.startsWith(prefix))
+        .map(argument -> argument.substring(prefix.length()))
+        .findFirst();
   }
 }

@@ -49,6 +49,11 @@ public final class NodeProcess {
     return definition;
   }
 
+  /** Returns a file of the node's state directory. */
+  Path resolveFile(String name) {
+    return directory.resolve(name);
+  }
+
   public Path getLogFile() {
     return directory.resolve("node.log");
   }

@@ -37,6 +37,7 @@ public final class ClientLimits {
   private static final int FREE_BYTES_PER_WRITE_BYTE = 128;
 
   private final int maxConnections;
+  private volatile boolean isDraining;
   private final int maxMessageBytes;
   private final ClientMemory sessionMemory;
   private final ClientMemory requestMemory;
@@ -89,6 +90,17 @@ public final class ClientLimits {
 
   public int getConnectionCount() {
     return connectionCount.get();
+  }
+
+  public void startDraining() {
+    isDraining = true;
+  }
+
+  /** Throws while the node drains, so that a client with several hosts tries its next one. */
+  public void checkLoginAllowed() {
+    if (isDraining) {
+      throw new QueryException(SqlState.CANNOT_CONNECT_NOW, "the coordinator is shutting down");
+    }
   }
 
   public QueryException createConnectionLimitError() {

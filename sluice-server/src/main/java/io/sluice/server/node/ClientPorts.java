@@ -30,6 +30,7 @@ import io.sluice.server.net.CloseReasons;
 import io.sluice.server.net.Deadlines;
 import io.sluice.server.postgres.PostgresConnection;
 import io.sluice.server.security.ClusterSecurity;
+import io.sluice.server.security.NodeCertificates;
 import io.sluice.server.security.SecurityDirectory;
 import io.sluice.server.session.PinnedSnapshots;
 import io.sluice.server.session.QueryGateway;
@@ -37,14 +38,15 @@ import io.sluice.server.session.QueryRateLimiter;
 import io.sluice.server.session.ServerContext;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -85,18 +87,22 @@ public final class ClientPorts implements AutoCloseable {
   private int pgPort;
   private int httpPort;
 
-  private ClientPorts(NodeOptions options, EventLoops eventLoops, MemoryPool pool) {
-    Path securityDirectory = options.common.securityDirectory;
+  private ClientPorts(
+      NodeOptions options,
+      @Nullable Supplier<NodeCertificates> certificates,
+      EventLoops eventLoops,
+      MemoryPool pool) {
     this.eventLoops = eventLoops;
     this.listenAddress = options.common.listenAddress;
     this.limits = new ClientLimits(options, pool);
     this.queryLog = new QueryLog(options.common.hasQueryLog);
     this.channels = new DefaultChannelGroup(eventLoops.getGroup().next(), true);
     this.security =
-        securityDirectory == null
+        certificates == null
             ? null
             : ClusterSecurity.loadSecurity(
-                new SecurityDirectory(securityDirectory),
+                new SecurityDirectory(Objects.requireNonNull(options.common.securityDirectory)),
+                certificates,
                 (int) StreamSupport.stream(eventLoops.getGroup().spliterator(), false).count(),
                 // A queued handshake keeps its state after its connection has closed.
                 Math.ceilDiv(options.getMaxConnections(), 4));
@@ -105,11 +111,12 @@ public final class ClientPorts implements AutoCloseable {
   /** Starts listening. {@code service} is null on a worker, which opens only the HTTP port. */
   public static ClientPorts openPorts(
       NodeOptions options,
+      @Nullable Supplier<NodeCertificates> certificates,
       EventLoops eventLoops,
       MemoryPool pool,
       NodeMonitor monitor,
       @Nullable QueryService service) {
-    ClientPorts ports = new ClientPorts(options, eventLoops, pool);
+    ClientPorts ports = new ClientPorts(options, certificates, eventLoops, pool);
     try {
       ports.bindPorts(options, pool, monitor, service);
       return ports;
@@ -126,6 +133,11 @@ public final class ClientPorts implements AutoCloseable {
 
   public int getHttpPort() {
     return httpPort;
+  }
+
+  /** Refuses further logins. */
+  public void startDraining() {
+    limits.startDraining();
   }
 
   /** Returns whether every client has received the results of its queries. */
@@ -212,10 +224,11 @@ public final class ClientPorts implements AutoCloseable {
   }
 
   private static OptionalSslHandler createOptionalTlsHandler(ClusterSecurity security) {
-    return new OptionalSslHandler(security.tlsContext()) {
+    NodeCertificates certificates = security.certificates().get();
+    return new OptionalSslHandler(certificates.clientPortContext()) {
       @Override
       protected SslHandler newSslHandler(ChannelHandlerContext context, SslContext tlsContext) {
-        return security.createTlsHandler(context.alloc());
+        return security.createTlsHandler(certificates, context.alloc());
       }
     };
   }

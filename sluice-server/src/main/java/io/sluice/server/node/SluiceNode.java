@@ -2,6 +2,7 @@ package io.sluice.server.node;
 
 import io.sluice.cluster.ClusterNode;
 import io.sluice.cluster.ClusterNodeConfig;
+import io.sluice.cluster.balance.UpgradeHalves;
 import io.sluice.cluster.config.NodeSettings;
 import io.sluice.columnar.time.ZoneDatabase;
 import io.sluice.runtime.error.QueryException;
@@ -15,6 +16,7 @@ import io.sluice.server.config.NodeOptions;
 import io.sluice.server.config.ViewFiles;
 import io.sluice.server.monitoring.LogConfigurator;
 import io.sluice.server.security.ClusterSecurity;
+import io.sluice.server.security.NodeCertificates;
 import io.sluice.server.security.SecurityDirectory;
 import io.sluice.sql.catalog.CatalogSettings;
 import io.sluice.sql.catalog.View;
@@ -27,6 +29,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executors;
@@ -34,6 +37,8 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,6 +50,9 @@ public final class SluiceNode implements AutoCloseable {
 
   /** A file of this name in the state directory ends a drain before its timeout. */
   public static final String ABORT_DRAIN_FILE_NAME = "abort-drain";
+
+  /** A file of this name in a coordinator's state directory lists the first half of an upgrade. */
+  public static final String UPGRADE_HALF_FILE_NAME = "upgrade-half";
 
   private static final int ABORT_POLL_INTERVAL_MILLIS = 100;
 
@@ -64,12 +72,22 @@ public final class SluiceNode implements AutoCloseable {
       LogConfigurator.openQueryLog(options.stateDirectory.resolve("queries.jsonl"));
       resources.push(LogConfigurator::closeQueryLog);
     }
-    cluster = ClusterNode.start(createClusterConfig(options));
+    ScheduledExecutorService reloadExecutor = startScheduler("sluice-reload");
+    Supplier<NodeCertificates> certificates =
+        options.common.securityDirectory instanceof Path directory
+            ? NodeCertificates.watchCertificates(new SecurityDirectory(directory), reloadExecutor)
+            : null;
+    cluster = ClusterNode.start(createClusterConfig(options, certificates));
     resources.push(cluster);
-    watchTenantLimits(options.common.limits);
+    watchDataVolume(options.common.getDataLocation());
+    watchTenantLimits(options.common.limits, reloadExecutor);
+    if (options.role.isCoordinator()) {
+      watchUpgradeHalves(options.stateDirectory.resolve(UPGRADE_HALF_FILE_NAME), reloadExecutor);
+    }
     ports =
         ClientPorts.openPorts(
             options,
+            certificates,
             cluster.getEventLoops(),
             cluster.getMemoryPool(),
             cluster.getMonitor(),
@@ -107,9 +125,8 @@ public final class SluiceNode implements AutoCloseable {
     var _ = readViews(options);
     if (options.common.securityDirectory != null) {
       SecurityDirectory security = new SecurityDirectory(options.common.securityDirectory);
-      var _ = security.createInternalServerContext();
-      var _ = security.createInternalClientContext();
-      ClusterSecurity.loadSecurity(security, 1, 1).close();
+      NodeCertificates certificates = NodeCertificates.loadCertificates(security);
+      ClusterSecurity.loadSecurity(security, () -> certificates, 1, 1).close();
     }
   }
 
@@ -125,6 +142,7 @@ public final class SluiceNode implements AutoCloseable {
   /** Takes no new work, lets running queries finish within the drain timeout, and closes. */
   public void drainAndClose() {
     LOGGER.info("node draining");
+    ports.startDraining();
     try {
       cluster.drainNode(options.common.drainTimeout, ports::isIdle, watchAbortFile());
     } catch (InterruptedException _) {
@@ -161,11 +179,33 @@ public final class SluiceNode implements AutoCloseable {
     return scheduler;
   }
 
-  private void watchTenantLimits(LimitOptions limits) {
+  private void watchDataVolume(String location) {
+    if (!location.contains("://")) {
+      DataVolumeCheck.startChecking(
+          Path.of(location), startScheduler("sluice-data-check"), cluster::setDataPresence);
+    }
+  }
+
+  private void watchUpgradeHalves(Path file, ScheduledExecutorService executor) {
+    FileReloader.loadAndWatch(
+        file,
+        executor,
+        () -> {
+          try {
+            cluster.setUpgradeHalves(
+                UpgradeHalves.fromFirstHalf(
+                    Files.exists(file) ? Files.readAllLines(file) : List.of()));
+          } catch (IOException e) {
+            throw new ConfigurationException("cannot read " + file, e);
+          }
+        });
+  }
+
+  private void watchTenantLimits(LimitOptions limits, ScheduledExecutorService executor) {
     if (limits.tenantLimitsFile != null) {
       FileReloader.loadAndWatch(
           limits.tenantLimitsFile,
-          startScheduler("sluice-limits"),
+          executor,
           () -> cluster.setTenantPolicy(limits.createTenantPolicy()));
     }
   }
@@ -203,10 +243,9 @@ public final class SluiceNode implements AutoCloseable {
         : Map.of();
   }
 
-  private static ClusterNodeConfig createClusterConfig(NodeOptions options) throws IOException {
+  private static ClusterNodeConfig createClusterConfig(
+      NodeOptions options, @Nullable Supplier<NodeCertificates> certificates) throws IOException {
     CommonOptions common = options.common;
-    SecurityDirectory security =
-        common.securityDirectory == null ? null : new SecurityDirectory(common.securityDirectory);
     return new ClusterNodeConfig(
         new NodeSettings(
             options.getNodeId(),
@@ -231,8 +270,8 @@ public final class SluiceNode implements AutoCloseable {
             common.listenAddress.getHostAddress(),
             options.internalPort,
             common.getAdvertisedHost(),
-            security == null ? null : security.createInternalServerContext(),
-            security == null ? null : security.createInternalClientContext(),
+            certificates == null ? null : () -> certificates.get().internalServerContext(),
+            certificates == null ? null : () -> certificates.get().internalClientContext(),
             TransportConfig.DEFAULT_HEARTBEAT_INTERVAL),
         options.coordinatorAddresses);
   }

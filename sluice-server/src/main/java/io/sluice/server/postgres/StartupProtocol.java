@@ -8,7 +8,9 @@ import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.server.net.ClientLimits;
 import io.sluice.server.net.Deadlines;
+import io.sluice.server.net.HandshakePacer;
 import io.sluice.server.security.ClusterSecurity;
+import io.sluice.server.security.NodeCertificates;
 import io.sluice.server.security.ScramExchange;
 import io.sluice.server.security.User;
 import io.sluice.server.security.UserDirectory;
@@ -42,6 +44,7 @@ final class StartupProtocol {
   private final Future<?> timeout;
   private boolean isSslRequested;
   private boolean isGssRequested;
+  private byte @Nullable [] certificateHash;
   private @Nullable Login login;
   private @Nullable ScramExchange exchange;
 
@@ -108,7 +111,10 @@ final class StartupProtocol {
     connection.getWriter().socket().flushOutput();
     if (security != null) {
       Channel channel = connection.getChannel();
-      channel.pipeline().addFirst(security.createTlsHandler(channel.alloc()));
+      NodeCertificates certificates = security.certificates().get();
+      certificateHash = certificates.certificateHash();
+      HandshakePacer.queueHandshake(
+          channel, () -> security.createTlsHandler(certificates, channel.alloc()));
     }
   }
 
@@ -116,6 +122,7 @@ final class StartupProtocol {
     if (packet.needsNegotiation()) {
       connection.getWriter().writeProtocolNegotiation(packet.getVersion(), packet.extensions());
     }
+    server.limits().checkLoginAllowed();
     if (isOverLimit) {
       throw server.limits().createConnectionLimitError();
     }
@@ -130,8 +137,7 @@ final class StartupProtocol {
           "this server requires TLS; connect with sslmode=verify-full");
     }
     login = new Login(packet, security.users().findAccount(packet.user()), security);
-    String mechanisms =
-        String.join("\0", ScramExchange.listMechanisms(security.certificateHash())) + "\0\0";
+    String mechanisms = String.join("\0", ScramExchange.listMechanisms(certificateHash)) + "\0\0";
     connection.getWriter().writeAuthentication(AUTHENTICATION_SASL, mechanisms);
   }
 
@@ -143,10 +149,7 @@ final class StartupProtocol {
     }
     exchange =
         new ScramExchange(
-            login.account().verifier(),
-            mechanism,
-            response.readRemainingText(),
-            login.security().certificateHash());
+            login.account().verifier(), mechanism, response.readRemainingText(), certificateHash);
     connection
         .getWriter()
         .writeAuthentication(AUTHENTICATION_SASL_CONTINUE, exchange.createServerFirst());

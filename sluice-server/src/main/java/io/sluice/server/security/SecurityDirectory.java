@@ -92,7 +92,7 @@ public record SecurityDirectory(Path directory) {
                 .protocols("TLSv1.3", "TLSv1.2"));
     if (!certificate.equals(getNodeCertificate())) {
       try {
-        runHandshake(context);
+        runHandshake(context, createAcceptingContext());
       } catch (SSLException | DecoderException e) {
         throw new ConfigurationException("%s is not the key of %s".formatted(key, certificate), e);
       }
@@ -102,11 +102,8 @@ public record SecurityDirectory(Path directory) {
 
   /** Netty's own reader of key files knows only RSA, DSA and EC. */
   private static SslContextBuilder createServerBuilder(Path certificateFile, Path keyFile) {
-    try (InputStream input = Files.newInputStream(certificateFile)) {
-      List<X509Certificate> chain =
-          CertificateFactory.getInstance("X.509").generateCertificates(input).stream()
-              .map(X509Certificate.class::cast)
-              .toList();
+    try {
+      List<X509Certificate> chain = readCertificates(certificateFile);
       Matcher pem = PRIVATE_KEY_PEM.matcher(Files.readString(keyFile, ISO_8859_1));
       if (chain.isEmpty() || !pem.find()) {
         throw new ConfigurationException(
@@ -127,16 +124,31 @@ public record SecurityDirectory(Path directory) {
     }
   }
 
+  /** Throws unless a node with these contexts of its internal port accepts itself. */
+  void checkInternalHandshake(SslContext serverContext, SslContext clientContext) {
+    try {
+      runHandshake(serverContext, clientContext);
+    } catch (SSLException | DecoderException e) {
+      throw new ConfigurationException(
+          "%s needs its key in %s, and its authority in %s"
+              .formatted(getNodeCertificate(), getNodeKey(), getAuthorityCertificate()),
+          e);
+    }
+  }
+
+  private static SslContext createAcceptingContext() throws SSLException {
+    return SslContextBuilder.forClient()
+        .sslProvider(SslProvider.JDK)
+        .trustManager(InsecureTrustManagerFactory.INSTANCE)
+        .endpointIdentificationAlgorithm(null)
+        .build();
+  }
+
   /**
-   * Runs a handshake in memory, in which the server must prove that it has its certificate's key.
+   * Runs a handshake in memory, in which each certificate's holder must prove that it has the key.
    */
-  private static void runHandshake(SslContext serverContext) throws SSLException {
-    SslContext clientContext =
-        SslContextBuilder.forClient()
-            .sslProvider(SslProvider.JDK)
-            .trustManager(InsecureTrustManagerFactory.INSTANCE)
-            .endpointIdentificationAlgorithm(null)
-            .build();
+  private static void runHandshake(SslContext serverContext, SslContext clientContext)
+      throws SSLException {
     EmbeddedChannel server =
         new EmbeddedChannel(serverContext.newHandler(ByteBufAllocator.DEFAULT));
     EmbeddedChannel client =
@@ -151,13 +163,25 @@ public record SecurityDirectory(Path directory) {
   public SSLContext createTrustingContext() throws IOException, GeneralSecurityException {
     KeyStore authorities = KeyStore.getInstance(KeyStore.getDefaultType());
     authorities.load(null, null);
-    authorities.setCertificateEntry("authority", readCertificate(getAuthorityCertificate()));
+    for (X509Certificate authority : readCertificates(getAuthorityCertificate())) {
+      authorities.setCertificateEntry("authority-" + authorities.size(), authority);
+    }
     TrustManagerFactory trust =
         TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
     trust.init(authorities);
     SSLContext context = SSLContext.getInstance("TLS");
     context.init(null, trust.getTrustManagers(), null);
     return context;
+  }
+
+  /** Returns the files of {@link NodeCertificates}, including the optional ones. */
+  List<Path> listCertificateFiles() {
+    return List.of(
+        getAuthorityCertificate(),
+        getNodeCertificate(),
+        getNodeKey(),
+        directory.resolve("server.crt"),
+        directory.resolve("server.key"));
   }
 
   Path getClientPortCertificate() {
@@ -169,6 +193,15 @@ public record SecurityDirectory(Path directory) {
       throws IOException, GeneralSecurityException {
     try (InputStream input = Files.newInputStream(file)) {
       return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input);
+    }
+  }
+
+  private static List<X509Certificate> readCertificates(Path file)
+      throws IOException, GeneralSecurityException {
+    try (InputStream input = Files.newInputStream(file)) {
+      return CertificateFactory.getInstance("X.509").generateCertificates(input).stream()
+          .map(X509Certificate.class::cast)
+          .toList();
     }
   }
 

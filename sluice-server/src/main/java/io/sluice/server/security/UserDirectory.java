@@ -19,6 +19,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -31,7 +32,7 @@ public final class UserDirectory implements AutoCloseable {
 
   private record CheckedPassword(Account account, byte[] digest) {}
 
-  private final byte[] secret;
+  private final Supplier<byte[]> secret;
   private final FileReloader reloader;
   private final Map<String, CheckedPassword> checkedPasswords = new ConcurrentHashMap<>();
   private final Semaphore checkPermits = new Semaphore(MAX_PENDING_CHECK_COUNT);
@@ -47,8 +48,10 @@ public final class UserDirectory implements AutoCloseable {
 
   private volatile List<String> namesWithColon = List.of();
 
-  /** Creates a directory; {@code secret} is a key that all nodes share and clients do not know. */
-  UserDirectory(Path file, byte[] secret) {
+  /**
+   * Creates a directory; {@code secret} returns a key that all nodes share and clients do not know.
+   */
+  UserDirectory(Path file, Supplier<byte[]> secret) {
 
     this.secret = secret;
 
@@ -155,6 +158,6 @@ public final class UserDirectory implements AutoCloseable {
   }
 
   private byte[] computeDigest(String text) {
-    return ScramFunctions.hmac(SCRAM_SHA_256, secret, text.getBytes(UTF_8));
+    return ScramFunctions.hmac(SCRAM_SHA_256, secret.get(), text.getBytes(UTF_8));
   }
 }

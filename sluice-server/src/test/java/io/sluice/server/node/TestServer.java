@@ -4,6 +4,8 @@ import io.sluice.runtime.memory.MemoryPool;
 import io.sluice.runtime.transport.EventLoops;
 import io.sluice.server.config.ByteSize;
 import io.sluice.server.config.NodeOptions;
+import io.sluice.server.security.NodeCertificates;
+import io.sluice.server.security.SecurityDirectory;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -23,7 +25,19 @@ public final class TestServer implements AutoCloseable {
     options.httpPort = 0;
     options.memoryCap = ByteSize.parseSize("256MB");
     customizer.accept(options);
-    ports = ClientPorts.openPorts(options, eventLoops, pool, service, service);
+    NodeCertificates certificates =
+        options.common.securityDirectory == null
+            ? null
+            : NodeCertificates.loadCertificates(
+                new SecurityDirectory(options.common.securityDirectory));
+    ports =
+        ClientPorts.openPorts(
+            options,
+            certificates == null ? null : () -> certificates,
+            eventLoops,
+            pool,
+            service,
+            service);
   }
 
   public static void waitUntil(BooleanSupplier condition) throws InterruptedException {

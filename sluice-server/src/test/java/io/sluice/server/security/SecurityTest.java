@@ -192,11 +192,12 @@ class SecurityTest {
   @Test
   void runsHandshakeOnAnotherThread() throws Exception {
     SecurityDirectory files = new SecurityDirectory(directory);
-    try (ClusterSecurity security = ClusterSecurity.loadSecurity(files, 1, 1)) {
+    NodeCertificates certificates = NodeCertificates.loadCertificates(files);
+    try (ClusterSecurity security = ClusterSecurity.loadSecurity(files, () -> certificates, 1, 1)) {
       EmbeddedChannel client =
           new EmbeddedChannel(new SslHandler(createClientEngine(files.createTrustingContext())));
       EmbeddedChannel accepted =
-          new EmbeddedChannel(security.createTlsHandler(ByteBufAllocator.DEFAULT));
+          new EmbeddedChannel(security.createTlsHandler(certificates, ByteBufAllocator.DEFAULT));
       CountDownLatch isOccupied = new CountDownLatch(1);
       security
           .handshakeExecutor()

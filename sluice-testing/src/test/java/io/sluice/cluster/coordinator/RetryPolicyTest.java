@@ -3,15 +3,21 @@ package io.sluice.cluster.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.cluster.config.QueryLimits;
-import org.junit.jupiter.api.Test;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RetryPolicyTest {
-  @Test
-  void allowsTwelveRetriesAfterChangedFiles() {
+  @ParameterizedTest
+  @CsvSource({"60, 0, 12", "2, 2, 12", "7, 7, 4", "60, 60, 2"})
+  void boundsRetriesAfterChangedFiles(int attemptSeconds, int cpuSeconds, int expectedCount) {
     RetryPolicy policy = new RetryPolicy(new RetryBudget(), QueryLimits.NO_LIMIT);
-    for (int retryCount = 0; retryCount < 12; retryCount++) {
-      assertThat(policy.tryChargeRefresh()).isTrue();
+    long attemptCount = 1;
+    while (policy.tryChargeRefresh(
+        TimeUnit.SECONDS.toNanos(attemptCount * attemptSeconds),
+        TimeUnit.SECONDS.toNanos(attemptCount * cpuSeconds))) {
+      attemptCount++;
     }
-    assertThat(policy.tryChargeRefresh()).isFalse();
+    assertThat(attemptCount - 1).isEqualTo(expectedCount);
   }
 }

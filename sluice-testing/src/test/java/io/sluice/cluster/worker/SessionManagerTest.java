@@ -34,7 +34,13 @@ class SessionManagerTest {
                 advertised.send(
                     sender,
                     new ProbeMessage(
-                        joinCount.incrementAndGet(), join.target(), null, 0, null, List.of())));
+                        joinCount.incrementAndGet(),
+                        join.target(),
+                        null,
+                        0,
+                        null,
+                        List.of(),
+                        false)));
     SimulatedNode host = simulation.startNode(new NodeAddress("worker", 1), 1);
     NodeRuntime runtime =
         new NodeRuntime(

@@ -1,0 +1,83 @@
+package io.sluice.server.launcher;
+
+import io.sluice.server.config.DurableFiles;
+import io.sluice.server.node.SluiceNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves a local cluster to another build, in two halves that each own every unit. Nodes of
+ * different protocol versions refuse each other, so the halves may serve as two clusters in between
+ * (journal/upgrades.md).
+ *
+ * @param upgradeDefinition returns a node's definition for the other build
+ */
+public record ClusterUpgrade(
+    LocalCluster cluster, RollingRestart restart, UnaryOperator<NodeDefinition> upgradeDefinition) {
+  private record Half(List<NodeDefinition> workers, List<NodeDefinition> coordinators) {
+    List<NodeDefinition> listNodes() {
+      return Stream.concat(workers.stream(), coordinators.stream()).toList();
+    }
+  }
+
+  public void upgradeCluster() throws IOException, InterruptedException {
+    List<NodeDefinition> nodes =
+        cluster.listDefinitions().stream()
+            .map(upgradeDefinition)
+            .sorted(Comparator.comparing(NodeDefinition::findFailureDomain))
+            .toList();
+    List<NodeDefinition> workers = nodes.stream().filter(node -> node.role().isWorker()).toList();
+    List<NodeDefinition> others = nodes.stream().filter(node -> !node.role().isWorker()).toList();
+    int workerIndex = Math.ceilDiv(workers.size(), 2);
+    int otherIndex = Math.ceilDiv(others.size(), 2);
+    Half first = new Half(workers.subList(0, workerIndex), others.subList(0, otherIndex));
+    Half second =
+        new Half(
+            workers.subList(workerIndex, workers.size()),
+            others.subList(otherIndex, others.size()));
+    List<NodeDefinition> coordinators =
+        nodes.stream().filter(node -> node.role().isCoordinator()).toList();
+
+    // After an upgrade that has stopped halfway, the first half may be unable to become ready.
+    if (!Files.exists(cluster.getUpgradeMarker())) {
+      restart.waitUntilReady(nodes);
+      divideUnits(coordinators, first.workers);
+      Files.createFile(cluster.getUpgradeMarker());
+    }
+    restart.restartGroup("first half", first.workers);
+    restart.restartGroup("first half", first.coordinators);
+    restart.waitUntilReady(first.listNodes());
+    // The queries of draining coordinators still need workers of their own version.
+    restart.restartGroup("second half", second.coordinators);
+    restart.restartGroup("second half", second.workers);
+    restart.waitUntilReady(nodes);
+    cluster.deleteUpgradeFiles();
+    restart.printProgress("all nodes run this build and are ready");
+  }
+
+  private void divideUnits(List<NodeDefinition> coordinators, List<NodeDefinition> firstWorkers)
+      throws IOException, InterruptedException {
+    restart.printProgress("giving each unit an owner in each half");
+    String nodeIds =
+        firstWorkers.stream().map(node -> node.nodeId() + "\n").collect(Collectors.joining());
+    for (NodeDefinition coordinator : coordinators) {
+      Path file = cluster.getProcess(coordinator).resolveFile(SluiceNode.UPGRADE_HALF_FILE_NAME);
+      DurableFiles.writeFile(file, nodeIds, DurableFiles.PUBLIC_PERMISSIONS);
+    }
+    restart.waitForNodes(coordinators, ClusterUpgrade::describeDivision);
+  }
+
+  private static @Nullable String describeDivision(NodeDefinition coordinator) {
+    int percent = NodeHealth.fetchHealth(coordinator).map(NodeHealth::getHalvedPercent).orElse(0);
+    return percent == 100
+        ? null
+        : "%s has halved_percent=%d".formatted(coordinator.nodeId(), percent);
+  }
+}

@@ -1,0 +1,127 @@
+package io.sluice.server.launcher;
+
+import io.sluice.cluster.membership.FailureDomains;
+import io.sluice.server.config.ConfigurationException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Restarts groups of a local cluster's nodes, each only while all other nodes are ready. */
+public final class RollingRestart {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+  private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(5);
+  private static final int MAX_NAMED_NODE_COUNT = 4;
+
+  private final LocalCluster cluster;
+  private final Duration readyTimeout;
+  private final Consumer<String> output;
+  private final long startNanos = System.nanoTime();
+
+  /** Creates a restart that fails once its nodes have made no progress for {@code readyTimeout}. */
+  public RollingRestart(LocalCluster cluster, Duration readyTimeout, Consumer<String> output) {
+    this.cluster = cluster;
+    this.readyTimeout = readyTimeout;
+    this.output = output;
+  }
+
+  /** Restarts the workers by failure domain, and then each coordinator. */
+  public void rollCluster() throws IOException, InterruptedException {
+    List<NodeDefinition> nodes = cluster.listDefinitions();
+    List<List<NodeDefinition>> groups =
+        new ArrayList<>(
+            FailureDomains.groupWorkers(
+                nodes.stream().filter(node -> node.role().isWorker()).toList(),
+                NodeDefinition::findFailureDomain));
+    nodes.stream()
+        .filter(node -> !node.role().isWorker())
+        .forEach(node -> groups.add(List.of(node)));
+    for (int index = 0; index < groups.size(); index++) {
+      waitUntilReady(nodes);
+      restartGroup("step %d of %d".formatted(index + 1, groups.size()), groups.get(index));
+    }
+    waitUntilReady(nodes);
+    printProgress("all nodes have restarted and are ready");
+  }
+
+  void restartGroup(String label, List<NodeDefinition> group)
+      throws IOException, InterruptedException {
+    if (!group.isEmpty()) {
+      printProgress(
+          label
+              + ": restarting "
+              + summarizeTexts(group.stream().map(NodeDefinition::nodeId).toList()));
+      cluster.replaceNodes(group);
+    }
+  }
+
+  /** Waits until {@code nodes} are ready, and their coordinators use all of their workers. */
+  void waitUntilReady(List<NodeDefinition> nodes) throws InterruptedException {
+    long workerCount = nodes.stream().filter(node -> node.role().isWorker()).count();
+    waitForNodes(nodes, node -> describeUnreadiness(node, workerCount));
+  }
+
+  /** Waits until {@code describeWait} returns null for all. A changed description is progress. */
+  void waitForNodes(
+      List<NodeDefinition> nodes, Function<NodeDefinition, @Nullable String> describeWait)
+      throws InterruptedException {
+    List<String> previousWaits = List.of();
+    long progressNanos = System.nanoTime();
+    long printNanos = progressNanos;
+    while (true) {
+      nodes.forEach(this::checkRunning);
+      List<String> waits = nodes.stream().map(describeWait).filter(Objects::nonNull).toList();
+      if (waits.isEmpty()) {
+        return;
+      }
+      long nanos = System.nanoTime();
+      progressNanos = waits.equals(previousWaits) ? progressNanos : nanos;
+      previousWaits = waits;
+      if (nanos - progressNanos > readyTimeout.toNanos()) {
+        throw new ConfigurationException(
+            "no further node is restarted: no progress within --ready-timeout=%ds: %s"
+                .formatted(readyTimeout.toSeconds(), summarizeTexts(waits)));
+      } else if (nanos - printNanos > PROGRESS_INTERVAL.toNanos()) {
+        printNanos = nanos;
+        printProgress("waiting: " + summarizeTexts(waits));
+      }
+      Thread.sleep(POLL_INTERVAL);
+    }
+  }
+
+  void printProgress(String text) {
+    output.accept(
+        "%4d s  %s".formatted(Duration.ofNanos(System.nanoTime() - startNanos).toSeconds(), text));
+  }
+
+  private void checkRunning(NodeDefinition node) {
+    NodeProcess process = cluster.getProcess(node);
+    if (process.findProcess().isEmpty()) {
+      throw new ConfigurationException(
+          "no further node is restarted: node %s does not run; see %s"
+              .formatted(node.nodeId(), process.getLogFile()));
+    }
+  }
+
+  private static @Nullable String describeUnreadiness(NodeDefinition node, long workerCount) {
+    NodeHealth health = NodeHealth.fetchHealth(node).orElse(null);
+    if (health == null) {
+      return node.nodeId() + " does not answer";
+    } else if (!health.isReady()) {
+      return "%s is not ready (fill_percent=%d)".formatted(node.nodeId(), health.getFillPercent());
+    }
+    return node.role().isCoordinator() && !health.hasWorkers(workerCount)
+        ? node.nodeId() + " lacks workers"
+        : null;
+  }
+
+  private static String summarizeTexts(List<String> texts) {
+    int namedCount = Math.min(texts.size(), MAX_NAMED_NODE_COUNT);
+    return String.join(", ", texts.subList(0, namedCount))
+        + (namedCount < texts.size() ? " and %d more".formatted(texts.size() - namedCount) : "");
+  }
+}
