@@ -170,6 +170,15 @@ public final class ExpressionCompiler {
                     test.createEvaluator(context),
                     () -> fallback.createEvaluator(context)));
       }
+      case FunctionNames.TRY -> {
+        CompiledExpression argument = compileNode(call.getArgument(0), scope);
+        yield new CompiledExpression(
+            call,
+            columns,
+            false,
+            false,
+            (self, context) -> new TryEvaluator(self, context, argument));
+      }
       default -> compileFunction(call, columns, scope);
     };
   }

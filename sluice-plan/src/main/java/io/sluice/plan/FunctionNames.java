@@ -72,5 +72,8 @@ public final class FunctionNames {
    */
   public static final String PREFILTER = "prefilter";
 
+  /** Returns its argument, or NULL for a row in which that raises an error. */
+  public static final String TRY = "try";
+
   private FunctionNames() {}
 }

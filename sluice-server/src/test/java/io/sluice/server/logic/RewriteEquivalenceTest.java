@@ -259,6 +259,28 @@ class RewriteEquivalenceTest {
             .formatted(filter));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"sum(n)", "count(DISTINCT label)"})
+  void raisesTheOverflowOfAPeriodOnlyIfAFactReachesIt(String call) throws SQLException {
+    String template =
+        "SELECT %s, "
+            + call
+            + " FROM (VALUES (1), (5), (9), (20), (NULL), (2147483640)) p (d) %s JOIN numbers ON %s GROUP BY 1";
+    for (String joinType : List.of("", "LEFT")) {
+      String sql = template.formatted("d", joinType, "n >= d AND n < d + 9");
+      assertRewrite("bit_xor", sql);
+      assertThat(compareResults(sql)).hasSize(joinType.isEmpty() ? 4 : 6);
+      assertThat(compareResults(template.formatted("d", joinType, "n <= d AND n > d + 9 - 18")))
+          .containsExactly("error 22003");
+    }
+    String condition = "n > d - 9 AND n <= d";
+    assertThat(compareResults(template.formatted("d * 2", "", condition))).hasSize(4);
+    assertThat(compareResults(template.formatted("d * 2", "LEFT", condition)))
+        .containsExactly("error 22003");
+    assertThat(compareResults(template.formatted("d * 200000000", "", condition)))
+        .containsExactly("error 22003");
+  }
+
   @Test
   void spillsAsOfJoinsAndRollingCounts(@TempDir Path temporaryDirectory)
       throws IOException, SQLException {

@@ -84,6 +84,7 @@ public final class Predicates {
   static boolean cannotFail(Expression expression) {
     if (!(expression instanceof Call call)
         || call.name().equals(FunctionNames.PREFILTER)
+        || call.name().equals(FunctionNames.TRY)
         || isRowIndependent(call)) {
       return true;
     }

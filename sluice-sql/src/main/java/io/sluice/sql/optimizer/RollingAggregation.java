@@ -28,6 +28,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Calls that can be split are computed for each cell, and then for each period. A distinct count
  * unites the masks of each value, counts the values of each mask, and sums the counts for each bit.
  * It reads its own copy of the facts.
+ *
+ * <p>Bounds and keys are computed for all periods. A period in which one overflows gets NULL for
+ * it, and a separate join raises that error if a fact reaches it.
  */
 final class RollingAggregation {
   private static final int MAX_DISTINCT_CALL_COUNT = 4;
@@ -108,8 +112,8 @@ final class RollingAggregation {
   }
 
   /**
-   * Returns {@code conjuncts} as bounds of one value of the facts, or else none. Like join keys,
-   * their operands are computed for all rows, so none may be partial.
+   * Returns {@code conjuncts} as bounds of one value of the facts, or else none. A partial call
+   * would be evaluated for every pair by {@link #addErrorCheck}.
    */
   private List<Inequality> matchBounds(List<Expression> conjuncts) {
     Set<ColumnReference> periodColumns = Plans.getOutputSet(periods);
@@ -156,7 +160,11 @@ final class RollingAggregation {
   }
 
   private List<Inequality> matchCallBounds(AggregateCall call) {
-    return matchBounds(Plans.concatenateLists(joinConjuncts, listPeriodConjuncts(call)));
+    return matchBounds(listCallConjuncts(call));
+  }
+
+  private List<Expression> listCallConjuncts(AggregateCall call) {
+    return Plans.concatenateLists(joinConjuncts, listPeriodConjuncts(call));
   }
 
   private boolean acceptsJoin(Join join) {
@@ -243,7 +251,49 @@ final class RollingAggregation {
       result = new Join(JoinType.LEFT, result, copy.plan(), combineConjuncts(equalities));
       counts.add(assignCount(call, copy.plan()));
     }
+    Set<List<Expression>> conditions = new LinkedHashSet<>(List.of(joinConjuncts));
+    selectCalls(true).forEach(call -> conditions.add(listCallConjuncts(call.value())));
+    for (List<Expression> conjuncts : conditions) {
+      result = addErrorCheck(result, conjuncts);
+    }
     return Plans.addProject(result, counts);
+  }
+
+  /**
+   * Returns the rows of {@code result}, unless a fact reaches a bound or key that fails. The pairs
+   * of the failing periods are tested as the statement says. Usually there are none, and no fact is
+   * read.
+   */
+  private LogicalPlan addErrorCheck(LogicalPlan result, List<Expression> conjuncts) {
+    Optional<Expression> operandTest =
+        Stream.concat(
+                matchBounds(conjuncts).stream().map(Inequality::bound),
+                periodKeys.stream().map(this::resolveColumns))
+            .filter(Predicates::needsGuard)
+            .<Expression>map(operand -> createPredicate(FunctionNames.IS_NULL, operand))
+            .reduce((first, second) -> createPredicate(FunctionNames.EQUAL, first, second));
+    if (operandTest.isEmpty()) {
+      return result;
+    }
+    LogicalPlan failingPeriods =
+        new LogicalPlan.Filter(
+            periods, createPredicate(FunctionNames.IS_NULL, suppressErrors(operandTest.get())));
+    Expression condition =
+        createCall(
+            FunctionNames.CASE,
+            DataType.BOOLEAN,
+            combineConjuncts(conjuncts),
+            operandTest.get(),
+            Expressions.createNull(DataType.BOOLEAN));
+    PlanCopy pairs =
+        PlanCopy.createCopy(new Join(JoinType.INNER, facts, failingPeriods, condition), allocator);
+    return new Join(JoinType.ANTI, result, pairs.plan(), Expressions.TRUE);
+  }
+
+  private static Expression suppressErrors(Expression expression) {
+    return Predicates.needsGuard(expression)
+        ? createCall(FunctionNames.TRY, expression.type(), expression)
+        : expression;
   }
 
   private static Assignment<Expression> assignCount(
@@ -271,7 +321,9 @@ final class RollingAggregation {
             Plans.concatenateLists(lower.calls(), List.of(representative)));
     List<Expression> conjuncts =
         bounds.stream()
-            .map(each -> each.withOperands(representative.column(), each.bound()).createTest())
+            .map(each ->
+                each.withOperands(representative.column(), suppressErrors(each.bound()))
+                    .createTest())
             .toList();
     return split.addUpperAggregate(joinPeriods(cellResults, definePeriodKeys(), conjuncts));
   }
@@ -352,7 +404,8 @@ final class RollingAggregation {
     List<Inequality> closed = new ArrayList<>();
     bounds.forEach(bound ->
         closed.add(
-            bound.withOperands(value, Expressions.convertType(bound.bound(), value.type()))));
+            bound.withOperands(
+                value, suppressErrors(Expressions.convertType(bound.bound(), value.type())))));
     if (bounds.stream().map(Inequality::isUpperBound).distinct().count() == 1) {
       closed.add(createExtremeBound(value, !bounds.getFirst().isUpperBound()));
     }
@@ -369,7 +422,13 @@ final class RollingAggregation {
   }
 
   private LogicalPlan definePeriodKeys() {
-    return Plans.defineColumns(periods, new LinkedHashSet<>(periodKeys), definitions);
+    List<Assignment<Expression>> keys = new ArrayList<>();
+    for (ColumnReference key : periodKeys) {
+      if (definitions.get(key) instanceof Expression value) {
+        keys.add(new Assignment<>(key, keepsUnmatchedPeriods ? value : suppressErrors(value)));
+      }
+    }
+    return Plans.addProject(periods, keys);
   }
 
   private LogicalPlan joinPeriods(
