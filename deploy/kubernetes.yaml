@@ -55,7 +55,7 @@ spec:
       securityContext: {runAsNonRoot: true, fsGroup: 10001}
       containers:
         - name: sluice
-          image: sluice:0.1.0
+          image: sluice:0.4.0
           args: [node, --role=coordinator, --memory=4GB, --threads=4]
           envFrom:
             - configMapRef: {name: sluice}
@@ -108,7 +108,7 @@ spec:
       securityContext: {runAsNonRoot: true, fsGroup: 10001}
       containers:
         - name: sluice
-          image: sluice:0.1.0
+          image: sluice:0.4.0
           args: [node, --role=worker, --memory=24GB, --threads=8]
           envFrom:
             - configMapRef: {name: sluice}
