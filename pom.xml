@@ -142,6 +142,11 @@
         <version>3.5.1</version>
         <configuration>
           <skipIfEmpty>false</skipIfEmpty>
+          <archive>
+            <manifest>
+              <addDefaultImplementationEntries>true</addDefaultImplementationEntries>
+            </manifest>
+          </archive>
         </configuration>
       </plugin>
       <plugin>

@@ -20,6 +20,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
     name = "sluice",
     description = "A distributed SQL engine for multi-tenant dashboards over Parquet.",
+    versionProvider = SluiceMain.VersionProvider.class,
     footer = {
       "  demo      Runs sample queries on a temporary cluster.",
       "  bench     Generates a workload's data and measures an engine."
@@ -38,6 +39,17 @@ public final class SluiceMain {
       scope = ScopeType.INHERIT,
       description = "Prints this help.")
   boolean isHelpRequested;
+
+  @Option(names = "--version", versionHelp = true, description = "Prints the release's version.")
+  boolean isVersionRequested;
+
+  /** Reads the version from the manifest of this class's jar. */
+  static final class VersionProvider implements CommandLine.IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      return new String[] {"Sluice " + SluiceMain.class.getPackage().getImplementationVersion()};
+    }
+  }
 
   private SluiceMain() {}
 
