@@ -177,6 +177,7 @@ final class QueryEndpoint {
               getEventLoop(),
               connection.getWakeUpAction());
     } catch (QueryException e) {
+      gateway.recordRefusal(state, query.sql(), e);
       throw new HttpException(HttpResponseStatus.TOO_MANY_REQUESTS, e);
     }
     connection.streamQuery(new QueryResponder(stream, response, query, context));

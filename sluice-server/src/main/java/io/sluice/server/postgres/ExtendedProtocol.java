@@ -56,7 +56,9 @@ final class ExtendedProtocol {
     session.reserveRequestBytes(RequestSizes.estimateTextBytes(name));
     return session.awaitValue(
         session.server.gateway().splitStatements(session.getSessionState(), sql),
-        statements -> prepareStatement(name, sql, statements, declaredOids, declaredTypes));
+        statements ->
+            session.runStatementStep(
+                sql, () -> prepareStatement(name, sql, statements, declaredOids, declaredTypes)));
   }
 
   private Operation prepareStatement(
@@ -133,6 +135,10 @@ final class ExtendedProtocol {
   Operation handleBind(MessageBody body) {
     String portalName = body.readString();
     PreparedStatement prepared = session.objects.getStatement(body.readString());
+    return session.runStatementStep(prepared.sql(), () -> bindPortal(portalName, prepared, body));
+  }
+
+  private Operation bindPortal(String portalName, PreparedStatement prepared, MessageBody body) {
     session.checkRunnable(prepared.statement());
     SessionState state = session.getSessionState();
     List<DataType> types = prepared.parameterTypes();

@@ -51,6 +51,11 @@ final class PortalExecutor {
    * @param isSimple whether the rows are preceded by their description, as in a simple query
    */
   Operation executePortal(Portal portal, long rowLimit, boolean isSimple) {
+    return session.runStatementStep(
+        portal.getPrepared().sql(), () -> startStatement(portal, rowLimit, isSimple));
+  }
+
+  private Operation startStatement(Portal portal, long rowLimit, boolean isSimple) {
     Statement statement = portal.getStatement();
     session.checkRunnable(statement);
     switch (statement) {

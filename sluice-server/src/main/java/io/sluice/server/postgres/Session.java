@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The state of an authenticated connection, which the cluster knows as a backend. */
@@ -268,5 +269,15 @@ final class Session implements Backend {
         new QueryException(
             SqlState.ADMIN_SHUTDOWN, "terminating connection due to administrator command");
     connection.getChannel().eventLoop().execute(() -> connection.failConnection(reason));
+  }
+
+  /** Runs a synchronous {@code step} of the statement {@code sql}, and records its failure. */
+  Operation runStatementStep(String sql, Supplier<Operation> step) {
+    try {
+      return step.get();
+    } catch (QueryException error) {
+      server.gateway().recordRefusal(getSessionState(), sql, error);
+      throw error;
+    }
   }
 }

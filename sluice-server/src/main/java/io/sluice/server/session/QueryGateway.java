@@ -124,7 +124,8 @@ public final class QueryGateway {
         : List.of(new Column(Setting.findSetting(key).name(), DataType.TEXT));
   }
 
-  private void recordRefusal(SessionState session, String sql, QueryException error) {
+  /** Adds a statement that failed without starting a query to the history and the query log. */
+  public void recordRefusal(SessionState session, String sql, QueryException error) {
     queryLog.recordRefusal(service.recordRefusal(session, sql, error), error);
   }
 
@@ -193,7 +194,8 @@ public final class QueryGateway {
   /**
    * Starts a query whose consumer runs {@code wakeUpAction} on {@code eventLoop}, the caller's.
    *
-   * @throws QueryException only if the rate limit refuses it
+   * @throws QueryException only if the rate limit refuses it. The caller must {@link
+   *     #recordRefusal}.
    */
   public ResultStream startQuery(
       SessionState session,
@@ -211,12 +213,7 @@ public final class QueryGateway {
             format,
             resultMemory.createAccount(ClientMemory.findOwner(session)));
     long startNanos = System.nanoTime();
-    try {
-      rateLimiter.admitQuery(request.session(), startNanos);
-    } catch (QueryException e) {
-      recordRefusal(request.session(), request.sql(), e);
-      throw e;
-    }
+    rateLimiter.admitQuery(request.session(), startNanos);
     ResultStream stream =
         new ResultStream(
             eventLoop,

@@ -62,6 +62,26 @@ class QueryLogTest {
   }
 
   @Test
+  void recordsEachFailedCommandOnce() throws IOException, SQLException {
+    Path file = directory.resolve("queries.jsonl");
+    LogConfigurator.openQueryLog(file);
+    try (TestServer server = new TestServer(options -> options.common.hasQueryLog = true);
+        Connection connection = DriverManager.getConnection(server.getJdbcUrl(), "sluice", "")) {
+      for (String sql :
+          List.of(
+              "SET statement_timeout = 'x'", "SHOW missing", "BEGIN; FETCH missing", "SELECT 1")) {
+        assertThatThrownBy(() -> connection.createStatement().execute(sql))
+            .isInstanceOf(SQLException.class);
+      }
+    } finally {
+      LogConfigurator.closeQueryLog();
+    }
+    assertThat(Files.readAllLines(file))
+        .map(line -> JsonMapper.shared().readTree(line).get("sqlstate").asString())
+        .containsExactly("22023", "42704", "34000", "25P02");
+  }
+
+  @Test
   void failsIfFileCannotBeOpened() {
     assertThatThrownBy(() -> LogConfigurator.openQueryLog(directory))
         .isInstanceOf(ConfigurationException.class);
