@@ -43,6 +43,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
@@ -155,6 +157,21 @@ public final class SimulatedCluster {
 
   /** Starts a new incarnation of {@code nodeId}, which must not be running. */
   public void startNode(String nodeId, NodeRole role) {
+    startNode(nodeId, role, _ -> {});
+  }
+
+  /** Starts a worker that warms up until {@code compilationMillis} stops growing. */
+  public void startColdWorker(String nodeId, LongSupplier compilationMillis) {
+    startNode(
+        nodeId,
+        NodeRole.WORKER,
+        services -> {
+          services.segmentCache().startWarmUp(compilationMillis);
+          services.segmentCache().getWarmUp().recordAdvice(true);
+        });
+  }
+
+  private void startNode(String nodeId, NodeRole role, Consumer<WorkerRuntime> initializer) {
     SimulatedNode host = simulation.startNode(getAddress(nodeId), threadCount);
     MemoryPool pool = new MemoryPool(poolBytes, simulation, host);
     long startNanos = simulation.getNanos();
@@ -181,12 +198,14 @@ public final class SimulatedCluster {
     SpillSpace spillSpace = new SpillSpace(host.getDisk(), host.getIoExecutor(), 1L << 30);
     SpoolSpace spoolSpace =
         new SpoolSpace(spillSpace, action -> host.getIoExecutor().execute(null, action));
+    WorkerRuntime services = role.isWorker() ? createWorkerRuntime(host, pool, spillSpace) : null;
+    initializer.accept(services);
     Node node =
         new Node(
             settings,
             runtime,
             role.isCoordinator() ? new CoordinatorRuntime(catalog, spoolSpace) : null,
-            role.isWorker() ? createWorkerRuntime(host, pool, spillSpace) : null);
+            services);
     processes.put(nodeId, new Incarnation(nodeId, role, node, host, pool, new ClientMemory(pool)));
   }
 

@@ -77,6 +77,22 @@ class SlowWorkerTest {
   }
 
   @Test
+  void givesARestartedWorkerOnlyShadowAttemptsWhileItCompiles() {
+    runLightQueries(Duration.ofSeconds(2));
+    cluster.getProcess("w1").host().crash();
+    long endNanos = simulation.getNanos() + Duration.ofSeconds(8).toNanos();
+    cluster.startColdWorker("w1", () -> Math.min(simulation.getNanos(), endNanos) / 1_000_000);
+    simulation.runFor(Duration.ofSeconds(1));
+
+    assertThat(runLightQueries(Duration.ofSeconds(5))).doesNotContain("w1");
+    Node worker = cluster.getProcess("w1").node();
+    assertThat(worker.measureUsage().serviceTimes().runs().cpuNanos()).isPositive();
+
+    cluster.runUntil(() -> worker.getHealth().isReady());
+    assertThat(runLightQueries(Duration.ofSeconds(1))).contains("w1");
+  }
+
+  @Test
   void replacesAHeavyAttemptThatWaitsForASlowWorker() {
     simulation.runFor(Duration.ofSeconds(2));
     setCpuSlowdown("w1", 20_000);

@@ -3,7 +3,9 @@ package io.sluice.cluster.membership;
 import io.sluice.cluster.protocol.PlacementMap;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The active workers that get only shadow attempts, while other owners serve their units.
@@ -14,34 +16,49 @@ public record Ejections(List<Member> workers, WorkerRing ring) {
   /** Bounds the load that slow workers pass to the others. One may always be ejected. */
   private static final int WORKERS_PER_EJECTION = 5;
 
-  /** Selects the slow workers of {@code ring} that can be spared. */
+  /**
+   * Selects the workers of {@code ring} that can be spared, among those that are slow or have yet
+   * to compile their code. The latter are needed once another owner of their units has a backlog.
+   */
   static Ejections selectWorkers(WorkerRing ring) {
-    Set<Long> fastHashes =
-        ring.listWorkers().stream()
-            .filter(worker -> !worker.isSlow() && !worker.getCacheProgress().isFillingCache())
-            .map(Member::getPlacementHash)
-            .collect(Collectors.toSet());
-    List<Member> ejected =
-        ring.listWorkers().stream()
-            .filter(worker -> worker.isSlow() && isReplaceable(worker, fastHashes, ring.getMap()))
-            .limit(Math.max(1, ring.getWorkerCount() / WORKERS_PER_EJECTION))
-            .toList();
-    return new Ejections(ejected, ring);
+    Stream<Member> slowWorkers =
+        selectReplaceable(ring, Member::isSlow, _ -> true)
+            .limit(Math.max(1, ring.getWorkerCount() / WORKERS_PER_EJECTION));
+    Stream<Member> coldWorkers =
+        selectReplaceable(ring, Ejections::isCold, worker -> !worker.hasLastingBacklog());
+    return new Ejections(Stream.concat(slowWorkers, coldWorkers).distinct().toList(), ring);
   }
 
-  /** Returns whether the progress of other owners' loads has changed who can be spared. */
+  /** Returns whether other owners' loads or backlogs have changed who can be spared. */
   boolean isOutdated() {
     return !selectWorkers(ring).workers.equals(workers);
   }
 
+  private static boolean isCold(Member worker) {
+    return worker.isCompiling && !worker.hasServed;
+  }
+
   /** Any owner answers sooner than a substitute, which has yet to load the unit. */
-  private static boolean isReplaceable(Member worker, Set<Long> fastHashes, PlacementMap map) {
-    long hash = worker.getPlacementHash();
-    return !fastHashes.isEmpty()
-        && map.getEntries().stream()
-            .filter(entry -> entry.firstOwner() == hash || entry.secondOwner() == hash)
-            .allMatch(entry ->
-                fastHashes.contains(entry.firstOwner())
-                    || fastHashes.contains(entry.secondOwner()));
+  private static Stream<Member> selectReplaceable(
+      WorkerRing ring, Predicate<Member> isCandidate, Predicate<Member> canReplace) {
+    Set<Long> fastHashes =
+        ring.listWorkers().stream()
+            .filter(worker ->
+                !worker.isSlow() && !isCold(worker) && !worker.getCacheProgress().isFillingCache())
+            .filter(canReplace)
+            .map(Member::getPlacementHash)
+            .collect(Collectors.toSet());
+    return ring.listWorkers().stream()
+        .filter(isCandidate)
+        .filter(worker ->
+            !fastHashes.isEmpty()
+                && hasFastOwners(worker.getPlacementHash(), fastHashes, ring.getMap()));
+  }
+
+  private static boolean hasFastOwners(long hash, Set<Long> fastHashes, PlacementMap map) {
+    return map.getEntries().stream()
+        .filter(entry -> entry.firstOwner() == hash || entry.secondOwner() == hash)
+        .allMatch(entry ->
+            fastHashes.contains(entry.firstOwner()) || fastHashes.contains(entry.secondOwner()));
   }
 }

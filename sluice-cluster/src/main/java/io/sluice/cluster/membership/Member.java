@@ -46,10 +46,16 @@ public final class Member {
   /** A process fills its cache and compiles its code within about this time. */
   private static final long WARM_UP_MILLIS = 180_000;
 
+  /** With less work than this, compilers are idle because no code has become hot. */
+  private static final long MIN_COMPILING_CPU_NANOS = 1_000_000_000;
+
   /** The uptimes of processes that started together differ by less. */
   private static final long START_SKEW_MILLIS = 5_000;
 
   private static final int BACKLOG_ATTEMPTS_PER_THREAD = 8;
+
+  /** 500 ms, which a burst of queries does not last. */
+  private static final int LASTING_BACKLOG_TICKS = 10;
 
   /** The second keeps a thread busy while the end of the first is on its way. */
   private static final int SHADOW_ATTEMPTS_PER_THREAD = 2;
@@ -78,6 +84,13 @@ public final class Member {
   volatile State state = State.JOINING;
   volatile boolean isDraining;
   volatile boolean isLoading;
+  boolean isCompiling;
+
+  /** Whether a view has had it among the workers for clients' attempts. */
+  boolean hasServed;
+
+  private int backlogTickCount;
+  private volatile boolean hasCompiled;
 
   private volatile NodeUsage usage = NodeUsage.NONE;
   private volatile long lastStatusNanos;
@@ -285,7 +298,7 @@ public final class Member {
   }
 
   public boolean isWarmingUp() {
-    return usage.process().uptimeMillis() < WARM_UP_MILLIS;
+    return !hasCompiled && usage.process().uptimeMillis() < WARM_UP_MILLIS;
   }
 
   /**
@@ -304,8 +317,18 @@ public final class Member {
             <= BACKLOG_ATTEMPTS_PER_THREAD + COLD_SLOWDOWN_FACTOR * countAttemptsPerThread();
   }
 
+  void recordTick() {
+    detector.recordTick();
+    backlogTickCount =
+        countAttemptsPerThread() > BACKLOG_ATTEMPTS_PER_THREAD ? backlogTickCount + 1 : 0;
+  }
+
+  boolean hasLastingBacklog() {
+    return backlogTickCount >= LASTING_BACKLOG_TICKS;
+  }
+
   private int countAttemptsPerThread() {
-    return interactiveCount.get() / description.threadCount();
+    return interactiveCount.get() / Math.max(1, description.threadCount());
   }
 
   /** Returns this coordinator's attempts that wait for this node and are not interactive. */
@@ -333,6 +356,12 @@ public final class Member {
     usage = status.usage();
     isDraining = status.isDraining();
     isLoading = status.isLoading();
+    hasCompiled =
+        hasCompiled
+            || (isCompiling
+                && !status.isCompiling()
+                && usage.serviceTimes().runs().cpuNanos() >= MIN_COMPILING_CPU_NANOS);
+    isCompiling = status.isCompiling();
     cacheProgress.recordStatus(status, nowNanos);
     mapVersion = status.mapVersion();
   }

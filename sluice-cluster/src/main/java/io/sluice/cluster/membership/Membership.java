@@ -132,7 +132,7 @@ public final class Membership {
     if (member == null || member.sessionId != status.sessionId()) {
       return;
     }
-    if (member.isLoading != status.isLoading()) {
+    if (member.isLoading != status.isLoading() || member.isCompiling != status.isCompiling()) {
       scheduleViewRefresh();
     }
     long nowNanos = runtime.clock().getNanos();
@@ -185,7 +185,7 @@ public final class Membership {
         Math.clamp(members.size() / IDLE_PROBES_PER_TICK, IDLE_PROBE_TICKS, MAX_PROBE_TICKS);
     List<Member> newSuspects = new ArrayList<>();
     for (Member member : List.copyOf(members.values())) {
-      member.detector.recordTick();
+      member.recordTick();
       if (isProbeDue(member, busyTicks, idleTicks)) {
         member.sendProbe(
             ownership.findOwnedRows(member, view),
@@ -228,6 +228,7 @@ public final class Membership {
         || (member.detector.isProbeDue(busyTicks)
             && (member.isBusy()
                 || member.isLoading
+                || member.isCompiling
                 || member.speed.needsSamples()
                 || member.needsRows(ownership.findOwnedRows(member, view))));
   }
@@ -259,6 +260,7 @@ public final class Membership {
 
   private void refreshView() {
     view = ClusterView.createView(members.values(), failedLinks, ownership.getActiveMap());
+    view.workers().listWorkers().forEach(worker -> worker.hasServed = true);
     ownership.handleViewChange();
     listener.handleViewChange(view);
   }

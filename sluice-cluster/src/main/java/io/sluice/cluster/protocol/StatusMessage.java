@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param isDraining whether the node is about to stop, and so wants no new attempts
  * @param isLoading whether the worker should get no attempts: it has just started and is loading
  *     its cache, or its disk does not answer
+ * @param isCompiling whether the worker has loaded its cache, and needs attempts to compile its
+ *     code
  * @param mapVersion that of the node's placement map
  * @param map that map, if it is newer than the coordinator's
  * @param attempts the session's attempts that have run since the previous status
@@ -22,6 +24,7 @@ public record StatusMessage(
     long sessionId,
     boolean isDraining,
     boolean isLoading,
+    boolean isCompiling,
     PreloadState preloadState,
     long mapVersion,
     @Nullable PlacementMap map,
@@ -39,6 +42,7 @@ public record StatusMessage(
   @Override
   public void encode(ByteBuf output) {
     output.writeLong(sessionId).writeBoolean(isDraining).writeBoolean(isLoading);
+    output.writeBoolean(isCompiling);
     PlacementMap.encode(output.writeByte(preloadState.ordinal()).writeLong(mapVersion), map);
     usage.encode(output);
     WirePrimitives.writeList(output, attempts, attempt -> attempt.encode(output));
@@ -47,6 +51,7 @@ public record StatusMessage(
   private static StatusMessage decode(ByteBuf input) {
     return new StatusMessage(
         input.readLong(),
+        input.readBoolean(),
         input.readBoolean(),
         input.readBoolean(),
         PreloadState.values()[input.readByte()],

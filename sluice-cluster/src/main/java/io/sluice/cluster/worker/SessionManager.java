@@ -241,6 +241,7 @@ public final class SessionManager {
             hasStalledDisk()
                 || lacksData
                 || (segmentCache != null && segmentCache.getWarmUp().isLoading()),
+            segmentCache != null && segmentCache.getWarmUp().isCompiling(),
             segmentCache == null ? PreloadState.STORED : segmentCache.getPreloadState(),
             map.getVersion(),
             map.getVersion() > coordinatorMapVersion ? map : null,

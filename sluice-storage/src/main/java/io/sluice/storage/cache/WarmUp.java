@@ -100,6 +100,10 @@ public final class WarmUp {
     return advanceState() == State.LOADING;
   }
 
+  public synchronized boolean isCompiling() {
+    return advanceState() == State.COMPILING;
+  }
+
   public synchronized boolean isReady() {
     return advanceState() == State.READY;
   }

@@ -51,7 +51,15 @@ public final class TestMembers {
         new NodeUsage(0, 0, 0, 0, 1, new ProcessUsage(uptimeMillis, 0, 0, 0, 0), ServiceTimes.NONE);
     worker.recordStatus(
         new StatusMessage(
-            worker.getSessionId(), false, false, PreloadState.STORED, 0, null, usage, List.of()),
+            worker.getSessionId(),
+            false,
+            false,
+            false,
+            PreloadState.STORED,
+            0,
+            null,
+            usage,
+            List.of()),
         0);
   }
 
