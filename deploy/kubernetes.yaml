@@ -51,7 +51,7 @@ spec:
       labels: {app: sluice, role: coordinator}
     spec:
       enableServiceLinks: false
-      terminationGracePeriodSeconds: 40
+      terminationGracePeriodSeconds: 315
       securityContext: {runAsNonRoot: true, fsGroup: 10001}
       containers:
         - name: sluice
@@ -104,8 +104,14 @@ spec:
       labels: {app: sluice, role: worker}
     spec:
       enableServiceLinks: false
-      terminationGracePeriodSeconds: 40
+      terminationGracePeriodSeconds: 315
       securityContext: {runAsNonRoot: true, fsGroup: 10001}
+      topologySpreadConstraints:
+        - maxSkew: 1
+          topologyKey: topology.kubernetes.io/zone
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector:
+            matchLabels: {app: sluice, role: worker}
       containers:
         - name: sluice
           image: sluice:0.4.0
@@ -117,6 +123,9 @@ spec:
               valueFrom: {fieldRef: {fieldPath: metadata.name}}
             - name: SLUICE_ADVERTISE_ADDRESS
               valueFrom: {fieldRef: {fieldPath: status.podIP}}
+            # If pods lack this label of their machine, each worker is its own domain.
+            - name: SLUICE_FAILURE_DOMAIN
+              valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}
           resources:
             requests: {cpu: 8, memory: 27Gi}
             limits: {memory: 27Gi}
@@ -139,5 +148,10 @@ spec:
           secret: {secretName: sluice-security, defaultMode: 0440}
         - name: data
           persistentVolumeClaim: {claimName: sluice-data, readOnly: true}
-        - name: state
-          emptyDir: {sizeLimit: 200Gi}
+  # The disk tier outlives the pod, so a restart or an upgrade does not fill it again.
+  volumeClaimTemplates:
+    - metadata: {name: state}
+      spec:
+        accessModes: [ReadWriteOnce]
+        resources:
+          requests: {storage: 200Gi}

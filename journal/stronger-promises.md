@@ -7,7 +7,7 @@ In each row, the requirements or one page promised more than another page. The s
 | A client without a result gets an explicit error | Cannot hold for a coordinator that is dead, paused or cut off, because it sends nothing. The missing end marker tells the client, and a socket timeout bounds its wait. |
 | Results match a single node exactly | Holds wherever SQL defines the rows. `LIMIT` without an order, `TABLESAMPLE` and volatile functions have no single reference, and both pages name all three. |
 | No duplicated rows | Cannot hold while a plain directory really has [both copies](exact-listings.md#what-no-listing-can-show). It holds for Iceberg, and for a directory that is swapped by one rename. |
-| A query completes or fails within 30 s of a worker's fault | The fault is handled within 30 s. A query that needs longer without any fault cannot complete by then, and failing it would discard a retry that works. A slow worker that answers probes cannot be told from one with costly rows. |
+| A query completes or fails within 30 s of a worker's fault | The fault is handled within 30 s. A query that needs longer without any fault cannot complete by then, and failing it would discard a retry that works. A slow worker is [ejected](slow-workers.md). |
 | A node stays under its cap | Holds for buffered data, as required. The JVM's code, stacks and collector are outside the heap, hence the bound of 1.1 times the cap plus 200 MB. |
 | Short of resources, queries are queued or refused | Holds for the known cases, under [ten times their load](memory-under-load.md). What a query needs is unknown at its admission, so one that neither fits nor spills is refused later, with 53200 or 53100. |
 | Light queries stay within 3 times their idle latency | [Open](bugs/light-queries-exceed-idle-latency.md) for small queries. Large ones are [fixed](bugs/large-light-queries-lose-their-cores.md). |

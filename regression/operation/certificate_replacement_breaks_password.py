@@ -13,7 +13,7 @@ from harness import IS_CONTROL, SLUICE, Cluster, create_temp_directory, run_chec
 
 def find_violations() -> list[str]:
     manual = (Path(__file__).parents[2] / "docs" / "security.md").read_text()
-    procedure = re.search(r"Certificates are read at start.*?\n\n", manual, re.DOTALL)[0]
+    procedure = re.search(r"A rotation keeps the host names.*?\n\n", manual, re.DOTALL)[0]
     with create_temp_directory() as root:
         (root / "data").mkdir()
         for name in ("old", "new"):

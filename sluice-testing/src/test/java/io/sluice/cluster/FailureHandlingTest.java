@@ -210,6 +210,21 @@ class FailureHandlingTest {
   }
 
   @Test
+  void drainsWithoutWaitingForAStalledClient() {
+    RecordedQuery query = startStalledQuery("SELECT event_id, label, label, label FROM events");
+    List<SimulatedCluster.Incarnation> workers = listBusyWorkers();
+    assertThat(workers).isNotEmpty();
+
+    workers.forEach(process -> process.node().startDraining());
+    cluster.runUntil(() -> workers.stream().allMatch(process -> process.node().isIdle()));
+    workers.forEach(process -> process.host().crash());
+
+    query.setReading(true);
+    cluster.runUntil(query::hasEnded);
+    assertThat(query.getRows()).hasSize(SimulatedCluster.ROW_COUNT);
+  }
+
+  @Test
   void endsDrainIfCoordinatorNeverAcknowledges() {
     cluster.runQuery(SHUFFLE_QUERY, 8);
     cluster.assertReleasedWithin(Duration.ofSeconds(1));

@@ -22,7 +22,8 @@ public record Ejections(List<Member> workers, WorkerRing ring) {
    */
   static Ejections selectWorkers(WorkerRing ring) {
     Stream<Member> slowWorkers =
-        selectReplaceable(ring, Member::isSlow, _ -> true)
+        selectReplaceable(
+                ring, Member::isSlow, worker -> !worker.getCacheProgress().isFillingCache())
             .limit(Math.max(1, ring.getWorkerCount() / WORKERS_PER_EJECTION));
     Stream<Member> coldWorkers =
         selectReplaceable(ring, Ejections::isCold, worker -> !worker.hasLastingBacklog());
@@ -43,8 +44,7 @@ public record Ejections(List<Member> workers, WorkerRing ring) {
       WorkerRing ring, Predicate<Member> isCandidate, Predicate<Member> canReplace) {
     Set<Long> fastHashes =
         ring.listWorkers().stream()
-            .filter(worker ->
-                !worker.isSlow() && !isCold(worker) && !worker.getCacheProgress().isFillingCache())
+            .filter(worker -> !worker.isSlow() && !isCold(worker))
             .filter(canReplace)
             .map(Member::getPlacementHash)
             .collect(Collectors.toSet());

@@ -15,7 +15,7 @@ class DeploymentTest {
     assertThat(
             findLastBytes(manifest, "SLUICE_DISK_CACHE_SIZE")
                 + findLastBytes(manifest, "SLUICE_MAX_SPILL_SIZE"))
-        .isLessThan(findLastBytes(manifest, "sizeLimit"));
+        .isLessThan(findLastBytes(manifest, "storage"));
   }
 
   /** The workers come last in the file. Both Sluice's GB and Kubernetes's Gi are 2^30 bytes. */
