@@ -58,7 +58,7 @@ public final class MemoryPool {
   private final long largeQueryBytes;
   private final long reserveBytes;
   private final List<EvictableCache> caches = new CopyOnWriteArrayList<>();
-  private final PagePool pagePool;
+  private final PagePool pagePool = new PagePool();
   private final MemoryArbitrator arbitrator;
   private final MissRate lightMissRate;
 
@@ -91,9 +91,6 @@ public final class MemoryPool {
     this.reserveBytes = Math.clamp(RESERVE_BYTES, capacityBytes / 20, capacityBytes / 10);
     this.lightMissRate = new MissRate(clock);
     this.arbitrator = new MemoryArbitrator(this, clock, eventLoop);
-    this.pagePool = new PagePool(new CacheMemory(this), capacityBytes / 8);
-
-    caches.add((bytes, _) -> pagePool.evictSurplusPages(bytes));
   }
 
   /**
@@ -314,9 +311,7 @@ public final class MemoryPool {
   }
 
   boolean evictCaches(long bytes, boolean mayEvictProtected) {
-    return evictEntries(bytes, false)
-        || (mayEvictProtected && evictEntries(bytes, true))
-        || pagePool.evictPages(bytes) > 0;
+    return evictEntries(bytes, false) || (mayEvictProtected && evictEntries(bytes, true));
   }
 
   private boolean evictEntries(long bytes, boolean includeProtected) {

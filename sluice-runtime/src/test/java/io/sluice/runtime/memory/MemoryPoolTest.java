@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
+import java.lang.ref.WeakReference;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
@@ -125,14 +126,27 @@ class MemoryPoolTest {
   }
 
   @Test
-  void freePagesAreReusedAndEvicted() {
+  void freePagesAreReusedInAFullPoolWithoutAReservation() {
+    pool.createQueryMemory().createAccount().reserve(pool.getCapacityBytes());
     long[] page = pool.getPagePool().acquireLongs();
     pool.getPagePool().releasePage(page);
-    assertThat(pool.getPagePool().acquireLongs()).isSameAs(page);
-    pool.getPagePool().releasePage(page);
-    assertThat(pool.getUsedBytes()).isEqualTo(PagePool.PAGE_BYTES);
-    pool.createQueryMemory().createAccount().reserve(pool.getCapacityBytes());
     assertThat(pool.getUsedBytes()).isEqualTo(pool.getCapacityBytes());
+    assertThat(pool.getPagePool().acquireLongs()).isSameAs(page);
+    assertThat(pool.getPagePool().acquireLongs()).isNotSameAs(page);
+  }
+
+  @Test
+  void freePagesAreCollected() {
+    WeakReference<byte[]> reference = releaseNewPage();
+    System.gc();
+    assertThat(reference.get()).isNull();
+    assertThat(pool.getPagePool().acquireBytes()).hasSize(PagePool.PAGE_BYTES);
+  }
+
+  private WeakReference<byte[]> releaseNewPage() {
+    byte[] page = pool.getPagePool().acquireBytes();
+    pool.getPagePool().releasePage(page);
+    return new WeakReference<>(page);
   }
 
   @Test
