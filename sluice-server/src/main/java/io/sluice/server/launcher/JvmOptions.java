@@ -17,7 +17,7 @@ public final class JvmOptions {
 
   /**
    * From this heap size on, a concurrent collector has enough free heap to keep up with allocation.
-   * G1's pauses alone delay over 1% of light queries (journal/garbage-collector.md).
+   * Another one's pauses alone delay over 1% of light queries (journal/garbage-collector.md).
    */
   private static final long CONCURRENT_COLLECTOR_HEAP_BYTES = 2 * ByteSize.GIBIBYTE;
 
@@ -125,18 +125,15 @@ public final class JvmOptions {
           "-XX:CICompilerCount=2",
           "-XX:TrimNativeHeapInterval=1000");
     } else {
-      long regionBytes = Long.highestOneBit(layout.heapBytes() / 128);
-      addRegionProperties(options, new HeapRegions(regionBytes, regionBytes / 8));
+      // The heap is a few large arrays, so compacting it costs less than G1's continuous marking.
       Collections.addAll(
           options,
-          "-XX:+UseG1GC",
+          "-XX:+UseParallelGC",
           "-Xms" + layout.heapBytes() / ByteSize.MEBIBYTE + "m",
-          // G1 would spread its young generation over 60% of the heap, and take a page fault on
-          // each page of it.
-          "-XX:MaxNewSize=" + layout.heapBytes() / 4,
-          // Large regions spare most arrays the rounding to whole regions.
-          "-XX:G1HeapRegionSize=" + regionBytes,
-          "-XX:MaxGCPauseMillis=20",
+          "-Xmn" + layout.heapBytes() * 3 / 16,
+          "-XX:-UseAdaptiveSizePolicy",
+          "-XX:SurvivorRatio=4",
+          "-XX:-UseGCOverheadLimit",
           "-XX:ParallelGCThreads=" + Math.max(2, threadCount),
           "-XX:+UseTransparentHugePages",
           "-XX:TrimNativeHeapInterval=5000");
