@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * never stop in the middle of a batch, and the operator spills between batches.
  */
 public final class StateArena {
-  private static final int POOL_BYTES_PER_ARRAY_BYTE = 512;
+  private static final int POOL_BYTES_PER_ARRAY_BYTE = 64;
 
   /** Null after {@link #detachStructures}. */
   private @Nullable MemoryAccount memory;
