@@ -61,6 +61,10 @@ public final class MemoryPool {
   private final PagePool pagePool = new PagePool();
   private final MemoryArbitrator arbitrator;
   private final MissRate lightMissRate;
+  private final Clock clock;
+
+  @GuardedBy("this")
+  private final RecentPeak recentQueryBytes;
 
   @GuardedBy("this")
   private final Set<QueryMemory> largeQueries = new LinkedHashSet<>();
@@ -90,6 +94,8 @@ public final class MemoryPool {
     this.largeQueryBytes = computeShare(LARGE_QUERY_SHARE);
     this.reserveBytes = Math.clamp(RESERVE_BYTES, capacityBytes / 20, capacityBytes / 10);
     this.lightMissRate = new MissRate(clock);
+    this.clock = clock;
+    this.recentQueryBytes = new RecentPeak(clock.getNanos());
     this.arbitrator = new MemoryArbitrator(this, clock, eventLoop);
   }
 
@@ -132,6 +138,14 @@ public final class MemoryPool {
   /** Returns the bytes that queries and caches hold. */
   public synchronized long getUsedBytes() {
     return queryBytes + cacheBytes;
+  }
+
+  /**
+   * Returns the bytes that caches hold, plus the most that queries have recently held. A cache that
+   * grew into the difference to {@link #getUsedBytes} would soon have to evict again.
+   */
+  public synchronized long computeDemandedBytes() {
+    return cacheBytes + recentQueryBytes.computePeak(queryBytes, clock.getNanos());
   }
 
   /** Returns the bytes that queries hold. */
@@ -271,6 +285,7 @@ public final class MemoryPool {
   @GuardedBy("this")
   private void recordReservation(QueryMemory query, long bytes) {
     queryBytes += bytes;
+    recentQueryBytes.recordValue(queryBytes);
     peakBytes = Math.max(peakBytes, queryBytes + cacheBytes);
     if (query.getGrantedBytes() + bytes >= largeQueryBytes) {
       largeQueries.add(query);

@@ -118,8 +118,9 @@ final class EvictionQueue {
       candidates.add(item);
     }
     release(evictedBytes);
-    if (getUsedShare(0) > ADMISSION_MEMORY_LIMIT) {
-      evictBytes(1, true, PROBATIONARY_IDLE_NANOS);
+    long excessBytes = (long) ((getUsedShare(0) - ADMISSION_MEMORY_LIMIT) * (double) getCapacityBytes());
+    if (excessBytes > 0) {
+      evictBytes(excessBytes, true, PROBATIONARY_IDLE_NANOS);
     }
   }
 
@@ -199,9 +200,9 @@ final class EvictionQueue {
     return getUsedShare(0) > FREE_MEMORY_LIMIT;
   }
 
-  /** Returns the share of the pool that would be in use with another {@code bytes}. */
+  /** Returns the share of the pool that would be in use with another {@code bytes}, at the recent peak of the queries. */
   double getUsedShare(long bytes) {
-    return (double) (pool.getUsedBytes() + bytes) / pool.getCapacityBytes();
+    return (double) (pool.computeDemandedBytes() + bytes) / pool.getCapacityBytes();
   }
 
   /**
