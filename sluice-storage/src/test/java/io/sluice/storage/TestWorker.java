@@ -61,7 +61,7 @@ public final class TestWorker implements Clock {
   }
 
   public TestWorker(StorageConfig config, long capacityBytes) {
-    this(config, _ -> new MemoryPool(capacityBytes));
+    this(config, clock -> new MemoryPool(capacityBytes, clock));
   }
 
   public TestWorker(StorageConfig config, Function<Clock, MemoryPool> poolFactory) {
@@ -199,6 +199,10 @@ public final class TestWorker implements Clock {
     try {
       for (int finishedCount = 0; finishedCount < cursors.size(); ) {
         scanInterleaving.run();
+        while (runnable.isEmpty() && operations.isEmpty() && !timerActions.isEmpty()) {
+          timerActions.remove().run();
+          runArbitrationRound();
+        }
         if (runnable.isEmpty()) {
           assertThat(operations).as("operations that could wake a blocked cursor").isNotEmpty();
           operations.remove().run();
@@ -218,6 +222,11 @@ public final class TestWorker implements Clock {
       cursors.forEach(scan::closeCursor);
     }
     return rows;
+  }
+
+  /** A node's timer repeats the rounds, because caches unpin their entries without notice. */
+  private void runArbitrationRound() {
+    pool.createQueryMemory().close();
   }
 
   public static void readMorsel(

@@ -346,7 +346,7 @@ final class RandomAggregationTest {
 
   /** With two dictionaries, or too little memory for all bitmaps, some values remain lists. */
   @ParameterizedTest
-  @CsvSource({"0, 1, 1024, true", "1, 1, 1024, true", "1, 2, 1024, false", "1, 1, 16, false"})
+  @CsvSource({"0, 1, 1024, true", "1, 1, 1024, true", "1, 2, 1024, false", "1, 1, 7, false"})
   void combinesTheBitmapsOfInstancesIntoCounts(
       int keyColumnCount, int dictionaryCount, long memoryMebibytes, boolean expectsCounts) {
     Random random = new Random(1);

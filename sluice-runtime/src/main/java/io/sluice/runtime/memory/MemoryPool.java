@@ -86,7 +86,12 @@ public final class MemoryPool {
    * Creates a pool for a tool or test. Its requests are retried by releases, and never time out.
    */
   public MemoryPool(long capacityBytes) {
-    this(capacityBytes, Clock.SYSTEM, CALLER_THREAD);
+    this(capacityBytes, Clock.SYSTEM);
+  }
+
+  /** Creates such a pool with the test's {@code clock}. */
+  public MemoryPool(long capacityBytes, Clock clock) {
+    this(capacityBytes, clock, CALLER_THREAD);
   }
 
   public MemoryPool(long capacityBytes, Clock clock, EventLoop eventLoop) {

@@ -118,7 +118,8 @@ final class EvictionQueue {
       candidates.add(item);
     }
     release(evictedBytes);
-    long excessBytes = (long) ((getUsedShare(0) - ADMISSION_MEMORY_LIMIT) * (double) getCapacityBytes());
+    long excessBytes =
+        (long) ((getUsedShare(0) - ADMISSION_MEMORY_LIMIT) * (double) getCapacityBytes());
     if (excessBytes > 0) {
       evictBytes(excessBytes, true, PROBATIONARY_IDLE_NANOS);
     }
@@ -200,7 +201,10 @@ final class EvictionQueue {
     return getUsedShare(0) > FREE_MEMORY_LIMIT;
   }
 
-  /** Returns the share of the pool that would be in use with another {@code bytes}, at the recent peak of the queries. */
+  /**
+   * Returns the share of the pool that would be in use with another {@code bytes}, at the recent
+   * peak of the queries.
+   */
   double getUsedShare(long bytes) {
     return (double) (pool.computeDemandedBytes() + bytes) / pool.getCapacityBytes();
   }
