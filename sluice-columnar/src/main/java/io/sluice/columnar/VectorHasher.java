@@ -81,10 +81,10 @@ public final class VectorHasher {
       }
       return;
     }
-    if (keyIndexes.length == 1
-        && batch.getColumn(keyIndexes[0]) instanceof DictionaryVector encoded
-        && encoded.getDictionary().getValues() instanceof BytesVector entries) {
-      prefetchStrings(entries, encoded.getCodes(), rowCount, hashes);
+    for (int keyIndex : keyIndexes) {
+      if (batch.getColumn(keyIndex) instanceof DictionaryVector encoded && encoded.getDictionary().getValues() instanceof BytesVector entries) {
+        prefetchStrings(entries, encoded.getCodes(), rowCount, hashes);
+      }
     }
     Arrays.fill(hashes, 0, rowCount, 0);
     for (int keyIndex : keyIndexes) {
@@ -106,6 +106,13 @@ public final class VectorHasher {
 
   private static void combineColumn(ColumnVector column, int rowCount, long[] hashes) {
     switch (column) {
+      case DictionaryVector encoded when encoded.getDictionary().getValues() instanceof Int64Vector entries && !entries.mayHaveNulls() -> {
+        long[] values = entries.getValues();
+        int[] codes = encoded.getCodes();
+        for (int row = 0; row < rowCount; row++) {
+          hashes[row] = combineHashes(hashes[row], hashLong(values[codes[row]]));
+        }
+      }
       case DictionaryVector encoded -> {
         FlatVector entries = encoded.getDictionary().getValues();
         int[] codes = encoded.getCodes();

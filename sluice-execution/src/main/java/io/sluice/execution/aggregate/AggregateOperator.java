@@ -77,9 +77,9 @@ final class AggregateOperator implements MergingAggregation {
 
     if (input != null && hasWholeGroups && convertsWholeGroups()) {
 
-      output = getTable().convertToResults(input);
+      output = topGroupFilter == null ? getTable().convertToResults(input) : getTable().convertToTopResults(input, topGroupFilter);
       input = null;
-      return OperatorStatus.HAS_OUTPUT;
+      return output == null ? OperatorStatus.IN_PROGRESS : OperatorStatus.HAS_OUTPUT;
     }
     if (input != null && rowsToSpill > 0 && !spilling) {
       if (!getSpill().tryWriteInput(input)) {

@@ -1,5 +1,6 @@
 package io.sluice.execution.aggregate;
 
+import io.sluice.columnar.RowSelector;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.ColumnVector;
@@ -39,6 +40,7 @@ final class CompleteTable extends AggregationTable {
   private boolean hasPendingBatch;
   private FlatVector @Nullable [] resultColumns;
   private int[] pairGroupIds = {};
+private RowSelector @Nullable [] topStates;
   private @Nullable BytesVector spilledLists;
 
   CompleteTable(AggregationPlan plan, QueryContext query, StateArena arena) {
@@ -166,9 +168,7 @@ final class CompleteTable extends AggregationTable {
 
   /** Returns the results of those prepared groups that {@code filter} keeps, or null for none. */
   @Nullable Batch readTopResults(int startGroup, int count, TopGroupFilter filter) {
-    int column = filter.getColumnIndex();
-    int selectedCount =
-        filter.selectRows(
+    int selectedCount = filter.selectRows(column ->
             column < keyCount
                 ? readKeys(startGroup, count, keyCount)[column]
                 : readCallResults(column - keyCount, startGroup, count),
@@ -199,16 +199,38 @@ final class CompleteTable extends AggregationTable {
   Batch convertToResults(Batch states) {
     ColumnVector[] columns = assignOwnGroups(states, keyCount + aggregators.length);
     for (int call = 0; call < aggregators.length; call++) {
-      int resultColumn = plan.findResultColumn(call);
-      if (resultColumn < 0) {
-        addToPlainCall(call, states);
-      }
-      columns[keyCount + call] =
-          resultColumn < 0
-              ? readCallResults(call, 0, states.getRowCount())
-              : states.getColumn(resultColumn);
+      columns[keyCount + call] = convertCall(call, states);
     }
     return createOutput(states.getRowCount(), columns);
+  }
+
+  /** The same for the groups that {@code filter} keeps. Returns null for none. */
+  @Nullable Batch convertToTopResults(Batch states, TopGroupFilter filter) {
+    int selectedCount = filter.selectRows(column -> {
+      if (column < keyCount) {
+        return states.getColumn(plan.keyIndexes[column]);
+      }
+      assignOwnGroups(states, keyCount);
+      return convertCall(column - keyCount, states);
+    }, states.getRowCount());
+    if (selectedCount == 0) {
+      return null;
+    }
+    topStates = topStates == null ? arena.createSelectors(states.getColumnCount()) : topStates;
+    ColumnVector[] columns = new ColumnVector[topStates.length];
+    for (int index = 0; index < columns.length; index++) {
+      columns[index] = topStates[index].selectRows(states.getColumn(index), filter.getRows(), 0, selectedCount);
+    }
+    return convertToResults(new Batch(selectedCount, columns));
+  }
+
+  private ColumnVector convertCall(int call, Batch states) {
+    int resultColumn = plan.findResultColumn(call);
+    if (resultColumn >= 0) {
+      return states.getColumn(resultColumn);
+    }
+    addToPlainCall(call, states);
+    return readCallResults(call, 0, states.getRowCount());
   }
 
   private Batch writeResults(int startGroup, int count) {

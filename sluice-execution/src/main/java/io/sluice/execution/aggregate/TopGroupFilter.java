@@ -1,5 +1,6 @@
 package io.sluice.execution.aggregate;
 
+import java.util.function.IntFunction;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.execution.operator.FastPath;
@@ -43,6 +44,21 @@ public final class TopGroupFilter {
       FastPath.TOP_N_SKIPPED_GROUPS.recordUse();
     }
     return selectedCount;
+  }
+
+  /**
+   * The same with all {@code columns}, of which a second one is computed if most rows pass the first.
+   */
+  int selectRows(IntFunction<ColumnVector> columns, int rowCount) {
+    int selectedCount = selectRows(columns.apply(getColumnIndex()), rowCount);
+    if (selectedCount <= rowCount / 2) {
+      return selectedCount;
+    }
+    int keptCount = filter.removeTiedRows(columns, rows, selectedCount);
+    if (keptCount < selectedCount) {
+      FastPath.TOP_N_SKIPPED_TIES.recordUse();
+    }
+    return keptCount;
   }
 
   /** Returns the selected rows in ascending order. The caller may overwrite them. */

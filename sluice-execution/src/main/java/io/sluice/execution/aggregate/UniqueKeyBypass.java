@@ -41,6 +41,7 @@ final class UniqueKeyBypass implements MergingAggregation {
 
   private AggregateOperator outputSource;
   private @Nullable DeferredRows deferred;
+private @Nullable TopGroupFilter topGroupFilter;
   private final @Nullable Dictionary[] firstDictionaries;
 
   /** False while the table may find all groups by codes, which costs less than the log. */
@@ -126,7 +127,8 @@ final class UniqueKeyBypass implements MergingAggregation {
 
   @Override
   public void setTopGroupFilter(TopGroupFilter filter) {
-    merging.setTopGroupFilter(filter);
+    topGroupFilter = filter;
+merging.setTopGroupFilter(filter);
   }
 
   @Override
@@ -169,7 +171,10 @@ final class UniqueKeyBypass implements MergingAggregation {
 
   private void bypassRows(Batch batch) {
     bypassing = bypassing == null ? new AggregateOperator(plan, context, 0) : bypassing;
-    bypassing.addUniqueRows(batch);
+    if (topGroupFilter != null) {
+bypassing.setTopGroupFilter(topGroupFilter);
+}
+bypassing.addUniqueRows(batch);
   }
 
   private OperatorStatus advanceBypass(AggregateOperator operator) {

@@ -21,7 +21,7 @@ final class PartitionBuffers {
           () -> new Scratch(new long[Batch.MAX_ROW_COUNT], new RowGrouper(0), new ListSplitter()));
 
   /** Each consumer would clear an array of more codes than it gains by not hashing. */
-  private static final int MAX_KEPT_CODE_COUNT = 1 << 19;
+  private static final int MAX_KEPT_CODE_COUNT = 1 << 22;
 
   private record Scratch(long[] hashes, RowGrouper grouper, ListSplitter splitter) {}
 

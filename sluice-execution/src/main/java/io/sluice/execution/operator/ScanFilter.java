@@ -1,5 +1,6 @@
 package io.sluice.execution.operator;
 
+import java.util.function.IntFunction;
 import io.sluice.columnar.ColumnVector;
 
 /**
@@ -58,5 +59,15 @@ public interface ScanFilter {
    */
   default int selectRows(ColumnVector values, int rowCount, int[] rows) {
     throw new IllegalStateException(getClass().getSimpleName() + " has only bounds");
+  }
+
+  /**
+   * After {@link #selectRows} of a top-N filter, removes from {@code rows[0, count)} some of those
+   * that a further column excludes, and returns the new count.
+   *
+   * @param columns computes a column, by its index, of all rows that were tested
+   */
+  default int removeTiedRows(IntFunction<ColumnVector> columns, int[] rows, int count) {
+    return count;
   }
 }

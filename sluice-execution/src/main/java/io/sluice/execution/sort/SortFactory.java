@@ -1,5 +1,6 @@
 package io.sluice.execution.sort;
 
+import java.util.List;
 import io.sluice.execution.operator.Operator;
 import io.sluice.execution.operator.OperatorContext;
 import io.sluice.execution.operator.OperatorFactory;
@@ -18,6 +19,7 @@ public final class SortFactory implements OperatorFactory {
   private final RowLimit rowLimit;
   private final @Nullable SortKey firstKey;
   private final @Nullable RuntimeFilter keyFilter;
+private final int secondSourceIndex;
 
   /** {@code groupFilterIds} returns the id under which an aggregation looks for a filter. */
   public SortFactory(PlanNode.Sort node, ToIntFunction<PlanNode.Aggregate> groupFilterIds) {
@@ -28,6 +30,7 @@ public final class SortFactory implements OperatorFactory {
         firstKey == null || node.limit() == null
             ? null
             : linkFilter(node, firstKey, groupFilterIds);
+secondSourceIndex = keyFilter == null ? -1 : findSecondSourceIndex(node);
   }
 
   /** Creates a sort without a limit, for an operator that drives it itself. */
@@ -41,12 +44,18 @@ public final class SortFactory implements OperatorFactory {
     TopRowsFilter filter = null;
     if (limit != RowLimit.UNLIMITED && firstKey != null) {
       filter =
-          new TopRowsFilter(order, firstKey, limit, keyFilter == null ? -1 : keyFilter.index());
+          new TopRowsFilter(order, firstKey, limit, keyFilter == null ? -1 : keyFilter.index(), secondSourceIndex);
       if (keyFilter != null) {
         context.publishScanFilter(keyFilter.filterId(), filter);
       }
     }
     return new SortOperator(order, limit, filter, context);
+  }
+
+  /** Returns the column of the second key in the source of the first, or -1. */
+  private static int findSecondSourceIndex(PlanNode.Sort node) {
+    List<SourceColumn> sources = node.keys().stream().limit(2).map(key -> SourceColumn.findSource(node.input(), key.column().index())).toList();
+    return sources.size() == 2 && sources.getFirst().node().equals(sources.getLast().node()) ? sources.getLast().columnIndex() : -1;
   }
 
   /** Returns the link to the scan or aggregation that can apply the bound on {@code key}. */

@@ -1,5 +1,8 @@
 package io.sluice.execution.sort;
 
+import io.sluice.columnar.Value;
+import io.sluice.columnar.Int64Vector;
+import java.util.function.IntFunction;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.BatchBuilder;
 import io.sluice.columnar.ColumnVector;
@@ -26,6 +29,10 @@ final class TopRowsFilter extends PrefixBound {
 
   private final SortOrder order;
   private final long limit;
+
+/** The source's column of the second key, or -1. */
+private final int secondSourceIndex;
+
   private long[] heap = NO_LONGS;
   private long[] prefixes = NO_LONGS;
   private int[] selectedRows = NO_INTS;
@@ -33,10 +40,11 @@ final class TopRowsFilter extends PrefixBound {
   private @Nullable Batch boundaryRow;
   private long boundaryPrefix;
 
-  TopRowsFilter(SortOrder order, SortKey firstKey, long limit, int sourceColumnIndex) {
+  TopRowsFilter(SortOrder order, SortKey firstKey, long limit, int sourceColumnIndex, int secondSourceIndex) {
     super(firstKey, sourceColumnIndex);
     this.order = order;
     this.limit = limit;
+this.secondSourceIndex = secondSourceIndex;
   }
 
   /** Returns whether the prefixes of {@code key} are its values, as a scan's bounds need. */
@@ -100,6 +108,32 @@ final class TopRowsFilter extends PrefixBound {
       }
     }
     return selectedCount;
+  }
+
+  /** Millions of groups may have the same count. */
+  @Override
+  public int removeTiedRows(IntFunction<ColumnVector> columns, int[] rows, int count) {
+    if (secondSourceIndex < 0 || boundaryRow == null || !canBoundScan(firstKey)
+        || !(boundaryRow.getColumn(firstKey.column().index()).getValue(0) instanceof Value.Int64(long tiedValue))
+        || !(columns.apply(getColumnIndex()) instanceof Int64Vector firstValues)
+        || firstValues.mayHaveNulls()) {
+      return count;
+    }
+    int[] isTied = selectedRows;
+    for (int index = 0; index < count; index++) {
+      isTied[index] = firstValues.getLong(rows[index]) == tiedValue ? 1 : 0;
+    }
+    SortKey key = order.listKeys().get(1);
+    SortOrder.computeKeyPrefixes(key, boundaryRow.getColumn(key.column().index()), 1, prefixes);
+    long maxPrefix = prefixes[0];
+    SortOrder.computeKeyPrefixes(key, columns.apply(secondSourceIndex), rows[count - 1] + 1, prefixes);
+    int keptCount = 0;
+    for (int index = 0; index < count; index++) {
+      if (isTied[index] == 0 || prefixes[rows[index]] <= maxPrefix) {
+        rows[keptCount++] = rows[index];
+      }
+    }
+    return keptCount;
   }
 
   private void computePrefixes(Batch batch) {

@@ -1,5 +1,6 @@
 package io.sluice.execution.aggregate.distinct;
 
+import io.sluice.runtime.memory.PagePool;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.ColumnVector;
@@ -28,7 +29,12 @@ public final class ListDistinctSet implements DistinctSet {
   /** The value count of a group whose further lists go to the fallback. */
   private static final int OVERSIZED = Integer.MAX_VALUE;
 
-  private static final int TABLE_BYTES_PER_VALUE = 32;
+  /** Comparing all pairs of this many values costs less than clearing and probing a table. */
+private static final int MAX_COMPARED_VALUE_COUNT = 8;
+
+private static final int PREFETCHED_GROUP_COUNT = 128;
+
+private static final int TABLE_BYTES_PER_VALUE = 32;
 
   /** A table that fits in the L1 cache is kept this sparse, which avoids mispredicted probes. */
   private static final int SPARSE_SLOTS_PER_VALUE = 16;
@@ -246,7 +252,11 @@ public final class ListDistinctSet implements DistinctSet {
         break;
       }
       int length = Math.min(cursorEnd - cursorIndex, maxCount - count);
-      lists.copyRange(cursorIndex, length, target, count);
+      if (length == 1) {
+target[count] = lists.getLong(cursorIndex);
+} else {
+lists.copyRange(cursorIndex, length, target, count);
+}
       cursorIndex += length;
       count += length;
       pairGroups.appendRun(cursorGroup, count);
@@ -263,7 +273,10 @@ public final class ListDistinctSet implements DistinctSet {
         cursorEnd = cursorIndex + (int) header;
         cursorList = (int) (header >>> 32);
       } else if (cursorGroup + 1 < groupCount) {
-        cursorList = (int) (heads.getLong(++cursorGroup) >>> 32);
+        if (++cursorGroup % PREFETCHED_GROUP_COUNT == 0 && listsLength > PagePool.LONGS_PER_PAGE) {
+          prefetchLists(cursorGroup);
+        }
+        cursorList = (int) (heads.getLong(cursorGroup) >>> 32);
       } else {
         return false;
       }
@@ -292,7 +305,11 @@ public final class ListDistinctSet implements DistinctSet {
 
   /** Moves the values of a range that are new to {@code group} to {@code count} onward. */
   private int retainNewValues(long[] values, int start, int end, int group, int count) {
-    int groupSize = Integer.highestOneBit((int) heads.getLong(group));
+    int valueCount = (int) heads.getLong(group);
+    if (valueCount <= MAX_COMPARED_VALUE_COUNT && valueCount == end - start && wideValues == null) {
+      return retainUniqueValues(values, start, end, count);
+    }
+    int groupSize = Integer.highestOneBit(valueCount);
     int slotCount =
         Math.max(
             4 * groupSize, Math.min(SPARSE_SLOTS_PER_VALUE * groupSize, MAX_SPARSE_SLOT_COUNT));
@@ -328,6 +345,40 @@ public final class ListDistinctSet implements DistinctSet {
       slots[slot] = value;
     }
     return newCount;
+  }
+
+  private static int retainUniqueValues(long[] values, int start, int end, int count) {
+    int newCount = count;
+    for (int index = start; index < end; index++) {
+      long value = values[index];
+      long isNew = 1;
+      for (int previous = count; previous < newCount; previous++) {
+        long difference = value ^ values[previous];
+        isNew &= (difference | -difference) >>> 63;
+      }
+      values[newCount] = value;
+      newCount += (int) isNew;
+    }
+    return newCount;
+  }
+
+  /** Loads the first lists of the next groups, in loops whose cache misses overlap. */
+  private void prefetchLists(int startGroup) {
+    int count = Math.min(PREFETCHED_GROUP_COUNT, groupCount - startGroup);
+    startSlots = arena.ensureBuffer(startSlots, count);
+    int[] pendingLists = startSlots;
+    for (int index = 0; index < count; index++) {
+      pendingLists[index] = (int) (heads.getLong(startGroup + index) >>> 32);
+    }
+    for (int depth = 0; depth < MAX_COMPARED_VALUE_COUNT && count > 1; depth++) {
+      int remainingCount = 0;
+      for (int index = 0; index < count; index++) {
+        int previousList = (int) (lists.getLong(pendingLists[index]) >>> 32);
+        pendingLists[remainingCount] = previousList;
+        remainingCount += -previousList >>> 31;
+      }
+      count = remainingCount;
+    }
   }
 
   private void startTable(int group, int slotCount) {
