@@ -1,5 +1,8 @@
 package io.sluice.execution.window;
 
+import org.jspecify.annotations.Nullable;
+import io.sluice.execution.window.WindowBlock.Position;
+import java.util.function.Supplier;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DictionaryVector;
 import io.sluice.columnar.Layout;
@@ -20,6 +23,18 @@ final class FrameValueFunction implements WindowFunction {
   private final List<FrameFinder> parts;
   private final WindowBuffer buffer;
   private final WindowBuffer.Cursor cursor;
+  private final Supplier<OffsetPrefetch> prefetchFactory;
+
+  /** Exists once an ordinal that differs by row has led to a spilled block. */
+  private @Nullable OffsetPrefetch prefetch;
+
+  /**
+   * Frames are found only for the current block, so a pass of the prefetch predicts them: each
+   * starts this many rows from its row, but not before {@link #minFrameStart} or its partition.
+   */
+  private long frameStartDistance;
+
+  private long minFrameStart;
 
   FrameValueFunction(
       WindowCall call, List<FrameFinder> parts, WindowBuffer buffer, QueryContext query) {
@@ -32,18 +47,25 @@ final class FrameValueFunction implements WindowFunction {
     this.parts = parts;
     this.buffer = buffer;
     this.cursor = buffer.createCursor();
+this.prefetchFactory = () -> new OffsetPrefetch(value, call.type(), this::predictRow, buffer, query);
   }
 
   @Override
   public boolean appendResults(WindowBlock block, WindowResults target) {
     while (target.needsResult(block)) {
       int offset = target.getEndOffset();
-      if (!buffer.chargeCost(1) || !FrameFinder.findParts(parts, block, offset)) {
+      if (!buffer.chargeCost(1) || (prefetch != null && !prefetch.completePass()) || !FrameFinder.findParts(parts, block, offset)) {
         return false;
       }
       long row = ordinal.isNull(block, offset) ? NO_ROW : findRow(readOrdinal(block, offset));
       if (row == NO_ROW) {
         target.appendNull();
+        continue;
+      }
+      if (prefetch != null && row == predictRow(block, offset) && prefetch.tryAppendValue(block.startRow + offset, target)) {
+        continue;
+      }
+      if (!ordinal.isConstant() && cursor.findCurrentBlock(row) == null && buffer.isSpilled(row) && tryStartPrefetch(block, offset)) {
         continue;
       }
       WindowBlock source = cursor.moveTo(row);
@@ -72,6 +94,31 @@ final class FrameValueFunction implements WindowFunction {
               Math.min(part.getFirstNeededRow(), fromEnd ? part.getEnd() - 1 : part.getStart()));
     }
     return row;
+  }
+
+  @Override
+  public void close() {
+    if (prefetch != null) {
+      prefetch.close();
+    }
+  }
+
+  private boolean tryStartPrefetch(WindowBlock block, int offset) {
+    prefetch = prefetch == null ? prefetchFactory.get() : prefetch;
+    if (!prefetch.tryStartPass(block.startRow + offset)) {
+      return false;
+    }
+    minFrameStart = parts.getFirst().getStart();
+    frameStartDistance = minFrameStart == block.getPosition(Position.PARTITION_START, offset) ? -FrameEdge.MAX_OFFSET : minFrameStart - block.startRow - offset;
+    return true;
+  }
+
+  private long predictRow(WindowBlock block, int offset) {
+    if (ordinal.isNull(block, offset) || ordinal.getLong(block, offset) <= 0) {
+      return NO_ROW;
+    }
+    long minStart = Math.max(minFrameStart, block.getPosition(Position.PARTITION_START, offset));
+    return Math.max(minStart, block.startRow + offset + frameStartDistance) + Math.min(ordinal.getLong(block, offset), FrameEdge.MAX_OFFSET) - 1;
   }
 
   /**

@@ -12,7 +12,7 @@ import java.util.Comparator;
 import java.util.PriorityQueue;
 
 /**
- * Reads the values of {@code lag} or {@code lead} for the next blocks in the order of their source
+ * Reads the values of {@code lag}, {@code lead} or {@code nth_value} for the next blocks in the order of their source
  * rows. If the offset differs by row, a spilled block is then loaded once for many rows, not once
  * for each.
  */
