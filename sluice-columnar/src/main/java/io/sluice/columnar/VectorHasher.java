@@ -82,7 +82,8 @@ public final class VectorHasher {
       return;
     }
     for (int keyIndex : keyIndexes) {
-      if (batch.getColumn(keyIndex) instanceof DictionaryVector encoded && encoded.getDictionary().getValues() instanceof BytesVector entries) {
+      if (batch.getColumn(keyIndex) instanceof DictionaryVector encoded
+          && encoded.getDictionary().getValues() instanceof BytesVector entries) {
         prefetchStrings(entries, encoded.getCodes(), rowCount, hashes);
       }
     }
@@ -106,7 +107,9 @@ public final class VectorHasher {
 
   private static void combineColumn(ColumnVector column, int rowCount, long[] hashes) {
     switch (column) {
-      case DictionaryVector encoded when encoded.getDictionary().getValues() instanceof Int64Vector entries && !entries.mayHaveNulls() -> {
+      case DictionaryVector encoded
+          when encoded.getDictionary().getValues() instanceof Int64Vector entries
+              && !entries.mayHaveNulls() -> {
         long[] values = entries.getValues();
         int[] codes = encoded.getCodes();
         for (int row = 0; row < rowCount; row++) {

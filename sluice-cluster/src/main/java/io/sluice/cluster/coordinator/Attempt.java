@@ -231,7 +231,11 @@ final class Attempt {
       supervisor
           .getCostModel()
           .recordCompletion(
-              supervisor.getTenant(), placement, message.usage().cpuNanos(), cpuNanos);
+              supervisor.getTenant(),
+              placement,
+              message.usage().cpuNanos(),
+              cpuNanos,
+              message.usage().scannedRowCount());
     }
     removeWorker(message.usage().workerIndex());
     if (isLive()) {

@@ -66,15 +66,28 @@ public final class CostModel {
    * @param firstWorkerCpuNanos exact, whereas the other workers have yet to report their final
    *     usage
    * @param cpuNanos reported by all workers so far
+   * @param firstWorkerRowCount the rows that the first worker has scanned
    */
   public void recordCompletion(
-      String tenant, Placement placement, long firstWorkerCpuNanos, long cpuNanos) {
+      String tenant,
+      Placement placement,
+      long firstWorkerCpuNanos,
+      long cpuNanos,
+      long firstWorkerRowCount) {
     if (isKnownAsHeavy(tenant, placement)
         && CostClass.SHORT.raiseToCover(cpuNanos) == CostClass.SHORT) {
       heavyRowCounts.remove(tenant);
     }
     double lightShare = (double) PriorityLevels.MAX_LIGHT_CPU_NANOS / (double) cpuNanos;
-    long lightRowCount = (long) (Math.min(2, lightShare) * (double) countRows(placement));
+    // A small tenant in the row group of large ones has their estimate, and proves nothing for
+    // them.
+    double scannedShare =
+        Math.min(
+            1,
+            (2.0 * firstWorkerRowCount + 1)
+                / (placement.shares().getFirst().estimatedRowCount() + 1.0));
+    long lightRowCount =
+        (long) (Math.min(2, lightShare) * scannedShare * (double) countRows(placement));
     lightRowCountLimit = Math.max(lightRowCountLimit, lightRowCount + 1);
     double firstRowCount = countSharedRows(placement, 0);
     double work =

@@ -77,7 +77,10 @@ final class AggregateOperator implements MergingAggregation {
 
     if (input != null && hasWholeGroups && convertsWholeGroups()) {
 
-      output = topGroupFilter == null ? getTable().convertToResults(input) : getTable().convertToTopResults(input, topGroupFilter);
+      output =
+          topGroupFilter == null
+              ? getTable().convertToResults(input)
+              : getTable().convertToTopResults(input, topGroupFilter);
       input = null;
       return output == null ? OperatorStatus.IN_PROGRESS : OperatorStatus.HAS_OUTPUT;
     }

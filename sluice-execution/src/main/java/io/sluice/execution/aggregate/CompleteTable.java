@@ -1,12 +1,12 @@
 package io.sluice.execution.aggregate;
 
-import io.sluice.columnar.RowSelector;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.Layout;
+import io.sluice.columnar.RowSelector;
 import io.sluice.columnar.VectorRows;
 import io.sluice.execution.aggregate.accumulator.Accumulator;
 import io.sluice.execution.aggregate.accumulator.CountAccumulator;
@@ -40,7 +40,7 @@ final class CompleteTable extends AggregationTable {
   private boolean hasPendingBatch;
   private FlatVector @Nullable [] resultColumns;
   private int[] pairGroupIds = {};
-private RowSelector @Nullable [] topStates;
+  private RowSelector @Nullable [] topStates;
   private @Nullable BytesVector spilledLists;
 
   CompleteTable(AggregationPlan plan, QueryContext query, StateArena arena) {
@@ -168,10 +168,12 @@ private RowSelector @Nullable [] topStates;
 
   /** Returns the results of those prepared groups that {@code filter} keeps, or null for none. */
   @Nullable Batch readTopResults(int startGroup, int count, TopGroupFilter filter) {
-    int selectedCount = filter.selectRows(column ->
-            column < keyCount
-                ? readKeys(startGroup, count, keyCount)[column]
-                : readCallResults(column - keyCount, startGroup, count),
+    int selectedCount =
+        filter.selectRows(
+            column ->
+                column < keyCount
+                    ? readKeys(startGroup, count, keyCount)[column]
+                    : readCallResults(column - keyCount, startGroup, count),
             count);
     if (selectedCount == 0) {
       return null;
@@ -206,20 +208,24 @@ private RowSelector @Nullable [] topStates;
 
   /** The same for the groups that {@code filter} keeps. Returns null for none. */
   @Nullable Batch convertToTopResults(Batch states, TopGroupFilter filter) {
-    int selectedCount = filter.selectRows(column -> {
-      if (column < keyCount) {
-        return states.getColumn(plan.keyIndexes[column]);
-      }
-      assignOwnGroups(states, keyCount);
-      return convertCall(column - keyCount, states);
-    }, states.getRowCount());
+    int selectedCount =
+        filter.selectRows(
+            column -> {
+              if (column < keyCount) {
+                return states.getColumn(plan.keyIndexes[column]);
+              }
+              assignOwnGroups(states, keyCount);
+              return convertCall(column - keyCount, states);
+            },
+            states.getRowCount());
     if (selectedCount == 0) {
       return null;
     }
     topStates = topStates == null ? arena.createSelectors(states.getColumnCount()) : topStates;
     ColumnVector[] columns = new ColumnVector[topStates.length];
     for (int index = 0; index < columns.length; index++) {
-      columns[index] = topStates[index].selectRows(states.getColumn(index), filter.getRows(), 0, selectedCount);
+      columns[index] =
+          topStates[index].selectRows(states.getColumn(index), filter.getRows(), 0, selectedCount);
     }
     return convertToResults(new Batch(selectedCount, columns));
   }

@@ -1,10 +1,10 @@
 package io.sluice.execution.aggregate;
 
-import java.util.function.IntFunction;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.execution.operator.FastPath;
 import io.sluice.execution.operator.ScanFilter;
+import java.util.function.IntFunction;
 
 /**
  * Selects the groups that a top-N above the aggregation can still use, by the one output column
@@ -47,7 +47,8 @@ public final class TopGroupFilter {
   }
 
   /**
-   * The same with all {@code columns}, of which a second one is computed if most rows pass the first.
+   * The same with all {@code columns}, of which a second one is computed if most rows pass the
+   * first.
    */
   int selectRows(IntFunction<ColumnVector> columns, int rowCount) {
     int selectedCount = selectRows(columns.apply(getColumnIndex()), rowCount);

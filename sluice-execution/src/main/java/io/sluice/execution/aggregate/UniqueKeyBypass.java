@@ -41,7 +41,7 @@ final class UniqueKeyBypass implements MergingAggregation {
 
   private AggregateOperator outputSource;
   private @Nullable DeferredRows deferred;
-private @Nullable TopGroupFilter topGroupFilter;
+  private @Nullable TopGroupFilter topGroupFilter;
   private final @Nullable Dictionary[] firstDictionaries;
 
   /** False while the table may find all groups by codes, which costs less than the log. */
@@ -128,7 +128,7 @@ private @Nullable TopGroupFilter topGroupFilter;
   @Override
   public void setTopGroupFilter(TopGroupFilter filter) {
     topGroupFilter = filter;
-merging.setTopGroupFilter(filter);
+    merging.setTopGroupFilter(filter);
   }
 
   @Override
@@ -172,9 +172,9 @@ merging.setTopGroupFilter(filter);
   private void bypassRows(Batch batch) {
     bypassing = bypassing == null ? new AggregateOperator(plan, context, 0) : bypassing;
     if (topGroupFilter != null) {
-bypassing.setTopGroupFilter(topGroupFilter);
-}
-bypassing.addUniqueRows(batch);
+      bypassing.setTopGroupFilter(topGroupFilter);
+    }
+    bypassing.addUniqueRows(batch);
   }
 
   private OperatorStatus advanceBypass(AggregateOperator operator) {

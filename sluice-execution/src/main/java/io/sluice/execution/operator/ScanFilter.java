@@ -1,7 +1,7 @@
 package io.sluice.execution.operator;
 
-import java.util.function.IntFunction;
 import io.sluice.columnar.ColumnVector;
+import java.util.function.IntFunction;
 
 /**
  * The values of one column that an operator can use, published for a scan below it in the same

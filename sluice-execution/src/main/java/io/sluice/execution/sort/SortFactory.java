@@ -1,6 +1,5 @@
 package io.sluice.execution.sort;
 
-import java.util.List;
 import io.sluice.execution.operator.Operator;
 import io.sluice.execution.operator.OperatorContext;
 import io.sluice.execution.operator.OperatorFactory;
@@ -10,6 +9,7 @@ import io.sluice.plan.PlanNode;
 import io.sluice.plan.PlanNode.AggregateStep;
 import io.sluice.plan.RuntimeFilter;
 import io.sluice.plan.SortKey;
+import java.util.List;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +19,7 @@ public final class SortFactory implements OperatorFactory {
   private final RowLimit rowLimit;
   private final @Nullable SortKey firstKey;
   private final @Nullable RuntimeFilter keyFilter;
-private final int secondSourceIndex;
+  private final int secondSourceIndex;
 
   /** {@code groupFilterIds} returns the id under which an aggregation looks for a filter. */
   public SortFactory(PlanNode.Sort node, ToIntFunction<PlanNode.Aggregate> groupFilterIds) {
@@ -30,7 +30,7 @@ private final int secondSourceIndex;
         firstKey == null || node.limit() == null
             ? null
             : linkFilter(node, firstKey, groupFilterIds);
-secondSourceIndex = keyFilter == null ? -1 : findSecondSourceIndex(node);
+    secondSourceIndex = keyFilter == null ? -1 : findSecondSourceIndex(node);
   }
 
   /** Creates a sort without a limit, for an operator that drives it itself. */
@@ -44,7 +44,12 @@ secondSourceIndex = keyFilter == null ? -1 : findSecondSourceIndex(node);
     TopRowsFilter filter = null;
     if (limit != RowLimit.UNLIMITED && firstKey != null) {
       filter =
-          new TopRowsFilter(order, firstKey, limit, keyFilter == null ? -1 : keyFilter.index(), secondSourceIndex);
+          new TopRowsFilter(
+              order,
+              firstKey,
+              limit,
+              keyFilter == null ? -1 : keyFilter.index(),
+              secondSourceIndex);
       if (keyFilter != null) {
         context.publishScanFilter(keyFilter.filterId(), filter);
       }
@@ -54,8 +59,14 @@ secondSourceIndex = keyFilter == null ? -1 : findSecondSourceIndex(node);
 
   /** Returns the column of the second key in the source of the first, or -1. */
   private static int findSecondSourceIndex(PlanNode.Sort node) {
-    List<SourceColumn> sources = node.keys().stream().limit(2).map(key -> SourceColumn.findSource(node.input(), key.column().index())).toList();
-    return sources.size() == 2 && sources.getFirst().node().equals(sources.getLast().node()) ? sources.getLast().columnIndex() : -1;
+    List<SourceColumn> sources =
+        node.keys().stream()
+            .limit(2)
+            .map(key -> SourceColumn.findSource(node.input(), key.column().index()))
+            .toList();
+    return sources.size() == 2 && sources.getFirst().node().equals(sources.getLast().node())
+        ? sources.getLast().columnIndex()
+        : -1;
   }
 
   /** Returns the link to the scan or aggregation that can apply the bound on {@code key}. */

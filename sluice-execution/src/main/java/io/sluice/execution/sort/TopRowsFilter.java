@@ -1,16 +1,16 @@
 package io.sluice.execution.sort;
 
-import io.sluice.columnar.Value;
-import io.sluice.columnar.Int64Vector;
-import java.util.function.IntFunction;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.BatchBuilder;
 import io.sluice.columnar.ColumnVector;
+import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.Layout;
 import io.sluice.columnar.RowKernels;
+import io.sluice.columnar.Value;
 import io.sluice.execution.operator.BatchSelection;
 import io.sluice.plan.SortKey;
 import java.util.Arrays;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,8 +30,8 @@ final class TopRowsFilter extends PrefixBound {
   private final SortOrder order;
   private final long limit;
 
-/** The source's column of the second key, or -1. */
-private final int secondSourceIndex;
+  /** The source's column of the second key, or -1. */
+  private final int secondSourceIndex;
 
   private long[] heap = NO_LONGS;
   private long[] prefixes = NO_LONGS;
@@ -40,11 +40,12 @@ private final int secondSourceIndex;
   private @Nullable Batch boundaryRow;
   private long boundaryPrefix;
 
-  TopRowsFilter(SortOrder order, SortKey firstKey, long limit, int sourceColumnIndex, int secondSourceIndex) {
+  TopRowsFilter(
+      SortOrder order, SortKey firstKey, long limit, int sourceColumnIndex, int secondSourceIndex) {
     super(firstKey, sourceColumnIndex);
     this.order = order;
     this.limit = limit;
-this.secondSourceIndex = secondSourceIndex;
+    this.secondSourceIndex = secondSourceIndex;
   }
 
   /** Returns whether the prefixes of {@code key} are its values, as a scan's bounds need. */
@@ -113,8 +114,11 @@ this.secondSourceIndex = secondSourceIndex;
   /** Millions of groups may have the same count. */
   @Override
   public int removeTiedRows(IntFunction<ColumnVector> columns, int[] rows, int count) {
-    if (secondSourceIndex < 0 || boundaryRow == null || !canBoundScan(firstKey)
-        || !(boundaryRow.getColumn(firstKey.column().index()).getValue(0) instanceof Value.Int64(long tiedValue))
+    if (secondSourceIndex < 0
+        || boundaryRow == null
+        || !canBoundScan(firstKey)
+        || !(boundaryRow.getColumn(firstKey.column().index()).getValue(0)
+            instanceof Value.Int64(long tiedValue))
         || !(columns.apply(getColumnIndex()) instanceof Int64Vector firstValues)
         || firstValues.mayHaveNulls()) {
       return count;
@@ -126,7 +130,8 @@ this.secondSourceIndex = secondSourceIndex;
     SortKey key = order.listKeys().get(1);
     SortOrder.computeKeyPrefixes(key, boundaryRow.getColumn(key.column().index()), 1, prefixes);
     long maxPrefix = prefixes[0];
-    SortOrder.computeKeyPrefixes(key, columns.apply(secondSourceIndex), rows[count - 1] + 1, prefixes);
+    SortOrder.computeKeyPrefixes(
+        key, columns.apply(secondSourceIndex), rows[count - 1] + 1, prefixes);
     int keptCount = 0;
     for (int index = 0; index < count; index++) {
       if (isTied[index] == 0 || prefixes[rows[index]] <= maxPrefix) {

@@ -1,17 +1,17 @@
 package io.sluice.execution.window;
 
-import org.jspecify.annotations.Nullable;
-import io.sluice.execution.window.WindowBlock.Position;
-import java.util.function.Supplier;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DictionaryVector;
 import io.sluice.columnar.Layout;
 import io.sluice.execution.operator.QueryContext;
+import io.sluice.execution.window.WindowBlock.Position;
 import io.sluice.plan.Expressions;
 import io.sluice.plan.WindowCall;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** {@code first_value}, {@code last_value} and {@code nth_value}. */
 final class FrameValueFunction implements WindowFunction {
@@ -47,14 +47,17 @@ final class FrameValueFunction implements WindowFunction {
     this.parts = parts;
     this.buffer = buffer;
     this.cursor = buffer.createCursor();
-this.prefetchFactory = () -> new OffsetPrefetch(value, call.type(), this::predictRow, buffer, query);
+    this.prefetchFactory =
+        () -> new OffsetPrefetch(value, call.type(), this::predictRow, buffer, query);
   }
 
   @Override
   public boolean appendResults(WindowBlock block, WindowResults target) {
     while (target.needsResult(block)) {
       int offset = target.getEndOffset();
-      if (!buffer.chargeCost(1) || (prefetch != null && !prefetch.completePass()) || !FrameFinder.findParts(parts, block, offset)) {
+      if (!buffer.chargeCost(1)
+          || (prefetch != null && !prefetch.completePass())
+          || !FrameFinder.findParts(parts, block, offset)) {
         return false;
       }
       long row = ordinal.isNull(block, offset) ? NO_ROW : findRow(readOrdinal(block, offset));
@@ -62,10 +65,15 @@ this.prefetchFactory = () -> new OffsetPrefetch(value, call.type(), this::predic
         target.appendNull();
         continue;
       }
-      if (prefetch != null && row == predictRow(block, offset) && prefetch.tryAppendValue(block.startRow + offset, target)) {
+      if (prefetch != null
+          && row == predictRow(block, offset)
+          && prefetch.tryAppendValue(block.startRow + offset, target)) {
         continue;
       }
-      if (!ordinal.isConstant() && cursor.findCurrentBlock(row) == null && buffer.isSpilled(row) && tryStartPrefetch(block, offset)) {
+      if (!ordinal.isConstant()
+          && cursor.findCurrentBlock(row) == null
+          && buffer.isSpilled(row)
+          && tryStartPrefetch(block, offset)) {
         continue;
       }
       WindowBlock source = cursor.moveTo(row);
@@ -109,7 +117,10 @@ this.prefetchFactory = () -> new OffsetPrefetch(value, call.type(), this::predic
       return false;
     }
     minFrameStart = parts.getFirst().getStart();
-    frameStartDistance = minFrameStart == block.getPosition(Position.PARTITION_START, offset) ? -FrameEdge.MAX_OFFSET : minFrameStart - block.startRow - offset;
+    frameStartDistance =
+        minFrameStart == block.getPosition(Position.PARTITION_START, offset)
+            ? -FrameEdge.MAX_OFFSET
+            : minFrameStart - block.startRow - offset;
     return true;
   }
 
@@ -118,7 +129,9 @@ this.prefetchFactory = () -> new OffsetPrefetch(value, call.type(), this::predic
       return NO_ROW;
     }
     long minStart = Math.max(minFrameStart, block.getPosition(Position.PARTITION_START, offset));
-    return Math.max(minStart, block.startRow + offset + frameStartDistance) + Math.min(ordinal.getLong(block, offset), FrameEdge.MAX_OFFSET) - 1;
+    return Math.max(minStart, block.startRow + offset + frameStartDistance)
+        + Math.min(ordinal.getLong(block, offset), FrameEdge.MAX_OFFSET)
+        - 1;
   }
 
   /**

@@ -12,9 +12,9 @@ import java.util.Comparator;
 import java.util.PriorityQueue;
 
 /**
- * Reads the values of {@code lag}, {@code lead} or {@code nth_value} for the next blocks in the order of their source
- * rows. If the offset differs by row, a spilled block is then loaded once for many rows, not once
- * for each.
+ * Reads the values of {@code lag}, {@code lead} or {@code nth_value} for the next blocks in the
+ * order of their source rows. If the offset differs by row, a spilled block is then loaded once for
+ * many rows, not once for each.
  */
 final class OffsetPrefetch {
   private static final int MAX_TARGET_BYTES = 64 << 20;

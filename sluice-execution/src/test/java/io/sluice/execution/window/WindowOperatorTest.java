@@ -1,7 +1,5 @@
 package io.sluice.execution.window;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static io.sluice.plan.Expressions.createBigint;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -27,6 +25,8 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class WindowOperatorTest {
   private static final ColumnReference ORDER = new ColumnReference(1, DataType.INTEGER);
@@ -124,27 +124,37 @@ final class WindowOperatorTest {
   }
 
   @ParameterizedTest
-@ValueSource(booleans = {true, false})
-void readsSpilledSourcesOfRandomOffsetsInOrder(boolean isLag) {
+  @ValueSource(booleans = {true, false})
+  void readsSpilledSourcesOfRandomOffsetsInOrder(boolean isLag) {
     int partitionSize = 150_000;
     List<DataType> types = List.of(DataType.BIGINT, DataType.TEXT, DataType.BIGINT);
     SplittableRandom random = new SplittableRandom(1);
     List<List<Value>> rows = new ArrayList<>();
     List<Value> expected = new ArrayList<>();
     for (int row = 0; row < 2 * partitionSize; row++) {
-      int sourceRow = random.nextInt(isLag ? -9 : 0, partitionSize + 9) + row / partitionSize * partitionSize;
+      int sourceRow =
+          random.nextInt(isLag ? -9 : 0, partitionSize + 9) + row / partitionSize * partitionSize;
       boolean hasOffset = random.nextInt(50) > 0;
       boolean hasSource = Math.floorDiv(sourceRow, partitionSize) == row / partitionSize;
       rows.add(
           List.of(
               Value.fromLong(row / partitionSize),
               createText(row),
-              hasOffset ? Value.fromLong(isLag ? row - sourceRow : sourceRow - row / partitionSize * partitionSize + 1) : Values.NULL));
-      expected.add(hasOffset && (isLag || hasSource) ? createText(hasSource ? sourceRow : row) : Values.NULL);
+              hasOffset
+                  ? Value.fromLong(
+                      isLag ? row - sourceRow : sourceRow - row / partitionSize * partitionSize + 1)
+                  : Values.NULL));
+      expected.add(
+          hasOffset && (isLag || hasSource)
+              ? createText(hasSource ? sourceRow : row)
+              : Values.NULL);
     }
     ColumnReference text = new ColumnReference(1, DataType.TEXT);
     ColumnReference offset = new ColumnReference(2, DataType.BIGINT);
-    WindowCall call = isLag ? createCall("lag", Frame.DEFAULT, DataType.TEXT, text, offset, text) : createCall("nth_value", Frame.DEFAULT, DataType.TEXT, text, offset);
+    WindowCall call =
+        isLag
+            ? createCall("lag", Frame.DEFAULT, DataType.TEXT, text, offset, text)
+            : createCall("nth_value", Frame.DEFAULT, DataType.TEXT, text, offset);
     SimulatedStage stage =
         new SimulatedStage(1, 8 << 20)
             .setInput(0, RandomRows.createBatches(types, rows, random))

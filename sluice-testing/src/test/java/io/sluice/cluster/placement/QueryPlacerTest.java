@@ -38,6 +38,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class QueryPlacerTest {
+  private static final long ALL_ROWS = Long.MAX_VALUE;
   private static final String TENANT = "1";
   private static final long ROWS_PER_PARTITION = 1_000_000;
   private final CachedQuery statement = planStatement();
@@ -56,12 +57,12 @@ class QueryPlacerTest {
     CostModel model = new CostModel();
     assertThat(model.predictCostClass(TENANT, heavy)).isEqualTo(CostClass.MEDIUM);
 
-    model.recordCompletion(TENANT, heavy, 0, 10_000_000_000L);
+    model.recordCompletion(TENANT, heavy, 0, 10_000_000_000L, ALL_ROWS);
     assertThat(model.predictCostClass(TENANT, heavy)).isEqualTo(CostClass.LONG);
     assertThat(model.computeInitialCpuNanos(heavy)).isEqualTo(5_000_000_000L);
     assertThat(model.predictCostClass(TENANT, light)).isEqualTo(CostClass.SHORT);
 
-    model.recordCompletion(TENANT, heavy, 0, 100_000_000);
+    model.recordCompletion(TENANT, heavy, 0, 100_000_000, ALL_ROWS);
     assertThat(model.predictCostClass(TENANT, heavy)).isEqualTo(CostClass.MEDIUM);
   }
 
@@ -73,7 +74,7 @@ class QueryPlacerTest {
     assertThat(PriorityLevels.computeLevel(model.computeInitialCpuNanos(placement)))
         .isEqualTo(PriorityLevels.FIRST_BACKGROUND);
 
-    model.recordCompletion(TENANT, placement, 0, 20_000_000);
+    model.recordCompletion(TENANT, placement, 0, 20_000_000, ALL_ROWS);
     assertThat(model.computeInitialCpuNanos(placement)).isBetween(9_000_000L, 11_000_000L);
   }
 
@@ -84,15 +85,15 @@ class QueryPlacerTest {
     Placement light = placeQuery(createTenantQuery(2, 1_000), 0, view);
     CostModel model = new CostModel();
 
-    model.recordCompletion("2", light, 1_000, 1_000);
+    model.recordCompletion("2", light, 1_000, 1_000, ALL_ROWS);
     model.recordHeavyAttempt(TENANT, heavy);
     assertThat(model.predictCostClass("2", light)).isEqualTo(CostClass.SHORT);
     assertThat(model.predictsLightAttempt("2", light)).isTrue();
 
-    model.recordCompletion("2", light, 1_000, 1_000);
+    model.recordCompletion("2", light, 1_000, 1_000, ALL_ROWS);
     assertThat(model.predictCostClass(TENANT, heavy)).isEqualTo(CostClass.MEDIUM);
 
-    model.recordCompletion(TENANT, heavy, 1_000, 1_000);
+    model.recordCompletion(TENANT, heavy, 1_000, 1_000, ALL_ROWS);
     assertThat(model.predictCostClass(TENANT, heavy)).isEqualTo(CostClass.SHORT);
   }
 
@@ -136,16 +137,17 @@ class QueryPlacerTest {
     Placement small = placeQuery(createTenantQuery(2, 1_000), 0, view);
     CostModel model = new CostModel();
 
-    model.recordCompletion(TENANT, large, 400_000_000, 400_000_000);
+    model.recordCompletion(TENANT, large, 400_000_000, 400_000_000, ALL_ROWS);
     assertThat(model.computeInitialCpuNanos(large)).as("after one costly attempt").isZero();
 
     IntStream.range(0, 12)
-        .forEach(_ -> model.recordCompletion(TENANT, large, 400_000_000, 400_000_000));
+        .forEach(_ -> model.recordCompletion(TENANT, large, 400_000_000, 400_000_000, ALL_ROWS));
     assertThat(model.computeInitialCpuNanos(large)).isEqualTo(PriorityLevels.BACKGROUND_CPU_NANOS);
     assertThat(model.predictCostClass(TENANT, large)).isEqualTo(CostClass.MEDIUM);
     assertThat(model.computeInitialCpuNanos(small)).isZero();
 
-    IntStream.range(0, 2).forEach(_ -> model.recordCompletion(TENANT, large, 1_000_000, 1_000_000));
+    IntStream.range(0, 2)
+        .forEach(_ -> model.recordCompletion(TENANT, large, 1_000_000, 1_000_000, ALL_ROWS));
     assertThat(model.computeInitialCpuNanos(large)).isZero();
   }
 
@@ -156,7 +158,7 @@ class QueryPlacerTest {
     CostModel model = new CostModel();
 
     IntStream.range(0, 20)
-        .forEach(_ -> model.recordCompletion(TENANT, wide, 400_000_000, 400_000_000));
+        .forEach(_ -> model.recordCompletion(TENANT, wide, 400_000_000, 400_000_000, ALL_ROWS));
 
     assertThat(model.predictLevel(2_000_000))
         .isGreaterThanOrEqualTo(PriorityLevels.FIRST_BACKGROUND);
@@ -348,12 +350,12 @@ class QueryPlacerTest {
             0,
             TestMembers.createView(TestMembers.createWorkers(4, 8)));
     CostModel model = new CostModel();
-    model.recordCompletion(TENANT, interactive, 250_000_000, 250_000_000);
+    model.recordCompletion(TENANT, interactive, 250_000_000, 250_000_000, ALL_ROWS);
     assertThat(model.predictsLightAttempt(TENANT, interactive)).isTrue();
     assertThat(model.predictsLightAttempt(TENANT, crossTenant)).isFalse();
 
     for (int index = 0; index < 10; index++) {
-      model.recordCompletion(TENANT, interactive, 3_000_000_000L, 3_000_000_000L);
+      model.recordCompletion(TENANT, interactive, 3_000_000_000L, 3_000_000_000L, ALL_ROWS);
     }
     assertThat(model.predictsLightAttempt(TENANT, interactive)).isFalse();
   }
@@ -366,11 +368,11 @@ class QueryPlacerTest {
     CostModel model = new CostModel();
     assertThat(model.predictsLightAttempt(TENANT, small)).isFalse();
 
-    model.recordCompletion(TENANT, large, 3_000_000_000L, 3_000_000_000L);
+    model.recordCompletion(TENANT, large, 3_000_000_000L, 3_000_000_000L, ALL_ROWS);
     assertThat(model.predictsLightAttempt(TENANT, large)).isFalse();
     assertThat(model.predictsLightAttempt(TENANT, small)).isTrue();
 
-    model.recordCompletion(TENANT, large, 300_000_000, 300_000_000);
+    model.recordCompletion(TENANT, large, 300_000_000, 300_000_000, ALL_ROWS);
     assertThat(model.predictsLightAttempt(TENANT, large)).isTrue();
   }
 
@@ -381,12 +383,12 @@ class QueryPlacerTest {
     Placement small = placeQuery(createTenantQuery(2, 10), 0, view);
     CostModel model = new CostModel();
 
-    model.recordCompletion("2", small, 1_000, 1_000);
+    model.recordCompletion("2", small, 1_000, 1_000, ALL_ROWS);
     assertThat(model.predictsLightAttempt("2", small)).isTrue();
     assertThat(model.predictsLightAttempt(TENANT, large)).isFalse();
 
-    model.recordCompletion(TENANT, large, 300_000_000, 300_000_000);
-    model.recordCompletion("2", small, 1_000, 1_000);
+    model.recordCompletion(TENANT, large, 300_000_000, 300_000_000, ALL_ROWS);
+    model.recordCompletion("2", small, 1_000, 1_000, ALL_ROWS);
     assertThat(model.predictsLightAttempt(TENANT, large)).isTrue();
   }
 
@@ -397,8 +399,8 @@ class QueryPlacerTest {
     Placement heavy = placeQuery(createTenantQuery(2, 100_000), 0, view);
     CostModel model = new CostModel();
 
-    model.recordCompletion(TENANT, light, 300_000_000, 300_000_000);
-    model.recordCompletion("2", heavy, 1_400_000_000, 1_400_000_000);
+    model.recordCompletion(TENANT, light, 300_000_000, 300_000_000, ALL_ROWS);
+    model.recordCompletion("2", heavy, 1_400_000_000, 1_400_000_000, ALL_ROWS);
     assertThat(model.predictsLightAttempt(TENANT, light)).isTrue();
   }
 

@@ -1,6 +1,5 @@
 package io.sluice.execution.aggregate.distinct;
 
-import io.sluice.runtime.memory.PagePool;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.ColumnVector;
@@ -13,6 +12,7 @@ import io.sluice.execution.aggregate.grouping.GroupAssignment;
 import io.sluice.execution.state.GroupWords;
 import io.sluice.execution.state.PagedLongs;
 import io.sluice.execution.state.StateArena;
+import io.sluice.runtime.memory.PagePool;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -30,11 +30,11 @@ public final class ListDistinctSet implements DistinctSet {
   private static final int OVERSIZED = Integer.MAX_VALUE;
 
   /** Comparing all pairs of this many values costs less than clearing and probing a table. */
-private static final int MAX_COMPARED_VALUE_COUNT = 8;
+  private static final int MAX_COMPARED_VALUE_COUNT = 8;
 
-private static final int PREFETCHED_GROUP_COUNT = 128;
+  private static final int PREFETCHED_GROUP_COUNT = 128;
 
-private static final int TABLE_BYTES_PER_VALUE = 32;
+  private static final int TABLE_BYTES_PER_VALUE = 32;
 
   /** A table that fits in the L1 cache is kept this sparse, which avoids mispredicted probes. */
   private static final int SPARSE_SLOTS_PER_VALUE = 16;
@@ -253,10 +253,10 @@ private static final int TABLE_BYTES_PER_VALUE = 32;
       }
       int length = Math.min(cursorEnd - cursorIndex, maxCount - count);
       if (length == 1) {
-target[count] = lists.getLong(cursorIndex);
-} else {
-lists.copyRange(cursorIndex, length, target, count);
-}
+        target[count] = lists.getLong(cursorIndex);
+      } else {
+        lists.copyRange(cursorIndex, length, target, count);
+      }
       cursorIndex += length;
       count += length;
       pairGroups.appendRun(cursorGroup, count);
