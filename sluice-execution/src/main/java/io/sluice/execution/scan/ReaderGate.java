@@ -74,7 +74,7 @@ final class ReaderGate {
     return permitCount < maxReaderCount;
   }
 
-  /** Admits every instance, because a reader waits for storage or has stopped reading. */
+  /** Admits every instance, because a reader has stopped reading. */
   void admitAllReaders() {
     raisePermits(0, maxReaderCount, maxReaderCount);
   }

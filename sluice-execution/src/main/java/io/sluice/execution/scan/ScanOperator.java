@@ -140,7 +140,6 @@ final class ScanOperator implements Operator {
           TableScan.Status status = scan.advanceCursor(cursor);
           if (status == TableScan.Status.BLOCKED) {
             clearRun();
-            gate.admitAllReaders();
             return context.blockOn(WaitReason.STORAGE_READ);
           } else if (status != TableScan.Status.HAS_MORSEL) {
             gate.markExhausted();
