@@ -171,7 +171,11 @@ public final class StateCache {
   /** Adds {@code result}, unless its key exists or no memory can be found for it. */
   void addResult(StateKey key, CachedResult result, String tenant) {
     Entry entry = new Entry(key, result, tenant);
-    while (getReservedBytes() + entry.byteCount > pool.getCapacityBytes() / MAX_SHARE_DIVISOR
+    long limitBytes =
+        pool.hasSpareBytes(entry.byteCount)
+            ? pool.getCapacityBytes() / MAX_SHARE_DIVISOR
+            : Math.max(getGuaranteedBytes(), getReservedBytes());
+    while (getReservedBytes() + entry.byteCount > limitBytes
         || !memory.tryReserve(entry.byteCount)) {
       boolean isGuaranteed = getReservedBytes() + entry.byteCount <= getGuaranteedBytes();
       if (isGuaranteed ? !memory.evictCaches(entry.byteCount) : evictEntries(1) == 0) {

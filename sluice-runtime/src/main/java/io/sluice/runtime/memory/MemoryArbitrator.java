@@ -69,6 +69,12 @@ public final class MemoryArbitrator {
   private final AtomicBoolean isTimerScheduled = new AtomicBoolean();
   private volatile int requestCount;
 
+  /**
+   * Whether the last round has left only admissions above their priority's share. Those wait for
+   * the end of an attempt or for the timer, instead of costing a round for each released buffer.
+   */
+  private volatile boolean waitsOnlyForShares;
+
   /** The highest priority at which a request lacks memory. No request of this or less passes it. */
   private volatile @Nullable MemoryPriority exhaustedPriority;
 
@@ -158,7 +164,14 @@ public final class MemoryArbitrator {
     }
   }
 
-  /** Runs a round soon if a request waits, for example because memory has been released. */
+  /** Runs a round soon if a request lacks the memory that has just been released or unpinned. */
+  void handleRelease() {
+    if (!waitsOnlyForShares) {
+      scheduleRound();
+    }
+  }
+
+  /** Runs a round soon if a request waits. */
   void scheduleRound() {
     if ((requestCount > 0 || exhaustedPriority != null)
         && pendingCallCount.getAndIncrement() == 0) {
@@ -186,21 +199,25 @@ public final class MemoryArbitrator {
   }
 
   private void grantRequests() {
+    waitsOnlyForShares = false;
     UsageSnapshot usage = takeSnapshot();
     MemoryPriority exhausted = null;
+    int aboveShareCount = 0;
     for (Candidate candidate : listCandidates(usage)) {
       MemoryRequest<?> request = candidate.request();
       if (request.query.isClosed()) {
         request.result.completeExceptionally(
             new QueryException(SqlState.QUERY_CANCELED, "the attempt has ended"));
+      } else if (exceedsPriorityShare(request, candidate.priority(), () -> usage)) {
+        aboveShareCount++;
       } else if ((candidate.isUrgent() || !isAtOrBelow(candidate.priority(), exhausted))
-          && !exceedsPriorityShare(request, candidate.priority(), () -> usage)
           && grantOrRevoke(candidate, usage) instanceof MemoryPriority waiting
           && !isAtOrBelow(waiting, exhausted)) {
         exhausted = waiting;
       }
     }
     exhaustedPriority = exhausted;
+    waitsOnlyForShares = aboveShareCount > 0 && aboveShareCount == requestCount;
   }
 
   /** Returns the highest priority that must wait behind the candidate, or null if none must. */

@@ -38,6 +38,9 @@ public final class MemoryPool {
   /** The size of the reserve, as long as that is between a twentieth and a tenth of the pool. */
   private static final long RESERVE_BYTES = 64 << 20;
 
+  /** The share of the pool up to which caches grow without replacing their entries. */
+  private static final double SPARE_MEMORY_LIMIT = 0.85;
+
   /** The most that {@link PinnedMemory} may hold. */
   private static final double PINNED_LIMIT = 0.5;
 
@@ -153,6 +156,11 @@ public final class MemoryPool {
     return cacheBytes + recentQueryBytes.computePeak(queryBytes, clock.getNanos());
   }
 
+  /** Returns whether a cache can grow by {@code bytes} without causing an eviction soon. */
+  public boolean hasSpareBytes(long bytes) {
+    return computeDemandedBytes() + bytes <= computeShare(SPARE_MEMORY_LIMIT);
+  }
+
   /** Returns the bytes that queries hold. */
   public synchronized long getQueryBytes() {
     return queryBytes;
@@ -234,7 +242,7 @@ public final class MemoryPool {
       synchronized (this) {
         removeQueryBytes(query, bytes);
       }
-      arbitrator.scheduleRound();
+      arbitrator.handleRelease();
     }
   }
 

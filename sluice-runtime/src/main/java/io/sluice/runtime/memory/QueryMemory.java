@@ -144,7 +144,7 @@ public final class QueryMemory {
   public void addPinnedBytes(long bytes) {
     pinnedBytes.addAndGet(bytes);
     if (bytes < 0) {
-      pool.getArbitrator().scheduleRound();
+      pool.getArbitrator().handleRelease();
     }
   }
 

@@ -27,9 +27,6 @@ import org.jspecify.annotations.Nullable;
  * right after their scan. Most are freed then, before the garbage collector has copied them.
  */
 final class EvictionQueue {
-  /** The share of the pool up to which loads that may not evict fill it. */
-  private static final double FREE_MEMORY_LIMIT = 0.85;
-
   private static final int SAMPLE_SIZE = 16;
 
   /** Admitted candidates displace other items above this share, which leaves room for the next. */
@@ -191,14 +188,14 @@ final class EvictionQueue {
 
   /** Returns whether {@code bytes} fit without displacing anything that is in use. */
   boolean hasFreeBytes(long bytes) {
-    if (getUsedShare(bytes) > FREE_MEMORY_LIMIT) {
+    if (!pool.hasSpareBytes(bytes)) {
       release(evictIdleItems());
     }
-    return getUsedShare(bytes) <= FREE_MEMORY_LIMIT;
+    return pool.hasSpareBytes(bytes);
   }
 
   boolean isFull() {
-    return getUsedShare(0) > FREE_MEMORY_LIMIT;
+    return !pool.hasSpareBytes(0);
   }
 
   /**
