@@ -13,7 +13,7 @@ abstract sealed class CacheItem
   private static final int SHRINKING = -2;
 
   /** Apart from its bytes, a miss costs as much as reading this many. */
-  private static final double FIXED_MISS_BYTES = 32 * 1024;
+  static final double FIXED_MISS_BYTES = 32 * 1024;
 
   /** The creator holds the first pin. */
   private final AtomicInteger pinCount = new AtomicInteger(1);

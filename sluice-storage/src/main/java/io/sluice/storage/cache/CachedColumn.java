@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CachedColumn {
   private static final int DEFAULT_STRING_BYTES = 16;
-  private static final float SAMPLE_WEIGHT = 1f / 128;
 
   private final TableDefinition table;
   private final TableLayout layout;
@@ -27,8 +26,7 @@ public final class CachedColumn {
 
   private volatile long bytesPerRow;
 
-  /** The share of the table's recent scans that read the column. A race only loses a sample. */
-  private float scanShare = 1;
+  private final ColumnUsage usage = new ColumnUsage();
 
   CachedColumn(TableDefinition table, int index, ColumnFamily family) {
     this.table = table;
@@ -86,11 +84,11 @@ public final class CachedColumn {
    * their segment's frequency.
    */
   double estimateWeight(long byteCount) {
-    return scanShare * CacheItem.estimateMissCost(byteCount);
+    return usage.estimateWeight(byteCount);
   }
 
-  void sampleScan(boolean readsColumn) {
-    scanShare += SAMPLE_WEIGHT * ((readsColumn ? 1 : 0) - scanShare);
+  ColumnUsage getUsage() {
+    return usage;
   }
 
   long getBytesPerRow() {

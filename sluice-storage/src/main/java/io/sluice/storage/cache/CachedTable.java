@@ -25,6 +25,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
@@ -103,11 +104,33 @@ public final class CachedTable {
       usedColumns.recordUse(index, nanos);
       resolved.add(getColumn(index));
     }
-    if (scanCount.incrementAndGet() % SCANS_PER_SAMPLE == 0) {
-      Stream.concat(columns.stream(), derivedColumns.values().stream())
-          .forEach(column -> column.sampleScan(resolved.contains(column)));
-    }
     return resolved;
+  }
+
+  /**
+   * Records the end of a selective scan, from which the cache learns the value of each column.
+   *
+   * @param isDecoded whether the scan needed more than a search of the column at a position
+   * @param scannedRowCount less than {@code estimatedRowCount} if a limit or top-N ended the scan
+   */
+  public void recordScan(
+      List<CachedColumn> scanColumns,
+      IntPredicate isDecoded,
+      long scannedRowCount,
+      long estimatedRowCount) {
+    if (scanCount.incrementAndGet() % SCANS_PER_SAMPLE != 0) {
+      return;
+    }
+    Stream.concat(columns.stream(), derivedColumns.values().stream())
+        .forEach(column -> {
+          int position = scanColumns.indexOf(column);
+          column
+              .getUsage()
+              .sampleScan(
+                  position >= 0,
+                  position >= 0 && isDecoded.test(position) ? scannedRowCount : 0,
+                  Math.max(scannedRowCount, estimatedRowCount));
+        });
   }
 
   /** Records that a scan reads {@code bucket}, so that its new rows are loaded when they arrive. */

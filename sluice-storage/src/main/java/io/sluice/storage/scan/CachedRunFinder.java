@@ -157,6 +157,17 @@ final class CachedRunFinder {
     missCount = 0;
   }
 
+  /** See {@link CachedTable#recordScan}. */
+  void recordScan(ReadHints hints, long scannedRowCount, long estimatedRowCount) {
+    for (RunPinner pinner : pinners.values()) {
+      if (pinner.isSelective()) {
+        pinner
+            .table()
+            .recordScan(pinner.columns(), hints::isDecoded, scannedRowCount, estimatedRowCount);
+      }
+    }
+  }
+
   /** Coordinators prune only manifests, whose files may be in several groups. */
   private boolean mayMatchGroup(GroupView view) {
     RowGroupIndex index = view.getGroup().findIndex();

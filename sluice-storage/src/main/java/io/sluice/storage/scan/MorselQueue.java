@@ -32,6 +32,7 @@ final class MorselQueue {
   private final boolean isDescending;
   private final List<MorselCursor> cursors = new ArrayList<>(1);
   private final Deque<RowRun> readyRuns = new ArrayDeque<>(0);
+  private long assignedRowCount;
 
   MorselQueue(CachedRunFinder finder, ScanConditions conditions, boolean isDescending) {
     this.finder = finder;
@@ -123,7 +124,13 @@ final class MorselQueue {
       cursor.endRow = Math.min(run.endRow, (run.startRow | (MORSEL_ROW_COUNT - 1)) + 1);
       run.startRow = cursor.endRow;
     }
+    assignedRowCount += cursor.endRow - cursor.startRow;
     return true;
+  }
+
+  /** Returns the rows of all morsels so far. */
+  long getAssignedRowCount() {
+    return assignedRowCount;
   }
 
   /**

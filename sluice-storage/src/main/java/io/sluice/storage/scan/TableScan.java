@@ -324,6 +324,7 @@ public final class TableScan {
         return;
       }
       isClosed = true;
+      finder.recordScan(hints, morsels.getAssignedRowCount(), estimatedRowCount);
       releaseTakenRuns();
       endedReads = coldReads;
     }
