@@ -26,7 +26,24 @@ public final class BytesVector extends FlatVector {
     void prepareGrowth(int requiredBytes, int addedBytes);
   }
 
-  private @Nullable GrowthListener growthListener;
+  /** The bytes of a vector's rows in their producer's encoding, valid for as long as those rows. */
+public interface DeferredData {
+  /** A write may overwrite this many bytes after its rows. */
+  int PADDING_BYTES = Long.BYTES;
+
+  /** Writes all rows at their offsets. */
+  void writeRows(byte[] target);
+
+  /** Fills {@code target[start, end)} with the bytes of {@code row}. */
+  void writeRow(int row, byte[] target, int start, int end);
+}
+
+/** Writing one deferred row costs as much as this many among all rows. */
+private static final int MIN_ROWS_PER_SINGLE_WRITE = 3;
+
+private @Nullable DeferredData deferredData;
+private int singleWriteCount;
+private @Nullable GrowthListener growthListener;
   private byte[] data = NO_DATA;
   private int[] offsets = NO_OFFSETS;
 
@@ -44,9 +61,24 @@ public final class BytesVector extends FlatVector {
     growthListener = listener;
   }
 
-  public byte[] getData() {
-    return data;
+  /** Lets {@code source} write the bytes of the current rows, whose offsets are set, when they are first read. No row may be appended to them. */
+public void deferData(DeferredData source) {
+  deferredData = source;
+  singleWriteCount = 0;
+}
+
+@Override
+public void clear() {
+  super.clear();
+  deferredData = null;
+}
+
+public byte[] getData() {
+  if (deferredData != null) {
+    writeDeferredData(deferredData);
   }
+  return data;
+}
 
   public int[] getOffsets() {
     return offsets;
@@ -67,7 +99,7 @@ public final class BytesVector extends FlatVector {
 
   /** Decodes one row as UTF-8. */
   public String getText(int row) {
-    return new String(data, offsets[row], getLength(row), StandardCharsets.UTF_8);
+    return new String(getData(), offsets[row], getLength(row), StandardCharsets.UTF_8);
   }
 
   public void appendBytes(byte[] source, int offset, int length) {
@@ -104,7 +136,7 @@ public final class BytesVector extends FlatVector {
   public Value getValue(int row) {
     return isNull(row)
         ? Values.NULL
-        : new Value.Bytes(Arrays.copyOfRange(data, offsets[row], offsets[row + 1]));
+        : new Value.Bytes(Arrays.copyOfRange(getData(), offsets[row], offsets[row + 1]));
   }
 
   @Override
@@ -114,7 +146,7 @@ public final class BytesVector extends FlatVector {
 
   @Override
   FlatVector shareValues() {
-    return new BytesVector(data, offsets);
+    return new BytesVector(getData(), offsets);
   }
 
   @Override
@@ -150,8 +182,12 @@ public final class BytesVector extends FlatVector {
     int sourceStart = sourceOffsets[startRow];
     int byteCount = sourceOffsets[startRow + count] - sourceStart;
     int targetStart = offsets[targetRow];
-    ensureDataCapacity((long) targetStart + byteCount);
-    System.arraycopy(vector.data, sourceStart, data, targetStart, byteCount);
+    if (count == 1 && vector.findDeferredData(1) instanceof DeferredData deferred) {
+  ensureDataCapacity((long) targetStart + byteCount + DeferredData.PADDING_BYTES);
+  deferred.writeRow(startRow, data, targetStart, targetStart + byteCount);
+} else {
+ensureDataCapacity((long) targetStart + byteCount); System.arraycopy(vector.getData(), sourceStart, data, targetStart, byteCount);
+}
     int shift = targetStart - sourceStart;
     for (int index = 1; index <= count; index++) {
       offsets[targetRow + index] = sourceOffsets[startRow + index] + shift;
@@ -169,8 +205,14 @@ public final class BytesVector extends FlatVector {
       end += sourceOffsets[row + 1] - sourceOffsets[row];
       targetOffsets[targetRow + index + 1] = (int) end;
     }
-    byte[] target = ensureDataCapacity(end);
-    byte[] sourceData = vector.data;
+    if (vector.findDeferredData(count) instanceof DeferredData deferred) {
+  ensureDataCapacity(end + DeferredData.PADDING_BYTES);
+  for (int index = 0; index < count; index++) {
+    deferred.writeRow(rows[offset + index], data, targetOffsets[targetRow + index], targetOffsets[targetRow + index + 1]);
+  }
+  return;
+}
+byte[] target = ensureDataCapacity(end); byte[] sourceData = vector.getData();
     for (int index = 0; index < count; index++) {
       int start = targetOffsets[targetRow + index];
       int length = targetOffsets[targetRow + index + 1] - start;
@@ -178,15 +220,18 @@ public final class BytesVector extends FlatVector {
     }
   }
 
-  /** Returns the data array with room for {@code byteCount} bytes in all. */
+  /** Throws if no vector can have {@code byteCount} bytes. */
+public static void checkDataLength(long byteCount) {
+if (byteCount > MAX_DATA_BYTES) {
+throw new QueryException(SqlState.PROGRAM_LIMIT_EXCEEDED,
+"variable-length values of one column need byte_count=%d, above the limit of %d".formatted(byteCount, MAX_DATA_BYTES));
+}
+}
+
+/** Returns the data array with room for {@code byteCount} bytes in all. */
   public byte[] ensureDataCapacity(long byteCount) {
     if (byteCount > data.length) {
-      if (byteCount > MAX_DATA_BYTES) {
-        throw new QueryException(
-            SqlState.PROGRAM_LIMIT_EXCEEDED,
-            "variable-length values of one column need byte_count=%d, above the limit of %d"
-                .formatted(byteCount, MAX_DATA_BYTES));
-      }
+      checkDataLength(byteCount);
       int capacity =
           data.length < MAX_DOUBLED_BYTES
               ? growCapacity(data.length, (int) byteCount)
@@ -200,4 +245,18 @@ public final class BytesVector extends FlatVector {
     }
     return data;
   }
+
+/** Returns the deferred rows, unless {@code count} more of them justify writing all. */
+private @Nullable DeferredData findDeferredData(int count) {
+  if (deferredData == null) {
+    return null;
+  }
+  singleWriteCount += count;
+  return singleWriteCount <= rowCount / MIN_ROWS_PER_SINGLE_WRITE ? deferredData : null;
+}
+
+private void writeDeferredData(DeferredData source) {
+  source.writeRows(reserveData(DeferredData.PADDING_BYTES));
+  deferredData = null;
+}
 }

@@ -41,7 +41,8 @@ public final class Int64Vector extends FlatVector {
 
   public long[] getValues() {
     if (deferredRows != null) {
-      deferredRows.writeRows(values);
+      if (values.length < rowCount) { values = new long[growCapacity(values.length, rowCount)]; }
+deferredRows.writeRows(values);
       deferredRows = null;
     }
     return values;
@@ -72,8 +73,7 @@ public final class Int64Vector extends FlatVector {
    * is first read. No row may be appended to them.
    */
   public void deferRows(int rowCount, DeferredRows rows) {
-    resetRows(rowCount);
-    deferredRows = rows;
+    clear(); this.rowCount = rowCount; deferredRows = rows;
   }
 
   public void appendLong(long value) {

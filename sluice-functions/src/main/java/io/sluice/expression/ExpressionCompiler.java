@@ -131,15 +131,16 @@ public final class ExpressionCompiler {
   }
 
   private static CompiledExpression cacheByCode(Call call, CompiledExpression inner) {
+boolean encodesIntegers = IntegerRangeEvaluator.acceptsCall(call);
     return new CompiledExpression(
         call,
         inner.getColumnIndexes(),
         false,
         inner.isSpeculable(),
-        (self, context) ->
-            self.getType().getLayout() == Layout.INT64
-                ? new CodeTableEvaluator(self, context, inner)
-                : new DerivedDictionaryEvaluator(self, context, inner));
+        (self, context) -> {
+ Evaluator perCode = self.getType().getLayout() == Layout.INT64 ? new CodeTableEvaluator(self, context, inner) : new DerivedDictionaryEvaluator(self, context, inner);
+ return encodesIntegers ? new IntegerRangeEvaluator(self, context, perCode) : perCode;
+});
   }
 
   private static CompiledExpression compileCall(Call call, int[] columns, Scope scope) {

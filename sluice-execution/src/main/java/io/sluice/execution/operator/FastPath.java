@@ -1,5 +1,6 @@
 package io.sluice.execution.operator;
 
+import io.sluice.expression.ExpressionCounters;
 import java.util.concurrent.atomic.LongAdder;
 
 /**
@@ -21,7 +22,7 @@ public enum FastPath {
   DENSE_FLUSH_FOR_MEMORY,
   VECTOR_PARTITIONS,
   DECIMAL_FRACTION_RUNS,
-  STORED_BLOCK_SUMS,
+  STORED_BLOCK_SUMS, SORTED_EXTREMA, SHARED_ELEMENTS, INTEGER_RANGE_DICTIONARIES(ExpressionCounters.INTEGER_RANGE_DICTIONARIES),  STORED_SUBSTRING_SEARCHES,
   JOIN_CODE_SLOTS,
   JOIN_TABLE_HITS,
   SWAPPED_JOINS,
@@ -34,7 +35,11 @@ public enum FastPath {
   BASE_STATE_PAIRS;
 
   @SuppressWarnings("ImmutableEnumChecker")
-  private final LongAdder useCount = new LongAdder();
+  private final LongAdder useCount;
+
+FastPath() { this(new LongAdder()); }
+
+FastPath(LongAdder useCount) { this.useCount = useCount; }
 
   public void recordUse() {
     useCount.increment();

@@ -86,7 +86,8 @@ final class ScanOperator implements Operator {
     private final ReaderGate gate;
     private final ColumnDecoder decoder;
     private final List<PublishedFilter> publishedFilters = new ArrayList<>();
-    private final @Nullable ResidualFilter residualFilter;
+    private final List<SubstringFilter> substringFilters;
+private final @Nullable ResidualFilter residualFilter;
     private final boolean isDescending;
     private final TableScan scan;
     private final MorselCursor cursor;
@@ -118,7 +119,8 @@ final class ScanOperator implements Operator {
       ScanFilter topRows = context.getScanFilter(ScanFilter.getTopRowsId(node.scanId()));
       addPublishedFilter(node, topRows, topRows == null ? -1 : topRows.getColumnIndex());
       this.memory = context.createMemoryAccount();
-      this.residualFilter = factory.createResidualFilter(query, decoder, memory);
+      this.substringFilters = factory.createSubstringFilters(query, memory);
+this.residualFilter = factory.createResidualFilter(query, decoder, memory);
       this.scan =
           ownScan != null
               ? ownScan
@@ -197,6 +199,7 @@ final class ScanOperator implements Operator {
         filters.clear();
         scan.getConditions().collectFilters(run, filters);
         filters.addAll(publishedFilters);
+for (SubstringFilter filter : substringFilters) { filter.collectFilter(run.getColumns(), filters); }
         if (residualFilter != null) {
           filters.add(residualFilter);
         }

@@ -1,5 +1,7 @@
 package io.sluice.execution.scan;
 
+import java.util.ArrayList;
+import java.util.List;
 import io.sluice.execution.operator.Operator;
 import io.sluice.execution.operator.OperatorContext;
 import io.sluice.execution.operator.OperatorFactory;
@@ -24,13 +26,15 @@ public final class ScanOperatorFactory implements OperatorFactory {
   private final ScanConstraints constraints;
   private final @Nullable CompiledExpression residualFilter;
   private final int[] residualColumns;
+private final List<List<SubstringFilter.PatternTest>> patternTests;
 
   public ScanOperatorFactory(PlanNode.Scan scan) {
     Expression filter = scan.filter();
     this.scan = scan;
     this.constraints = ScanConstraints.compile(scan);
     this.residualFilter = filter == null ? null : ExpressionCompiler.compile(filter);
-    this.residualColumns =
+    this.patternTests = filter == null ? List.of() : Expressions.splitConjuncts(filter).stream().map(SubstringFilter::compileTests).filter(tests -> !tests.isEmpty()).toList();
+this.residualColumns =
         filter == null
             ? new int[0]
             : Expressions.collectColumns(filter).stream()
@@ -82,7 +86,13 @@ public final class ScanOperatorFactory implements OperatorFactory {
         query.getTaskGroup());
   }
 
-  @Nullable ResidualFilter createResidualFilter(
+  List<SubstringFilter> createSubstringFilters(QueryContext query, MemoryAccount memory) {
+  List<SubstringFilter> filters = new ArrayList<>();
+  patternTests.forEach(tests -> filters.add(new SubstringFilter(tests, query, memory)));
+  return filters;
+}
+
+@Nullable ResidualFilter createResidualFilter(
       QueryContext query, ColumnDecoder decoder, MemoryAccount memory) {
     return residualFilter == null
         ? null

@@ -22,7 +22,7 @@ final class MorselQueue {
   private static final int MORSEL_ROW_COUNT = 16 * EncodedColumn.BLOCK_ROW_COUNT;
 
   /** Morsels of a descending scan are small, because the rows within one still ascend. */
-  private static final int DESCENDING_MORSEL_ROW_COUNT = 4 * EncodedColumn.BLOCK_ROW_COUNT;
+  private static final int DESCENDING_MORSEL_ROW_COUNT = EncodedColumn.BLOCK_ROW_COUNT;
 
   /** A cursor searches this many ready runs for one of its current tenant. */
   private static final int MAX_SEARCHED_RUN_COUNT = 64;

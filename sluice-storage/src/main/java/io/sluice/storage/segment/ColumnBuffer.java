@@ -1,5 +1,6 @@
 package io.sluice.storage.segment;
 
+import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.Dictionary;
 import io.sluice.columnar.DictionaryVector;
 import io.sluice.columnar.FlatVector;
@@ -13,6 +14,7 @@ public final class ColumnBuffer {
   private @Nullable FlatVector flat;
   private @Nullable DictionaryVector encoded;
   private @Nullable PackedRows packedRows;
+private @Nullable StoredStrings storedStrings;
 
   private final DictionaryVersions versions;
   private @Nullable DictionaryDomain domain;
@@ -56,4 +58,6 @@ public final class ColumnBuffer {
     }
     return encoded;
   }
+
+StoredStrings getStoredStrings() { if (storedStrings == null) { storedStrings = new StoredStrings((BytesVector) getFlatVector()); } return storedStrings; }
 }

@@ -93,25 +93,12 @@ final class StringColumn extends EncodedColumn {
     vector.clear();
     int count = selection.getRowCount();
     appendLengths(readLengths(selection, 0), count, vector);
-    byte[] bytes = body.getBytes();
-    int[] positions = selection.getScratch();
-    for (int start = 0, end; start < count; start = end) {
-      int row = selection.getRow(start);
-      int block = body.locateBlock(row);
-      if (selection.isRange()) {
-        end = selection.findBlockEnd(start);
-        int offset = IntBlock.getValue(bytes, locateOffsets(block), getRowInBlock(row));
-        copyData(locateData(block) + offset, vector, start, end);
-      } else {
-        end =
-            IntBlock.readSelection(
-                bytes, locateOffsets(block), selection, start, locateData(block), positions);
-        for (int index = start; index < end; index++) {
-          copyData(positions[index], vector, index, index + 1);
-        }
-      }
-    }
-    return vector;
+int[] positions = buffer.getStoredStrings().deferRows(this, selection.isRange() && selection.findBlockEnd(0) == count);
+for (int index = 0; index < count; ) {
+  int block = body.locateBlock(selection.getRow(index));
+  index = IntBlock.readSelection(body.getBytes(), locateOffsets(block), selection, index, locateData(block), positions);
+}
+return vector;
   }
 
   @Override
@@ -128,6 +115,38 @@ final class StringColumn extends EncodedColumn {
   }
 
   @Override
+public Substring.@Nullable Search createSearch(Substring substring) {
+  if (symbols.isEmpty()) {
+    return null;
+  }
+  long[] transitions = substring.createTransitions(symbols);
+  return (selection, flags) -> {
+    byte[] bytes = body.getBytes();
+    int block = body.locateBlock(selection.getFirstRow());
+    int firstRow = getRowInBlock(selection.getFirstRow());
+    int lastRow = getRowInBlock(selection.getLastRow());
+    int[] positions = selection.getBlockScratch(lastRow + 1);
+    IntBlock.readValues(bytes, locateOffsets(block), firstRow, lastRow + 1, locateData(block), positions, 0, true);
+    int lastIndex = selection.getRowCount() - 1;
+    for (int index = 0; index < lastIndex; index++) {
+      int row = getRowInBlock(selection.getRow(index));
+      int end = positions[selection.isRange() ? lastRow : row + 1];
+      int position = substring.findCandidate(transitions, bytes, positions[row], end);
+      if (position < end) {
+        while (positions[++row] <= position) {
+          index++;
+        }
+        flags[index] = -1;
+      } else if (selection.isRange()) {
+        break;
+      }
+    }
+    // Only a next row would tell where its codes end.
+    flags[lastIndex] = -1;
+  };
+}
+
+@Override
   public boolean mayHaveNulls() {
     return hasNulls;
   }
@@ -157,12 +176,11 @@ final class StringColumn extends EncodedColumn {
     }
     int start = vector.getRowCount();
     appendLengths(lengths, rowCount, vector);
+byte[] data = vector.reserveData(symbols.isEmpty() ? 0 : BytesVector.DeferredData.PADDING_BYTES);
     for (int row = 0; row < rowCount; row += BLOCK_ROW_COUNT) {
       copyData(
           locateData(body.locateBlock(row)),
-          vector,
-          start + row,
-          start + ColumnBody.getBlockEnd(row, rowCount));
+          data, vector.getOffset(start + row), vector.getOffset(start + ColumnBody.getBlockEnd(row, rowCount)));
     }
   }
 
@@ -217,40 +235,32 @@ final class StringColumn extends EncodedColumn {
     }
   }
 
-  /** Appends rows with {@code lengths}, and makes room for their bytes. */
-  private void appendLengths(int[] lengths, int count, BytesVector vector) {
-    long dataBytes = 0;
-    for (int index = 0; index < count; index++) {
-      dataBytes += Math.max(0, lengths[index]);
-    }
-    vector.reserveData(dataBytes + (symbols.isEmpty() ? 0 : Long.BYTES));
-    int start = vector.extendRows(count);
+  /** Appends rows with {@code lengths}, without their bytes. */
+private void appendLengths(int[] lengths, int count, BytesVector vector) {
+int start = vector.extendRows(count);
     int[] offsets = vector.getOffsets();
-    for (int index = 0, offset = offsets[start]; index < count; index++) {
-      offset += Math.max(0, lengths[index]);
-      offsets[start + index + 1] = offset;
-    }
+    long offset = offsets[start];
+for (int index = 0; index < count; index++) {
+  offset += lengths[index] & ~(lengths[index] >> 31);
+  offsets[start + index + 1] = (int) offset;
+}
+BytesVector.checkDataLength(offset);
     if (hasNulls) {
       boolean[] nulls = vector.getWritableNulls();
       for (int index = 0; index < count; index++) {
-        nulls[start + index] = lengths[index] == NULL_LENGTH;
+        nulls[start + index] = lengths[index] >>> 31 != 0;
       }
     }
   }
 
-  /**
-   * Writes the bytes of the rows {@code [start, end)} of {@code vector}, which are stored from
-   * {@code position} on.
-   */
-  private void copyData(int position, BytesVector vector, int start, int end) {
-    int offset = vector.getOffset(start);
-    int endOffset = vector.getOffset(end);
-    if (symbols.isEmpty()) {
-      System.arraycopy(body.getBytes(), position, vector.getData(), offset, endOffset - offset);
-    } else {
-      symbols.decompressCodes(body.getBytes(), position, vector.getData(), offset, endOffset);
-    }
-  }
+  /** Fills {@code target[start, end)} with whole rows, which are stored from {@code position} on. */
+void copyData(int position, byte[] target, int start, int end) {
+if (symbols.isEmpty()) {
+System.arraycopy(body.getBytes(), position, target, start, end - start);
+} else {
+symbols.decompressCodes(body.getBytes(), position, target, start, end);
+}
+}
 
   /** Returns the selection's scratch array with {@code offset + length} for each of its rows. */
   private int[] readLengths(RowSelection selection, int offset) {

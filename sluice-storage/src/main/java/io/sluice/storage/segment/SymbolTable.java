@@ -51,7 +51,13 @@ final class SymbolTable {
     return lengths.length == 0;
   }
 
-  long getRetainedBytes() {
+  int getSymbolCount() { return lengths.length; }
+
+long getWord(int code) { return words[code]; }
+
+int getLength(int code) { return lengths[code]; }
+
+long getRetainedBytes() {
     return (Long.BYTES + 1L) * lengths.length;
   }
 

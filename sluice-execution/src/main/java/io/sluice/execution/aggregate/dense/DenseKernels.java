@@ -22,8 +22,7 @@ final class DenseKernels {
   private static final VectorSpecies<Integer> INTS = IntVector.SPECIES_PREFERRED;
   private static final VectorSpecies<Integer> HALF_INTS =
       VectorSpecies.of(int.class, VectorShape.forBitSize(Math.max(64, LONGS.vectorBitSize() / 2)));
-  private static final VectorSpecies<Byte> QUARTER_BYTES =
-      VectorSpecies.of(byte.class, VectorShape.forBitSize(Math.max(64, LONGS.vectorBitSize() / 4)));
+  
   private static final boolean IS_ENABLED = LONGS.vectorBitSize() >= 256;
   private static final int LANES = LONGS.length();
   private static final int[] IDENTITY = VectorRows.getIdentity();
@@ -272,18 +271,7 @@ final class DenseKernels {
     }
   }
 
-  static void excludeNulls(boolean[] nulls, int rowCount, int[] mask) {
-    int row = 0;
-    for (; IS_ENABLED && row <= rowCount - INTS.length(); row += INTS.length()) {
-      IntVector flags =
-          (IntVector)
-              ByteVector.fromBooleanArray(QUARTER_BYTES, nulls, row).convertShape(B2I, INTS, 0);
-      IntVector.fromArray(INTS, mask, row).and(flags.sub(1)).intoArray(mask, row);
-    }
-    for (; row < rowCount; row++) {
-      mask[row] &= nulls[row] ? 0 : -1;
-    }
-  }
+  
 
   static void excludeNulls(boolean[] nullEntries, int[] codes, int rowCount, int[] mask) {
     for (int row = 0; row < rowCount; row++) {

@@ -106,7 +106,7 @@ final class MeasureInput {
     if (column instanceof DictionaryVector encoded) {
       DenseKernels.excludeNulls(nulls, encoded.getCodes(), rowCount, maskBuffer);
     } else {
-      DenseKernels.excludeNulls(nulls, rowCount, maskBuffer);
+      RowKernels.clearFlaggedRows(nulls, rowCount, maskBuffer);
     }
   }
 

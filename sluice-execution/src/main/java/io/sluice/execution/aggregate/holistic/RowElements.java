@@ -1,5 +1,10 @@
 package io.sluice.execution.aggregate.holistic;
 
+import io.sluice.execution.operator.FastPath;
+import io.sluice.columnar.PackedKernels;
+import io.sluice.columnar.Dictionary;
+import io.sluice.columnar.DictionaryVector;
+import org.jspecify.annotations.Nullable;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.BatchBuilder;
 import io.sluice.columnar.ColumnVector;
@@ -17,7 +22,9 @@ import java.util.List;
 public final class RowElements implements ElementStore {
   private static final int CHUNK_BYTES = 32 << 10;
 
-  private final SortOrder order;
+  private static final int MIN_ROWS_PER_SHARED_ENTRY = 2;
+
+private final SortOrder order;
   private final StateArena arena;
   private final BatchBuilder builder;
 
@@ -29,6 +36,11 @@ public final class RowElements implements ElementStore {
 
   private long totalRowCount;
   private long totalBytes;
+
+/** The latest small dictionary, whose entries are stored once for all rows. */
+private @Nullable Dictionary storedDictionary;
+
+private long firstEntryElement;
 
   public RowElements(SortOrder order, StateArena arena) {
     this.order = order;
@@ -44,6 +56,21 @@ public final class RowElements implements ElementStore {
 
   @Override
   public void encodeRows(ColumnVector[] columns, int rowCount, long[] elements) {
+if (columns.length > 1 || !(columns[0] instanceof DictionaryVector column) || column.getDictionary().getEntryCount() > rowCount / MIN_ROWS_PER_SHARED_ENTRY) {
+  storeRows(columns, rowCount, elements);
+  return;
+}
+if (column.getDictionary() != storedDictionary) {
+  FastPath.SHARED_ELEMENTS.recordUse();
+  Dictionary dictionary = column.getDictionary();
+  storeRows(new ColumnVector[] {dictionary.getValues()}, dictionary.getEntryCount(), elements);
+  storedDictionary = dictionary;
+  firstEntryElement = elements[0];
+}
+PackedKernels.decodeIntegers(column.getCodes(), rowCount, firstEntryElement, 1, elements);
+}
+
+private void storeRows(ColumnVector[] columns, int rowCount, long[] elements) {
     if (builder.getUsedBytes() >= CHUNK_BYTES) {
       chunks.set(chunks.size() - 1, builder.takeBatch());
       chunks.add(builder.viewBatch());
@@ -65,7 +92,8 @@ public final class RowElements implements ElementStore {
 
   @Override
   public int compareElements(long left, long right) {
-    long leftPrefix = getPrefix(left);
+    if (left == right) { return 0; }
+long leftPrefix = getPrefix(left);
     long rightPrefix = getPrefix(right);
     return leftPrefix != rightPrefix
         ? Long.compare(leftPrefix, rightPrefix)
@@ -115,6 +143,7 @@ public final class RowElements implements ElementStore {
   public void loadSpilledRows(Batch rows, long[] elements) {
     long retainedBytes = builder.getRetainedBytes();
     builder.clear();
+storedDictionary = null;
     appendRows(rows, elements);
     arena.reserveBytes(builder.getRetainedBytes() - retainedBytes);
     for (int row = 0; row < rows.getRowCount(); row++) {

@@ -1,0 +1,150 @@
+package io.sluice.execution.scan;
+
+import io.sluice.runtime.error.QueryException;
+import io.sluice.columnar.Value;
+import io.sluice.columnar.RowKernels;
+import io.sluice.storage.segment.RowSelection;
+import io.sluice.storage.segment.RowFilter;
+import io.sluice.storage.segment.EncodedColumn;
+import io.sluice.columnar.DataType;
+import io.sluice.plan.FunctionNames;
+import io.sluice.plan.Expression.Call;
+import io.sluice.plan.Expressions;
+import io.sluice.plan.Expression;
+import io.sluice.storage.segment.Substring;
+import io.sluice.execution.operator.FastPath;
+import io.sluice.execution.operator.UsedPaths;
+import io.sluice.runtime.memory.MemoryAccount;
+import io.sluice.execution.operator.QueryContext;
+import io.sluice.expression.ExpressionCompiler;
+import io.sluice.expression.CompiledExpression;
+import org.jspecify.annotations.Nullable;
+import java.util.Set;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Arrays;
+/**
+ * Removes rows that cannot satisfy a disjunction of LIKE tests, because they lack a literal part of each pattern. The residual filter tests the others.
+ */
+final class SubstringFilter {
+  private static final Set<String> CASE_FUNCTIONS = Set.of("lower", "upper");
+  private static final int MAX_TEST_COUNT = 3;
+
+  /** The flags of a block, and the transitions of one search. */
+  private static final int BYTES_PER_TEST = 12 << 10;
+
+  /** One LIKE of the scan column at {@code position}. */
+  record PatternTest(int position, boolean ignoresCase, CompiledExpression pattern, @Nullable CompiledExpression escape) {}
+
+  private final List<PatternTest> tests;
+  private final QueryContext query;
+  private final MemoryAccount memory;
+  private final UsedPaths usedPaths = new UsedPaths();
+
+  /** Null until it is needed, and empty if a pattern has no literal part. */
+  private @Nullable List<Substring> substrings;
+
+  SubstringFilter(List<PatternTest> tests, QueryContext query, MemoryAccount memory) {
+    this.tests = tests;
+    this.query = query;
+    this.memory = memory;
+  }
+
+  /** Returns the disjuncts of {@code conjunct} if all are such tests, and else none. */
+  static List<PatternTest> compileTests(Expression conjunct) {
+    List<PatternTest> tests = new ArrayList<>();
+    for (Expression disjunct : Expressions.splitDisjuncts(conjunct)) {
+      if (tests.size() == MAX_TEST_COUNT || !(disjunct instanceof Call call && compileTest(call) instanceof PatternTest test)) {
+        return List.of();
+      }
+      tests.add(test);
+    }
+    return tests;
+  }
+
+  private static @Nullable PatternTest compileTest(Call call) {
+    boolean ignoresCase = call.name().equals("ilike");
+    if (!(ignoresCase || call.name().equals(FunctionNames.LIKE)) || Expressions.isVolatile(call)
+        || !call.arguments().stream().skip(1).allMatch(Expressions::isRowIndependent)) {
+      return null;
+    }
+    Expression text = call.getArgument(0);
+    if (text instanceof Call conversion && CASE_FUNCTIONS.contains(conversion.name())) {
+      text = conversion.getArgument(0);
+      ignoresCase = true;
+    }
+    return text instanceof Expression.ColumnReference column && column.type().equals(DataType.TEXT)
+        ? new PatternTest(column.index(), ignoresCase, ExpressionCompiler.compile(call.getArgument(1)),
+            call.arguments().size() > 2 ? ExpressionCompiler.compile(call.getArgument(2)) : null)
+        : null;
+  }
+
+  /** Adds the filter for one run, if all tested {@code columns} can be searched. */
+  void collectFilter(EncodedColumn[] columns, List<RowFilter> filters) {
+    if (substrings == null) {
+      memory.reserve((long) BYTES_PER_TEST * tests.size());
+      substrings = evaluateSubstrings();
+    }
+    Substring.Search[] searches = new Substring.Search[substrings.size()];
+    for (int index = 0; index < searches.length; index++) {
+      Substring.Search search = columns[tests.get(index).position()].createSearch(substrings.get(index));
+      if (search == null) {
+        return;
+      }
+      searches[index] = search;
+    }
+    if (searches.length > 0) {
+      usedPaths.recordUse(FastPath.STORED_SUBSTRING_SEARCHES);
+      filters.add(selection -> retainCandidates(searches, selection));
+    }
+  }
+
+  private static void retainCandidates(Substring.Search[] searches, RowSelection selection) {
+    int[] flags = selection.getScratch();
+    Arrays.fill(flags, 0, selection.getRowCount(), 0);
+    for (Substring.Search search : searches) {
+      search.markCandidates(selection, flags);
+    }
+    selection.retainIndexes(flags, RowKernels.listNegativeRows(flags, selection.getRowCount(), flags));
+  }
+
+  private List<Substring> evaluateSubstrings() {
+    List<Substring> results = new ArrayList<>();
+    for (PatternTest test : tests) {
+      byte[] literal = evaluateLiteral(test);
+      if (literal.length == 0) {
+        return List.of();
+      }
+      results.add(new Substring(literal, test.ignoresCase()));
+    }
+    return results;
+  }
+
+  private byte[] evaluateLiteral(PatternTest test) {
+    try {
+      Value escape = test.escape() instanceof CompiledExpression operand ? operand.evaluateConstant(query) : new Value.Bytes(new byte[] {'\\'});
+      return test.pattern().evaluateConstant(query) instanceof Value.Bytes(byte[] pattern) && escape instanceof Value.Bytes(byte[] escapeBytes) && escapeBytes.length == 1
+          ? findLongestLiteral(pattern, escapeBytes[0], test.ignoresCase())
+          : new byte[0];
+    } catch (QueryException _) {
+      // The residual filter raises the error if a row reaches the pattern.
+      return new byte[0];
+    }
+  }
+
+  /** Returns the longest part of {@code pattern} without a special character, or none if the pattern may be invalid. */
+  private static byte[] findLongestLiteral(byte[] pattern, byte escape, boolean requiresAscii) {
+    int bestStart = 0;
+    int bestEnd = 0;
+    for (int start = 0, index = 0; index < pattern.length && pattern[pattern.length - 1] != escape; index++) {
+      byte value = pattern[index];
+      if (value == '%' || value == '_' || value == escape || (requiresAscii && value < 0)) {
+        start = index + 1;
+      } else if (index - start >= bestEnd - bestStart) {
+        bestStart = start;
+        bestEnd = index + 1;
+      }
+    }
+    return Arrays.copyOfRange(pattern, bestStart, bestEnd);
+  }
+}

@@ -1,0 +1,9 @@
+package io.sluice.expression;
+
+import java.util.concurrent.atomic.LongAdder;
+/** The uses in this process of the paths that evaluators choose by their data. */
+public final class ExpressionCounters {
+  public static final LongAdder INTEGER_RANGE_DICTIONARIES = new LongAdder();
+
+  private ExpressionCounters() {}
+}
