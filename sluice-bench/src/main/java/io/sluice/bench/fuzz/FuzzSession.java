@@ -1,5 +1,6 @@
 package io.sluice.bench.fuzz;
 
+import java.util.stream.Collectors;
 import io.sluice.bench.client.ClientSettings;
 import io.sluice.bench.client.Credentials;
 import io.sluice.bench.client.QueryClient;
@@ -113,7 +114,12 @@ final class FuzzSession implements AutoCloseable {
     return refusal != null && outcome.verdict().isConfirmed() ? refusal : outcome;
   }
 
-  @Override
+  /** Returns the plan of {@code query} with the first variant's settings. */
+String explainQuery(FuzzQuery query) throws SQLException {
+ return getClient(variants.getFirst(), query.timeZone()).executeQuery("EXPLAIN " + query.sql(), MAX_RESULT_BYTES).decodeRows().stream().map(row -> String.valueOf(row[0])).collect(Collectors.joining("\n"));
+}
+
+@Override
   public void close() throws SQLException {
     for (QueryClient client : clientsBySettings.values()) {
       client.close();

@@ -57,8 +57,7 @@ public record Fuzzer(
         queryCount,
         seed -> QueryGenerator.generateQuery(seed / 16 % 4 == 0 ? portable : extended, seed),
         false,
-        DuckDb::openParquetViews,
-        reporter);
+        DuckDb::openParquetViews, Map.of(), reporter);
   }
 
   /**
@@ -73,8 +72,7 @@ public record Fuzzer(
         queryCount,
         seed -> QueryGenerator.generateExactStatement(grammar, seed),
         false,
-        DuckDb::openParquetViews,
-        reporter);
+        DuckDb::openParquetViews, Map.of(), reporter);
   }
 
   /**
@@ -89,8 +87,7 @@ public record Fuzzer(
         queryCount,
         seed -> LargeQueryGenerator.generateQuery(grammar, seed),
         true,
-        DuckDb::openParquetViews,
-        reporter);
+        DuckDb::openParquetViews, Map.of(), reporter);
   }
 
   /** Like {@link #checkLargeQueries}, with aggregations that take the paths over codes. */
@@ -102,11 +99,17 @@ public record Fuzzer(
         queryCount,
         seed -> LargeQueryGenerator.generateCodedAggregation(grammar, seed),
         true,
-        DuckDb::openMemoryTables,
-        reporter);
+        DuckDb::openMemoryTables, Map.of(), reporter);
   }
 
-  private interface DatabaseFactory {
+  /** Like {@link #checkLargeQueries}, with shapes that select rewrites and specialized paths. The summary also counts the plans with each rewrite. */
+public Summary checkShapes(long firstSeed, int queryCount, Consumer<String> reporter)
+throws IOException, SQLException, InterruptedException, ExecutionException {
+Grammar grammar = new Grammar(false);
+return checkSeeds(firstSeed, queryCount, seed -> ShapeQueryGenerator.generateQuery(grammar, seed), true, DuckDb::openParquetViews, ShapeQueryGenerator.PLAN_MARKERS, reporter);
+}
+
+private interface DatabaseFactory {
     DuckDb openDatabase(Path dataDirectory, DuckDb.Limits limits) throws IOException, SQLException;
   }
 
@@ -115,7 +118,7 @@ public record Fuzzer(
       int queryCount,
       LongFunction<FuzzQuery> generator,
       boolean isLarge,
-      DatabaseFactory databases,
+      DatabaseFactory databases, Map<String, String> planMarkers,
       Consumer<String> reporter)
       throws IOException, SQLException, InterruptedException, ExecutionException {
     Map<String, Integer> counts = new ConcurrentHashMap<>();
@@ -134,6 +137,8 @@ public record Fuzzer(
                 Outcome outcome = session.checkQuery(query);
                 String verdict = outcome.verdict().name().toLowerCase(Locale.ROOT);
                 counts.merge(verdict, 1, Integer::sum);
+String plan = planMarkers.isEmpty() || !outcome.verdict().isConfirmed() ? "" : session.explainQuery(query);
+planMarkers.forEach((name, marker) -> counts.merge(name, plan.contains(marker) ? 1 : 0, Integer::sum));
                 if (!outcome.verdict().isConfirmed()) {
                   reporter.accept(
                       "%s seed=%d time_zone=%s %s%n    %s"

@@ -53,7 +53,7 @@ final class LargeQueryGenerator {
   private static final int DIGEST_CHARACTER_COUNT = 3;
 
   /** A SELECT whose columns are named {@code c0}, {@code c1} and so on. */
-  private record Relation(String sql, int columnCount) {}
+  record Relation(String sql, int columnCount) {}
 
   private final RandomChoices random;
 
@@ -72,7 +72,7 @@ final class LargeQueryGenerator {
         new LargeQueryGenerator(new RandomChoices(grammar, seed)).generateCodedGroups());
   }
 
-  private static FuzzQuery createDigest(Relation rows) {
+  static FuzzQuery createDigest(Relation rows) {
     String text =
         IntStream.range(0, rows.columnCount())
             .mapToObj("coalesce(c%d::text, 'null')"::formatted)
@@ -357,7 +357,7 @@ final class LargeQueryGenerator {
     return Stream.generate(() -> random.chooseItem(VALUES)).limit(maxCount).distinct().toList();
   }
 
-  private static Relation createSelect(List<String> expressions, String clauses) {
+  static Relation createSelect(List<String> expressions, String clauses) {
     return new Relation(
         IntStream.range(0, expressions.size())
             .mapToObj(index -> expressions.get(index) + " AS c" + index)
