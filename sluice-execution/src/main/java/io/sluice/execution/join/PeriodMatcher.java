@@ -64,7 +64,7 @@ final class PeriodMatcher {
                 .allMatch(bound ->
                     !bound.type().isFloatingPoint()
                         && isColumn(bound.left())
-                        && isColumn(bound.right())
+                        && bound.isRightColumn()
                         && Arrays.equals(
                             bound.left().columnIndexes(), bounds.getFirst().left().columnIndexes()))
         ? bounds

@@ -1,5 +1,7 @@
 package io.sluice.execution.join;
 
+import java.util.HashSet;
+import java.util.Set;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Layout;
 import io.sluice.columnar.Value;
@@ -12,6 +14,7 @@ import java.util.List;
 /**
  * A conjunct of a join condition that compares a value of the left row with one of the right row.
  * Strictness is ignored, because the whole condition is still evaluated on each candidate.
+ * The conjunct may also accept a NULL operand, as {@code end_time IS NULL OR end_time > t} does.
  *
  * @param rightIsGreater whether a match requires {@code right >= left}, or else {@code right <=
  *     left}
@@ -22,37 +25,54 @@ record RangeBound(
   static List<RangeBound> findBounds(Expression condition, int leftColumnCount) {
     List<RangeBound> bounds = new ArrayList<>();
     for (Expression conjunct : Expressions.splitConjuncts(condition)) {
-      if (conjunct instanceof Expression.Call call && !Expressions.isVolatile(call)) {
-        switch (call.name()) {
-          case FunctionNames.LESS, FunctionNames.LESS_OR_EQUAL ->
-              addBound(call.getArgument(0), call.getArgument(1), leftColumnCount, bounds);
-          case FunctionNames.GREATER, FunctionNames.GREATER_OR_EQUAL ->
-              addBound(call.getArgument(1), call.getArgument(0), leftColumnCount, bounds);
-          default -> {}
-        }
-      }
+      List<Expression> disjuncts = new ArrayList<>(Expressions.splitDisjuncts(conjunct));
+Set<Expression> openEnds = new HashSet<>();
+disjuncts.removeIf(disjunct -> disjunct instanceof Expression.Call test && test.name().equals(FunctionNames.IS_NULL) && openEnds.add(test.getArgument(0)));
+if (disjuncts.size() == 1 && disjuncts.getFirst() instanceof Expression.Call call && call.arguments().containsAll(openEnds) && !Expressions.isVolatile(call)) {
+switch (call.name()) {
+case FunctionNames.LESS, FunctionNames.LESS_OR_EQUAL ->
+addBound(call.getArgument(0), call.getArgument(1), openEnds, leftColumnCount, bounds);
+case FunctionNames.GREATER, FunctionNames.GREATER_OR_EQUAL ->
+addBound(call.getArgument(1), call.getArgument(0), openEnds, leftColumnCount, bounds);
+default -> {}
+}
+}
     }
     return List.copyOf(bounds);
   }
 
   /** Returns the value with which a left or right row satisfies the bound in every pair. */
   Value getPassingValue(boolean isRight) {
-    boolean isGreatest = isRight == rightIsGreater;
+    return getExtremeValue(type, isRight == rightIsGreater);
+}
+
+/** Returns whether the right operand is a column, in which NULL may mean an open end. */
+boolean isRightColumn() {
+  Expression operand = right.expression().getSource();
+  return operand instanceof Expression.ColumnReference
+    || (operand instanceof Expression.Call call && call.name().equals(FunctionNames.COALESCE) && call.getArgument(0) instanceof Expression.ColumnReference column && operand.equals(closeEnd(column, rightIsGreater)));
+}
+
+private static Expression closeEnd(Expression end, boolean isGreatest) {
+  return Expressions.createCall(FunctionNames.COALESCE, end.type(), end, new Expression.Constant(getExtremeValue(end.type(), isGreatest), end.type()));
+}
+
+private static Value getExtremeValue(DataType type, boolean isGreatest) {
     return type.isFloatingPoint()
         ? Value.fromDouble(isGreatest ? Double.NaN : Double.NEGATIVE_INFINITY)
         : Value.fromLong(isGreatest ? Long.MAX_VALUE : Long.MIN_VALUE);
   }
 
   private static void addBound(
-      Expression lesser, Expression greater, int leftColumnCount, List<RangeBound> bounds) {
+      Expression lesser, Expression greater, Set<Expression> openEnds, int leftColumnCount, List<RangeBound> bounds) {
     DataType type = lesser.type();
     boolean comparable =
         type.equals(greater.type()) || (type.isInteger() && greater.type().isInteger());
-    if (comparable && type.isDecimal() && type.getLayout() != Layout.INT64) {
+    if (comparable && openEnds.isEmpty() && type.isDecimal() && type.getLayout() != Layout.INT64) {
       // Rounding keeps the order, apart from its strictness.
       addBound(
           Expressions.createCall(FunctionNames.CAST, DataType.DOUBLE, lesser),
-          Expressions.createCall(FunctionNames.CAST, DataType.DOUBLE, greater),
+          Expressions.createCall(FunctionNames.CAST, DataType.DOUBLE, greater), openEnds,
           leftColumnCount,
           bounds);
       return;
@@ -60,16 +80,18 @@ record RangeBound(
     if (!comparable || type.getLayout() != Layout.INT64) {
       return;
     }
-    if (JoinExpression.readsOnlyLeft(lesser, leftColumnCount)
+    Expression closedLesser = openEnds.contains(lesser) ? closeEnd(lesser, false) : lesser;
+Expression closedGreater = openEnds.contains(greater) ? closeEnd(greater, true) : greater;
+if (JoinExpression.readsOnlyLeft(lesser, leftColumnCount)
         && JoinExpression.readsOnlyRight(greater, leftColumnCount)) {
       bounds.add(
           new RangeBound(
-              JoinExpression.compile(lesser), JoinExpression.compile(greater), type, true));
+              JoinExpression.compile(closedLesser), JoinExpression.compile(closedGreater), type, true));
     } else if (JoinExpression.readsOnlyLeft(greater, leftColumnCount)
         && JoinExpression.readsOnlyRight(lesser, leftColumnCount)) {
       bounds.add(
           new RangeBound(
-              JoinExpression.compile(greater), JoinExpression.compile(lesser), type, false));
+              JoinExpression.compile(closedGreater), JoinExpression.compile(closedLesser), type, false));
     }
   }
 }
