@@ -1,5 +1,6 @@
 package io.sluice.expression;
 
+import io.sluice.plan.Expression;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.DataType;
@@ -48,7 +49,8 @@ public final class EvaluationContext implements CallBudget {
   private final @Nullable AdaptiveRowLimit rowLimit;
   private final BooleanSupplier longStepStarter;
   private final List<FlatVector> buffers = new ArrayList<>();
-  private long cacheBytes;
+  private @Nullable ExpressionEnvironment environment;
+private long cacheBytes;
 
   /**
    * The size of {@link #buffers} when they were last measured, plus their strings' later growth.
@@ -80,6 +82,7 @@ public final class EvaluationContext implements CallBudget {
   /** Creates a context that passes each increase of its memory to {@code reserver}. */
   public EvaluationContext(ExpressionEnvironment query, LongConsumer reserver) {
     this(query.getParameters(), query.getFormatSettings(), reserver, null, () -> true);
+environment = query;
   }
 
   private EvaluationContext(
@@ -96,12 +99,14 @@ public final class EvaluationContext implements CallBudget {
   }
 
   public static EvaluationContext createSliced(ExpressionEnvironment query, LongConsumer reserver) {
-    return new EvaluationContext(
+    EvaluationContext context = new EvaluationContext(
         query.getParameters(),
         query.getFormatSettings(),
         reserver,
         new AdaptiveRowLimit(),
         query.getTaskGroup()::tryStartLongStep);
+context.environment = query;
+return context;
   }
 
   /** Starts the evaluation of {@code rowCount} rows, or resumes that of a suspended row. */
@@ -232,7 +237,11 @@ public final class EvaluationContext implements CallBudget {
     }
   }
 
-  Value getParameter(int index) {
+  DictionaryMapping.@Nullable Entry findMapping(Expression expression, long domainId) {
+ return environment != null && environment.findMappingCache() instanceof DictionaryMapping.Cache cache ? cache.findEntry(expression, domainId) : null;
+}
+
+Value getParameter(int index) {
     return parameters.get(index);
   }
 

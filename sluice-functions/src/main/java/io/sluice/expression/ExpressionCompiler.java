@@ -101,7 +101,13 @@ public final class ExpressionCompiler {
     if (scope == Scope.CODES || inner.getSource() instanceof ColumnReference) {
       return inner;
     }
-    if (isTextWithDefault(call)) {
+    CompiledExpression perCode = compileForColumn(call, inner, columns);
+return MappingEvaluator.acceptsCall(call) ? new CompiledExpression(call, columns, false, inner.isSpeculable(), (self, context) -> new MappingEvaluator(self, context, perCode)) : perCode;
+}
+
+/** Adds the evaluators that use the encoding of the only column within one query. */
+private static CompiledExpression compileForColumn(Call call, CompiledExpression inner, int[] columns) {
+if (isTextWithDefault(call)) {
       CompiledExpression perCode = cacheByCode(call, inner);
       CompiledExpression defaultValue = compileNode(call.getArgument(1), Scope.SCALAR);
       return new CompiledExpression(

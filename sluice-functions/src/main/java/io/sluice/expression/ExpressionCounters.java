@@ -5,5 +5,8 @@ import java.util.concurrent.atomic.LongAdder;
 public final class ExpressionCounters {
   public static final LongAdder INTEGER_RANGE_DICTIONARIES = new LongAdder();
 
-  private ExpressionCounters() {}
+  public static final LongAdder DICTIONARY_MAPPING_HITS = new LongAdder();
+public static final LongAdder REJECTED_DICTIONARY_MAPPINGS = new LongAdder();
+
+private ExpressionCounters() {}
 }

@@ -1,5 +1,6 @@
 package io.sluice.expression;
 
+import org.jspecify.annotations.Nullable;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.text.FormatSettings;
 import io.sluice.runtime.memory.QueryMemory;
@@ -18,4 +19,6 @@ public interface ExpressionEnvironment {
   QueryMemory getMemory();
 
   TaskGroup getTaskGroup();
+
+DictionaryMapping.@Nullable Cache findMappingCache();
 }

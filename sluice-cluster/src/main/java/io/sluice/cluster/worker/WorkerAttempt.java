@@ -1,5 +1,7 @@
 package io.sluice.cluster.worker;
 
+import io.sluice.execution.reuse.MappingLookup;
+import io.sluice.expression.DictionaryMapping;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.cluster.api.InstanceWait;
 import io.sluice.cluster.config.WorkerRuntime;
@@ -354,6 +356,7 @@ final class WorkerAttempt implements InstanceListener {
             taskGroup,
             services.ioExecutor());
     query.registerService(ScanInputs.class, scanInputs);
+query.registerService(DictionaryMapping.Cache.class, new MappingLookup(services.stateCache(), query));
     query.registerService(
         JoinTableLookup.class, new JoinTableLookup(services.stateCache(), taskGroup.getTenant()));
     if (attempt.reusesPartialResults()) {

@@ -1,5 +1,6 @@
 package io.sluice.execution.operator;
 
+import io.sluice.expression.DictionaryMapping;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.text.FormatSettings;
 import io.sluice.expression.ExpressionEnvironment;
@@ -54,7 +55,10 @@ public final class QueryContext implements ExpressionEnvironment {
     return taskGroup;
   }
 
-  public IoExecutor getIoExecutor() {
+  @Override
+public DictionaryMapping.@Nullable Cache findMappingCache() { return findService(DictionaryMapping.Cache.class); }
+
+public IoExecutor getIoExecutor() {
     return ioExecutor;
   }
 

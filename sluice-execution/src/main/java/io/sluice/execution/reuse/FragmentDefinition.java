@@ -36,7 +36,10 @@ final class FragmentDefinition {
         }
       };
 
-  private final PlanNode root;
+  /** Stands for all expressions of {@link MappingLookup}, whose keys tell them apart. */
+static final FragmentDefinition MAPPINGS = new FragmentDefinition(new PlanNode.ValuesList(List.of(), List.of()), List.of());
+
+private final PlanNode root;
   private final List<Object> parts;
   private final int hashCode;
 
@@ -83,6 +86,7 @@ final class FragmentDefinition {
 
   /** Names the operator and the scanned columns. */
   String describeOperators() {
+if (equals(MAPPINGS)) { return "Expressions of dictionary entries"; }
     StringJoiner scans = new StringJoiner(", ");
     for (PlanNode node : OperatorTree.listNodes(root)) {
       if (node instanceof PlanNode.Scan scan) {

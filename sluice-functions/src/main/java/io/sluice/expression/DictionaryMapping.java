@@ -1,0 +1,160 @@
+package io.sluice.expression;
+
+import io.sluice.columnar.Layout;
+import io.sluice.columnar.order.ValueOrder;
+import io.sluice.columnar.VectorHasher;
+import java.util.Arrays;
+import io.sluice.columnar.Int64Vector;
+import io.sluice.columnar.BytesVector;
+import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.DataType;
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.sluice.columnar.Dictionary;
+import io.sluice.plan.Expression;
+import org.jspecify.annotations.Nullable;
+/**
+ * The results of one expression for the first entries of a dictionary's domain. Queries share it, and each extends it. Thread-safe.
+ */
+public final class DictionaryMapping {
+  /** Where the mappings of a worker outlive queries. */
+  public interface Cache {
+    /** Returns null if the mapping is not worth building yet. */
+    @Nullable Entry findEntry(Expression expression, long domainId);
+  }
+
+  /**
+   * A mapping in a cache.
+   *
+   * @param resizeAction accounts for a change of {@link #getRetainedBytes}
+   */
+  public record Entry(DictionaryMapping mapping, long maxBytes, Runnable resizeAction) {}
+
+  /**
+   * The results at one time.
+   *
+   * @param resultCodes the code in {@code results} of each source code, or null if the two are equal
+   * @param lowerBound with {@code upperBound}, the bounds of 64-bit results as longs
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Snapshot(int sourceCount, int @Nullable [] resultCodes, Dictionary results, long lowerBound, long upperBound, long byteCount) {}
+
+  private static final int OVERHEAD_BYTES = 512;
+
+  @GuardedBy("this")
+  private @Nullable Builder builder;
+
+  private volatile @Nullable Snapshot snapshot;
+
+  public DictionaryMapping(DataType resultType) {
+    builder = new Builder(resultType.createVector());
+    snapshot = new Snapshot(0, null, new Dictionary(resultType.createVector(), true), 0, -1, 0);
+  }
+
+  public int getSourceCount() {
+    return snapshot instanceof Snapshot current ? current.sourceCount() : 0;
+  }
+
+  public long getRetainedBytes() {
+    return OVERHEAD_BYTES + (snapshot instanceof Snapshot current ? current.byteCount() : 0);
+  }
+
+  public boolean isRejected() {
+    return snapshot == null;
+  }
+
+  /** Returns null if the mapping is rejected. */
+  @Nullable Snapshot findSnapshot() {
+    return snapshot;
+  }
+
+  /** Drops the results for good, because an entry raised an error or they are too large. */
+  synchronized void rejectResults() {
+    builder = null;
+    snapshot = null;
+  }
+
+  /** Adds the results of the codes from {@code startCode} on, unless another query has. */
+  synchronized void appendResults(int startCode, FlatVector values) {
+    if (builder != null && snapshot instanceof Snapshot current && current.sourceCount() == startCode) {
+      snapshot = builder.appendResults(current, values);
+    }
+  }
+
+  /** Only appends to its arrays, so that snapshots can share them. */
+  private static final class Builder {
+    private final FlatVector results;
+    private int[] resultCodes = {};
+
+    /** A hash table of the strings in {@link #results}, as their codes plus one. */
+    private int[] slots = {};
+
+    private long lowerBound = Long.MAX_VALUE;
+    private long upperBound = Long.MIN_VALUE;
+
+    Builder(FlatVector results) {
+      this.results = results;
+    }
+
+    /** Strings are stored once each, so that grouping by them hashes nothing. */
+    Snapshot appendResults(Snapshot previous, FlatVector values) {
+      int sourceCount = previous.sourceCount() + values.getRowCount();
+      boolean isDistinct = results instanceof BytesVector;
+      if (isDistinct) {
+        if (resultCodes.length < sourceCount) {
+          resultCodes = Arrays.copyOf(resultCodes, sourceCount + sourceCount / 4);
+        }
+        for (int row = 0; row < values.getRowCount(); row++) {
+          resultCodes[previous.sourceCount() + row] = internString(values, row);
+        }
+      } else {
+        results.appendRange(values, 0, values.getRowCount());
+        extendBounds(values);
+      }
+      return new Snapshot(
+          sourceCount,
+          results.getRowCount() == sourceCount ? null : resultCodes,
+          results.getRowCount() == previous.results().getEntryCount() ? previous.results() : new Dictionary(results.shareRows(), isDistinct),
+          lowerBound,
+          upperBound,
+          results.getRetainedBytes() + (long) Integer.BYTES * (resultCodes.length + slots.length));
+    }
+
+    private void extendBounds(FlatVector values) {
+      for (int row = 0; values instanceof Int64Vector longs && row < longs.getRowCount(); row++) {
+        if (!longs.isNull(row)) {
+          lowerBound = Math.min(lowerBound, longs.getLong(row));
+          upperBound = Math.max(upperBound, longs.getLong(row));
+        }
+      }
+    }
+
+    private int internString(FlatVector values, int row) {
+      if (2 * results.getRowCount() >= slots.length) {
+        slots = new int[Math.max(16, 2 * slots.length)];
+        for (int code = 0; code < results.getRowCount(); code++) {
+          slots[findSlot(results, code)] = code + 1;
+        }
+      }
+      int slot = findSlot(values, row);
+      if (slots[slot] == 0) {
+        results.appendRow(values, row);
+        slots[slot] = results.getRowCount();
+      }
+      return slots[slot] - 1;
+    }
+
+    private int findSlot(FlatVector values, int row) {
+      int slot = (int) VectorHasher.hashRow(values, row) & (slots.length - 1);
+      while (slots[slot] != 0 && !matchesResult(slots[slot] - 1, values, row)) {
+        slot = (slot + 1) & (slots.length - 1);
+      }
+      return slot;
+    }
+
+    private boolean matchesResult(int code, FlatVector values, int row) {
+      return results.isNull(code) || values.isNull(row)
+          ? results.isNull(code) == values.isNull(row)
+          : ValueOrder.compareRows(Layout.BYTES.getRawType(), results, code, values, row) == 0;
+    }
+  }
+}
