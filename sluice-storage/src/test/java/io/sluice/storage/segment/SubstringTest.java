@@ -31,8 +31,7 @@ class SubstringTest {
       }
       values.appendValue(row % 17 == 0 ? Values.NULL : Value.fromText(text.toString()));
     }
-    StagedColumn staged = new StagedColumn(values, IntStream.range(0, ROW_COUNT).toArray(), false);
-    EncodedColumn column = new ColumnEncoder(DataType.TEXT, staged, ROW_COUNT, new UnlimitedBudget()).encodeForCache(0, ROW_COUNT, false);
+    EncodedColumn column = StringColumn.encodeRows(values, IntStream.range(0, ROW_COUNT).toArray(), new Interval(0, ROW_COUNT), true, new UnlimitedBudget());
     int otherRowCount = 0;
     int falsePositiveCount = 0;
     for (int run = 0; run < 600; run++) {
