@@ -229,7 +229,7 @@ record PeriodCells(
             end.isAfter()));
   }
 
-  private static Assignment<WindowCall> assignCall(
+  static Assignment<WindowCall> assignCall(
       ColumnReference result, String name, Expression... arguments) {
     return new Assignment<>(
         result, new WindowCall(name, List.of(arguments), null, ROWS_SO_FAR, result.type()));
