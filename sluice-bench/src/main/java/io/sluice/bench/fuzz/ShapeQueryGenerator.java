@@ -13,7 +13,7 @@ import static io.sluice.bench.fuzz.LargeQueryGenerator.createSelect;
  */
 final class ShapeQueryGenerator {
   /** By the name of a rewrite, the text that only it adds to the plans of these queries. */
-  static final Map<String, String> PLAN_MARKERS = Map.of("row_list", "row.in", "as_of_join", "Union", "rolling_aggregate", "bit_xor", "rolling_error_check", "try(");
+  static final Map<String, String> PLAN_MARKERS = Map.of("row_list", "row.in", "as_of_join", "Union", "rolling_aggregate", "bit_xor", "rolling_error_check", "is_null(try(", "interval_aggregate", "calls=[row_number(), lead(");
 
   private final RandomChoices random;
 
@@ -26,7 +26,7 @@ final class ShapeQueryGenerator {
     ShapeQueryGenerator generator = new ShapeQueryGenerator(new RandomChoices(grammar, seed));
     List<Supplier<Relation>> shapes = List.of(generator::generateRowList, generator::generateAsOfJoin, generator::generateRollingAggregate,
         generator::generateDimensionJoin, generator::generateOpenPeriods, generator::generateSearch, generator::generateDictionaryExpression,
-        generator::generateIntegerExpression, generator::generateSparseStrings, generator::generateTimeSeries);
+        generator::generateIntegerExpression, generator::generateSparseStrings, generator::generateTimeSeries, generator::generateTimeExtrema, generator::generateIntervalAggregate, generator::generateWindowSum);
     return LargeQueryGenerator.createDigest(shapes.get(Math.floorMod(seed, shapes.size())).get());
   }
 
@@ -59,7 +59,21 @@ final class ShapeQueryGenerator {
             .formatted(random.drawLiteral(5, 90), random.chooseText("", "LEFT"), value, generateFilter(), condition, keys.size() == 1 ? "1" : "1, 2"));
   }
 
-  /** The dimension has no range predicate, so its table is cached. */
+  private Relation generateIntervalAggregate() {
+  return createSelect(List.of(random.chooseText("d", "d / 3"), "country", "count(id)", random.chooseText("sum(volume)", "max(amount)")),
+    "FROM generate_series(-2, %d) p (d) %s JOIN (SELECT *, (device).width AS low, bucket %% 70 AS high FROM events WHERE %s) f ON low %s d + %d AND %s GROUP BY 1, 2"
+      .formatted(random.drawLiteral(5, 80), random.chooseText("", "LEFT"), generateFilter(), random.chooseText("<", "<="), random.drawLiteral(0, 3),
+        random.chooseText("high > d", "(high IS NULL OR high >= d)", "coalesce(high, 30) > d")));
+}
+
+/** The sums of {@code volume} outgrow 64 bits. */
+private Relation generateWindowSum() {
+  return createSelect(List.of("id", "%s(%s) OVER (PARTITION BY %s ORDER BY %s)".formatted(random.chooseText("sum", "sum", "count"), random.chooseText("volume", "amount", "bucket"), random.chooseText("kind", "user_id", "session_id"),
+     random.chooseText("event_time", "bucket NULLS LAST", "id ROWS BETWEEN 6 PRECEDING AND 2 PRECEDING", "id ROWS BETWEEN 3000 PRECEDING AND 9 FOLLOWING", "id ROWS BETWEEN 1 FOLLOWING AND UNBOUNDED FOLLOWING"))),
+     "FROM events WHERE " + generateFilter());
+}
+
+/** The dimension has no range predicate, so its table is cached. */
   private Relation generateDimensionJoin() {
     String key = random.chooseText("user_id", "visitor_id", "url", "bucket");
     return createSelect(List.of("label", "count(*)", "sum(volume)"),
@@ -106,12 +120,16 @@ final class ShapeQueryGenerator {
   }
 
   private Relation generateTimeSeries() {
-    return createSelect(List.of(random.chooseText("event_time::date", "date_trunc('hour', event_time)"), random.chooseText("tenant_id", "tenant_id", "bucket", "user_id", "visitor_id"),
+    return createSelect(List.of(random.chooseText("country", "bucket", "user_id", "visitor_id"), random.chooseText("event_time::date", "date_trunc('hour', event_time)"),
         "min(event_time)", "max(event_time)", random.chooseText("count(*)", "count(DISTINCT session_id)", "percentile_disc(0.5) WITHIN GROUP (ORDER BY country)")),
         "FROM events WHERE %s GROUP BY 1, 2".formatted(generateFilter()));
   }
 
-  private String generateFilter() {
+  private Relation generateTimeExtrema() {
+ return createSelect(List.of("event_time::date", "min(event_time)", "max(event_time)", "min(id)", "sum(id)"), "FROM events WHERE %s GROUP BY 1".formatted(generateFilter()));
+}
+
+private String generateFilter() {
     int firstDay = random.drawLiteral(1, 24);
     return "%s AND event_time >= '2026-01-%02d 07:00' AND event_time < '2026-01-%02d'%s".formatted(
         random.chooseText("tenant_id = 1", "tenant_id = 1", "tenant_id = 1", "true"), firstDay, firstDay + random.drawLiteral(1, 7), random.chooseText("", "", " AND kind < 3", " AND score > 750"));

@@ -95,19 +95,23 @@ final class BlockBuilder {
     long[] partitionStarts = resetPositions(batch, Position.PARTITION_START);
     long[] peerStarts = resetPositions(batch, Position.PEER_START);
     long[] peerGroups = resetPositions(batch, Position.PEER_GROUP);
-    for (int offset = 0, count = batch.getRowCount(); offset < count; offset++) {
-      // Masks take the place of branches, which short partitions would make unpredictable.
-      long partitionMask = -partitionChanges[offset];
-      long peerMask = -peerChanges[offset] | partitionMask;
-      long row = rowCount + offset;
-      partitionStart += (row - partitionStart) & partitionMask;
-      peerStart += (row - peerStart) & peerMask;
-      peerGroup = (peerGroup - peerMask) & ~partitionMask;
-      rows[offset] = row;
-      partitionStarts[offset] = partitionStart;
-      peerStarts[offset] = peerStart;
-      peerGroups[offset] = peerGroup;
-    }
+    long partition = partitionStart;
+long peer = peerStart;
+long group = peerGroup;
+for (int offset = 0, count = batch.getRowCount(); offset < count; offset++) {
+// Masks take the place of branches, which short partitions would make unpredictable.
+long partitionMask = -partitionChanges[offset];
+long peerMask = -peerChanges[offset] | partitionMask;
+long row = rowCount + offset;
+partition = (partition & ~partitionMask) | (row & partitionMask);
+peer = (peer & ~peerMask) | (row & peerMask);
+group = (group - peerMask) & ~partitionMask;
+rows[offset] = row;
+partitionStarts[offset] = partition;
+peerStarts[offset] = peer;
+peerGroups[offset] = group;
+}
+partitionStart = partition; peerStart = peer; peerGroup = group;
   }
 
   private long[] resetPositions(Batch batch, Position position) {

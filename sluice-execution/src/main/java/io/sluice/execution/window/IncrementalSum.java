@@ -40,7 +40,15 @@ final class IncrementalSum implements IncrementalState {
                 && type.precision() <= DecimalTypes.MAX_SUMMED_PRECISION));
   }
 
-  @Override
+  boolean onlyCounts() { return onlyCounts; }
+
+MutableInt128 getSum() { return sum; }
+
+long getCount() { return count; }
+
+void setTotals(long newSum, long newCount) { sum.set(newSum); count = newCount; }
+
+@Override
   public void clear() {
     sum.set(0);
     count = 0;
