@@ -27,23 +27,23 @@ public final class BytesVector extends FlatVector {
   }
 
   /** The bytes of a vector's rows in their producer's encoding, valid for as long as those rows. */
-public interface DeferredData {
-  /** A write may overwrite this many bytes after its rows. */
-  int PADDING_BYTES = Long.BYTES;
+  public interface DeferredData {
+    /** A write may overwrite this many bytes after its rows. */
+    int PADDING_BYTES = Long.BYTES;
 
-  /** Writes all rows at their offsets. */
-  void writeRows(byte[] target);
+    /** Writes all rows at their offsets. */
+    void writeRows(byte[] target);
 
-  /** Fills {@code target[start, end)} with the bytes of {@code row}. */
-  void writeRow(int row, byte[] target, int start, int end);
-}
+    /** Fills {@code target[start, end)} with the bytes of {@code row}. */
+    void writeRow(int row, byte[] target, int start, int end);
+  }
 
-/** Writing one deferred row costs as much as this many among all rows. */
-private static final int MIN_ROWS_PER_SINGLE_WRITE = 3;
+  /** Writing one deferred row costs as much as this many among all rows. */
+  private static final int MIN_ROWS_PER_SINGLE_WRITE = 3;
 
-private @Nullable DeferredData deferredData;
-private int singleWriteCount;
-private @Nullable GrowthListener growthListener;
+  private @Nullable DeferredData deferredData;
+  private int singleWriteCount;
+  private @Nullable GrowthListener growthListener;
   private byte[] data = NO_DATA;
   private int[] offsets = NO_OFFSETS;
 
@@ -61,24 +61,27 @@ private @Nullable GrowthListener growthListener;
     growthListener = listener;
   }
 
-  /** Lets {@code source} write the bytes of the current rows, whose offsets are set, when they are first read. No row may be appended to them. */
-public void deferData(DeferredData source) {
-  deferredData = source;
-  singleWriteCount = 0;
-}
-
-@Override
-public void clear() {
-  super.clear();
-  deferredData = null;
-}
-
-public byte[] getData() {
-  if (deferredData != null) {
-    writeDeferredData(deferredData);
+  /**
+   * Lets {@code source} write the bytes of the current rows, whose offsets are set, when they are
+   * first read. No row may be appended to them.
+   */
+  public void deferData(DeferredData source) {
+    deferredData = source;
+    singleWriteCount = 0;
   }
-  return data;
-}
+
+  @Override
+  public void clear() {
+    super.clear();
+    deferredData = null;
+  }
+
+  public byte[] getData() {
+    if (deferredData != null) {
+      writeDeferredData(deferredData);
+    }
+    return data;
+  }
 
   public int[] getOffsets() {
     return offsets;
@@ -183,11 +186,12 @@ public byte[] getData() {
     int byteCount = sourceOffsets[startRow + count] - sourceStart;
     int targetStart = offsets[targetRow];
     if (count == 1 && vector.findDeferredData(1) instanceof DeferredData deferred) {
-  ensureDataCapacity((long) targetStart + byteCount + DeferredData.PADDING_BYTES);
-  deferred.writeRow(startRow, data, targetStart, targetStart + byteCount);
-} else {
-ensureDataCapacity((long) targetStart + byteCount); System.arraycopy(vector.getData(), sourceStart, data, targetStart, byteCount);
-}
+      ensureDataCapacity((long) targetStart + byteCount + DeferredData.PADDING_BYTES);
+      deferred.writeRow(startRow, data, targetStart, targetStart + byteCount);
+    } else {
+      ensureDataCapacity((long) targetStart + byteCount);
+      System.arraycopy(vector.getData(), sourceStart, data, targetStart, byteCount);
+    }
     int shift = targetStart - sourceStart;
     for (int index = 1; index <= count; index++) {
       offsets[targetRow + index] = sourceOffsets[startRow + index] + shift;
@@ -206,13 +210,18 @@ ensureDataCapacity((long) targetStart + byteCount); System.arraycopy(vector.getD
       targetOffsets[targetRow + index + 1] = (int) end;
     }
     if (vector.findDeferredData(count) instanceof DeferredData deferred) {
-  ensureDataCapacity(end + DeferredData.PADDING_BYTES);
-  for (int index = 0; index < count; index++) {
-    deferred.writeRow(rows[offset + index], data, targetOffsets[targetRow + index], targetOffsets[targetRow + index + 1]);
-  }
-  return;
-}
-byte[] target = ensureDataCapacity(end); byte[] sourceData = vector.getData();
+      ensureDataCapacity(end + DeferredData.PADDING_BYTES);
+      for (int index = 0; index < count; index++) {
+        deferred.writeRow(
+            rows[offset + index],
+            data,
+            targetOffsets[targetRow + index],
+            targetOffsets[targetRow + index + 1]);
+      }
+      return;
+    }
+    byte[] target = ensureDataCapacity(end);
+    byte[] sourceData = vector.getData();
     for (int index = 0; index < count; index++) {
       int start = targetOffsets[targetRow + index];
       int length = targetOffsets[targetRow + index + 1] - start;
@@ -221,14 +230,16 @@ byte[] target = ensureDataCapacity(end); byte[] sourceData = vector.getData();
   }
 
   /** Throws if no vector can have {@code byteCount} bytes. */
-public static void checkDataLength(long byteCount) {
-if (byteCount > MAX_DATA_BYTES) {
-throw new QueryException(SqlState.PROGRAM_LIMIT_EXCEEDED,
-"variable-length values of one column need byte_count=%d, above the limit of %d".formatted(byteCount, MAX_DATA_BYTES));
-}
-}
+  public static void checkDataLength(long byteCount) {
+    if (byteCount > MAX_DATA_BYTES) {
+      throw new QueryException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "variable-length values of one column need byte_count=%d, above the limit of %d"
+              .formatted(byteCount, MAX_DATA_BYTES));
+    }
+  }
 
-/** Returns the data array with room for {@code byteCount} bytes in all. */
+  /** Returns the data array with room for {@code byteCount} bytes in all. */
   public byte[] ensureDataCapacity(long byteCount) {
     if (byteCount > data.length) {
       checkDataLength(byteCount);
@@ -246,17 +257,17 @@ throw new QueryException(SqlState.PROGRAM_LIMIT_EXCEEDED,
     return data;
   }
 
-/** Returns the deferred rows, unless {@code count} more of them justify writing all. */
-private @Nullable DeferredData findDeferredData(int count) {
-  if (deferredData == null) {
-    return null;
+  /** Returns the deferred rows, unless {@code count} more of them justify writing all. */
+  private @Nullable DeferredData findDeferredData(int count) {
+    if (deferredData == null) {
+      return null;
+    }
+    singleWriteCount += count;
+    return singleWriteCount <= rowCount / MIN_ROWS_PER_SINGLE_WRITE ? deferredData : null;
   }
-  singleWriteCount += count;
-  return singleWriteCount <= rowCount / MIN_ROWS_PER_SINGLE_WRITE ? deferredData : null;
-}
 
-private void writeDeferredData(DeferredData source) {
-  source.writeRows(reserveData(DeferredData.PADDING_BYTES));
-  deferredData = null;
-}
+  private void writeDeferredData(DeferredData source) {
+    source.writeRows(reserveData(DeferredData.PADDING_BYTES));
+    deferredData = null;
+  }
 }

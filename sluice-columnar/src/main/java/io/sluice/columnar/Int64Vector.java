@@ -41,8 +41,10 @@ public final class Int64Vector extends FlatVector {
 
   public long[] getValues() {
     if (deferredRows != null) {
-      if (values.length < rowCount) { values = new long[growCapacity(values.length, rowCount)]; }
-deferredRows.writeRows(values);
+      if (values.length < rowCount) {
+        values = new long[growCapacity(values.length, rowCount)];
+      }
+      deferredRows.writeRows(values);
       deferredRows = null;
     }
     return values;
@@ -73,7 +75,9 @@ deferredRows.writeRows(values);
    * is first read. No row may be appended to them.
    */
   public void deferRows(int rowCount, DeferredRows rows) {
-    clear(); this.rowCount = rowCount; deferredRows = rows;
+    clear();
+    this.rowCount = rowCount;
+    deferredRows = rows;
   }
 
   public void appendLong(long value) {

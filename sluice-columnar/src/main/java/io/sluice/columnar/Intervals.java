@@ -31,13 +31,16 @@ public final class Intervals {
    * this value and then by {@link #getSpanMicros}.
    */
   public static long getSpanDays(long highWord, long micros) {
-    return (long) getMonths(highWord) * DAYS_PER_MONTH
-        + getDays(highWord)
-        + Math.floorDiv(micros, MICROS_PER_DAY);
+    return countDays(highWord) + Math.floorDiv(micros, MICROS_PER_DAY);
   }
 
   /** Returns the part of the span that {@link #getSpanDays} leaves, from 0 up to one day. */
   public static long getSpanMicros(long micros) {
     return Math.floorMod(micros, MICROS_PER_DAY);
+  }
+
+  /** Returns the days of {@code highWord}, with 30-day months. */
+  public static long countDays(long highWord) {
+    return (long) getMonths(highWord) * DAYS_PER_MONTH + getDays(highWord);
   }
 }

@@ -23,7 +23,7 @@ public final class PackedRows implements DeferredRows {
      */
     void readCodes(int firstRow, int count, int[] target);
 
-    /** Returns the sum of the codes of at most a batch of rows. */
+    /** Returns the sum of the codes of at most a batch of rows, or {@link #NO_SUM}. */
     long sumCodes(int startRow, int endRow);
 
     /** See {@link PackedRows#findResidualSum}. */
@@ -119,9 +119,11 @@ public final class PackedRows implements DeferredRows {
 
   /** Returns the sum of the codes of the rows {@code [startRow, endRow)}. */
   public long sumCodes(int startRow, int endRow) {
-    return source == null
-        ? PackedKernels.sumCodes(codes, startRow, endRow)
-        : source.sumCodes(firstSourceRow + startRow, firstSourceRow + endRow);
+    long sum =
+        source == null
+            ? NO_SUM
+            : source.sumCodes(firstSourceRow + startRow, firstSourceRow + endRow);
+    return sum == NO_SUM ? PackedKernels.sumCodes(getCodes(), startRow, endRow) : sum;
   }
 
   /**

@@ -40,24 +40,32 @@ public final class RowKernels {
   }
 
   /** In place, a load may wait for the previous store, so four vectors are read first. */
-private static int listRowsBySign(int[] values, int rowCount, int mask, int[] rows) {
-int count = 0;
-int row = 0;
-for (; IS_ENABLED && row <= rowCount - 4 * LANES; row += 4 * LANES) {
-  VectorMask<Integer> first = IntVector.fromArray(INTS, values, row).lanewise(VectorOperators.XOR, mask).lt(0);
-  VectorMask<Integer> second = IntVector.fromArray(INTS, values, row + LANES).lanewise(VectorOperators.XOR, mask).lt(0);
-  VectorMask<Integer> third = IntVector.fromArray(INTS, values, row + 2 * LANES).lanewise(VectorOperators.XOR, mask).lt(0);
-  VectorMask<Integer> fourth = IntVector.fromArray(INTS, values, row + 3 * LANES).lanewise(VectorOperators.XOR, mask).lt(0);
-  IntVector numbers = IntVector.fromArray(INTS, IDENTITY, row);
-  numbers.compress(first).intoArray(rows, count);
-  count += first.trueCount();
-  numbers.add(LANES).compress(second).intoArray(rows, count);
-  count += second.trueCount();
-  numbers.add(2 * LANES).compress(third).intoArray(rows, count);
-  count += third.trueCount();
-  numbers.add(3 * LANES).compress(fourth).intoArray(rows, count);
-  count += fourth.trueCount();
-}
+  private static int listRowsBySign(int[] values, int rowCount, int mask, int[] rows) {
+    int count = 0;
+    int row = 0;
+    for (; IS_ENABLED && row <= rowCount - 4 * LANES; row += 4 * LANES) {
+      VectorMask<Integer> first =
+          IntVector.fromArray(INTS, values, row).lanewise(VectorOperators.XOR, mask).lt(0);
+      VectorMask<Integer> second =
+          IntVector.fromArray(INTS, values, row + LANES).lanewise(VectorOperators.XOR, mask).lt(0);
+      VectorMask<Integer> third =
+          IntVector.fromArray(INTS, values, row + 2 * LANES)
+              .lanewise(VectorOperators.XOR, mask)
+              .lt(0);
+      VectorMask<Integer> fourth =
+          IntVector.fromArray(INTS, values, row + 3 * LANES)
+              .lanewise(VectorOperators.XOR, mask)
+              .lt(0);
+      IntVector numbers = IntVector.fromArray(INTS, IDENTITY, row);
+      numbers.compress(first).intoArray(rows, count);
+      count += first.trueCount();
+      numbers.add(LANES).compress(second).intoArray(rows, count);
+      count += second.trueCount();
+      numbers.add(2 * LANES).compress(third).intoArray(rows, count);
+      count += third.trueCount();
+      numbers.add(3 * LANES).compress(fourth).intoArray(rows, count);
+      count += fourth.trueCount();
+    }
     for (; row < rowCount; row++) {
       int value = values[row];
       rows[count] = row;
@@ -253,18 +261,21 @@ for (; IS_ENABLED && row <= rowCount - 4 * LANES; row += 4 * LANES) {
   }
 
   /** Sets the value of each row whose flag is true to 0. */
-public static void clearFlaggedRows(boolean[] flags, int rowCount, int[] values) {
-int row = 0;
-for (; IS_ENABLED && row <= rowCount - LANES; row += LANES) {
-IntVector bits = (IntVector) ByteVector.fromBooleanArray(BYTES, flags, row).convertShape(VectorOperators.B2I, INTS, 0);
-IntVector.fromArray(INTS, values, row).and(bits.sub(1)).intoArray(values, row);
-}
-for (; row < rowCount; row++) {
-values[row] &= flags[row] ? 0 : -1;
-}
-}
+  public static void clearFlaggedRows(boolean[] flags, int rowCount, int[] values) {
+    int row = 0;
+    for (; IS_ENABLED && row <= rowCount - LANES; row += LANES) {
+      IntVector bits =
+          (IntVector)
+              ByteVector.fromBooleanArray(BYTES, flags, row)
+                  .convertShape(VectorOperators.B2I, INTS, 0);
+      IntVector.fromArray(INTS, values, row).and(bits.sub(1)).intoArray(values, row);
+    }
+    for (; row < rowCount; row++) {
+      values[row] &= flags[row] ? 0 : -1;
+    }
+  }
 
-/** Lists the rows whose flag is false, and returns their number. */
+  /** Lists the rows whose flag is false, and returns their number. */
   public static int listFalseRows(boolean[] flags, int rowCount, int[] rows) {
     int count = 0;
     int row = 0;

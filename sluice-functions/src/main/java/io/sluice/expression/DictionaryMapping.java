@@ -1,19 +1,21 @@
 package io.sluice.expression;
 
-import io.sluice.columnar.Layout;
-import io.sluice.columnar.order.ValueOrder;
-import io.sluice.columnar.VectorHasher;
-import java.util.Arrays;
-import io.sluice.columnar.Int64Vector;
-import io.sluice.columnar.BytesVector;
-import io.sluice.columnar.FlatVector;
-import io.sluice.columnar.DataType;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.sluice.columnar.BytesVector;
+import io.sluice.columnar.DataType;
 import io.sluice.columnar.Dictionary;
+import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.Int64Vector;
+import io.sluice.columnar.Layout;
+import io.sluice.columnar.VectorHasher;
+import io.sluice.columnar.order.ValueOrder;
 import io.sluice.plan.Expression;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+
 /**
- * The results of one expression for the first entries of a dictionary's domain. Queries share it, and each extends it. Thread-safe.
+ * The results of one expression for the first entries of a dictionary's domain. Queries share it,
+ * and each extends it. Thread-safe.
  */
 public final class DictionaryMapping {
   /** Where the mappings of a worker outlive queries. */
@@ -32,11 +34,18 @@ public final class DictionaryMapping {
   /**
    * The results at one time.
    *
-   * @param resultCodes the code in {@code results} of each source code, or null if the two are equal
+   * @param resultCodes the code in {@code results} of each source code, or null if the two are
+   *     equal
    * @param lowerBound with {@code upperBound}, the bounds of 64-bit results as longs
    */
   @SuppressWarnings("ArrayRecordComponent")
-  record Snapshot(int sourceCount, int @Nullable [] resultCodes, Dictionary results, long lowerBound, long upperBound, long byteCount) {}
+  record Snapshot(
+      int sourceCount,
+      int @Nullable [] resultCodes,
+      Dictionary results,
+      long lowerBound,
+      long upperBound,
+      long byteCount) {}
 
   private static final int OVERHEAD_BYTES = 512;
 
@@ -75,7 +84,9 @@ public final class DictionaryMapping {
 
   /** Adds the results of the codes from {@code startCode} on, unless another query has. */
   synchronized void appendResults(int startCode, FlatVector values) {
-    if (builder != null && snapshot instanceof Snapshot current && current.sourceCount() == startCode) {
+    if (builder != null
+        && snapshot instanceof Snapshot current
+        && current.sourceCount() == startCode) {
       snapshot = builder.appendResults(current, values);
     }
   }
@@ -113,7 +124,9 @@ public final class DictionaryMapping {
       return new Snapshot(
           sourceCount,
           results.getRowCount() == sourceCount ? null : resultCodes,
-          results.getRowCount() == previous.results().getEntryCount() ? previous.results() : new Dictionary(results.shareRows(), isDistinct),
+          results.getRowCount() == previous.results().getEntryCount()
+              ? previous.results()
+              : new Dictionary(results.shareRows(), isDistinct),
           lowerBound,
           upperBound,
           results.getRetainedBytes() + (long) Integer.BYTES * (resultCodes.length + slots.length));
@@ -152,7 +165,7 @@ public final class DictionaryMapping {
     }
 
     private boolean matchesResult(int code, FlatVector values, int row) {
-      return results.isNull(code) || values.isNull(row)
+      return (results.isNull(code) || values.isNull(row))
           ? results.isNull(code) == values.isNull(row)
           : ValueOrder.compareRows(Layout.BYTES.getRawType(), results, code, values, row) == 0;
     }

@@ -1,6 +1,5 @@
 package io.sluice.expression;
 
-import io.sluice.plan.Expression;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.DataType;
@@ -10,6 +9,7 @@ import io.sluice.columnar.text.FormatSettings;
 import io.sluice.columnar.text.TextBuffer;
 import io.sluice.function.kernel.CallBudget;
 import io.sluice.function.kernel.Invocation;
+import io.sluice.plan.Expression;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import java.util.ArrayList;
@@ -50,7 +50,7 @@ public final class EvaluationContext implements CallBudget {
   private final BooleanSupplier longStepStarter;
   private final List<FlatVector> buffers = new ArrayList<>();
   private @Nullable ExpressionEnvironment environment;
-private long cacheBytes;
+  private long cacheBytes;
 
   /**
    * The size of {@link #buffers} when they were last measured, plus their strings' later growth.
@@ -82,7 +82,7 @@ private long cacheBytes;
   /** Creates a context that passes each increase of its memory to {@code reserver}. */
   public EvaluationContext(ExpressionEnvironment query, LongConsumer reserver) {
     this(query.getParameters(), query.getFormatSettings(), reserver, null, () -> true);
-environment = query;
+    environment = query;
   }
 
   private EvaluationContext(
@@ -99,14 +99,15 @@ environment = query;
   }
 
   public static EvaluationContext createSliced(ExpressionEnvironment query, LongConsumer reserver) {
-    EvaluationContext context = new EvaluationContext(
-        query.getParameters(),
-        query.getFormatSettings(),
-        reserver,
-        new AdaptiveRowLimit(),
-        query.getTaskGroup()::tryStartLongStep);
-context.environment = query;
-return context;
+    EvaluationContext context =
+        new EvaluationContext(
+            query.getParameters(),
+            query.getFormatSettings(),
+            reserver,
+            new AdaptiveRowLimit(),
+            query.getTaskGroup()::tryStartLongStep);
+    context.environment = query;
+    return context;
   }
 
   /** Starts the evaluation of {@code rowCount} rows, or resumes that of a suspended row. */
@@ -238,10 +239,13 @@ return context;
   }
 
   DictionaryMapping.@Nullable Entry findMapping(Expression expression, long domainId) {
- return environment != null && environment.findMappingCache() instanceof DictionaryMapping.Cache cache ? cache.findEntry(expression, domainId) : null;
-}
+    return environment != null
+            && environment.findMappingCache() instanceof DictionaryMapping.Cache cache
+        ? cache.findEntry(expression, domainId)
+        : null;
+  }
 
-Value getParameter(int index) {
+  Value getParameter(int index) {
     return parameters.get(index);
   }
 

@@ -102,12 +102,20 @@ public final class ExpressionCompiler {
       return inner;
     }
     CompiledExpression perCode = compileForColumn(call, inner, columns);
-return MappingEvaluator.acceptsCall(call) ? new CompiledExpression(call, columns, false, inner.isSpeculable(), (self, context) -> new MappingEvaluator(self, context, perCode)) : perCode;
-}
+    return MappingEvaluator.acceptsCall(call)
+        ? new CompiledExpression(
+            call,
+            columns,
+            false,
+            inner.isSpeculable(),
+            (self, context) -> new MappingEvaluator(self, context, perCode))
+        : perCode;
+  }
 
-/** Adds the evaluators that use the encoding of the only column within one query. */
-private static CompiledExpression compileForColumn(Call call, CompiledExpression inner, int[] columns) {
-if (isTextWithDefault(call)) {
+  /** Adds the evaluators that use the encoding of the only column within one query. */
+  private static CompiledExpression compileForColumn(
+      Call call, CompiledExpression inner, int[] columns) {
+    if (isTextWithDefault(call)) {
       CompiledExpression perCode = cacheByCode(call, inner);
       CompiledExpression defaultValue = compileNode(call.getArgument(1), Scope.SCALAR);
       return new CompiledExpression(
@@ -137,16 +145,19 @@ if (isTextWithDefault(call)) {
   }
 
   private static CompiledExpression cacheByCode(Call call, CompiledExpression inner) {
-boolean encodesIntegers = IntegerRangeEvaluator.acceptsCall(call);
+    boolean encodesIntegers = IntegerRangeEvaluator.acceptsCall(call);
     return new CompiledExpression(
         call,
         inner.getColumnIndexes(),
         false,
         inner.isSpeculable(),
         (self, context) -> {
- Evaluator perCode = self.getType().getLayout() == Layout.INT64 ? new CodeTableEvaluator(self, context, inner) : new DerivedDictionaryEvaluator(self, context, inner);
- return encodesIntegers ? new IntegerRangeEvaluator(self, context, perCode) : perCode;
-});
+          Evaluator perCode =
+              self.getType().getLayout() == Layout.INT64
+                  ? new CodeTableEvaluator(self, context, inner)
+                  : new DerivedDictionaryEvaluator(self, context, inner);
+          return encodesIntegers ? new IntegerRangeEvaluator(self, context, perCode) : perCode;
+        });
   }
 
   private static CompiledExpression compileCall(Call call, int[] columns, Scope scope) {

@@ -1,12 +1,13 @@
 package io.sluice.expression;
 
 import java.util.concurrent.atomic.LongAdder;
+
 /** The uses in this process of the paths that evaluators choose by their data. */
 public final class ExpressionCounters {
   public static final LongAdder INTEGER_RANGE_DICTIONARIES = new LongAdder();
 
   public static final LongAdder DICTIONARY_MAPPING_HITS = new LongAdder();
-public static final LongAdder REJECTED_DICTIONARY_MAPPINGS = new LongAdder();
+  public static final LongAdder REJECTED_DICTIONARY_MAPPINGS = new LongAdder();
 
-private ExpressionCounters() {}
+  private ExpressionCounters() {}
 }

@@ -1,11 +1,11 @@
 package io.sluice.expression;
 
-import org.jspecify.annotations.Nullable;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.text.FormatSettings;
 import io.sluice.runtime.memory.QueryMemory;
 import io.sluice.runtime.scheduler.TaskGroup;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the expressions of one execution read besides their rows, and the resources that they use.
@@ -20,5 +20,5 @@ public interface ExpressionEnvironment {
 
   TaskGroup getTaskGroup();
 
-DictionaryMapping.@Nullable Cache findMappingCache();
+  DictionaryMapping.@Nullable Cache findMappingCache();
 }

@@ -1,19 +1,21 @@
 package io.sluice.expression;
 
-import io.sluice.columnar.RowKernels;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.ColumnVector;
-import io.sluice.columnar.DictionaryVector;
-import io.sluice.columnar.Layout;
-import io.sluice.columnar.Int64Vector;
-import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Dictionary;
-import io.sluice.plan.Expressions;
+import io.sluice.columnar.DictionaryVector;
+import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.Int64Vector;
+import io.sluice.columnar.Layout;
+import io.sluice.columnar.RowKernels;
 import io.sluice.plan.Expression;
+import io.sluice.plan.Expressions;
 import org.jspecify.annotations.Nullable;
+
 /**
- * Looks up each code in the worker's {@link DictionaryMapping} of an expression. If that lacks entries of a dictionary, each batch adds about as many as it has rows, for later queries.
+ * Looks up each code in the worker's {@link DictionaryMapping} of an expression. If that lacks
+ * entries of a dictionary, each batch adds about as many as it has rows, for later queries.
  */
 final class MappingEvaluator extends PerCodeEvaluator {
   private static final int MIN_ENTRIES_PER_BATCH = 256;
@@ -28,7 +30,8 @@ final class MappingEvaluator extends PerCodeEvaluator {
   private DictionaryMapping.@Nullable Entry entry;
   private DictionaryMapping.@Nullable Snapshot snapshot;
 
-  MappingEvaluator(CompiledExpression expression, EvaluationContext context, CompiledExpression inner) {
+  MappingEvaluator(
+      CompiledExpression expression, EvaluationContext context, CompiledExpression inner) {
     super(expression, context, inner);
   }
 
@@ -42,13 +45,15 @@ final class MappingEvaluator extends PerCodeEvaluator {
 
   @Override
   public ColumnVector evaluate(Batch batch) {
-    if (!(findCachedColumn(batch) instanceof DictionaryVector column && snapshot instanceof DictionaryMapping.Snapshot mapped)) {
+    if (!(findCachedColumn(batch) instanceof DictionaryVector column
+        && snapshot instanceof DictionaryMapping.Snapshot mapped)) {
       return rowEvaluator.evaluate(batch);
     }
     int rowCount = batch.getRowCount();
     if (mapped.resultCodes() instanceof int[] resultCodes) {
       int[] codes = encoded.resetRows(mapped.results(), rowCount);
-      RowKernels.lookUpInts(resultCodes, mapped.sourceCount(), column.getCodes(), 0, 0, rowCount, codes);
+      RowKernels.lookUpInts(
+          resultCodes, mapped.sourceCount(), column.getCodes(), 0, 0, rowCount, codes);
       return encoded;
     }
     encoded.copyCodes(column, mapped.results());
@@ -73,13 +78,17 @@ final class MappingEvaluator extends PerCodeEvaluator {
   boolean fillCache(DictionaryVector column, long seenRowCount) {
     Dictionary source = column.getDictionary();
     boolean isFirstBatch = seenRowCount == column.getRowCount();
-    if (isFirstBatch && source.getDomainId() != Dictionary.NO_DOMAIN && source.getMaxStringBytes() <= MAX_ENTRY_BYTES) {
+    if (isFirstBatch
+        && source.getDomainId() != Dictionary.NO_DOMAIN
+        && source.getMaxStringBytes() <= MAX_ENTRY_BYTES) {
       entry = context.findMapping(expression.getSource(), source.getDomainId());
     }
     if (snapshot == null && entry instanceof DictionaryMapping.Entry cached) {
       extendMapping(cached, source, Math.max(MIN_ENTRIES_PER_BATCH, column.getRowCount()));
-      if (isFirstBatch && cached.mapping().findSnapshot() instanceof DictionaryMapping.Snapshot latest
-          && latest.sourceCount() >= source.getEntryCount() && latest.byteCount() <= cached.maxBytes()) {
+      if (isFirstBatch
+          && cached.mapping().findSnapshot() instanceof DictionaryMapping.Snapshot latest
+          && latest.sourceCount() >= source.getEntryCount()
+          && latest.byteCount() <= cached.maxBytes()) {
         ExpressionCounters.DICTIONARY_MAPPING_HITS.increment();
         setCacheBytes(latest.byteCount());
         snapshot = latest;
@@ -91,8 +100,11 @@ final class MappingEvaluator extends PerCodeEvaluator {
   private void extendMapping(DictionaryMapping.Entry cached, Dictionary source, int maxCount) {
     DictionaryMapping mapping = cached.mapping();
     int startCode = mapping.getSourceCount();
-    int count = Math.min(source.getEntryCount() - startCode, Math.min(maxCount, context.getRowLimit()));
-    if (count <= 0 || mapping.isRejected() || context.getResumableRowId() != EvaluationContext.NOT_RESUMABLE) {
+    int count =
+        Math.min(source.getEntryCount() - startCode, Math.min(maxCount, context.getRowLimit()));
+    if (count <= 0
+        || mapping.isRejected()
+        || context.getResumableRowId() != EvaluationContext.NOT_RESUMABLE) {
       return;
     }
     long previousBytes = mapping.getRetainedBytes();
@@ -100,7 +112,8 @@ final class MappingEvaluator extends PerCodeEvaluator {
     try {
       FlatVector entries = startEntries(source);
       entries.appendRange(source.getValues(), startCode, count);
-      if (tryEvaluateEntries(entries) instanceof FlatVector results && results.getUsedBytes() <= cached.maxBytes()) {
+      if (tryEvaluateEntries(entries) instanceof FlatVector results
+          && results.getUsedBytes() <= cached.maxBytes()) {
         mapping.appendResults(startCode, results);
         isExtended = mapping.getRetainedBytes() <= cached.maxBytes();
       }

@@ -46,8 +46,11 @@ final class FuzzCommand implements Callable<Integer> {
       description = "With --large, further aggregations over codes. Default: --queries.")
   @Nullable Integer codedQueryCount;
 
-@Option(names = "--shape-queries", description = "With --large, further queries for rewrites and specialized paths. Default: --queries.")
-@Nullable Integer shapeQueryCount;
+  @Option(
+      names = "--shape-queries",
+      description =
+          "With --large, further queries for rewrites and specialized paths. Default: --queries.")
+  @Nullable Integer shapeQueryCount;
 
   @Option(
       names = "--partitions",
@@ -93,9 +96,11 @@ final class FuzzCommand implements Callable<Integer> {
           fuzzer.checkCodedAggregations(
               seed, codedQueryCount == null ? queryCount : codedQueryCount, IO::println);
       IO.println("aggregations over codes: " + coded.counts());
-      Fuzzer.Summary shapes = fuzzer.checkShapes(seed, shapeQueryCount == null ? queryCount : shapeQueryCount, IO::println);
-IO.println("shapes and their rewrites: " + shapes.counts());
-mismatchCount += coded.getMismatchCount() + shapes.getMismatchCount();
+      Fuzzer.Summary shapes =
+          fuzzer.checkShapes(
+              seed, shapeQueryCount == null ? queryCount : shapeQueryCount, IO::println);
+      IO.println("shapes and their rewrites: " + shapes.counts());
+      mismatchCount += coded.getMismatchCount() + shapes.getMismatchCount();
     } else if (postgresUrl != null) {
       Fuzzer.Summary exact = fuzzer.checkExactStatements(seed, queryCount, IO::println);
       IO.println("exact statements: " + exact.counts());

@@ -1,6 +1,5 @@
 package io.sluice.bench.fuzz;
 
-import java.util.stream.Collectors;
 import io.sluice.bench.client.ClientSettings;
 import io.sluice.bench.client.Credentials;
 import io.sluice.bench.client.QueryClient;
@@ -20,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The connections of one thread, which checks queries on the target against the oracles. */
@@ -115,11 +115,16 @@ final class FuzzSession implements AutoCloseable {
   }
 
   /** Returns the plan of {@code query} with the first variant's settings. */
-String explainQuery(FuzzQuery query) throws SQLException {
- return getClient(variants.getFirst(), query.timeZone()).executeQuery("EXPLAIN " + query.sql(), MAX_RESULT_BYTES).decodeRows().stream().map(row -> String.valueOf(row[0])).collect(Collectors.joining("\n"));
-}
+  String explainQuery(FuzzQuery query) throws SQLException {
+    return getClient(variants.getFirst(), query.timeZone())
+        .executeQuery("EXPLAIN " + query.sql(), MAX_RESULT_BYTES)
+        .decodeRows()
+        .stream()
+        .map(row -> String.valueOf(row[0]))
+        .collect(Collectors.joining("\n"));
+  }
 
-@Override
+  @Override
   public void close() throws SQLException {
     for (QueryClient client : clientsBySettings.values()) {
       client.close();

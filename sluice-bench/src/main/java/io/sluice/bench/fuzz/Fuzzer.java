@@ -57,7 +57,9 @@ public record Fuzzer(
         queryCount,
         seed -> QueryGenerator.generateQuery(seed / 16 % 4 == 0 ? portable : extended, seed),
         false,
-        DuckDb::openParquetViews, Map.of(), reporter);
+        DuckDb::openParquetViews,
+        Map.of(),
+        reporter);
   }
 
   /**
@@ -72,7 +74,9 @@ public record Fuzzer(
         queryCount,
         seed -> QueryGenerator.generateExactStatement(grammar, seed),
         false,
-        DuckDb::openParquetViews, Map.of(), reporter);
+        DuckDb::openParquetViews,
+        Map.of(),
+        reporter);
   }
 
   /**
@@ -87,7 +91,9 @@ public record Fuzzer(
         queryCount,
         seed -> LargeQueryGenerator.generateQuery(grammar, seed),
         true,
-        DuckDb::openParquetViews, Map.of(), reporter);
+        DuckDb::openParquetViews,
+        Map.of(),
+        reporter);
   }
 
   /** Like {@link #checkLargeQueries}, with aggregations that take the paths over codes. */
@@ -99,17 +105,29 @@ public record Fuzzer(
         queryCount,
         seed -> LargeQueryGenerator.generateCodedAggregation(grammar, seed),
         true,
-        DuckDb::openMemoryTables, Map.of(), reporter);
+        DuckDb::openMemoryTables,
+        Map.of(),
+        reporter);
   }
 
-  /** Like {@link #checkLargeQueries}, with shapes that select rewrites and specialized paths. The summary also counts the plans with each rewrite. */
-public Summary checkShapes(long firstSeed, int queryCount, Consumer<String> reporter)
-throws IOException, SQLException, InterruptedException, ExecutionException {
-Grammar grammar = new Grammar(false);
-return checkSeeds(firstSeed, queryCount, seed -> ShapeQueryGenerator.generateQuery(grammar, seed), true, DuckDb::openParquetViews, ShapeQueryGenerator.PLAN_MARKERS, reporter);
-}
+  /**
+   * Like {@link #checkLargeQueries}, with shapes that select rewrites and specialized paths. The
+   * summary also counts the plans with each rewrite.
+   */
+  public Summary checkShapes(long firstSeed, int queryCount, Consumer<String> reporter)
+      throws IOException, SQLException, InterruptedException, ExecutionException {
+    Grammar grammar = new Grammar(false);
+    return checkSeeds(
+        firstSeed,
+        queryCount,
+        seed -> ShapeQueryGenerator.generateQuery(grammar, seed),
+        true,
+        DuckDb::openParquetViews,
+        ShapeQueryGenerator.PLAN_MARKERS,
+        reporter);
+  }
 
-private interface DatabaseFactory {
+  private interface DatabaseFactory {
     DuckDb openDatabase(Path dataDirectory, DuckDb.Limits limits) throws IOException, SQLException;
   }
 
@@ -118,7 +136,8 @@ private interface DatabaseFactory {
       int queryCount,
       LongFunction<FuzzQuery> generator,
       boolean isLarge,
-      DatabaseFactory databases, Map<String, String> planMarkers,
+      DatabaseFactory databases,
+      Map<String, String> planMarkers,
       Consumer<String> reporter)
       throws IOException, SQLException, InterruptedException, ExecutionException {
     Map<String, Integer> counts = new ConcurrentHashMap<>();
@@ -137,8 +156,12 @@ private interface DatabaseFactory {
                 Outcome outcome = session.checkQuery(query);
                 String verdict = outcome.verdict().name().toLowerCase(Locale.ROOT);
                 counts.merge(verdict, 1, Integer::sum);
-String plan = planMarkers.isEmpty() || !outcome.verdict().isConfirmed() ? "" : session.explainQuery(query);
-planMarkers.forEach((name, marker) -> counts.merge(name, plan.contains(marker) ? 1 : 0, Integer::sum));
+                String plan =
+                    planMarkers.isEmpty() || !outcome.verdict().isConfirmed()
+                        ? ""
+                        : session.explainQuery(query);
+                planMarkers.forEach((name, marker) ->
+                    counts.merge(name, plan.contains(marker) ? 1 : 0, Integer::sum));
                 if (!outcome.verdict().isConfirmed()) {
                   reporter.accept(
                       "%s seed=%d time_zone=%s %s%n    %s"

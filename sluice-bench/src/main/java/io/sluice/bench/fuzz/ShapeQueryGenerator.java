@@ -1,19 +1,33 @@
 package io.sluice.bench.fuzz;
 
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import java.util.function.Supplier;
+import static io.sluice.bench.fuzz.LargeQueryGenerator.createSelect;
+
+import io.sluice.bench.fuzz.LargeQueryGenerator.Relation;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.List;
-import io.sluice.bench.fuzz.LargeQueryGenerator.Relation;
-import static io.sluice.bench.fuzz.LargeQueryGenerator.createSelect;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
 /**
- * Generates queries over the table of {@link FuzzData#writeLargeTable}, each in a shape that selects one rewrite or specialized path.
+ * Generates queries over the table of {@link FuzzData#writeLargeTable}, each in a shape that
+ * selects one rewrite or specialized path.
  */
 final class ShapeQueryGenerator {
   /** By the name of a rewrite, the text that only it adds to the plans of these queries. */
-  static final Map<String, String> PLAN_MARKERS = Map.of("row_list", "row.in", "as_of_join", "Union", "rolling_aggregate", "bit_xor", "rolling_error_check", "is_null(try(", "interval_aggregate", "calls=[row_number(), lead(");
+  static final Map<String, String> PLAN_MARKERS =
+      Map.of(
+          "row_list",
+          "row.in",
+          "as_of_join",
+          "Union",
+          "rolling_aggregate",
+          "bit_xor",
+          "rolling_error_check",
+          "is_null(try(",
+          "interval_aggregate",
+          "calls=[row_number(), lead(");
 
   private final RandomChoices random;
 
@@ -24,114 +38,271 @@ final class ShapeQueryGenerator {
   /** Consecutive seeds cycle through the shapes. */
   static FuzzQuery generateQuery(Grammar grammar, long seed) {
     ShapeQueryGenerator generator = new ShapeQueryGenerator(new RandomChoices(grammar, seed));
-    List<Supplier<Relation>> shapes = List.of(generator::generateRowList, generator::generateAsOfJoin, generator::generateRollingAggregate,
-        generator::generateDimensionJoin, generator::generateOpenPeriods, generator::generateSearch, generator::generateDictionaryExpression,
-        generator::generateIntegerExpression, generator::generateSparseStrings, generator::generateTimeSeries, generator::generateTimeExtrema, generator::generateIntervalAggregate, generator::generateWindowSum);
+    List<Supplier<Relation>> shapes =
+        List.of(
+            generator::generateRowList,
+            generator::generateAsOfJoin,
+            generator::generateRollingAggregate,
+            generator::generateDimensionJoin,
+            generator::generateOpenPeriods,
+            generator::generateSearch,
+            generator::generateDictionaryExpression,
+            generator::generateIntegerExpression,
+            generator::generateSparseStrings,
+            generator::generateTimeSeries,
+            generator::generateTimeExtrema,
+            generator::generateIntervalAggregate,
+            generator::generateWindowSum);
     return LargeQueryGenerator.createDigest(shapes.get(Math.floorMod(seed, shapes.size())).get());
   }
 
   private Relation generateRowList() {
-    String items = Stream.generate(() -> "(%d, %s, %s)".formatted(random.drawInteger(0, 7), random.chooseText("'us'", "'de'", "''"), random.drawInteger(0, 3)))
-        .limit(random.drawInteger(10, 60)).collect(Collectors.joining(", "));
+    String items =
+        Stream.generate(() ->
+                "(%d, %s, %s)"
+                    .formatted(
+                        random.drawInteger(0, 7),
+                        random.chooseText("'us'", "'de'", "''"),
+                        random.drawInteger(0, 3)))
+            .limit(random.drawInteger(10, 60))
+            .collect(Collectors.joining(", "));
     // In DuckDB a NULL field compares as a value, which only a test for TRUE hides.
-    return createSelect(List.of("((kind, country, bucket %% 4) IN (%s)) IS TRUE".formatted(items), "count(*)", "sum(id)"), "FROM events WHERE %s GROUP BY 1".formatted(generateFilter()));
+    return createSelect(
+        List.of(
+            "((kind, country, bucket %% 4) IN (%s)) IS TRUE".formatted(items),
+            "count(*)",
+            "sum(id)"),
+        "FROM events WHERE %s GROUP BY 1".formatted(generateFilter()));
   }
 
   private Relation generateAsOfJoin() {
     boolean isEarlier = random.drawChance(60);
     String value = random.chooseText("event_time", "bucket", "amount");
     String key = random.chooseText("user_id", "bucket % 300");
-    String input = "(SELECT id, %s AS k, %s AS v FROM events WHERE tenant_id = 1 AND id < %d)".formatted(key, value, random.drawLiteral(8_000, 20_000));
+    String input =
+        "(SELECT id, %s AS k, %s AS v FROM events WHERE tenant_id = 1 AND id < %d)"
+            .formatted(key, value, random.drawLiteral(8_000, 20_000));
     return new Relation(
         "SELECT DISTINCT ON (a.id) a.id AS c0, b.id AS c1 FROM %s a %s JOIN %s b ON b.k = a.k AND b.v %s a.v ORDER BY a.id, b.v %s NULLS LAST, b.id"
-            .formatted(input, random.chooseText("", "LEFT"), input, (isEarlier ? "<" : ">") + random.chooseText("", "="), isEarlier ? "DESC" : "ASC"), 2);
+            .formatted(
+                input,
+                random.chooseText("", "LEFT"),
+                input,
+                (isEarlier ? "<" : ">") + random.chooseText("", "="),
+                isEarlier ? "DESC" : "ASC"),
+        2);
   }
 
   /** The sums of {@code volume} exceed 64 bits. */
   private Relation generateRollingAggregate() {
-    String value = random.chooseText("bucket", "(device).width", "extract(day FROM event_time)::integer");
-    String condition = "v %s d - %d AND v %s d".formatted(random.chooseText(">", ">="), random.drawLiteral(1, 12), random.chooseText("<", "<="));
-    List<String> keys = random.chooseItem(List.of(List.of("d"), List.of("d % 5"), List.of("d", "country")));
-    Stream<String> calls = Stream.generate(() -> random.chooseText("count(DISTINCT visitor_id)", "count(DISTINCT country)",
-        "count(DISTINCT user_id) FILTER (WHERE v > d - 2)", "sum(volume)", "count(amount)", "max(event_time)")).limit(random.drawInteger(1, 3));
-    return createSelect(Stream.concat(keys.stream(), calls).toList(),
+    String value =
+        random.chooseText("bucket", "(device).width", "extract(day FROM event_time)::integer");
+    String condition =
+        "v %s d - %d AND v %s d"
+            .formatted(
+                random.chooseText(">", ">="),
+                random.drawLiteral(1, 12),
+                random.chooseText("<", "<="));
+    List<String> keys =
+        random.chooseItem(List.of(List.of("d"), List.of("d % 5"), List.of("d", "country")));
+    Stream<String> calls =
+        Stream.generate(() ->
+                random.chooseText(
+                    "count(DISTINCT visitor_id)",
+                    "count(DISTINCT country)",
+                    "count(DISTINCT user_id) FILTER (WHERE v > d - 2)",
+                    "sum(volume)",
+                    "count(amount)",
+                    "max(event_time)"))
+            .limit(random.drawInteger(1, 3));
+    return createSelect(
+        Stream.concat(keys.stream(), calls).toList(),
         "FROM generate_series(-3, %d) p (d) %s JOIN (SELECT *, %s AS v FROM events WHERE %s) f ON %s GROUP BY %s"
-            .formatted(random.drawLiteral(5, 90), random.chooseText("", "LEFT"), value, generateFilter(), condition, keys.size() == 1 ? "1" : "1, 2"));
+            .formatted(
+                random.drawLiteral(5, 90),
+                random.chooseText("", "LEFT"),
+                value,
+                generateFilter(),
+                condition,
+                keys.size() == 1 ? "1" : "1, 2"));
   }
 
   private Relation generateIntervalAggregate() {
-  return createSelect(List.of(random.chooseText("d", "d / 3"), "country", "count(id)", random.chooseText("sum(volume)", "max(amount)")),
-    "FROM generate_series(-2, %d) p (d) %s JOIN (SELECT *, (device).width AS low, bucket %% 70 AS high FROM events WHERE %s) f ON low %s d + %d AND %s GROUP BY 1, 2"
-      .formatted(random.drawLiteral(5, 80), random.chooseText("", "LEFT"), generateFilter(), random.chooseText("<", "<="), random.drawLiteral(0, 3),
-        random.chooseText("high > d", "(high IS NULL OR high >= d)", "coalesce(high, 30) > d")));
-}
+    return createSelect(
+        List.of(
+            random.chooseText("d", "d / 3"),
+            "country",
+            "count(id)",
+            random.chooseText("sum(volume)", "max(amount)")),
+        "FROM generate_series(-2, %d) p (d) %s JOIN (SELECT *, (device).width AS low, bucket %% 70 AS high FROM events WHERE %s) f ON low %s d + %d AND %s GROUP BY 1, 2"
+            .formatted(
+                random.drawLiteral(5, 80),
+                random.chooseText("", "LEFT"),
+                generateFilter(),
+                random.chooseText("<", "<="),
+                random.drawLiteral(0, 3),
+                random.chooseText(
+                    "high > d", "(high IS NULL OR high >= d)", "coalesce(high, 30) > d")));
+  }
 
-/** The sums of {@code volume} outgrow 64 bits. */
-private Relation generateWindowSum() {
-  return createSelect(List.of("id", "%s(%s) OVER (PARTITION BY %s ORDER BY %s)".formatted(random.chooseText("sum", "sum", "count"), random.chooseText("volume", "amount", "bucket"), random.chooseText("kind", "user_id", "session_id"),
-     random.chooseText("event_time", "bucket NULLS LAST", "id ROWS BETWEEN 6 PRECEDING AND 2 PRECEDING", "id ROWS BETWEEN 3000 PRECEDING AND 9 FOLLOWING", "id ROWS BETWEEN 1 FOLLOWING AND UNBOUNDED FOLLOWING"))),
-     "FROM events WHERE " + generateFilter());
-}
+  /** The sums of {@code volume} outgrow 64 bits. */
+  private Relation generateWindowSum() {
+    return createSelect(
+        List.of(
+            "id",
+            "%s(%s) OVER (PARTITION BY %s ORDER BY %s)"
+                .formatted(
+                    random.chooseText("sum", "sum", "count"),
+                    random.chooseText("volume", "amount", "bucket"),
+                    random.chooseText("kind", "user_id", "session_id"),
+                    random.chooseText(
+                        "event_time",
+                        "bucket NULLS LAST",
+                        "id ROWS BETWEEN 6 PRECEDING AND 2 PRECEDING",
+                        "id ROWS BETWEEN 3000 PRECEDING AND 9 FOLLOWING",
+                        "id ROWS BETWEEN 1 FOLLOWING AND UNBOUNDED FOLLOWING"))),
+        "FROM events WHERE " + generateFilter());
+  }
 
-/** The dimension has no range predicate, so its table is cached. */
+  /** The dimension has no range predicate, so its table is cached. */
   private Relation generateDimensionJoin() {
     String key = random.chooseText("user_id", "visitor_id", "url", "bucket");
-    return createSelect(List.of("label", "count(*)", "sum(volume)"),
+    return createSelect(
+        List.of("label", "count(*)", "sum(volume)"),
         "FROM events %s JOIN (SELECT %s AS k, %s AS label FROM events WHERE tenant_id = %d AND kind = %d AND id %% 4 = 0) d ON k = %s WHERE %s GROUP BY 1"
-            .formatted(random.chooseText("", "LEFT"), key, random.chooseText("country", "amount", "request"), random.drawLiteral(2, 6), random.drawLiteral(0, 6), key, generateFilter()));
+            .formatted(
+                random.chooseText("", "LEFT"),
+                key,
+                random.chooseText("country", "amount", "request"),
+                random.drawLiteral(2, 6),
+                random.drawLiteral(0, 6),
+                key,
+                generateFilter()));
   }
 
   private Relation generateOpenPeriods() {
-    String periods = "(SELECT d, d %% 7 AS k, nullif(d, %d) * 30000 AS low, nullif(d, %d) * 30000 + %d AS high FROM generate_series(0, 34) s (d)) p"
-        .formatted(random.drawLiteral(0, 9), random.drawLiteral(20, 34), 30_000 * random.drawLiteral(1, 7));
-    return createSelect(List.of("d", "count(*)", "sum(amount)"),
+    String periods =
+        "(SELECT d, d %% 7 AS k, nullif(d, %d) * 30000 AS low, nullif(d, %d) * 30000 + %d AS high FROM generate_series(0, 34) s (d)) p"
+            .formatted(
+                random.drawLiteral(0, 9),
+                random.drawLiteral(20, 34),
+                30_000 * random.drawLiteral(1, 7));
+    return createSelect(
+        List.of("d", "count(*)", "sum(amount)"),
         "FROM events %s JOIN %s ON %s(low IS NULL OR id %s low) AND (high %s id OR high IS NULL) WHERE %s GROUP BY 1"
-            .formatted(random.chooseText("", "LEFT"), periods, random.chooseText("", "k = kind AND "), random.chooseText(">", ">="), random.chooseText(">", ">="), generateFilter()));
+            .formatted(
+                random.chooseText("", "LEFT"),
+                periods,
+                random.chooseText("", "k = kind AND "),
+                random.chooseText(">", ">="),
+                random.chooseText(">", ">="),
+                generateFilter()));
   }
 
   private Relation generateSearch() {
-    String tests = Stream.generate(() -> random.chooseText("request LIKE '%${digits}%'", "request ILIKE '%${DIGITS}%'", "upper(request) LIKE '%${DIGITS}'", "request LIKE 'request-${digits}_%'", "request LIKE '%#-${digits}%' ESCAPE '#'"))
-        .limit(random.drawInteger(1, 3)).collect(Collectors.joining(random.chooseText(" AND ", " OR ", " OR ")));
+    String tests =
+        Stream.generate(() ->
+                random.chooseText(
+                    "request LIKE '%${digits}%'",
+                    "request ILIKE '%${DIGITS}%'",
+                    "upper(request) LIKE '%${DIGITS}'",
+                    "request LIKE 'request-${digits}_%'",
+                    "request LIKE '%#-${digits}%' ESCAPE '#'"))
+            .limit(random.drawInteger(1, 3))
+            .collect(Collectors.joining(random.chooseText(" AND ", " OR ", " OR ")));
     String digits = Integer.toHexString(random.drawLiteral(0, 1 << random.drawInteger(3, 14)));
-    return createSelect(List.of("id", "request"), "FROM events WHERE %s AND (%s)".formatted(generateFilter(), tests.replace("${digits}", digits).replace("${DIGITS}", digits.toUpperCase(Locale.ROOT))));
+    return createSelect(
+        List.of("id", "request"),
+        "FROM events WHERE %s AND (%s)"
+            .formatted(
+                generateFilter(),
+                tests
+                    .replace("${digits}", digits)
+                    .replace("${DIGITS}", digits.toUpperCase(Locale.ROOT))));
   }
 
   /** The last expression fails for entries that the filter excludes. */
   private Relation generateDictionaryExpression() {
-    return generateGroups(() -> random.chooseText("upper(country)", "coalesce(country, 'us')", "coalesce(country, 'none')", "substr(url, 21, 2)", "length(country)",
-        "nullif(substr((device).name, 1, 7), 'device1')", "substr((device).name, 7)::bigint", "substr(user_id::text, 1, 2)", "12 % length(country)"), " AND country IS DISTINCT FROM ''");
+    return generateGroups(
+        () ->
+            random.chooseText(
+                "upper(country)",
+                "coalesce(country, 'us')",
+                "coalesce(country, 'none')",
+                "substr(url, 21, 2)",
+                "length(country)",
+                "nullif(substr((device).name, 1, 7), 'device1')",
+                "substr((device).name, 7)::bigint",
+                "substr(user_id::text, 1, 2)",
+                "12 % length(country)"),
+        " AND country IS DISTINCT FROM ''");
   }
 
   private Relation generateIntegerExpression() {
-    return generateGroups(() -> random.chooseText("floor(bucket / 60.0)::bigint", "floor(ln(bucket))::integer", "(bucket - 900)::text", "floor(sqrt((device).width))::integer",
-        "CASE WHEN bucket < 100 THEN 'low' WHEN bucket < 900 THEN 'middle' ELSE 'high' END", "coalesce((6000 % bucket)::text, 'none')"), " AND bucket IS DISTINCT FROM 0");
+    return generateGroups(
+        () ->
+            random.chooseText(
+                "floor(bucket / 60.0)::bigint",
+                "floor(ln(bucket))::integer",
+                "(bucket - 900)::text",
+                "floor(sqrt((device).width))::integer",
+                "CASE WHEN bucket < 100 THEN 'low' WHEN bucket < 900 THEN 'middle' ELSE 'high' END",
+                "coalesce((6000 % bucket)::text, 'none')"),
+        " AND bucket IS DISTINCT FROM 0");
   }
 
   private Relation generateGroups(Supplier<String> expressions, String condition) {
-    return createSelect(List.of(expressions.get(), "count(*)", random.chooseText("count(DISTINCT ", "max(", "percentile_disc(0.3) WITHIN GROUP (ORDER BY ") + expressions.get() + ")"),
+    return createSelect(
+        List.of(
+            expressions.get(),
+            "count(*)",
+            random.chooseText(
+                    "count(DISTINCT ", "max(", "percentile_disc(0.3) WITHIN GROUP (ORDER BY ")
+                + expressions.get()
+                + ")"),
         "FROM events WHERE %s%s GROUP BY 1".formatted(generateFilter(), condition));
   }
 
   /** Few of the scanned strings reach the result. */
   private Relation generateSparseStrings() {
     return random.drawChance(50)
-        ? createSelect(List.of("amount", "id", "request"), "FROM events WHERE %s ORDER BY 1 DESC NULLS LAST, 2 LIMIT %d".formatted(generateFilter(), 1 << random.drawInteger(0, 14)))
-        : new Relation("SELECT DISTINCT ON (bucket) bucket AS c0, request AS c1 FROM events WHERE %s ORDER BY bucket, score, id".formatted(generateFilter()), 2);
+        ? createSelect(
+            List.of("amount", "id", "request"),
+            "FROM events WHERE %s ORDER BY 1 DESC NULLS LAST, 2 LIMIT %d"
+                .formatted(generateFilter(), 1 << random.drawInteger(0, 14)))
+        : new Relation(
+            "SELECT DISTINCT ON (bucket) bucket AS c0, request AS c1 FROM events WHERE %s ORDER BY bucket, score, id"
+                .formatted(generateFilter()),
+            2);
   }
 
   private Relation generateTimeSeries() {
-    return createSelect(List.of(random.chooseText("country", "bucket", "user_id", "visitor_id"), random.chooseText("event_time::date", "date_trunc('hour', event_time)"),
-        "min(event_time)", "max(event_time)", random.chooseText("count(*)", "count(DISTINCT session_id)", "percentile_disc(0.5) WITHIN GROUP (ORDER BY country)")),
+    return createSelect(
+        List.of(
+            random.chooseText("country", "bucket", "user_id", "visitor_id"),
+            random.chooseText("event_time::date", "date_trunc('hour', event_time)"),
+            "min(event_time)",
+            "max(event_time)",
+            random.chooseText(
+                "count(*)",
+                "count(DISTINCT session_id)",
+                "percentile_disc(0.5) WITHIN GROUP (ORDER BY country)")),
         "FROM events WHERE %s GROUP BY 1, 2".formatted(generateFilter()));
   }
 
   private Relation generateTimeExtrema() {
- return createSelect(List.of("event_time::date", "min(event_time)", "max(event_time)", "min(id)", "sum(id)"), "FROM events WHERE %s GROUP BY 1".formatted(generateFilter()));
-}
+    return createSelect(
+        List.of("event_time::date", "min(event_time)", "max(event_time)", "min(id)", "sum(id)"),
+        "FROM events WHERE %s GROUP BY 1".formatted(generateFilter()));
+  }
 
-private String generateFilter() {
+  private String generateFilter() {
     int firstDay = random.drawLiteral(1, 24);
-    return "%s AND event_time >= '2026-01-%02d 07:00' AND event_time < '2026-01-%02d'%s".formatted(
-        random.chooseText("tenant_id = 1", "tenant_id = 1", "tenant_id = 1", "true"), firstDay, firstDay + random.drawLiteral(1, 7), random.chooseText("", "", " AND kind < 3", " AND score > 750"));
+    return "%s AND event_time >= '2026-01-%02d 07:00' AND event_time < '2026-01-%02d'%s"
+        .formatted(
+            random.chooseText("tenant_id = 1", "tenant_id = 1", "tenant_id = 1", "true"),
+            firstDay,
+            firstDay + random.drawLiteral(1, 7),
+            random.chooseText("", "", " AND kind < 3", " AND score > 750"));
   }
 }

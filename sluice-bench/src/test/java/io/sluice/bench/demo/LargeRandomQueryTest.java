@@ -72,13 +72,25 @@ class LargeRandomQueryTest {
             .as(path)
             .isPositive();
       }
-// The third run of a join probes its cached table.
-Fuzzer.Summary shapes = new Fuzzer(cluster.getJdbcUrl(), data, null, List.of(0, 0, 0), false, 2, LIMITS).checkShapes(1, 26, reports::add);
-assertThat(reports).isEmpty();
-assertThat(shapes.counts()).containsKeys("row_list", "as_of_join", "rolling_aggregate").doesNotContainValue(0);
-for (String path : List.of("join_table_hits", "stored_substring_searches", "dictionary_mapping_hits", "integer_range_dictionaries", "shared_elements", "sorted_extrema", "window_prefix_sums")) {
-  assertThat(node.sumMetrics(Set.of("sluice_path_" + path + "_total"))).as(path).isPositive();
-}
+      // The third run of a join probes its cached table.
+      Fuzzer.Summary shapes =
+          new Fuzzer(cluster.getJdbcUrl(), data, null, List.of(0, 0, 0), false, 2, LIMITS)
+              .checkShapes(1, 26, reports::add);
+      assertThat(reports).isEmpty();
+      assertThat(shapes.counts())
+          .containsKeys("row_list", "as_of_join", "rolling_aggregate")
+          .doesNotContainValue(0);
+      for (String path :
+          List.of(
+              "join_table_hits",
+              "stored_substring_searches",
+              "dictionary_mapping_hits",
+              "integer_range_dictionaries",
+              "shared_elements",
+              "sorted_extrema",
+              "window_prefix_sums")) {
+        assertThat(node.sumMetrics(Set.of("sluice_path_" + path + "_total"))).as(path).isPositive();
+      }
     }
   }
 

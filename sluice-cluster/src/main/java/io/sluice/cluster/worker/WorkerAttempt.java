@@ -1,7 +1,5 @@
 package io.sluice.cluster.worker;
 
-import io.sluice.execution.reuse.MappingLookup;
-import io.sluice.expression.DictionaryMapping;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.cluster.api.InstanceWait;
 import io.sluice.cluster.config.WorkerRuntime;
@@ -23,9 +21,11 @@ import io.sluice.execution.operator.OperatorTree;
 import io.sluice.execution.operator.QueryContext;
 import io.sluice.execution.operator.VirtualTableRows;
 import io.sluice.execution.reuse.JoinTableLookup;
+import io.sluice.execution.reuse.MappingLookup;
 import io.sluice.execution.reuse.StateCache;
 import io.sluice.execution.scan.ScanInputs;
 import io.sluice.execution.spill.SpillContext;
+import io.sluice.expression.DictionaryMapping;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.runtime.memory.MemoryAccount;
@@ -356,7 +356,8 @@ final class WorkerAttempt implements InstanceListener {
             taskGroup,
             services.ioExecutor());
     query.registerService(ScanInputs.class, scanInputs);
-query.registerService(DictionaryMapping.Cache.class, new MappingLookup(services.stateCache(), query));
+    query.registerService(
+        DictionaryMapping.Cache.class, new MappingLookup(services.stateCache(), query));
     query.registerService(
         JoinTableLookup.class, new JoinTableLookup(services.stateCache(), taskGroup.getTenant()));
     if (attempt.reusesPartialResults()) {

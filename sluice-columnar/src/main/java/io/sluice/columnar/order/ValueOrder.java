@@ -8,6 +8,7 @@ import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.Intervals;
 import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.Value;
+import io.sluice.columnar.decimal.MutableInt128;
 import io.sluice.columnar.decimal.Numerics;
 import java.util.Arrays;
 
@@ -81,12 +82,7 @@ public final class ValueOrder {
   public static int compareInt128(
       DataType type, long leftHigh, long leftLow, long rightHigh, long rightLow) {
     if (type.kind() == TypeKind.INTERVAL) {
-      int order =
-          Long.compare(
-              Intervals.getSpanDays(leftHigh, leftLow), Intervals.getSpanDays(rightHigh, rightLow));
-      return order != 0
-          ? order
-          : Long.compare(Intervals.getSpanMicros(leftLow), Intervals.getSpanMicros(rightLow));
+      return compareSpans(leftHigh, leftLow, rightHigh, rightLow);
     }
     int order =
         type.kind() == TypeKind.UUID
@@ -113,5 +109,24 @@ public final class ValueOrder {
     return type.kind() == TypeKind.ARRAY
         ? ArrayOrder.compareArrays(type.getElementType(), left, leftStart, right, rightStart)
         : JsonbOrder.compareDocuments(left, leftStart, leftEnd, right, rightStart, rightEnd);
+  }
+
+  /**
+   * Returns the sign of the difference of two spans, which it computes in 128 bits without a
+   * branch.
+   */
+  private static int compareSpans(
+      long leftHighWord, long leftMicros, long rightHighWord, long rightMicros) {
+    long days = Intervals.countDays(leftHighWord) - Intervals.countDays(rightHighWord);
+    long dayMicros = days * Intervals.MICROS_PER_DAY;
+    long low = dayMicros + leftMicros;
+    long borrow = MutableInt128.getCarry(~low, rightMicros);
+    long high =
+        Math.multiplyHigh(days, Intervals.MICROS_PER_DAY)
+            + (leftMicros >> 63)
+            + MutableInt128.getCarry(dayMicros, leftMicros)
+            - (rightMicros >> 63)
+            - borrow;
+    return Long.signum(high) | (Long.signum(low - rightMicros) & 1);
   }
 }

@@ -22,7 +22,14 @@ public enum FastPath {
   DENSE_FLUSH_FOR_MEMORY,
   VECTOR_PARTITIONS,
   DECIMAL_FRACTION_RUNS,
-  STORED_BLOCK_SUMS, SORTED_EXTREMA, SHARED_ELEMENTS, WINDOW_PREFIX_SUMS, DICTIONARY_MAPPING_HITS(ExpressionCounters.DICTIONARY_MAPPING_HITS), REJECTED_DICTIONARY_MAPPINGS(ExpressionCounters.REJECTED_DICTIONARY_MAPPINGS), INTEGER_RANGE_DICTIONARIES(ExpressionCounters.INTEGER_RANGE_DICTIONARIES),  STORED_SUBSTRING_SEARCHES,
+  STORED_BLOCK_SUMS,
+  SORTED_EXTREMA,
+  SHARED_ELEMENTS,
+  WINDOW_PREFIX_SUMS,
+  DICTIONARY_MAPPING_HITS(ExpressionCounters.DICTIONARY_MAPPING_HITS),
+  REJECTED_DICTIONARY_MAPPINGS(ExpressionCounters.REJECTED_DICTIONARY_MAPPINGS),
+  INTEGER_RANGE_DICTIONARIES(ExpressionCounters.INTEGER_RANGE_DICTIONARIES),
+  STORED_SUBSTRING_SEARCHES,
   JOIN_CODE_SLOTS,
   JOIN_TABLE_HITS,
   SWAPPED_JOINS,
@@ -37,9 +44,13 @@ public enum FastPath {
   @SuppressWarnings("ImmutableEnumChecker")
   private final LongAdder useCount;
 
-FastPath() { this(new LongAdder()); }
+  FastPath() {
+    this(new LongAdder());
+  }
 
-FastPath(LongAdder useCount) { this.useCount = useCount; }
+  FastPath(LongAdder useCount) {
+    this.useCount = useCount;
+  }
 
   public void recordUse() {
     useCount.increment();

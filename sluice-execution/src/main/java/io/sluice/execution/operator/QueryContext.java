@@ -1,8 +1,8 @@
 package io.sluice.execution.operator;
 
-import io.sluice.expression.DictionaryMapping;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.text.FormatSettings;
+import io.sluice.expression.DictionaryMapping;
 import io.sluice.expression.ExpressionEnvironment;
 import io.sluice.runtime.io.IoExecutor;
 import io.sluice.runtime.memory.QueryMemory;
@@ -56,9 +56,11 @@ public final class QueryContext implements ExpressionEnvironment {
   }
 
   @Override
-public DictionaryMapping.@Nullable Cache findMappingCache() { return findService(DictionaryMapping.Cache.class); }
+  public DictionaryMapping.@Nullable Cache findMappingCache() {
+    return findService(DictionaryMapping.Cache.class);
+  }
 
-public IoExecutor getIoExecutor() {
+  public IoExecutor getIoExecutor() {
     return ioExecutor;
   }
 

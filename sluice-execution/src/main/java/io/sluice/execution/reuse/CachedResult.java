@@ -1,7 +1,8 @@
 package io.sluice.execution.reuse;
 
 /** An immutable value of the {@link StateCache}. */
-sealed interface CachedResult permits PartialState, JoinTableLookup.VersionedTable, MappingLookup.CachedMapping {
+sealed interface CachedResult
+    permits PartialState, JoinTableLookup.VersionedTable, MappingLookup.CachedMapping {
   /** Returns the rows that a scan would visit instead. */
   long getSourceRowCount();
 

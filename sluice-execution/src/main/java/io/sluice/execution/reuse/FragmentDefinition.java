@@ -37,9 +37,10 @@ final class FragmentDefinition {
       };
 
   /** Stands for all expressions of {@link MappingLookup}, whose keys tell them apart. */
-static final FragmentDefinition MAPPINGS = new FragmentDefinition(new PlanNode.ValuesList(List.of(), List.of()), List.of());
+  static final FragmentDefinition MAPPINGS =
+      new FragmentDefinition(new PlanNode.ValuesList(List.of(), List.of()), List.of());
 
-private final PlanNode root;
+  private final PlanNode root;
   private final List<Object> parts;
   private final int hashCode;
 
@@ -86,7 +87,9 @@ private final PlanNode root;
 
   /** Names the operator and the scanned columns. */
   String describeOperators() {
-if (equals(MAPPINGS)) { return "Expressions of dictionary entries"; }
+    if (equals(MAPPINGS)) {
+      return "Expressions of dictionary entries";
+    }
     StringJoiner scans = new StringJoiner(", ");
     for (PlanNode node : OperatorTree.listNodes(root)) {
       if (node instanceof PlanNode.Scan scan) {

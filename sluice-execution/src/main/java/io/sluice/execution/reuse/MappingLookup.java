@@ -1,14 +1,17 @@
 package io.sluice.execution.reuse;
 
 import io.sluice.columnar.Value;
-import java.util.ArrayList;
-import java.util.List;
-import io.sluice.plan.Expressions;
-import io.sluice.plan.Expression;
 import io.sluice.execution.operator.QueryContext;
 import io.sluice.expression.DictionaryMapping;
+import io.sluice.plan.Expression;
+import io.sluice.plan.Expressions;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
-/** One attempt's access to its worker's {@link DictionaryMapping}s. A query service. Thread-safe. */
+
+/**
+ * One attempt's access to its worker's {@link DictionaryMapping}s. A query service. Thread-safe.
+ */
 public final class MappingLookup implements DictionaryMapping.Cache {
   /** A statement that runs once does not repay the entries that its rows lack. */
   private static final int MIN_REQUEST_COUNT = 2;
@@ -53,33 +56,53 @@ public final class MappingLookup implements DictionaryMapping.Cache {
   public DictionaryMapping.@Nullable Entry findEntry(Expression expression, long domainId) {
     StateKey key = createKey(expression, domainId);
     CachedMapping found = (CachedMapping) cache.findResult(key, _ -> true);
-    if (found == null && (cache.isMemoryShort() || cache.countRequest(key.hashCode()) < MIN_REQUEST_COUNT)) {
+    if (found == null
+        && (cache.isMemoryShort() || cache.countRequest(key.hashCode()) < MIN_REQUEST_COUNT)) {
       return null;
     }
-    CachedMapping cached = found != null ? found : new CachedMapping(new DictionaryMapping(expression.type()), (long) BYTES_PER_NODE * Expressions.countNodes(expression));
-    Runnable storeAction = () -> {
-      cache.removeResult(key);
-      cache.addResult(key, cached, query.getTaskGroup().getTenant());
-    };
+    CachedMapping cached =
+        found != null
+            ? found
+            : new CachedMapping(
+                new DictionaryMapping(expression.type()),
+                (long) BYTES_PER_NODE * Expressions.countNodes(expression));
+    Runnable storeAction =
+        () -> {
+          cache.removeResult(key);
+          cache.addResult(key, cached, query.getTaskGroup().getTenant());
+        };
     if (found == null) {
       cache.resetRequests(key.hashCode());
       storeAction.run();
     }
-    long maxBytes = Math.min(cache.getMaxStateBytes(), query.getMemory().getMaxBytes() / QUERY_BYTES_PER_MAPPING_BYTE);
-    return new DictionaryMapping.Entry(cached.mapping(), Math.min(MAX_MAPPING_BYTES, maxBytes), storeAction);
+    long maxBytes =
+        Math.min(
+            cache.getMaxStateBytes(),
+            query.getMemory().getMaxBytes() / QUERY_BYTES_PER_MAPPING_BYTE);
+    return new DictionaryMapping.Entry(
+        cached.mapping(), Math.min(MAX_MAPPING_BYTES, maxBytes), storeAction);
   }
 
   /** The key has no index of a column or a parameter, so that all statements share a mapping. */
   private StateKey createKey(Expression expression, long domainId) {
     List<Value> operands = new ArrayList<>();
-    Expression shape = Expressions.rewriteBottomUp(expression, node -> switch (node) {
-      case Expression.Call _ -> node;
-      case Expression.ColumnReference _ -> new Expression.ColumnReference(0, node.type());
-      case Expression.Constant constant -> addOperand(constant.value(), node, operands);
-      case Expression.Parameter parameter -> addOperand(query.getParameters().get(parameter.index()), node, operands);
-    });
-    var fragment = new FragmentKey(FragmentDefinition.MAPPINGS, -1, operands, query.getFormatSettings(), List.of());
-    return new StateKey(fragment, fragment.hashCode(), List.of(new StateKey.Rows(shape, domainId, 0, 0)));
+    Expression shape =
+        Expressions.rewriteBottomUp(
+            expression,
+            node ->
+                switch (node) {
+                  case Expression.Call _ -> node;
+                  case Expression.ColumnReference _ ->
+                      new Expression.ColumnReference(0, node.type());
+                  case Expression.Constant constant -> addOperand(constant.value(), node, operands);
+                  case Expression.Parameter parameter ->
+                      addOperand(query.getParameters().get(parameter.index()), node, operands);
+                });
+    var fragment =
+        new FragmentKey(
+            FragmentDefinition.MAPPINGS, -1, operands, query.getFormatSettings(), List.of());
+    return new StateKey(
+        fragment, fragment.hashCode(), List.of(new StateKey.Rows(shape, domainId, 0, 0)));
   }
 
   private static Expression addOperand(Value value, Expression literal, List<Value> operands) {

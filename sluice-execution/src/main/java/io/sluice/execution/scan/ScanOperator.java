@@ -87,7 +87,7 @@ final class ScanOperator implements Operator {
     private final ColumnDecoder decoder;
     private final List<PublishedFilter> publishedFilters = new ArrayList<>();
     private final List<SubstringFilter> substringFilters;
-private final @Nullable ResidualFilter residualFilter;
+    private final @Nullable ResidualFilter residualFilter;
     private final boolean isDescending;
     private final TableScan scan;
     private final MorselCursor cursor;
@@ -120,7 +120,7 @@ private final @Nullable ResidualFilter residualFilter;
       addPublishedFilter(node, topRows, topRows == null ? -1 : topRows.getColumnIndex());
       this.memory = context.createMemoryAccount();
       this.substringFilters = factory.createSubstringFilters(query, memory);
-this.residualFilter = factory.createResidualFilter(query, decoder, memory);
+      this.residualFilter = factory.createResidualFilter(query, decoder, memory);
       this.scan =
           ownScan != null
               ? ownScan
@@ -199,7 +199,9 @@ this.residualFilter = factory.createResidualFilter(query, decoder, memory);
         filters.clear();
         scan.getConditions().collectFilters(run, filters);
         filters.addAll(publishedFilters);
-for (SubstringFilter filter : substringFilters) { filter.collectFilter(run.getColumns(), filters); }
+        for (SubstringFilter filter : substringFilters) {
+          filter.collectFilter(run.getColumns(), filters);
+        }
         if (residualFilter != null) {
           filters.add(residualFilter);
         }

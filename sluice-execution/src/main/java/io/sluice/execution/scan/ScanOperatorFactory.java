@@ -1,7 +1,5 @@
 package io.sluice.execution.scan;
 
-import java.util.ArrayList;
-import java.util.List;
 import io.sluice.execution.operator.Operator;
 import io.sluice.execution.operator.OperatorContext;
 import io.sluice.execution.operator.OperatorFactory;
@@ -15,7 +13,9 @@ import io.sluice.plan.PlanNode;
 import io.sluice.runtime.memory.MemoryAccount;
 import io.sluice.storage.scan.ScanConditions;
 import io.sluice.storage.scan.TableScan;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A compiled {@link PlanNode.Scan}. */
@@ -26,15 +26,21 @@ public final class ScanOperatorFactory implements OperatorFactory {
   private final ScanConstraints constraints;
   private final @Nullable CompiledExpression residualFilter;
   private final int[] residualColumns;
-private final List<List<SubstringFilter.PatternTest>> patternTests;
+  private final List<List<SubstringFilter.PatternTest>> patternTests;
 
   public ScanOperatorFactory(PlanNode.Scan scan) {
     Expression filter = scan.filter();
     this.scan = scan;
     this.constraints = ScanConstraints.compile(scan);
     this.residualFilter = filter == null ? null : ExpressionCompiler.compile(filter);
-    this.patternTests = filter == null ? List.of() : Expressions.splitConjuncts(filter).stream().map(SubstringFilter::compileTests).filter(tests -> !tests.isEmpty()).toList();
-this.residualColumns =
+    this.patternTests =
+        filter == null
+            ? List.of()
+            : Expressions.splitConjuncts(filter).stream()
+                .map(SubstringFilter::compileTests)
+                .filter(tests -> !tests.isEmpty())
+                .toList();
+    this.residualColumns =
         filter == null
             ? new int[0]
             : Expressions.collectColumns(filter).stream()
@@ -87,12 +93,12 @@ this.residualColumns =
   }
 
   List<SubstringFilter> createSubstringFilters(QueryContext query, MemoryAccount memory) {
-  List<SubstringFilter> filters = new ArrayList<>();
-  patternTests.forEach(tests -> filters.add(new SubstringFilter(tests, query, memory)));
-  return filters;
-}
+    List<SubstringFilter> filters = new ArrayList<>();
+    patternTests.forEach(tests -> filters.add(new SubstringFilter(tests, query, memory)));
+    return filters;
+  }
 
-@Nullable ResidualFilter createResidualFilter(
+  @Nullable ResidualFilter createResidualFilter(
       QueryContext query, ColumnDecoder decoder, MemoryAccount memory) {
     return residualFilter == null
         ? null

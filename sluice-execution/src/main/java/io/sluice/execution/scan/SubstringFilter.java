@@ -1,30 +1,32 @@
 package io.sluice.execution.scan;
 
-import io.sluice.runtime.error.QueryException;
-import io.sluice.columnar.Value;
-import io.sluice.columnar.RowKernels;
-import io.sluice.storage.segment.RowSelection;
-import io.sluice.storage.segment.RowFilter;
-import io.sluice.storage.segment.EncodedColumn;
 import io.sluice.columnar.DataType;
-import io.sluice.plan.FunctionNames;
+import io.sluice.columnar.RowKernels;
+import io.sluice.columnar.Value;
+import io.sluice.execution.operator.FastPath;
+import io.sluice.execution.operator.QueryContext;
+import io.sluice.execution.operator.UsedPaths;
+import io.sluice.expression.CompiledExpression;
+import io.sluice.expression.ExpressionCompiler;
+import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.Call;
 import io.sluice.plan.Expressions;
-import io.sluice.plan.Expression;
-import io.sluice.storage.segment.Substring;
-import io.sluice.execution.operator.FastPath;
-import io.sluice.execution.operator.UsedPaths;
+import io.sluice.plan.FunctionNames;
+import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.memory.MemoryAccount;
-import io.sluice.execution.operator.QueryContext;
-import io.sluice.expression.ExpressionCompiler;
-import io.sluice.expression.CompiledExpression;
-import org.jspecify.annotations.Nullable;
-import java.util.Set;
+import io.sluice.storage.segment.EncodedColumn;
+import io.sluice.storage.segment.RowFilter;
+import io.sluice.storage.segment.RowSelection;
+import io.sluice.storage.segment.Substring;
 import java.util.ArrayList;
-import java.util.List;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
 /**
- * Removes rows that cannot satisfy a disjunction of LIKE tests, because they lack a literal part of each pattern. The residual filter tests the others.
+ * Removes rows that cannot satisfy a disjunction of LIKE tests, because they lack a literal part of
+ * each pattern. The residual filter tests the others.
  */
 final class SubstringFilter {
   private static final Set<String> CASE_FUNCTIONS = Set.of("lower", "upper");
@@ -34,7 +36,11 @@ final class SubstringFilter {
   private static final int BYTES_PER_TEST = 12 << 10;
 
   /** One LIKE of the scan column at {@code position}. */
-  record PatternTest(int position, boolean ignoresCase, CompiledExpression pattern, @Nullable CompiledExpression escape) {}
+  record PatternTest(
+      int position,
+      boolean ignoresCase,
+      CompiledExpression pattern,
+      @Nullable CompiledExpression escape) {}
 
   private final List<PatternTest> tests;
   private final QueryContext query;
@@ -54,7 +60,8 @@ final class SubstringFilter {
   static List<PatternTest> compileTests(Expression conjunct) {
     List<PatternTest> tests = new ArrayList<>();
     for (Expression disjunct : Expressions.splitDisjuncts(conjunct)) {
-      if (tests.size() == MAX_TEST_COUNT || !(disjunct instanceof Call call && compileTest(call) instanceof PatternTest test)) {
+      if (tests.size() == MAX_TEST_COUNT
+          || !(disjunct instanceof Call call && compileTest(call) instanceof PatternTest test)) {
         return List.of();
       }
       tests.add(test);
@@ -64,7 +71,8 @@ final class SubstringFilter {
 
   private static @Nullable PatternTest compileTest(Call call) {
     boolean ignoresCase = call.name().equals("ilike");
-    if (!(ignoresCase || call.name().equals(FunctionNames.LIKE)) || Expressions.isVolatile(call)
+    if (!(ignoresCase || call.name().equals(FunctionNames.LIKE))
+        || Expressions.isVolatile(call)
         || !call.arguments().stream().skip(1).allMatch(Expressions::isRowIndependent)) {
       return null;
     }
@@ -74,7 +82,10 @@ final class SubstringFilter {
       ignoresCase = true;
     }
     return text instanceof Expression.ColumnReference column && column.type().equals(DataType.TEXT)
-        ? new PatternTest(column.index(), ignoresCase, ExpressionCompiler.compile(call.getArgument(1)),
+        ? new PatternTest(
+            column.index(),
+            ignoresCase,
+            ExpressionCompiler.compile(call.getArgument(1)),
             call.arguments().size() > 2 ? ExpressionCompiler.compile(call.getArgument(2)) : null)
         : null;
   }
@@ -87,7 +98,8 @@ final class SubstringFilter {
     }
     Substring.Search[] searches = new Substring.Search[substrings.size()];
     for (int index = 0; index < searches.length; index++) {
-      Substring.Search search = columns[tests.get(index).position()].createSearch(substrings.get(index));
+      Substring.Search search =
+          columns[tests.get(index).position()].createSearch(substrings.get(index));
       if (search == null) {
         return;
       }
@@ -105,7 +117,8 @@ final class SubstringFilter {
     for (Substring.Search search : searches) {
       search.markCandidates(selection, flags);
     }
-    selection.retainIndexes(flags, RowKernels.listNegativeRows(flags, selection.getRowCount(), flags));
+    selection.retainIndexes(
+        flags, RowKernels.listNegativeRows(flags, selection.getRowCount(), flags));
   }
 
   private List<Substring> evaluateSubstrings() {
@@ -122,8 +135,13 @@ final class SubstringFilter {
 
   private byte[] evaluateLiteral(PatternTest test) {
     try {
-      Value escape = test.escape() instanceof CompiledExpression operand ? operand.evaluateConstant(query) : new Value.Bytes(new byte[] {'\\'});
-      return test.pattern().evaluateConstant(query) instanceof Value.Bytes(byte[] pattern) && escape instanceof Value.Bytes(byte[] escapeBytes) && escapeBytes.length == 1
+      Value escape =
+          test.escape() instanceof CompiledExpression operand
+              ? operand.evaluateConstant(query)
+              : new Value.Bytes(new byte[] {'\\'});
+      return test.pattern().evaluateConstant(query) instanceof Value.Bytes(byte[] pattern)
+              && escape instanceof Value.Bytes(byte[] escapeBytes)
+              && escapeBytes.length == 1
           ? findLongestLiteral(pattern, escapeBytes[0], test.ignoresCase())
           : new byte[0];
     } catch (QueryException _) {
@@ -132,11 +150,16 @@ final class SubstringFilter {
     }
   }
 
-  /** Returns the longest part of {@code pattern} without a special character, or none if the pattern may be invalid. */
+  /**
+   * Returns the longest part of {@code pattern} without a special character, or none if the pattern
+   * may be invalid.
+   */
   private static byte[] findLongestLiteral(byte[] pattern, byte escape, boolean requiresAscii) {
     int bestStart = 0;
     int bestEnd = 0;
-    for (int start = 0, index = 0; index < pattern.length && pattern[pattern.length - 1] != escape; index++) {
+    for (int start = 0, index = 0;
+        index < pattern.length && pattern[pattern.length - 1] != escape;
+        index++) {
       byte value = pattern[index];
       if (value == '%' || value == '_' || value == escape || (requiresAscii && value < 0)) {
         start = index + 1;

@@ -96,22 +96,24 @@ final class BlockBuilder {
     long[] peerStarts = resetPositions(batch, Position.PEER_START);
     long[] peerGroups = resetPositions(batch, Position.PEER_GROUP);
     long partition = partitionStart;
-long peer = peerStart;
-long group = peerGroup;
-for (int offset = 0, count = batch.getRowCount(); offset < count; offset++) {
-// Masks take the place of branches, which short partitions would make unpredictable.
-long partitionMask = -partitionChanges[offset];
-long peerMask = -peerChanges[offset] | partitionMask;
-long row = rowCount + offset;
-partition = (partition & ~partitionMask) | (row & partitionMask);
-peer = (peer & ~peerMask) | (row & peerMask);
-group = (group - peerMask) & ~partitionMask;
-rows[offset] = row;
-partitionStarts[offset] = partition;
-peerStarts[offset] = peer;
-peerGroups[offset] = group;
-}
-partitionStart = partition; peerStart = peer; peerGroup = group;
+    long peer = peerStart;
+    long group = peerGroup;
+    for (int offset = 0, count = batch.getRowCount(); offset < count; offset++) {
+      // Masks take the place of branches, which short partitions would make unpredictable.
+      long partitionMask = -partitionChanges[offset];
+      long peerMask = -peerChanges[offset] | partitionMask;
+      long row = rowCount + offset;
+      partition = (partition & ~partitionMask) | (row & partitionMask);
+      peer = (peer & ~peerMask) | (row & peerMask);
+      group = (group - peerMask) & ~partitionMask;
+      rows[offset] = row;
+      partitionStarts[offset] = partition;
+      peerStarts[offset] = peer;
+      peerGroups[offset] = group;
+    }
+    partitionStart = partition;
+    peerStart = peer;
+    peerGroup = group;
   }
 
   private long[] resetPositions(Batch batch, Position position) {

@@ -14,7 +14,7 @@ final class IncrementalAggregate implements WindowFunction {
 
   private final IncrementalState state;
   private final @Nullable PrefixSums prefixSums;
-private final Argument value;
+  private final Argument value;
   private final @Nullable Argument filter;
   private final FrameFinder frames;
   private final WindowBuffer buffer;
@@ -38,7 +38,8 @@ private final Argument value;
             call.arguments().isEmpty() ? Expressions.TRUE : call.arguments().getFirst(), query);
     this.filter = call.filter() == null ? null : new Argument(call.filter(), query);
     this.frames = frames;
-this.prefixSums = filter == null && state instanceof IncrementalSum sum ? new PrefixSums(sum) : null;
+    this.prefixSums =
+        filter == null && state instanceof IncrementalSum sum ? new PrefixSums(sum) : null;
     this.buffer = buffer;
     this.leavingRows = new RowReader(buffer.createCursor());
     this.enteringRows = new RowReader(buffer.createCursor());
@@ -66,14 +67,17 @@ this.prefixSums = filter == null && state instanceof IncrementalSum sum ? new Pr
         return false;
       }
       state.appendResult(results);
-if (prefixSums != null && end >= block.startRow && end <= block.endRow && prefixSums.tryLoadBlock(block, value)) {
-  int lastOffset = prefixSums.appendResults(block, frames, offset + 1, results) - 1;
-  if (lastOffset > offset) {
-    offset = lastOffset;
-    start = frames.getStarts()[offset];
-    end = Math.max(start, frames.getEnds()[offset]);
-  }
-}
+      if (prefixSums != null
+          && end >= block.startRow
+          && end <= block.endRow
+          && prefixSums.tryLoadBlock(block, value)) {
+        int lastOffset = prefixSums.appendResults(block, frames, offset + 1, results) - 1;
+        if (lastOffset > offset) {
+          offset = lastOffset;
+          start = frames.getStarts()[offset];
+          end = Math.max(start, frames.getEnds()[offset]);
+        }
+      }
     }
     return true;
   }

@@ -40,15 +40,24 @@ final class IncrementalSum implements IncrementalState {
                 && type.precision() <= DecimalTypes.MAX_SUMMED_PRECISION));
   }
 
-  boolean onlyCounts() { return onlyCounts; }
+  boolean onlyCounts() {
+    return onlyCounts;
+  }
 
-MutableInt128 getSum() { return sum; }
+  MutableInt128 getSum() {
+    return sum;
+  }
 
-long getCount() { return count; }
+  long getCount() {
+    return count;
+  }
 
-void setTotals(long newSum, long newCount) { sum.set(newSum); count = newCount; }
+  void setTotals(long newSum, long newCount) {
+    sum.set(newSum);
+    count = newCount;
+  }
 
-@Override
+  @Override
   public void clear() {
     sum.set(0);
     count = 0;

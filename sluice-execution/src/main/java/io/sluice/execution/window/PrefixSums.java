@@ -1,14 +1,18 @@
 package io.sluice.execution.window;
 
-import io.sluice.columnar.Int128Vector;
-import io.sluice.function.kernel.Vectors;
-import io.sluice.columnar.VectorRows;
-import io.sluice.columnar.FlatVector;
-import io.sluice.columnar.decimal.MutableInt128;
 import io.sluice.columnar.ColumnVector;
+import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.Int128Vector;
+import io.sluice.columnar.VectorRows;
+import io.sluice.columnar.decimal.MutableInt128;
 import io.sluice.execution.operator.FastPath;
 import io.sluice.execution.operator.UsedPaths;
-/** The running sums and counts of one block, whose differences are those of the frames that end in it. */
+import io.sluice.function.kernel.Vectors;
+
+/**
+ * The running sums and counts of one block, whose differences are those of the frames that end in
+ * it.
+ */
 final class PrefixSums {
   /** A block's sum of such values, and one more such sum, fit in 64 bits. */
   private static final int MAX_VALUE_BITS = 50;
@@ -31,15 +35,21 @@ final class PrefixSums {
   boolean tryLoadBlock(WindowBlock block, Argument value) {
     if (loadedStartRow != block.startRow) {
       loadedStartRow = block.startRow;
-      hasSmallValues = block.getRowCount() >= MIN_ROW_COUNT && value.findColumn(block) instanceof ColumnVector column && trySumRows(column);
+      hasSmallValues =
+          block.getRowCount() >= MIN_ROW_COUNT
+              && value.findColumn(block) instanceof ColumnVector column
+              && trySumRows(column);
     }
     MutableInt128 sum = state.getSum();
-    return hasSmallValues && sum.fitsInLong() && (sum.getLow() ^ sum.getHigh()) >>> MAX_CARRIED_BITS == 0;
+    return hasSmallValues
+        && sum.fitsInLong()
+        && (sum.getLow() ^ sum.getHigh()) >>> MAX_CARRIED_BITS == 0;
   }
 
   /**
-   * Appends the results from {@code startOffset} on, while their frames are known and end in {@code block}, and returns the next offset.
-   * Before and after, the state has the frame of the preceding row, which ends in the block.
+   * Appends the results from {@code startOffset} on, while their frames are known and end in {@code
+   * block}, and returns the next offset. Before and after, the state has the frame of the preceding
+   * row, which ends in the block.
    */
   int appendResults(WindowBlock block, FrameFinder frames, int startOffset, FlatVector results) {
     usedPaths.recordUse(FastPath.WINDOW_PREFIX_SUMS);
@@ -55,7 +65,9 @@ final class PrefixSums {
       if (end > block.getRowCount() || (start < 0 && starts[offset] != frames.getStart())) {
         break;
       }
-      state.setTotals(sums[(int) end] + (start < 0 ? carriedSum : -sums[(int) start]), counts[(int) end] + (start < 0 ? carriedCount : -counts[(int) start]));
+      state.setTotals(
+          sums[(int) end] + (start < 0 ? carriedSum : -sums[(int) start]),
+          counts[(int) end] + (start < 0 ? carriedCount : -counts[(int) start]));
       state.appendResult(results);
     }
     return offset;

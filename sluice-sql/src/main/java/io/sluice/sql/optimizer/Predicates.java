@@ -81,11 +81,13 @@ public final class Predicates {
   }
 
   /** Returns {@code expression} with NULL instead of the error of any row. */
-static Expression suppressErrors(Expression expression) {
-  return needsGuard(expression) ? Expressions.createCall(FunctionNames.TRY, expression.type(), expression) : expression;
-}
+  static Expression suppressErrors(Expression expression) {
+    return needsGuard(expression)
+        ? Expressions.createCall(FunctionNames.TRY, expression.type(), expression)
+        : expression;
+  }
 
-/** Returns true only if no row makes {@code expression} raise an error. */
+  /** Returns true only if no row makes {@code expression} raise an error. */
   static boolean cannotFail(Expression expression) {
     if (!(expression instanceof Call call)
         || call.name().equals(FunctionNames.PREFILTER)

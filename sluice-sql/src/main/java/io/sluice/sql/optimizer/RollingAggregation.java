@@ -1,11 +1,11 @@
 package io.sluice.sql.optimizer;
 
-import static io.sluice.sql.optimizer.Predicates.suppressErrors;
 import static io.sluice.plan.Expressions.combineConjuncts;
 import static io.sluice.plan.Expressions.createBigint;
 import static io.sluice.plan.Expressions.createCall;
 import static io.sluice.plan.Expressions.createPredicate;
 import static io.sluice.plan.Expressions.splitConjuncts;
+import static io.sluice.sql.optimizer.Predicates.suppressErrors;
 
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Value;
@@ -104,35 +104,55 @@ final class RollingAggregation {
     RollingAggregation rewrite =
         new RollingAggregation(aggregate, join, factsAreLeft, definitions, allocator);
     double periodCount = estimator.estimateRowCount(rewrite.periods);
-    if (periodCount < MIN_PERIOD_COUNT || estimator.estimateBaseRowCount(rewrite.facts) < MIN_FACTS_PER_PERIOD * periodCount
-  || !(join.type() == JoinType.INNER || rewrite.keepsUnmatchedPeriods) || !rewrite.acceptsAggregate()) {
-  return node;
-}
-if (rewrite.hasOverlappingPeriods()) {
-  return rewrite.rewriteAggregate();
-}
-return IntervalCells.matchCondition(join.condition(), rewrite.factColumns, Plans.getOutputSet(rewrite.periods)) instanceof IntervalCells cells ? rewrite.splitByIntervals(cells) : node;
-}
+    if (periodCount < MIN_PERIOD_COUNT
+        || estimator.estimateBaseRowCount(rewrite.facts) < MIN_FACTS_PER_PERIOD * periodCount
+        || !(join.type() == JoinType.INNER || rewrite.keepsUnmatchedPeriods)
+        || !rewrite.acceptsAggregate()) {
+      return node;
+    }
+    if (rewrite.hasOverlappingPeriods()) {
+      return rewrite.rewriteAggregate();
+    }
+    return IntervalCells.matchCondition(
+                join.condition(), rewrite.factColumns, Plans.getOutputSet(rewrite.periods))
+            instanceof IntervalCells cells
+        ? rewrite.splitByIntervals(cells)
+        : node;
+  }
 
-/** Returns the aggregate over groups of facts, each of which one value of each column represents. */
-private LogicalPlan splitByIntervals(IntervalCells cells) {
-  Set<ColumnReference> operands = new LinkedHashSet<>(Plans.concatenateLists(factKeys, AggregateSplit.listOperands(aggregate)));
-  // The operands are computed for the facts without a match too.
-  if (!selectCalls(true).isEmpty() || operands.stream().map(this::resolveColumns).anyMatch(Predicates::needsGuard)) {
-    return aggregate;
+  /**
+   * Returns the aggregate over groups of facts, each of which one value of each column represents.
+   */
+  private LogicalPlan splitByIntervals(IntervalCells cells) {
+    Set<ColumnReference> operands =
+        new LinkedHashSet<>(
+            Plans.concatenateLists(factKeys, AggregateSplit.listOperands(aggregate)));
+    // The operands are computed for the facts without a match too.
+    if (!selectCalls(true).isEmpty()
+        || operands.stream().map(this::resolveColumns).anyMatch(Predicates::needsGuard)) {
+      return aggregate;
+    }
+    List<ColumnReference> keys = new ArrayList<>(factKeys);
+    LogicalPlan input =
+        cells.addCells(Plans.defineColumns(facts, operands, definitions), periods, keys, allocator);
+    AggregateSplit split = new AggregateSplit(aggregate, allocator);
+    List<Assignment<AggregateCall>> calls =
+        new ArrayList<>(split.addLowerAggregate(input, keys).calls());
+    Map<ColumnReference, Expression> representatives = new HashMap<>();
+    for (ColumnReference column : cells.comparisons().keySet()) {
+      calls.add(assignCall("min", column, null));
+      representatives.put(column, calls.getLast().column());
+    }
+    LogicalPlan pairs =
+        joinPeriods(
+            new Aggregate(input, keys, calls),
+            periods,
+            joinConjuncts.stream()
+                .map(conjunct -> Plans.substituteColumns(conjunct, representatives))
+                .toList());
+    return split.addUpperAggregate(
+        Plans.defineColumns(pairs, new LinkedHashSet<>(periodKeys), definitions));
   }
-  List<ColumnReference> keys = new ArrayList<>(factKeys);
-  LogicalPlan input = cells.addCells(Plans.defineColumns(facts, operands, definitions), periods, keys, allocator);
-  AggregateSplit split = new AggregateSplit(aggregate, allocator);
-  List<Assignment<AggregateCall>> calls = new ArrayList<>(split.addLowerAggregate(input, keys).calls());
-  Map<ColumnReference, Expression> representatives = new HashMap<>();
-  for (ColumnReference column : cells.comparisons().keySet()) {
-    calls.add(assignCall("min", column, null));
-    representatives.put(column, calls.getLast().column());
-  }
-  LogicalPlan pairs = joinPeriods(new Aggregate(input, keys, calls), periods, joinConjuncts.stream().map(conjunct -> Plans.substituteColumns(conjunct, representatives)).toList());
-return split.addUpperAggregate(Plans.defineColumns(pairs, new LinkedHashSet<>(periodKeys), definitions));
-}
 
   /**
    * Returns {@code conjuncts} as bounds of one value of the facts, or else none. A partial call
@@ -200,8 +220,7 @@ return split.addUpperAggregate(Plans.defineColumns(pairs, new LinkedHashSet<>(pe
                     Set.<Expression>copyOf(ScanColumn.collectColumns(periods).keySet())::contains)
                 .count()
             == 2;
-    return !bounds.isEmpty()
-        && !hasStoredBounds;
+    return !bounds.isEmpty() && !hasStoredBounds;
   }
 
   private boolean acceptsAggregate() {
@@ -311,8 +330,6 @@ return split.addUpperAggregate(Plans.defineColumns(pairs, new LinkedHashSet<>(pe
         PlanCopy.createCopy(new Join(JoinType.INNER, facts, failingPeriods, condition), allocator);
     return new Join(JoinType.ANTI, result, pairs.plan(), Expressions.TRUE);
   }
-
-  
 
   private static Assignment<Expression> assignCount(
       Assignment<AggregateCall> call, LogicalPlan sums) {

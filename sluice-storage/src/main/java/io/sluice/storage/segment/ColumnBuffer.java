@@ -10,11 +10,15 @@ import org.jspecify.annotations.Nullable;
 
 /** The reusable vectors into which one scan decodes one column. */
 public final class ColumnBuffer {
+  /** Fewer selected rows are decoded faster than the end of a time bucket is searched. */
+  static final int MIN_DEFERRED_ROW_COUNT = 128;
+
   private final Layout layout;
+  private @Nullable RowSelection selectionCopy;
   private @Nullable FlatVector flat;
   private @Nullable DictionaryVector encoded;
   private @Nullable PackedRows packedRows;
-private @Nullable StoredStrings storedStrings;
+  private @Nullable StoredStrings storedStrings;
 
   private final DictionaryVersions versions;
   private @Nullable DictionaryDomain domain;
@@ -59,5 +63,19 @@ private @Nullable StoredStrings storedStrings;
     return encoded;
   }
 
-StoredStrings getStoredStrings() { if (storedStrings == null) { storedStrings = new StoredStrings((BytesVector) getFlatVector()); } return storedStrings; }
+  StoredStrings getStoredStrings() {
+    if (storedStrings == null) {
+      storedStrings = new StoredStrings((BytesVector) getFlatVector());
+    }
+    return storedStrings;
+  }
+
+  /** Returns a copy of {@code selection} that stays valid for as long as the decoded vector. */
+  RowSelection copySelection(RowSelection selection) {
+    if (selectionCopy == null) {
+      selectionCopy = new RowSelection();
+    }
+    selectionCopy.copyRowsFrom(selection);
+    return selectionCopy;
+  }
 }

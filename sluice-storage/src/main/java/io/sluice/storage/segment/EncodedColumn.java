@@ -39,9 +39,11 @@ public abstract sealed class EncodedColumn
   }
 
   /** Creates a search that is faster than decoding the rows, or returns null if there is none. */
-public Substring.@Nullable Search createSearch(Substring substring) { return null; }
+  public Substring.@Nullable Search createSearch(Substring substring) {
+    return null;
+  }
 
-public abstract boolean mayHaveNulls();
+  public abstract boolean mayHaveNulls();
 
   /** Returns a lower bound of the non-NULL integers from {@code firstRow} to {@code lastRow}. */
   public long getLowerBound(int firstRow, int lastRow) {

@@ -124,6 +124,18 @@ public final class RowSelection {
     source.clear();
   }
 
+  /** Replaces the rows with those of {@code source}. */
+  void copyRowsFrom(RowSelection source) {
+    isRange = source.isRange;
+    firstRow = source.firstRow;
+    rowCount = source.rowCount;
+    if (!isRange) {
+      ensureRowCapacity(rowCount);
+      System.arraycopy(source.rows, 0, rows, 0, rowCount);
+      bitmap.copyRows(source.bitmap);
+    }
+  }
+
   public boolean isRange() {
     return isRange;
   }

@@ -84,6 +84,13 @@ final class SelectionBitmap {
     wordCount = start + source.wordCount;
   }
 
+  void copyRows(SelectionBitmap source) {
+    firstWord = source.firstWord;
+    wordCount = source.wordCount;
+    ensureCapacity(wordCount);
+    System.arraycopy(source.words, 0, words, 0, wordCount);
+  }
+
   private void resetWords(int firstRow, int lastRow, long word) {
     firstWord = firstRow >>> 6;
     wordCount = (lastRow >>> 6) + 1 - firstWord;

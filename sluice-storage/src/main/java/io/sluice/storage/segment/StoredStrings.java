@@ -1,8 +1,9 @@
 package io.sluice.storage.segment;
 
+import io.sluice.columnar.BytesVector;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import io.sluice.columnar.BytesVector;
+
 /** Some rows of a {@link StringColumn}, of which a vector so far has only the offsets. */
 final class StoredStrings implements BytesVector.DeferredData {
   private final BytesVector vector;
@@ -14,7 +15,9 @@ final class StoredStrings implements BytesVector.DeferredData {
     this.vector = vector;
   }
 
-  /** Becomes the vector's data, and returns an array for the position of each row in {@code column}. */
+  /**
+   * Becomes the vector's data, and returns an array for the position of each row in {@code column}.
+   */
   int[] deferRows(StringColumn column, boolean isContiguous) {
     this.column = column;
     this.isContiguous = isContiguous;

@@ -93,12 +93,22 @@ final class StringColumn extends EncodedColumn {
     vector.clear();
     int count = selection.getRowCount();
     appendLengths(readLengths(selection, 0), count, vector);
-int[] positions = buffer.getStoredStrings().deferRows(this, selection.isRange() && selection.findBlockEnd(0) == count);
-for (int index = 0; index < count; ) {
-  int block = body.locateBlock(selection.getRow(index));
-  index = IntBlock.readSelection(body.getBytes(), locateOffsets(block), selection, index, locateData(block), positions);
-}
-return vector;
+    int[] positions =
+        buffer
+            .getStoredStrings()
+            .deferRows(this, selection.isRange() && selection.findBlockEnd(0) == count);
+    for (int index = 0; index < count; ) {
+      int block = body.locateBlock(selection.getRow(index));
+      index =
+          IntBlock.readSelection(
+              body.getBytes(),
+              locateOffsets(block),
+              selection,
+              index,
+              locateData(block),
+              positions);
+    }
+    return vector;
   }
 
   @Override
@@ -115,38 +125,46 @@ return vector;
   }
 
   @Override
-public Substring.@Nullable Search createSearch(Substring substring) {
-  if (symbols.isEmpty()) {
-    return null;
-  }
-  long[] transitions = substring.createTransitions(symbols);
-  return (selection, flags) -> {
-    byte[] bytes = body.getBytes();
-    int block = body.locateBlock(selection.getFirstRow());
-    int firstRow = getRowInBlock(selection.getFirstRow());
-    int lastRow = getRowInBlock(selection.getLastRow());
-    int[] positions = selection.getBlockScratch(lastRow + 1);
-    IntBlock.readValues(bytes, locateOffsets(block), firstRow, lastRow + 1, locateData(block), positions, 0, true);
-    int lastIndex = selection.getRowCount() - 1;
-    for (int index = 0; index < lastIndex; index++) {
-      int row = getRowInBlock(selection.getRow(index));
-      int end = positions[selection.isRange() ? lastRow : row + 1];
-      int position = substring.findCandidate(transitions, bytes, positions[row], end);
-      if (position < end) {
-        while (positions[++row] <= position) {
-          index++;
-        }
-        flags[index] = -1;
-      } else if (selection.isRange()) {
-        break;
-      }
+  public Substring.@Nullable Search createSearch(Substring substring) {
+    if (symbols.isEmpty()) {
+      return null;
     }
-    // Only a next row would tell where its codes end.
-    flags[lastIndex] = -1;
-  };
-}
+    long[] transitions = substring.createTransitions(symbols);
+    return (selection, flags) -> {
+      byte[] bytes = body.getBytes();
+      int block = body.locateBlock(selection.getFirstRow());
+      int firstRow = getRowInBlock(selection.getFirstRow());
+      int lastRow = getRowInBlock(selection.getLastRow());
+      int[] positions = selection.getBlockScratch(lastRow + 1);
+      IntBlock.readValues(
+          bytes,
+          locateOffsets(block),
+          firstRow,
+          lastRow + 1,
+          locateData(block),
+          positions,
+          0,
+          true);
+      int lastIndex = selection.getRowCount() - 1;
+      for (int index = 0; index < lastIndex; index++) {
+        int row = getRowInBlock(selection.getRow(index));
+        int end = positions[selection.isRange() ? lastRow : row + 1];
+        int position = substring.findCandidate(transitions, bytes, positions[row], end);
+        if (position < end) {
+          while (positions[++row] <= position) {
+            index++;
+          }
+          flags[index] = -1;
+        } else if (selection.isRange()) {
+          break;
+        }
+      }
+      // Only a next row would tell where its codes end.
+      flags[lastIndex] = -1;
+    };
+  }
 
-@Override
+  @Override
   public boolean mayHaveNulls() {
     return hasNulls;
   }
@@ -176,11 +194,14 @@ public Substring.@Nullable Search createSearch(Substring substring) {
     }
     int start = vector.getRowCount();
     appendLengths(lengths, rowCount, vector);
-byte[] data = vector.reserveData(symbols.isEmpty() ? 0 : BytesVector.DeferredData.PADDING_BYTES);
+    byte[] data =
+        vector.reserveData(symbols.isEmpty() ? 0 : BytesVector.DeferredData.PADDING_BYTES);
     for (int row = 0; row < rowCount; row += BLOCK_ROW_COUNT) {
       copyData(
           locateData(body.locateBlock(row)),
-          data, vector.getOffset(start + row), vector.getOffset(start + ColumnBody.getBlockEnd(row, rowCount)));
+          data,
+          vector.getOffset(start + row),
+          vector.getOffset(start + ColumnBody.getBlockEnd(row, rowCount)));
     }
   }
 
@@ -236,15 +257,15 @@ byte[] data = vector.reserveData(symbols.isEmpty() ? 0 : BytesVector.DeferredDat
   }
 
   /** Appends rows with {@code lengths}, without their bytes. */
-private void appendLengths(int[] lengths, int count, BytesVector vector) {
-int start = vector.extendRows(count);
+  private void appendLengths(int[] lengths, int count, BytesVector vector) {
+    int start = vector.extendRows(count);
     int[] offsets = vector.getOffsets();
     long offset = offsets[start];
-for (int index = 0; index < count; index++) {
-  offset += lengths[index] & ~(lengths[index] >> 31);
-  offsets[start + index + 1] = (int) offset;
-}
-BytesVector.checkDataLength(offset);
+    for (int index = 0; index < count; index++) {
+      offset += lengths[index] & ~(lengths[index] >> 31);
+      offsets[start + index + 1] = (int) offset;
+    }
+    BytesVector.checkDataLength(offset);
     if (hasNulls) {
       boolean[] nulls = vector.getWritableNulls();
       for (int index = 0; index < count; index++) {
@@ -253,14 +274,16 @@ BytesVector.checkDataLength(offset);
     }
   }
 
-  /** Fills {@code target[start, end)} with whole rows, which are stored from {@code position} on. */
-void copyData(int position, byte[] target, int start, int end) {
-if (symbols.isEmpty()) {
-System.arraycopy(body.getBytes(), position, target, start, end - start);
-} else {
-symbols.decompressCodes(body.getBytes(), position, target, start, end);
-}
-}
+  /**
+   * Fills {@code target[start, end)} with whole rows, which are stored from {@code position} on.
+   */
+  void copyData(int position, byte[] target, int start, int end) {
+    if (symbols.isEmpty()) {
+      System.arraycopy(body.getBytes(), position, target, start, end - start);
+    } else {
+      symbols.decompressCodes(body.getBytes(), position, target, start, end);
+    }
+  }
 
   /** Returns the selection's scratch array with {@code offset + length} for each of its rows. */
   private int[] readLengths(RowSelection selection, int offset) {

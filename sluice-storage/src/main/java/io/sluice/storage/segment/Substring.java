@@ -1,12 +1,15 @@
 package io.sluice.storage.segment;
 
 import java.util.Arrays;
+
 /**
- * Bytes that a {@link StringColumn} searches for without decompressing its rows, by the Shift-Or algorithm.
+ * Bytes that a {@link StringColumn} searches for without decompressing its rows, by the Shift-Or
+ * algorithm.
  *
- * <p>Bit {@code 63 - i} of a <em>state</em> is clear if the text ends with the first {@code i + 1} bytes of the substring,
- * where any bytes follow its last. A <em>transition</em> advances a state by a whole symbol, as {@code (state >>> transition) | transition}.
- * Its lowest bits are the symbol's length.
+ * <p>Bit {@code 63 - i} of a <em>state</em> is clear if the text ends with the first {@code i + 1}
+ * bytes of the substring, where any bytes follow its last. A <em>transition</em> advances a state
+ * by a whole symbol, as {@code (state >>> transition) | transition}. Its lowest bits are the
+ * symbol's length.
  */
 public final class Substring {
   /** Only this many bytes are searched for, which leaves bits for a symbol and for its length. */
@@ -24,16 +27,23 @@ public final class Substring {
 
   /**
    * @param bytes not empty, and ASCII if {@code ignoresCase}
-   * @param ignoresCase whether to also find either case of each letter, and all characters beyond ASCII, since their other case may be ASCII
+   * @param ignoresCase whether to also find either case of each letter, and all characters beyond
+   *     ASCII, since their other case may be ASCII
    */
   public Substring(byte[] bytes, boolean ignoresCase) {
     int length = Math.min(bytes.length, MAX_LENGTH);
     matchBits = 0xFFL << (Long.SIZE - Byte.SIZE - (length - 1));
-    Arrays.fill(byteTransitions, 0, ignoresCase ? BYTE_VALUE_COUNT / 2 : BYTE_VALUE_COUNT, (-1L << -length) | 1);
+    Arrays.fill(
+        byteTransitions,
+        0,
+        ignoresCase ? BYTE_VALUE_COUNT / 2 : BYTE_VALUE_COUNT,
+        (-1L << -length) | 1);
     for (int index = 0; index < length; index++) {
       int value = Byte.toUnsignedInt(bytes[index]);
-      byteTransitions[ignoresCase ? Character.toLowerCase(value) : value] &= ~(Long.MIN_VALUE >>> index);
-      byteTransitions[ignoresCase ? Character.toUpperCase(value) : value] &= ~(Long.MIN_VALUE >>> index);
+      byteTransitions[ignoresCase ? Character.toLowerCase(value) : value] &=
+          ~(Long.MIN_VALUE >>> index);
+      byteTransitions[ignoresCase ? Character.toUpperCase(value) : value] &=
+          ~(Long.MIN_VALUE >>> index);
     }
   }
 
@@ -44,7 +54,8 @@ public final class Substring {
       long state = 0;
       boolean isInterrupted = false;
       for (int index = 0; index < symbols.getLength(code); index++) {
-        long transition = byteTransitions[(int) (symbols.getWord(code) >>> (Byte.SIZE * index)) & 0xFF];
+        long transition =
+            byteTransitions[(int) (symbols.getWord(code) >>> (Byte.SIZE * index)) & 0xFF];
         isInterrupted |= transition == INTERRUPTION;
         state = (state >>> 1) | (transition & ~1L);
       }
@@ -53,7 +64,10 @@ public final class Substring {
     return transitions;
   }
 
-  /** Returns the position in {@code codes[start, end)} at which the first candidate ends, or else {@code end}. */
+  /**
+   * Returns the position in {@code codes[start, end)} at which the first candidate ends, or else
+   * {@code end}.
+   */
   int findCandidate(long[] transitions, byte[] codes, int start, int end) {
     long state = -1;
     long bits = matchBits;
@@ -83,7 +97,10 @@ public final class Substring {
   /** The search for one substring in one column. */
   @FunctionalInterface
   public interface Search {
-    /** Sets {@code flags[index]} to -1 for each selected row that may have the substring. All are in one block. */
+    /**
+     * Sets {@code flags[index]} to -1 for each selected row that may have the substring. All are in
+     * one block.
+     */
     void markCandidates(RowSelection selection, int[] flags);
   }
 }

@@ -51,13 +51,19 @@ final class SymbolTable {
     return lengths.length == 0;
   }
 
-  int getSymbolCount() { return lengths.length; }
+  int getSymbolCount() {
+    return lengths.length;
+  }
 
-long getWord(int code) { return words[code]; }
+  long getWord(int code) {
+    return words[code];
+  }
 
-int getLength(int code) { return lengths[code]; }
+  int getLength(int code) {
+    return lengths[code];
+  }
 
-long getRetainedBytes() {
+  long getRetainedBytes() {
     return (Long.BYTES + 1L) * lengths.length;
   }
 

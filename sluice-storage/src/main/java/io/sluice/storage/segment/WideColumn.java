@@ -2,11 +2,13 @@ package io.sluice.storage.segment;
 
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DataType;
+import io.sluice.columnar.DeferredRows;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int128Vector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.Layout;
 import io.sluice.columnar.PackedRows;
+import io.sluice.columnar.RowKernels;
 import io.sluice.storage.source.ColumnConstraint;
 import io.sluice.storage.source.Int64Range;
 import io.sluice.storage.store.MemoryBudget;
@@ -85,8 +87,17 @@ final class WideColumn extends EncodedColumn {
 
   @Override
   public ColumnVector readRows(RowSelection selection, ColumnBuffer buffer) {
-    if (!tryReadCodes(selection, buffer)) {
-      readWords(selection, buffer);
+    boolean isDeferred = isSorted && selection.getRowCount() >= ColumnBuffer.MIN_DEFERRED_ROW_COUNT;
+    boolean hasCodes = (selection.isRange() || !isDeferred) && tryReadCodes(selection, buffer);
+    if (!hasCodes && isDeferred) {
+      ((Int64Vector) buffer.getFlatVector())
+          .deferRows(
+              selection.getRowCount(), new SortedWords(buffer.copySelection(selection), buffer));
+    } else if (!hasCodes) {
+      FlatVector vector = buffer.getFlatVector();
+      vector.clear();
+      int firstTargetRow = vector.extendRows(selection.getRowCount());
+      readWords(selection, buffer, listWords(vector), firstTargetRow);
     }
     if (isInteger) {
       int firstRow = selection.getFirstRow();
@@ -144,12 +155,43 @@ final class WideColumn extends EncodedColumn {
     }
   }
 
-  private void readWords(RowSelection selection, ColumnBuffer buffer) {
+  /** Selected integers of a sorted column, whose time buckets and extrema need only a few rows. */
+  private final class SortedWords implements DeferredRows {
+    private final RowSelection selection;
+    private final ColumnBuffer buffer;
+
+    SortedWords(RowSelection selection, ColumnBuffer buffer) {
+      this.selection = selection;
+      this.buffer = buffer;
+    }
+
+    @Override
+    public void writeRows(long[] target) {
+      readWords(selection, buffer, List.of(target), 0);
+    }
+
+    @Override
+    public long readRow(int row) {
+      return getInteger(selection.getRow(row));
+    }
+
+    @Override
+    public long sumRows(int startRow, int endRow) {
+      return RowKernels.sumValues(
+          ((Int64Vector) buffer.getFlatVector()).getValues(), startRow, endRow, 0);
+    }
+
+    @Override
+    public boolean isSorted() {
+      return true;
+    }
+  }
+
+  /** Writes the selected rows to {@code words}, and their NULLs to the vector of {@code buffer}. */
+  private void readWords(
+      RowSelection selection, ColumnBuffer buffer, List<long[]> words, int firstTargetRow) {
     int count = selection.getRowCount();
     FlatVector vector = buffer.getFlatVector();
-    vector.clear();
-    int firstTargetRow = vector.extendRows(count);
-    List<long[]> words = listWords(vector);
     byte[] bytes = body.getBytes();
     int[] highs = buffer.getPackedRows().resetRows(count);
     int[] lows = selection.getScratch();

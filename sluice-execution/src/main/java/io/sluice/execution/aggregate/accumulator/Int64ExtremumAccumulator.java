@@ -1,14 +1,14 @@
 package io.sluice.execution.aggregate.accumulator;
 
-import io.sluice.execution.operator.FastPath;
-import io.sluice.execution.operator.UsedPaths;
-import io.sluice.columnar.DeferredRows;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DataType;
+import io.sluice.columnar.DeferredRows;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.RowKernels;
 import io.sluice.execution.aggregate.grouping.GroupAssignment;
+import io.sluice.execution.operator.FastPath;
+import io.sluice.execution.operator.UsedPaths;
 import io.sluice.execution.state.GroupWords;
 import io.sluice.execution.state.PagedLongs;
 import io.sluice.execution.state.StateArena;
@@ -27,7 +27,7 @@ public final class Int64ExtremumAccumulator extends ResultStateAccumulator {
   private final long complement;
   private final boolean floatingPoint;
   private final GroupWords keys;
-private final UsedPaths usedPaths = new UsedPaths();
+  private final UsedPaths usedPaths = new UsedPaths();
   private final PagedLongs leastKeyFlags;
   private long[] encodedDoubles = {};
   private boolean hasLeastKeys;
@@ -56,11 +56,14 @@ private final UsedPaths usedPaths = new UsedPaths();
 
   @Override
   public void addRows(ColumnVector[] inputs, GroupAssignment groups) {
-    if (groups.hasRuns() && hasOrdinaryBounds(inputs[0]) && ((Int64Vector) inputs[0]).findDeferredRows() instanceof DeferredRows rows && rows.isSorted()) {
-  addSortedRuns((Int64Vector) inputs[0], rows, groups);
-  return;
-}
-int rowCount = groups.getRowCount();
+    if (groups.hasRuns()
+        && hasOrdinaryBounds(inputs[0])
+        && ((Int64Vector) inputs[0]).findDeferredRows() instanceof DeferredRows rows
+        && rows.isSorted()) {
+      addSortedRuns((Int64Vector) inputs[0], rows, groups);
+      return;
+    }
+    int rowCount = groups.getRowCount();
     long[] values = decodeWords(inputs[0]);
     if (floatingPoint) {
       encodedDoubles = arena.ensureBuffer(encodedDoubles, rowCount);
@@ -103,19 +106,19 @@ int rowCount = groups.getRowCount();
   }
 
   /** Reads at most one row of each run. */
-private void addSortedRuns(Int64Vector input, DeferredRows rows, GroupAssignment groups) {
-  usedPaths.recordUse(FastPath.SORTED_EXTREMA);
-  long maxKey = (complement == 0 ? input.getUpperBound() : input.getLowerBound()) ^ complement;
-  for (int run = 0; run < groups.getRunCount(); run++) {
-    int group = groups.getRunGroup(run);
-    if (maxKey > keys.getLong(group)) {
-      int row = complement == 0 ? groups.getRunEnd(run) - 1 : groups.getRunStart(run);
-      keys.setLong(group, Math.max(keys.getLong(group), rows.readRow(row) ^ complement));
+  private void addSortedRuns(Int64Vector input, DeferredRows rows, GroupAssignment groups) {
+    usedPaths.recordUse(FastPath.SORTED_EXTREMA);
+    long maxKey = (complement == 0 ? input.getUpperBound() : input.getLowerBound()) ^ complement;
+    for (int run = 0; run < groups.getRunCount(); run++) {
+      int group = groups.getRunGroup(run);
+      if (maxKey > keys.getLong(group)) {
+        int row = complement == 0 ? groups.getRunEnd(run) - 1 : groups.getRunStart(run);
+        keys.setLong(group, Math.max(keys.getLong(group), rows.readRow(row) ^ complement));
+      }
     }
   }
-}
 
-private void addRuns(long[] values, GroupAssignment groups) {
+  private void addRuns(long[] values, GroupAssignment groups) {
     for (int run = 0; run < groups.getRunCount(); run++) {
       long greatest =
           RowKernels.findGreatest(
@@ -156,12 +159,17 @@ private void addRuns(long[] values, GroupAssignment groups) {
     return ~RowKernels.findGreatest(values, 0, rowCount, ~complement) == LEAST_KEY;
   }
 
-  /** Returns whether the input has integers whose bounds exclude the least and the greatest long. */
-private boolean hasOrdinaryBounds(ColumnVector input) {
-  return !floatingPoint && input instanceof Int64Vector longs && longs.getLowerBound() > Long.MIN_VALUE && longs.getUpperBound() < Long.MAX_VALUE;
-}
+  /**
+   * Returns whether the input has integers whose bounds exclude the least and the greatest long.
+   */
+  private boolean hasOrdinaryBounds(ColumnVector input) {
+    return !floatingPoint
+        && input instanceof Int64Vector longs
+        && longs.getLowerBound() > Long.MIN_VALUE
+        && longs.getUpperBound() < Long.MAX_VALUE;
+  }
 
-private void recordLeastKeys(long[] values, GroupAssignment groups) {
+  private void recordLeastKeys(long[] values, GroupAssignment groups) {
     int[] ids = groups.getGroupIds();
     for (int row = 0; row < groups.getRowCount(); row++) {
       if ((values[row] ^ complement) == LEAST_KEY) {

@@ -28,6 +28,8 @@ public final class NumericAccumulator extends Accumulator {
   /** A sum can have the integer digits of one operand and the fractional digits of another. */
   private static final int SUM_BYTES_PER_OPERAND_BYTE = 3;
 
+  private static final int SUBTOTAL_WORD_COUNT = 3;
+
   private final AggregateFunction function;
   private final boolean hasSquares;
   private final CountAccumulator counts;
@@ -36,10 +38,12 @@ public final class NumericAccumulator extends Accumulator {
   /** For each group, the reserved bytes of each of its sums. */
   private final GroupWords reservedBytes;
 
-  /** For each group, an unscaled part of its first sum, and the scale of that part. */
+  /**
+   * For each group, the two words of an unscaled part of its first sum, and the scale of that part.
+   */
   private final GroupWords subtotals;
 
-  private final GroupWords subtotalScales;
+  private final MutableInt128 term = new MutableInt128();
 
   private final MutableInt128 scratchNumber = new MutableInt128();
   private long maxReservedBytes;
@@ -51,7 +55,7 @@ public final class NumericAccumulator extends Accumulator {
     this.counts = new CountAccumulator(arena);
     this.reservedBytes = new GroupWords(arena, 0);
     this.subtotals = new GroupWords(arena, 0);
-    this.subtotalScales = new GroupWords(arena, 0);
+
     sums.add(new PagedObjects<>(arena));
     if (hasSquares) {
       sums.add(new PagedObjects<>(arena));
@@ -81,15 +85,13 @@ public final class NumericAccumulator extends Accumulator {
   public void ensureGroupCount(int groupCount) {
     counts.ensureGroupCount(groupCount);
     reservedBytes.ensureLength(groupCount);
-    subtotals.ensureLength(groupCount);
-    subtotalScales.ensureLength(groupCount);
+    subtotals.ensureLength(SUBTOTAL_WORD_COUNT * groupCount);
   }
 
   @Override
   public void clearGroups(int groupCount) {
     counts.clearGroups(groupCount);
-    subtotals.resetPrefix(groupCount);
-    subtotalScales.resetPrefix(groupCount);
+    subtotals.resetPrefix(SUBTOTAL_WORD_COUNT * groupCount);
     for (int group = 0; maxReservedBytes > 0 && group < groupCount; group++) {
       if (sums.getFirst().getElement(group) != null) {
         arena.reserveBytes(-sums.size() * reservedBytes.getLong(group));
@@ -174,8 +176,7 @@ public final class NumericAccumulator extends Accumulator {
   }
 
   private void appendSubtotal(int group, long rowCount, BytesVector target) {
-    int scale = (int) subtotalScales.getLong(group);
-    scratchNumber.set(subtotals.getLong(group));
+    int scale = loadSubtotal(group);
     if (function == AggregateFunction.AVG) {
       NumericRounding.appendAverage(scratchNumber, scale, rowCount, target);
     } else {
@@ -203,49 +204,48 @@ public final class NumericAccumulator extends Accumulator {
     }
   }
 
-  private void addTerm(int sumIndex, int group, BigDecimal term) {
+  private void addTerm(int sumIndex, int group, BigDecimal addend) {
     BigDecimal sum = sums.get(sumIndex).getElement(group);
-    sums.get(sumIndex).setElement(group, sum == null ? term : sum.add(term));
+    sums.get(sumIndex).setElement(group, sum == null ? addend : sum.add(addend));
   }
 
-  /** Adds a value of 64 bits without an allocation, unless it raises the scale or overflows. */
+  /** Adds a value of up to 120 bits, without an allocation unless the subtotal overflows. */
   private boolean tryAddToSubtotal(int group, BytesVector values, int row) {
-    int start = values.getOffset(row);
-    int end = values.getOffset(row + 1);
-    if (end - start > Numerics.MAX_NARROW_BYTES) {
+    int termScale =
+        Numerics.tryLoadNumber(
+            values.getData(), values.getOffset(row), values.getOffset(row + 1), term);
+    int subtotalScale = loadSubtotal(group);
+    if (termScale < 0 || !term.scaleUp(subtotalScale - termScale)) {
       return false;
     }
-    int scale = Numerics.decodeScale(values.getData(), start);
-    long subtotal = subtotals.getLong(group);
-    long subtotalScale = subtotalScales.getLong(group);
-    long term = Numerics.decodeUnscaled(values.getData(), start, end);
-    if (scale < subtotalScale) {
-      // The subtotal already gives the sum a greater scale.
-      scratchNumber.set(term);
-      if (!scratchNumber.scaleUp((int) subtotalScale - scale) || !scratchNumber.fitsInLong()) {
-        return false;
-      }
-      term = scratchNumber.getLow();
-      scale = (int) subtotalScale;
+    if (!scratchNumber.scaleUp(termScale - subtotalScale)
+        || !scratchNumber.add(term.getHigh(), term.getLow())) {
+      reserveSums(group, 2 * Numerics.MAX_NARROW_BYTES);
+      addTerm(0, group, getSubtotal(group));
+      scratchNumber.set(term.getHigh(), term.getLow());
     }
-    long total = subtotal + term;
-    boolean overflows = ((subtotal ^ total) & (term ^ total)) < 0;
-    if (overflows || (scale > subtotalScale && subtotal != 0)) {
-      reserveSums(group, Numerics.MAX_NARROW_BYTES);
-      addTerm(0, group, BigDecimal.valueOf(subtotal, (int) subtotalScale));
-      total = term;
-    }
-    subtotals.setLong(group, total);
-    subtotalScales.setLong(group, scale);
+    int index = SUBTOTAL_WORD_COUNT * group;
+    subtotals.setLong(index, scratchNumber.getHigh());
+    subtotals.setLong(index + 1, scratchNumber.getLow());
+    subtotals.setLong(index + 2, Math.max(termScale, subtotalScale));
     return true;
+  }
+
+  /** Sets {@link #scratchNumber} to the unscaled subtotal, and returns its scale. */
+  private int loadSubtotal(int group) {
+    int index = SUBTOTAL_WORD_COUNT * group;
+    scratchNumber.set(subtotals.getLong(index), subtotals.getLong(index + 1));
+    return (int) subtotals.getLong(index + 2);
+  }
+
+  private BigDecimal getSubtotal(int group) {
+    int scale = loadSubtotal(group);
+    return scratchNumber.toBigDecimal(scale);
   }
 
   private BigDecimal getSum(int sumIndex, int group) {
     BigDecimal sum =
         Objects.requireNonNullElse(sums.get(sumIndex).getElement(group), BigDecimal.ZERO);
-    return sumIndex > 0
-        ? sum
-        : sum.add(
-            BigDecimal.valueOf(subtotals.getLong(group), (int) subtotalScales.getLong(group)));
+    return sumIndex > 0 ? sum : sum.add(getSubtotal(group));
   }
 }

@@ -1,11 +1,9 @@
 package io.sluice.execution.aggregate.dense;
 
-import static jdk.incubator.vector.VectorOperators.B2I;
 import static jdk.incubator.vector.VectorOperators.I2L;
 import static jdk.incubator.vector.VectorOperators.NE;
 
 import io.sluice.columnar.VectorRows;
-import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorMask;
@@ -22,7 +20,7 @@ final class DenseKernels {
   private static final VectorSpecies<Integer> INTS = IntVector.SPECIES_PREFERRED;
   private static final VectorSpecies<Integer> HALF_INTS =
       VectorSpecies.of(int.class, VectorShape.forBitSize(Math.max(64, LONGS.vectorBitSize() / 2)));
-  
+
   private static final boolean IS_ENABLED = LONGS.vectorBitSize() >= 256;
   private static final int LANES = LONGS.length();
   private static final int[] IDENTITY = VectorRows.getIdentity();
@@ -270,8 +268,6 @@ final class DenseKernels {
       mask[row] = -(int) flags[row];
     }
   }
-
-  
 
   static void excludeNulls(boolean[] nullEntries, int[] codes, int rowCount, int[] mask) {
     for (int row = 0; row < rowCount; row++) {

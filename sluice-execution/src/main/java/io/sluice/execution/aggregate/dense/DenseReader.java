@@ -34,6 +34,7 @@ public final class DenseReader {
 
   private final DensePlan plan;
   private final SlotWords content;
+  private final int[] keyOrder;
   private final long[] divisors;
   private final QueryContext query;
   private final StateArena arena;
@@ -48,12 +49,14 @@ public final class DenseReader {
   DenseReader(
       DensePlan plan,
       SlotWords content,
+      int[] keyOrder,
       long[] divisors,
       int firstSlot,
       QueryContext query,
       StateArena arena) {
     this.plan = plan;
     this.content = content;
+    this.keyOrder = keyOrder;
     this.divisors = divisors;
     this.nextSlot = firstSlot;
     this.query = query;
@@ -123,8 +126,9 @@ public final class DenseReader {
     scratch = arena.ensureBuffer(scratch, keys.length > 1 ? groupCount : 0);
     content.slots.decodeSlots(slots, groupCount, scratch, keys);
     List<ColumnVector> columns = new ArrayList<>();
-    for (ColumnVector key : keys) {
-      columns.add(Objects.requireNonNull(key));
+    // The order is one swap, and so its own inverse.
+    for (int key : keyOrder) {
+      columns.add(Objects.requireNonNull(keys[key]));
     }
     return columns;
   }

@@ -7,12 +7,14 @@ import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.RowKernels;
 import io.sluice.columnar.RowRuns;
+import io.sluice.columnar.VectorRows;
 import io.sluice.execution.hash.SlotLayout;
 import io.sluice.execution.operator.FastPath;
 import io.sluice.execution.operator.QueryContext;
 import io.sluice.execution.operator.UsedPaths;
 import io.sluice.execution.state.StateArena;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -61,6 +63,10 @@ public final class DenseTable {
   private final UsedPaths usedPaths = new UsedPaths();
   private final long maxBytes;
   private final ColumnVector[] keys;
+
+  /** The position among the plan's keys of each of {@link #keys}. */
+  private final int[] keyOrder;
+
   private final MeasureInput[] inputs;
   private final FieldBounds bounds;
   private final WordUpdater updater;
@@ -81,6 +87,7 @@ public final class DenseTable {
     this.arena = arena;
     this.maxBytes = Math.min(maxBytes, MAX_FULL_ARRAY_COUNT * arena.getMaxArrayBytes());
     this.keys = new ColumnVector[plan.keyIndexes.length];
+    this.keyOrder = Arrays.copyOf(VectorRows.getIdentity(), keys.length);
     this.inputs = new MeasureInput[plan.measures.size()];
     this.divisors = new long[inputs.length];
     this.bounds = new FieldBounds(plan.measures);
@@ -100,7 +107,8 @@ public final class DenseTable {
 
   /** Returns a reader of the groups from {@code firstSlot} on. The table must have rows. */
   public DenseReader createReader(int firstSlot, QueryContext query) {
-    return new DenseReader(plan, requireNonNull(content), divisors, firstSlot, query, arena);
+    return new DenseReader(
+        plan, requireNonNull(content), keyOrder, divisors, firstSlot, query, arena);
   }
 
   /**
@@ -160,8 +168,11 @@ public final class DenseTable {
     int count = batch.getRowCount();
     boolean hasKnownRuns = true;
     for (int key = 0; key < keys.length; key++) {
-      keys[key] = batch.getColumn(hasStates ? key : plan.keyIndexes[key]);
+      keys[key] = batch.getColumn(hasStates ? keyOrder[key] : plan.keyIndexes[keyOrder[key]]);
       hasKnownRuns &= hasKnownRuns(keys[key]);
+    }
+    if (content == null) {
+      moveTimeKeyFirst();
     }
     if (hasKnownRuns && (rowCount == 0 || count >= Batch.MAX_ROW_COUNT / 2)) {
       return null;
@@ -176,6 +187,22 @@ public final class DenseTable {
             && DenseKernels.hasFewRuns(
                 slots.computeSlots(keys, count, slotBuffer), count, count / MIN_LONG_RUN_LENGTH);
     return hasLongRuns ? null : slots;
+  }
+
+  /**
+   * A batch then updates adjacent slots, new buckets extend the arrays, and a flush emits one
+   * bucket after another.
+   */
+  private void moveTimeKeyFirst() {
+    for (int key = 0; key < keys.length; key++) {
+      if (keys[key] instanceof Int64Vector longs
+          && (longs.getStep() > 1 || longs.findDeferredRows() instanceof RowRuns)) {
+        Collections.swap(Arrays.asList(keys), 0, key);
+        keyOrder[0] = key;
+        keyOrder[key] = 0;
+        return;
+      }
+    }
   }
 
   private static boolean hasKnownRuns(ColumnVector key) {

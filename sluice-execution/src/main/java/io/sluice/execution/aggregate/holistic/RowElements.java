@@ -1,22 +1,22 @@
 package io.sluice.execution.aggregate.holistic;
 
-import io.sluice.execution.operator.FastPath;
-import io.sluice.columnar.PackedKernels;
-import io.sluice.columnar.Dictionary;
-import io.sluice.columnar.DictionaryVector;
-import org.jspecify.annotations.Nullable;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.BatchBuilder;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DataType;
+import io.sluice.columnar.Dictionary;
+import io.sluice.columnar.DictionaryVector;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int64Vector;
+import io.sluice.columnar.PackedKernels;
 import io.sluice.columnar.order.ValueOrder;
+import io.sluice.execution.operator.FastPath;
 import io.sluice.execution.sort.SortOrder;
 import io.sluice.execution.state.StateArena;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Copies of rows of any types. An element is the number of a chunk and of a row in it. */
 public final class RowElements implements ElementStore {
@@ -24,7 +24,7 @@ public final class RowElements implements ElementStore {
 
   private static final int MIN_ROWS_PER_SHARED_ENTRY = 2;
 
-private final SortOrder order;
+  private final SortOrder order;
   private final StateArena arena;
   private final BatchBuilder builder;
 
@@ -37,10 +37,10 @@ private final SortOrder order;
   private long totalRowCount;
   private long totalBytes;
 
-/** The latest small dictionary, whose entries are stored once for all rows. */
-private @Nullable Dictionary storedDictionary;
+  /** The latest small dictionary, whose entries are stored once for all rows. */
+  private @Nullable Dictionary storedDictionary;
 
-private long firstEntryElement;
+  private long firstEntryElement;
 
   public RowElements(SortOrder order, StateArena arena) {
     this.order = order;
@@ -56,21 +56,23 @@ private long firstEntryElement;
 
   @Override
   public void encodeRows(ColumnVector[] columns, int rowCount, long[] elements) {
-if (columns.length > 1 || !(columns[0] instanceof DictionaryVector column) || column.getDictionary().getEntryCount() > rowCount / MIN_ROWS_PER_SHARED_ENTRY) {
-  storeRows(columns, rowCount, elements);
-  return;
-}
-if (column.getDictionary() != storedDictionary) {
-  FastPath.SHARED_ELEMENTS.recordUse();
-  Dictionary dictionary = column.getDictionary();
-  storeRows(new ColumnVector[] {dictionary.getValues()}, dictionary.getEntryCount(), elements);
-  storedDictionary = dictionary;
-  firstEntryElement = elements[0];
-}
-PackedKernels.decodeIntegers(column.getCodes(), rowCount, firstEntryElement, 1, elements);
-}
+    if (columns.length > 1
+        || !(columns[0] instanceof DictionaryVector column)
+        || column.getDictionary().getEntryCount() > rowCount / MIN_ROWS_PER_SHARED_ENTRY) {
+      storeRows(columns, rowCount, elements);
+      return;
+    }
+    if (column.getDictionary() != storedDictionary) {
+      FastPath.SHARED_ELEMENTS.recordUse();
+      Dictionary dictionary = column.getDictionary();
+      storeRows(new ColumnVector[] {dictionary.getValues()}, dictionary.getEntryCount(), elements);
+      storedDictionary = dictionary;
+      firstEntryElement = elements[0];
+    }
+    PackedKernels.decodeIntegers(column.getCodes(), rowCount, firstEntryElement, 1, elements);
+  }
 
-private void storeRows(ColumnVector[] columns, int rowCount, long[] elements) {
+  private void storeRows(ColumnVector[] columns, int rowCount, long[] elements) {
     if (builder.getUsedBytes() >= CHUNK_BYTES) {
       chunks.set(chunks.size() - 1, builder.takeBatch());
       chunks.add(builder.viewBatch());
@@ -92,8 +94,10 @@ private void storeRows(ColumnVector[] columns, int rowCount, long[] elements) {
 
   @Override
   public int compareElements(long left, long right) {
-    if (left == right) { return 0; }
-long leftPrefix = getPrefix(left);
+    if (left == right) {
+      return 0;
+    }
+    long leftPrefix = getPrefix(left);
     long rightPrefix = getPrefix(right);
     return leftPrefix != rightPrefix
         ? Long.compare(leftPrefix, rightPrefix)
@@ -143,7 +147,7 @@ long leftPrefix = getPrefix(left);
   public void loadSpilledRows(Batch rows, long[] elements) {
     long retainedBytes = builder.getRetainedBytes();
     builder.clear();
-storedDictionary = null;
+    storedDictionary = null;
     appendRows(rows, elements);
     arena.reserveBytes(builder.getRetainedBytes() - retainedBytes);
     for (int row = 0; row < rows.getRowCount(); row++) {
