@@ -37,6 +37,7 @@ import io.sluice.storage.Storage;
 import io.sluice.storage.cache.SegmentCache;
 import io.sluice.storage.catalog.Catalog;
 import io.sluice.storage.catalog.RefreshingCatalog;
+import io.sluice.storage.store.CredentialRegistry;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.security.SecureRandom;
@@ -126,6 +127,9 @@ public final class ClusterNode implements AutoCloseable {
             catalog == null ? null : startCoordinatorRuntime(catalog, spillSpace),
             config.role().isWorker() ? startWorkerRuntime(storage, spillSpace, eventLoop) : null);
     closeActions.push(node::stopNode);
+    if (storage.findCredentialRegistry() instanceof CredentialRegistry registry) {
+      node.shareCredentials(registry);
+    }
     PlacementMapFile mapFile =
         new PlacementMapFile(config.stateDirectory().resolve("placement-map"));
     node.restoreMap(

@@ -19,9 +19,11 @@ import io.sluice.cluster.protocol.NodeDescription;
 import io.sluice.cluster.protocol.NodeUsage;
 import io.sluice.cluster.protocol.PlacementMap;
 import io.sluice.cluster.protocol.RemoteCalls;
+import io.sluice.cluster.worker.CredentialExchange;
 import io.sluice.cluster.worker.SessionManager;
 import io.sluice.cluster.worker.Worker;
 import io.sluice.cluster.worker.WorkerProcedures;
+import io.sluice.storage.store.CredentialRegistry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -32,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 public final class Node implements NodeMonitor {
   private final NodeRuntime runtime;
   private final SessionManager sessions;
+  private final RemoteCalls calls;
   private final @Nullable Coordinator coordinator;
   private final @Nullable Worker worker;
 
@@ -64,7 +67,7 @@ public final class Node implements NodeMonitor {
                 runtime.pool().getCapacityBytes(),
                 workerRuntime == null ? "" : workerRuntime.segmentCache().getDataOrigin()),
             workerRuntime == null ? null : workerRuntime.segmentCache());
-    RemoteCalls calls = new RemoteCalls(runtime);
+    this.calls = new RemoteCalls(runtime);
     this.coordinator =
         coordinatorRuntime == null
             ? null
@@ -90,6 +93,17 @@ public final class Node implements NodeMonitor {
   /** Returns the members that a node which is a coordinator knows. */
   ClusterView getClusterView() {
     return Objects.requireNonNull(coordinator, "the node is not a coordinator").getClusterView();
+  }
+
+  /** Shares the vended credentials of {@code registry} with the other nodes. */
+  void shareCredentials(CredentialRegistry registry) {
+    CredentialExchange exchange = new CredentialExchange(sessions, calls, registry);
+    if (coordinator != null) {
+      exchange.serveCredentials();
+    }
+    if (worker != null) {
+      exchange.connectRegistry();
+    }
   }
 
   /** See {@link SessionManager#restoreMap}. */

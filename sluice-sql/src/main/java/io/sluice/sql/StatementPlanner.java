@@ -241,6 +241,7 @@ public final class StatementPlanner<P> {
         snapshot,
         TenantRestriction.findRestriction(session),
         catalogSettings,
+        catalogSettings.resolveSearchPath(session),
         ViewBinder::describeView);
   }
 
@@ -260,7 +261,7 @@ public final class StatementPlanner<P> {
         shape.literals(), request.placeholderValues(), request.session(), request.nowMicros());
   }
 
-  private static ShapeCache.Key createKey(
+  private ShapeCache.Key createKey(
       StatementShape shape,
       List<DataType> placeholderTypes,
       SessionContext session,
@@ -270,6 +271,7 @@ public final class StatementPlanner<P> {
         List.copyOf(placeholderTypes),
         snapshot.getSchemaVersion(),
         TenantRestriction.findRestriction(session),
+        catalogSettings.resolveSearchPath(session),
         PlannerSettings.allowsRewrites(session));
   }
 

@@ -8,15 +8,21 @@ import io.sluice.storage.cache.SegmentCache;
 import io.sluice.storage.catalog.PhysicalDesign;
 import io.sluice.storage.catalog.RefreshingCatalog;
 import io.sluice.storage.disk.DiskTier;
+import io.sluice.storage.iceberg.RestCatalogClient;
 import io.sluice.storage.source.FooterCache;
+import io.sluice.storage.store.CredentialRegistry;
 import io.sluice.storage.store.RoutingObjectStore;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** A node's access to a data location: its catalog if it coordinates, its cache if it scans. */
+/** A node's access to its data locations: its catalog if it coordinates, its cache if it scans. */
 public final class Storage implements AutoCloseable {
-  private final String location;
+  /** By the prefix of their tables' names. */
+  private final Map<String, String> locations = new HashMap<>();
+
   private final boolean guessesIcebergVersion;
   private final MemoryPool pool;
   private final Clock clock;
@@ -28,19 +34,14 @@ public final class Storage implements AutoCloseable {
   /** Creates the storage. This lists the disk tier, and reads nothing from the data location. */
   public Storage(
       StorageConfig config, MemoryPool pool, Clock clock, IoExecutor ioExecutor, Timer timer) {
-    String configured = config.dataLocation();
-    if (configured.startsWith("file:")) {
-      // Listings report plain paths, whose partition directories follow the table's location.
-      configured = Path.of(URI.create(configured.replace(" ", "%20"))).toString();
-    }
+    locations.put("", normalizeLocation(config.dataLocation()));
+    config
+        .schemaLocations()
+        .forEach((schema, location) -> locations.put(schema + ".", normalizeLocation(location)));
     this.guessesIcebergVersion = config.guessesIcebergVersion();
-    this.location =
-        configured.contains("://")
-            ? configured.replaceAll("/+$", "")
-            : Path.of(configured).toAbsolutePath().normalize().toString();
     this.pool = pool;
     this.clock = clock;
-    this.store = new RoutingObjectStore(location, config.s3());
+    this.store = new RoutingObjectStore(locations.values(), config.s3());
     this.footers = new FooterCache(store, pool);
     Path directory = config.diskCacheDirectory();
     if (directory != null && config.diskCacheBytes() == 0) {
@@ -62,7 +63,15 @@ public final class Storage implements AutoCloseable {
   /** The same, with a declared {@code design}. */
   public RefreshingCatalog openCatalog(String tenantColumn, PhysicalDesign design) {
     return RefreshingCatalog.openCatalog(
-        location, guessesIcebergVersion, tenantColumn, design, footers, pool, clock);
+        locations, store, guessesIcebergVersion, tenantColumn, design, footers, pool, clock);
+  }
+
+  /** Returns the vended credentials, or null if no location is a catalog that could vend any. */
+  public @Nullable CredentialRegistry findCredentialRegistry() {
+    return locations.values().stream()
+            .anyMatch(location -> location.startsWith(RestCatalogClient.SCHEME_PREFIX))
+        ? store.getCredentials()
+        : null;
   }
 
   public SegmentCache getSegmentCache() {
@@ -75,5 +84,15 @@ public final class Storage implements AutoCloseable {
     if (diskTier != null) {
       diskTier.close();
     }
+  }
+
+  private static String normalizeLocation(String location) {
+    if (location.startsWith("file:")) {
+      // Listings report plain paths, whose partition directories follow the table's location.
+      return Path.of(URI.create(location.replace(" ", "%20"))).normalize().toString();
+    }
+    return location.contains("://")
+        ? location.replaceAll("/+$", "")
+        : Path.of(location).toAbsolutePath().normalize().toString();
   }
 }

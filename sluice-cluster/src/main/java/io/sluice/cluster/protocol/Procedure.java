@@ -6,6 +6,7 @@ import io.netty.buffer.Unpooled;
 import io.sluice.cluster.api.CoordinatorReport;
 import io.sluice.cluster.api.Inspection;
 import io.sluice.execution.reuse.FragmentUsage;
+import io.sluice.storage.store.VendedCredential;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import tools.jackson.databind.json.JsonMapper;
@@ -42,6 +43,13 @@ public record Procedure<A, R>(String name, Codec<A> argumentCodec, Codec<R> resu
   public static final Procedure<Integer, FragmentUsage[]> LIST_FRAGMENTS =
       new Procedure<>(
           "list_fragments", createJsonCodec(Integer.class), createJsonCodec(FragmentUsage[].class));
+
+  /** Returns a coordinator's vended credential for a location, or no element. */
+  public static final Procedure<String, VendedCredential[]> FIND_CREDENTIAL =
+      new Procedure<>(
+          "find_credential",
+          createJsonCodec(String.class),
+          createJsonCodec(VendedCredential[].class));
 
   /** The wire form of an argument or a result. */
   public record Codec<T>(BiConsumer<T, ByteBuf> writer, Function<ByteBuf, T> reader) {

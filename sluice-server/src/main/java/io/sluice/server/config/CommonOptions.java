@@ -1,14 +1,17 @@
 package io.sluice.server.config;
 
 import io.sluice.cluster.config.NodeSettings;
+import io.sluice.sql.catalog.CatalogSettings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.event.Level;
@@ -26,6 +29,14 @@ public final class CommonOptions {
       description =
           "A directory or s3://bucket/prefix with one subdirectory per table, or iceberg+https://...")
   public @Nullable String dataLocation;
+
+  @Option(
+      names = "--schemas",
+      paramLabel = "NAME=LOCATION",
+      split = OptionSources.LIST_SEPARATOR,
+      splitSynopsisLabel = ",",
+      description = "Further locations like --data, each served as a schema.")
+  public Map<String, String> schemaLocations = Map.of();
 
   @Option(
       names = "--tenant-column",
@@ -201,9 +212,19 @@ public final class CommonOptions {
   public void validateOptions() {
     limits.validateOptions();
     ConfigurationException.checkRange("--rows-per-partition", rowsPerPartition, 1, Long.MAX_VALUE);
-    if (!getDataLocation().contains("://") && !Files.isDirectory(Path.of(getDataLocation()))) {
-      throw new ConfigurationException("--data=" + dataLocation + " is not a directory");
+    for (String name : schemaLocations.keySet()) {
+      if (!CatalogSettings.isValidSchemaName(name)) {
+        throw new ConfigurationException(
+            "--schemas has name=%s; expected a lowercase identifier of up to 63 characters that is not a built-in schema"
+                .formatted(name));
+      }
     }
+    mapDataDirectories()
+        .forEach((flag, directory) -> {
+          if (!Files.isDirectory(directory)) {
+            throw new ConfigurationException(flag + " is not a directory");
+          }
+        });
     if (!listenAddress.isLoopbackAddress() && securityDirectory == null) {
       throw new ConfigurationException(
           "--listen-address=%s is not a loopback address, so it needs --security-directory;"
@@ -226,16 +247,29 @@ public final class CommonOptions {
 
   /** Throws if a node would write its state into the data directory itself, or into a table. */
   public void checkStateDirectory(Path stateDirectory) {
-    if (getDataLocation().contains("://")) {
-      return;
-    }
+    mapDataDirectories()
+        .forEach((flag, directory) -> checkOverlap(stateDirectory, flag, directory));
+  }
+
+  /** Returns the locations that are directories, by the flag and value that name them. */
+  private Map<String, Path> mapDataDirectories() {
+    Map<String, String> locations = new HashMap<>(Map.of("--data=", getDataLocation()));
+    schemaLocations.forEach((name, location) -> locations.put("--schemas=" + name + "=", location));
+    return locations.entrySet().stream()
+        .filter(entry -> !entry.getValue().contains("://"))
+        .collect(
+            Collectors.toMap(
+                entry -> entry.getKey() + entry.getValue(), entry -> Path.of(entry.getValue())));
+  }
+
+  private static void checkOverlap(Path stateDirectory, String flag, Path dataDirectory) {
     try {
-      Path data = Path.of(getDataLocation()).toRealPath();
+      Path data = dataDirectory.toRealPath();
       Path state = stateDirectory.toFile().getCanonicalFile().toPath();
       if (state.equals(data) || (state.startsWith(data) && isInTable(data, state))) {
         throw new ConfigurationException(
-            "--state-directory=%s overlaps the tables of --data=%s; choose another directory"
-                .formatted(stateDirectory, dataLocation));
+            "--state-directory=%s overlaps the tables of %s; choose another directory"
+                .formatted(stateDirectory, flag));
       }
     } catch (IOException | UncheckedIOException e) {
       throw new ConfigurationException("cannot resolve --state-directory=" + stateDirectory, e);

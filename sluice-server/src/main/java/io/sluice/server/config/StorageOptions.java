@@ -7,6 +7,8 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -25,8 +27,16 @@ public final class StorageOptions {
   @Option(
       names = "--s3-region",
       paramLabel = "NAME",
-      description = "Default: AWS_REGION, or else us-east-1.")
+      description = "Default: AWS_REGION, AWS_DEFAULT_REGION, the AWS profile, or us-east-1.")
   @Nullable String s3Region;
+
+  @Option(
+      names = "--s3-public-buckets",
+      paramLabel = "NAME",
+      split = OptionSources.LIST_SEPARATOR,
+      splitSynopsisLabel = ",",
+      description = "Buckets that are read without credentials.")
+  List<String> publicBuckets = List.of();
 
   /**
    * Gives S3 credentials without stored keys. Off by default because the node would contact a
@@ -83,7 +93,8 @@ public final class StorageOptions {
     }
     return new StorageConfig(
         node.common.getDataLocation(),
-        new S3Config(s3Endpoint, s3Region, usesInstanceRole, null),
+        node.common.schemaLocations,
+        new S3Config(s3Endpoint, s3Region, usesInstanceRole, null, Set.copyOf(publicBuckets)),
         node.role.isWorker() ? directory : null,
         diskCacheBytes,
         readsDiskCacheDirectly,

@@ -10,10 +10,10 @@ final class StorageEnvironment {
   private static final String REGION_VARIABLE = "AWS_REGION";
   private static final String REGION_FLAG = "--s3-region=";
   private static final Pattern REMOTE_STORAGE_FLAG =
-      Pattern.compile("--data=(?!file:).*://.*|--s3-.*");
+      Pattern.compile("--data=(?!file:).*://.*|--schemas=.*(?<!file)://.*|--s3-.*");
   private static final Pattern VARIABLE_NAME =
       Pattern.compile(
-          "AWS_(ACCESS_KEY_ID|SECRET_ACCESS_KEY|SESSION_TOKEN|REGION|PROFILE|CONFIG_FILE"
+          "AWS_(ACCESS_KEY_ID|SECRET_ACCESS_KEY|SESSION_TOKEN|(DEFAULT_)?REGION|PROFILE|CONFIG_FILE"
               + "|SHARED_CREDENTIALS_FILE|WEB_IDENTITY_TOKEN_FILE|ROLE_ARN|CONTAINER_.+"
               + "|ENDPOINT_URL(_S3|_STS)?)|ICEBERG_(TOKEN|CREDENTIAL)");
 

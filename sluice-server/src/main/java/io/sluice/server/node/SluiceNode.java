@@ -250,7 +250,10 @@ public final class SluiceNode implements AutoCloseable {
         new NodeSettings(
             options.getNodeId(),
             options.getFailureDomain(),
-            new CatalogSettings(Set.copyOf(common.sharedTables), readViews(options)),
+            new CatalogSettings(
+                Set.copyOf(common.sharedTables),
+                readViews(options),
+                Set.copyOf(common.schemaLocations.keySet())),
             common.limits.createQueryLimits(),
             common.limits.createTenantPolicy(),
             common.rowsPerPartition),

@@ -91,9 +91,9 @@ public record Setting(
         "on",
         text -> acceptOneOf("on").apply(normalizeBoolean(text)));
 
-    // Settings that clients commonly send and that have no effect.
-
     define("search_path", "\"$user\", public", value -> value);
+
+    // Settings that clients commonly send and that have no effect.
     define("role", "none", acceptOneOf("none"));
     define("work_mem", "4MB", value -> value);
     define("jit", "off", Setting::normalizeBoolean);

@@ -256,7 +256,7 @@ final class CatalogFunctions {
         name);
   }
 
-  private static <T> Expression createArray(
+  static <T> Expression createArray(
       DataType elementType, Collection<T> elements, Function<T, Value> converter) {
     return new Constant(
         ArrayCodec.encodeArray(elementType, elements.stream().map(converter).toList()),

@@ -14,7 +14,6 @@ import io.sluice.sql.ast.ExpressionNode.ColumnName;
 import io.sluice.sql.ast.ExpressionNode.FieldAccess;
 import io.sluice.sql.ast.ExpressionNode.FunctionCall;
 import io.sluice.sql.ast.ExpressionNode.Star;
-import io.sluice.sql.catalog.VisibleCatalog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -178,8 +177,11 @@ final class ColumnResolver {
     List<String> parts = name.parts();
     for (int columnIndex = Math.min(parts.size() - 1, 2); columnIndex >= 0; columnIndex--) {
       String tableName = columnIndex == 0 ? null : parts.get(columnIndex - 1);
-      if (columnIndex == 2 && !VisibleCatalog.hasSchema(parts.getFirst())) {
+      if (columnIndex == 2 && !binder.getContext().getCatalog().hasSchema(parts.getFirst())) {
         continue;
+      }
+      if (columnIndex == 2 && findScope(parts.get(1)) instanceof Scope scope) {
+        scope.checkSchema(parts.getFirst(), parts.get(1));
       }
       ColumnReference column = findColumn(tableName, parts.get(columnIndex), false);
       column = column != null ? column : findColumn(tableName, parts.get(columnIndex), true);

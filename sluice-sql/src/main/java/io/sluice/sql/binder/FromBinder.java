@@ -108,7 +108,8 @@ final class FromBinder {
     }
     View view = context.getCatalog().findView(named.parts());
     if (view != null) {
-      return applyAlias(context.getViews().bindView(view), name, named.alias());
+      return nameRelation(
+          context.getViews().bindView(view), context.getCatalog().findSchema(view), named);
     }
     CatalogTable table = context.getCatalog().findTable(named.parts());
     if (table == null) {
@@ -128,7 +129,7 @@ final class FromBinder {
     LogicalPlan plan =
         table.isVirtual()
             ? new LogicalPlan.VirtualScan(table.getQualifiedName(), table.columns(), columns)
-            : new LogicalPlan.Scan(table.name(), table.columns(), columns);
+            : new LogicalPlan.Scan(table.getStoredName(), table.columns(), columns);
     if (table.restrictedColumnIndex() >= 0) {
       ColumnReference column = columns.get(table.restrictedColumnIndex());
       Expression tenant =
@@ -139,10 +140,17 @@ final class FromBinder {
           new LogicalPlan.Filter(
               plan, Expressions.createPredicate(FunctionNames.EQUAL, column, tenant));
     }
-    return applyAlias(
+    return nameRelation(
         new Relation(plan, columns, table.columns().stream().map(Column::name).toList()),
-        name,
-        named.alias());
+        table.schemaName(),
+        named);
+  }
+
+  private FromItem nameRelation(Relation relation, String schemaName, NamedTable named) {
+    FromItem item = applyAlias(relation, named.parts().getLast(), named.alias());
+    return named.alias() == null
+        ? new FromItem(item.plan(), item.scope().withSchema(schemaName))
+        : item;
   }
 
   private Relation bindWithItem(Environment.WithItem item, int position) {

@@ -30,8 +30,9 @@ record Scope(List<Field> fields, Map<String, Table> tables) {
    *
    * @param witness for a NULLABLE_ROW, a column that is NULL exactly when the row is, if one is
    *     known
+   * @param schemaName null unless this is a stored table or a view without an alias
    */
-  record Table(RowKind kind, @Nullable ColumnReference witness) {}
+  record Table(RowKind kind, @Nullable ColumnReference witness, @Nullable String schemaName) {}
 
   /**
    * A visible column.
@@ -49,7 +50,8 @@ record Scope(List<Field> fields, Map<String, Table> tables) {
       fields.add(new Field(tableName, names.get(index), columns.get(index), false));
     }
     return new Scope(
-        fields, tableName == null ? Map.of() : Map.of(tableName, new Table(RowKind.ROW, null)));
+        fields,
+        tableName == null ? Map.of() : Map.of(tableName, new Table(RowKind.ROW, null, null)));
   }
 
   boolean containsTable(String tableName) {
@@ -59,9 +61,27 @@ record Scope(List<Field> fields, Map<String, Table> tables) {
   /** Returns this scope with its tables of kind ROW changed to {@code kind}. */
   Scope withRowKind(RowKind kind, @Nullable ColumnReference witness) {
     Map<String, Table> changed = new HashMap<>(tables);
-    changed.replaceAll(
-        (_, current) -> current.kind == RowKind.ROW ? new Table(kind, witness) : current);
+    changed.replaceAll((_, current) ->
+        current.kind == RowKind.ROW ? new Table(kind, witness, current.schemaName) : current);
     return new Scope(fields, changed);
+  }
+
+  Scope withSchema(String schemaName) {
+    Map<String, Table> changed = new HashMap<>(tables);
+    changed.replaceAll((_, current) -> new Table(current.kind, current.witness, schemaName));
+    return new Scope(fields, changed);
+  }
+
+  /** Throws if {@code tableName} is a table of another schema than {@code schemaName}. */
+  void checkSchema(String schemaName, String tableName) {
+    if (tables.get(tableName) instanceof Table table
+        && table.schemaName != null
+        && !table.schemaName.equals(schemaName)) {
+      throw new QueryException(
+          SqlState.UNDEFINED_TABLE,
+          "the nearest table \"%s\" is in schema \"%s\", not \"%s\"; tables with the same name need aliases"
+              .formatted(tableName, table.schemaName, schemaName));
+    }
   }
 
   Scope appendScope(Scope other) {

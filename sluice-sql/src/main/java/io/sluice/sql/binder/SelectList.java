@@ -204,6 +204,9 @@ final class SelectList {
 
   private void expandStar(Star star) {
     String tableName = star.qualifier().isEmpty() ? null : star.qualifier().getLast();
+    if (tableName != null && star.qualifier().size() > 1) {
+      block.scope().checkSchema(star.qualifier().get(star.qualifier().size() - 2), tableName);
+    }
     if (tableName != null && !block.scope().containsTable(tableName)) {
       throw ColumnResolver.createMissingTableError(tableName).withPosition(star.position());
     }

@@ -23,10 +23,12 @@ import org.jspecify.annotations.Nullable;
 final class SessionFunctions {
   private final ParameterTable parameters;
   private final TypeResolver types;
+  private final List<String> searchPath;
 
   SessionFunctions(BindContext context) {
     this.parameters = context.getParameters();
     this.types = context.getTypes();
+    this.searchPath = context.getCatalog().getSearchPath();
   }
 
   /** Returns the value of the call, or null if it is not one of these functions. */
@@ -58,7 +60,10 @@ final class SessionFunctions {
       case "current_database/0", "current_catalog/0" ->
           TypeResolver.createText(VisibleCatalog.DATABASE_NAME);
       case "getdatabaseencoding/0", "pg_client_encoding/0" -> TypeResolver.createText("UTF8");
-      case "current_schema/0" -> TypeResolver.createText(VisibleCatalog.DATA_SCHEMA);
+      case "current_schema/0" ->
+          searchPath.isEmpty()
+              ? Expressions.createNull(DataType.TEXT)
+              : TypeResolver.createText(searchPath.getFirst());
       case "current_schemas/1" ->
           bindSchemas(types.requireType(arguments.getFirst(), DataType.BOOLEAN, name));
       case "version/0" ->
@@ -166,16 +171,13 @@ final class SessionFunctions {
   }
 
   private Expression bindSchemas(Expression includeImplicit) {
-    Expression dataSchema = TypeResolver.createText(VisibleCatalog.DATA_SCHEMA);
-    Expression all =
-        types.resolveCall(
-            "array", TypeResolver.createText(VisibleCatalog.SYSTEM_SCHEMA), dataSchema);
     return Expressions.createCall(
         FunctionNames.CASE,
-        all.type(),
+        DataType.createArray(DataType.TEXT),
         includeImplicit,
-        all,
-        types.resolveCall("array", dataSchema));
+        CatalogFunctions.createArray(
+            DataType.TEXT, VisibleCatalog.addSystemSchema(searchPath), Value::fromText),
+        CatalogFunctions.createArray(DataType.TEXT, searchPath, Value::fromText));
   }
 
   private Expression bindSetting(Expression name, boolean optional) {

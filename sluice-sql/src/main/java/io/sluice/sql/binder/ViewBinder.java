@@ -52,7 +52,11 @@ public final class ViewBinder {
     }
     context.getParameters().setInView(true);
     try {
-      return new QueryBinder(new Environment(context, null, null)).bindQuery(view.query());
+      return context
+          .getCatalog()
+          .runInView(
+              view,
+              () -> new QueryBinder(new Environment(context, null, null)).bindQuery(view.query()));
     } catch (QueryException e) {
       // This drops the position, which is not one in the client's text.
       throw new QueryException(

@@ -25,6 +25,7 @@ public final class ShapeCache<V> {
       List<DataType> placeholderTypes,
       long schemaVersion,
       TenantRestriction restriction,
+      List<String> searchPath,
       boolean appliesRewrites) {}
 
   /**

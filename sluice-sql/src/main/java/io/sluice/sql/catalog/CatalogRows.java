@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.stream.IntStream;
 
 /**
@@ -28,9 +29,11 @@ public final class CatalogRows {
   private final VisibleCatalog catalog;
   private final SessionContext session;
   private final Instant now;
+  private final Map<String, Long> schemaOids;
 
   public CatalogRows(VisibleCatalog catalog, SessionContext session, Instant now) {
     this.now = now;
+    this.schemaOids = catalog.assignSchemaOids();
     this.catalog = catalog;
     this.session = session;
   }
@@ -40,7 +43,7 @@ public final class CatalogRows {
     List<Map<String, Object>> rows = new ArrayList<>();
     switch (qualifiedName.substring(qualifiedName.indexOf('.') + 1)) {
       case "pg_namespace", "schemata" ->
-          VisibleCatalog.SCHEMA_OIDS.forEach((name, oid) ->
+          schemaOids.forEach((name, oid) ->
               rows.add(
                   Map.of(
                       "oid",
@@ -113,10 +116,12 @@ public final class CatalogRows {
     putAll(row, table.name(), "relname", "tablename", "viewname", "table_name");
     putAll(row, table.schemaName(), "schemaname", "table_schema");
     putAll(row, session.user(), "tableowner", "viewowner", "grantor", "grantee");
-    row.put(
-        "relnamespace", Objects.requireNonNull(VisibleCatalog.SCHEMA_OIDS.get(table.schemaName())));
+    row.put("relnamespace", Objects.requireNonNull(schemaOids.get(table.schemaName())));
     row.put("relnatts", table.columns().size());
-    boolean isTable = table.isOnSearchPath() && !catalog.isView(table);
+    boolean isTable =
+        table.isVirtual()
+            ? table.schemaName().equals(VisibleCatalog.SYSTEM_SCHEMA)
+            : !catalog.isView(table);
     row.put("relkind", isTable ? "r" : "v");
     row.put("table_type", isTable ? "BASE TABLE" : "VIEW");
     return row;

@@ -12,15 +12,20 @@ public record CatalogTable(
     String schemaName, String name, List<Column> columns, int restrictedColumnIndex) {
   /** Returns whether the coordinator supplies the rows. */
   public boolean isVirtual() {
-    return !schemaName.equals(VisibleCatalog.DATA_SCHEMA);
+    return !schemaName.equals(VisibleCatalog.DATA_SCHEMA)
+        && VisibleCatalog.BUILT_IN_SCHEMA_OIDS.containsKey(schemaName);
   }
 
   public String getQualifiedName() {
     return schemaName + "." + name;
   }
 
-  /** Returns whether the name needs no schema. */
-  boolean isOnSearchPath() {
-    return !isVirtual() || schemaName.equals(VisibleCatalog.SYSTEM_SCHEMA);
+  /** Returns the name in the storage layer and in the configuration. */
+  public String getStoredName() {
+    return formatStoredName(schemaName, name);
+  }
+
+  static String formatStoredName(String schemaName, String name) {
+    return schemaName.equals(VisibleCatalog.DATA_SCHEMA) ? name : schemaName + "." + name;
   }
 }

@@ -13,7 +13,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +26,7 @@ public final class VisibleCatalog {
   public static final String DATA_SCHEMA = "public";
   public static final String SYSTEM_SCHEMA = "pg_catalog";
 
-  static final Map<String, Long> SCHEMA_OIDS =
+  static final Map<String, Long> BUILT_IN_SCHEMA_OIDS =
       Collections.unmodifiableMap(
           new TreeMap<>(
               Map.of(
@@ -41,10 +44,15 @@ public final class VisibleCatalog {
   private final CatalogMetadata snapshot;
   private final TenantRestriction restriction;
   private final Map<String, View> views;
+  private final CatalogSettings settings;
   private final ViewDescriber viewDescriber;
   private final Map<String, CatalogTable> dataTables = new TreeMap<>();
 
   private @Nullable List<CatalogTable> readableViews;
+  private final List<String> sessionSearchPath;
+
+  /** The schemas of unqualified tables: those of the session, or of the view being bound. */
+  private List<String> searchPath;
 
   /** Derives a view's columns, or returns null if a session with {@code catalog} cannot read it. */
   @FunctionalInterface
@@ -56,7 +64,11 @@ public final class VisibleCatalog {
       CatalogMetadata snapshot,
       TenantRestriction restriction,
       CatalogSettings settings,
+      List<String> searchPath,
       ViewDescriber viewDescriber) {
+    this.settings = settings;
+    this.sessionSearchPath = searchPath;
+    this.searchPath = searchPath;
     this.views = settings.views();
     this.viewDescriber = viewDescriber;
     this.snapshot = snapshot;
@@ -68,8 +80,7 @@ public final class VisibleCatalog {
           || settings.sharedTables().contains(table.getName())) {
         dataTables.put(
             table.getName(),
-            new CatalogTable(
-                DATA_SCHEMA,
+            settings.createTable(
                 table.getName(),
                 table.getColumns(),
                 restriction == TenantRestriction.NONE ? -1 : tenantColumnIndex));
@@ -77,45 +88,85 @@ public final class VisibleCatalog {
     }
   }
 
-  public static boolean hasSchema(String name) {
-    return SCHEMA_OIDS.containsKey(name);
+  public boolean hasSchema(String name) {
+    return settings.hasSchema(name);
+  }
+
+  /** Returns the existing schemas of the session's {@code search_path}. */
+  public List<String> getSearchPath() {
+    return sessionSearchPath;
+  }
+
+  /** Returns {@code schemas} in the order of a search, with the implicit system schema. */
+  public static List<String> addSystemSchema(List<String> schemas) {
+    return schemas.contains(SYSTEM_SCHEMA)
+        ? schemas
+        : Stream.concat(Stream.of(SYSTEM_SCHEMA), schemas.stream()).toList();
+  }
+
+  public String findSchema(View view) {
+    return settings.findSchema(view.name());
+  }
+
+  /**
+   * Runs {@code binder} with the search path of {@code view}, so that no session changes its
+   * tables.
+   */
+  public <T> T runInView(View view, Supplier<T> binder) {
+    List<String> outerPath = searchPath;
+    searchPath = List.of(findSchema(view), DATA_SCHEMA);
+    try {
+      return binder.get();
+    } finally {
+      searchPath = outerPath;
+    }
   }
 
   /** Resolves {@code [[database.]schema.]table}, or returns null. */
   public @Nullable CatalogTable findTable(List<String> parts) {
-    String name = parts.getLast();
-    if (parts.size() == 1) {
-      CatalogTable systemTable = VirtualTables.findTable(SYSTEM_SCHEMA + "." + name);
-      return systemTable != null ? systemTable : findDataTable(name);
+    for (String schema : listSchemas(parts)) {
+      if (findTableInSchema(schema, parts.getLast()) instanceof CatalogTable table) {
+        return table;
+      }
     }
-    if (parts.size() > 3 || (parts.size() == 3 && !parts.getFirst().equals(DATABASE_NAME))) {
-      return null;
-    }
-    String schemaName = parts.get(parts.size() - 2);
-    return schemaName.equals(DATA_SCHEMA)
-        ? findDataTable(name)
-        : VirtualTables.findTable(schemaName + "." + name);
+    return null;
   }
 
-  /** Resolves {@code [[database.]schema.]view}, or returns null. */
+  /**
+   * Resolves {@code [[database.]schema.]view}. Returns null if there is none, or if a table hides
+   * it.
+   */
   public @Nullable View findView(List<String> parts) {
-    View view = views.get(parts.getLast());
-    List<String> fullName = List.of(DATABASE_NAME, DATA_SCHEMA, parts.getLast());
-    if (view == null
-        || !parts.equals(
-            fullName.subList(Math.max(0, fullName.size() - parts.size()), fullName.size()))) {
-      return null;
+    for (String schema : listSchemas(parts)) {
+      String storedName = settings.findStoredName(schema, parts.getLast());
+      View view = storedName == null ? null : views.get(storedName);
+      boolean hasTable = findTableInSchema(schema, parts.getLast()) != null;
+      if (view != null && hasTable) {
+        throw new QueryException(
+            SqlState.CONFIG_FILE_ERROR,
+            "\"" + view.name() + "\" names both a table and a view of --views");
+      } else if (view != null || hasTable) {
+        return view;
+      }
     }
-    if (findTable(parts) != null) {
-      throw new QueryException(
-          SqlState.CONFIG_FILE_ERROR,
-          "\"" + view.name() + "\" names both a table and a view of --views");
+    return null;
+  }
+
+  /** Returns the OID of each schema. Like that of a table, it derives from the name. */
+  Map<String, Long> assignSchemaOids() {
+    Map<String, Long> oids = new TreeMap<>(BUILT_IN_SCHEMA_OIDS);
+    for (String schema : new TreeSet<>(settings.schemas())) {
+      long oid = FIRST_USER_OID + (schema.hashCode() >>> 2);
+      while (oids.containsValue(oid)) {
+        oid++;
+      }
+      oids.put(schema, oid);
     }
-    return view;
+    return oids;
   }
 
   boolean isView(CatalogTable table) {
-    return !table.isVirtual() && !dataTables.containsKey(table.name());
+    return !table.isVirtual() && !dataTables.containsKey(table.getStoredName());
   }
 
   /**
@@ -123,7 +174,7 @@ public final class VisibleCatalog {
    */
   @Nullable String findDefinition(CatalogTable view) {
     return restriction == TenantRestriction.NONE
-        ? Objects.requireNonNull(views.get(view.name())).sql()
+        ? Objects.requireNonNull(views.get(view.getStoredName())).sql()
         : null;
   }
 
@@ -142,10 +193,16 @@ public final class VisibleCatalog {
 
   /** Returns the OIDs of the tables whose names need no schema. */
   public List<Long> listOidsOnSearchPath() {
-    return assignOids().entrySet().stream()
-        .filter(entry -> entry.getValue().isOnSearchPath())
-        .map(Map.Entry::getKey)
-        .toList();
+    Map<Long, CatalogTable> tables = assignOids();
+    Map<String, Long> oidsByName = new LinkedHashMap<>();
+    for (String schema : addSystemSchema(sessionSearchPath)) {
+      tables.forEach((oid, table) -> {
+        if (table.schemaName().equals(schema)) {
+          oidsByName.putIfAbsent(table.name(), oid);
+        }
+      });
+    }
+    return List.copyOf(oidsByName.values());
   }
 
   /** Returns the display name of each object of an identifier type such as {@code regclass}. */
@@ -159,14 +216,16 @@ public final class VisibleCatalog {
   public Map<String, Long> mapNamesToOids(String identifierType) {
     Map<String, Long> oids = new LinkedHashMap<>();
     switch (identifierType) {
-      case "regclass" ->
-          assignOids()
-              .forEach((oid, table) -> {
-                if (table.isOnSearchPath()) {
-                  oids.putIfAbsent(table.name(), oid);
-                }
-                oids.put(table.getQualifiedName(), oid);
-              });
+      case "regclass" -> {
+        Set<Long> unqualifiedOids = Set.copyOf(listOidsOnSearchPath());
+        assignOids()
+            .forEach((oid, table) -> {
+              if (unqualifiedOids.contains(oid)) {
+                oids.putIfAbsent(table.name(), oid);
+              }
+              oids.put(table.getQualifiedName(), oid);
+            });
+      }
       case "regtype" -> {
         for (PostgresType type : PostgresType.values()) {
           for (String name :
@@ -179,7 +238,7 @@ public final class VisibleCatalog {
           }
         }
       }
-      case "regnamespace" -> oids.putAll(SCHEMA_OIDS);
+      case "regnamespace" -> oids.putAll(assignSchemaOids());
       default -> {}
     }
     return oids;
@@ -195,7 +254,7 @@ public final class VisibleCatalog {
         .forEach(table -> tables.put(FIRST_USER_OID - 1 - tables.size(), table));
     for (CatalogTable table :
         Stream.concat(dataTables.values().stream(), listViews().stream()).toList()) {
-      long oid = FIRST_USER_OID + (table.name().hashCode() >>> 2);
+      long oid = FIRST_USER_OID + (table.getStoredName().hashCode() >>> 2);
       while (tables.putIfAbsent(oid, table) != null) {
         oid++;
       }
@@ -210,15 +269,31 @@ public final class VisibleCatalog {
       for (View view : new TreeMap<>(views).values()) {
         List<Column> columns = viewDescriber.describeView(this, view);
         if (columns != null && !dataTables.containsKey(view.name())) {
-          readableViews.add(new CatalogTable(DATA_SCHEMA, view.name(), columns, -1));
+          readableViews.add(settings.createTable(view.name(), columns, -1));
         }
       }
     }
     return readableViews;
   }
 
+  private List<String> listSchemas(List<String> parts) {
+    if (parts.size() == 1) {
+      return addSystemSchema(searchPath);
+    }
+    boolean isInDatabase =
+        parts.size() == 2 || (parts.size() == 3 && parts.getFirst().equals(DATABASE_NAME));
+    return isInDatabase ? List.of(parts.get(parts.size() - 2)) : List.of();
+  }
+
+  private @Nullable CatalogTable findTableInSchema(String schema, String name) {
+    String storedName = settings.findStoredName(schema, name);
+    return storedName == null
+        ? VirtualTables.findTable(schema + "." + name)
+        : findDataTable(schema, storedName);
+  }
+
   /** A name that matches no table exactly may match the only one whose name folds to it. */
-  private @Nullable CatalogTable findDataTable(String name) {
+  private @Nullable CatalogTable findDataTable(String schema, String name) {
     CatalogTable table = dataTables.get(name);
     if (table != null) {
       // Fails with the cause if none of the table's files gives it a schema.
@@ -233,7 +308,9 @@ public final class VisibleCatalog {
     }
     List<CatalogTable> matches =
         dataTables.values().stream()
-            .filter(other -> Identifiers.foldCase(other.name()).equals(name))
+            .filter(other ->
+                other.schemaName().equals(schema)
+                    && Identifiers.foldCase(other.getStoredName()).equals(name))
             .toList();
     return matches.size() == 1 ? matches.getFirst() : null;
   }

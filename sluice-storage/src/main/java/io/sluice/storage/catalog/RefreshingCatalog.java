@@ -12,6 +12,7 @@ import io.sluice.storage.iceberg.RestCatalogClient;
 import io.sluice.storage.source.FooterCache;
 import io.sluice.storage.source.StatisticsContradiction;
 import io.sluice.storage.source.TableDefects;
+import io.sluice.storage.store.RoutingObjectStore;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -31,8 +32,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The catalog of a data location. The list of tables and each table are refreshed by tasks of their
- * own, so one that is slow or failing delays no other. Thread-safe.
+ * The catalog of the data locations. Each list of tables and each table are refreshed by tasks of
+ * their own, so one that is slow or failing delays no other. Thread-safe.
  *
  * <p>A periodic check starts the refreshes that are due and expires old states. A gap between two
  * checks shows that the process was paused.
@@ -50,14 +51,17 @@ public final class RefreshingCatalog implements Catalog, AutoCloseable {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(RefreshingCatalog.class);
 
-  private final TableNamespace namespace;
+  /** By the prefix of their tables' names: a schema and a dot, or nothing for the default one. */
+  private final Map<String, TableNamespace> namespaces = new HashMap<>();
+
   private final String tenantColumn;
   private final PhysicalDesign design;
   private final FooterCache footers;
   private final MemoryPool pool;
   private final Clock clock;
-  private final RefreshTask listingTask;
+  private final List<RefreshTask> listingTasks;
   private final Map<String, TableTracker> trackers = new ConcurrentHashMap<>();
+  private final Set<String> ignoredNames = ConcurrentHashMap.newKeySet();
   private volatile CatalogSnapshot snapshot = new CatalogSnapshot(List.of());
 
   private final Object publicationLock = new Object();
@@ -80,28 +84,39 @@ public final class RefreshingCatalog implements Catalog, AutoCloseable {
       CompletableFuture.completedFuture(snapshot);
 
   private RefreshingCatalog(
-      String location,
+      Map<String, String> locations,
+      RoutingObjectStore store,
       boolean guessesIcebergVersion,
       String tenantColumn,
       PhysicalDesign design,
       FooterCache footers,
       MemoryPool pool,
       Clock clock) {
-    this.namespace =
-        location.startsWith(RestCatalogClient.SCHEME_PREFIX)
-            ? new RestNamespace(new RestCatalogClient(location, footers.getStore()))
-            : new DirectoryNamespace(footers.getStore(), location, guessesIcebergVersion);
+    locations.forEach((prefix, location) ->
+        namespaces.put(
+            prefix,
+            location.startsWith(RestCatalogClient.SCHEME_PREFIX)
+                ? new RestNamespace(prefix, new RestCatalogClient(location, store))
+                : new DirectoryNamespace(store, location, guessesIcebergVersion)));
     this.tenantColumn = tenantColumn;
     this.design = design;
     this.footers = footers;
     this.pool = pool;
     this.clock = clock;
-    this.listingTask = new RefreshTask(this::listTables, clock);
+    this.listingTasks =
+        namespaces.entrySet().stream()
+            .map(
+                entry -> new RefreshTask(() -> listTables(entry.getKey(), entry.getValue()), clock))
+            .toList();
   }
 
-  /** Lists {@code location} and reads all footers, blocking until the first snapshot is ready. */
+  /**
+   * Lists {@code locations}, whose keys are the prefixes of their tables' names, and reads all
+   * footers, blocking until the first snapshot is ready.
+   */
   public static RefreshingCatalog openCatalog(
-      String location,
+      Map<String, String> locations,
+      RoutingObjectStore store,
       boolean guessesIcebergVersion,
       String tenantColumn,
       PhysicalDesign design,
@@ -110,7 +125,7 @@ public final class RefreshingCatalog implements Catalog, AutoCloseable {
       Clock clock) {
     RefreshingCatalog catalog =
         new RefreshingCatalog(
-            location, guessesIcebergVersion, tenantColumn, design, footers, pool, clock);
+            locations, store, guessesIcebergVersion, tenantColumn, design, footers, pool, clock);
     PinnedMemory startupMemory = new PinnedMemory(pool);
     startupMemory.tryResize(startupMemory.getLimitBytes() / STARTUP_MEMORY_DIVISOR);
     try {
@@ -161,7 +176,7 @@ public final class RefreshingCatalog implements Catalog, AutoCloseable {
   /** Refreshes all tables. Blocks, and fails if they cannot be listed. */
   public void refreshSnapshot() {
     try {
-      listingTask.requestRun().thenCompose(_ -> requestRefreshes(trackers.keySet())).join();
+      requestListings().thenCompose(_ -> requestRefreshes(trackers.keySet())).join();
     } catch (CompletionException failure) {
       throw QueryException.wrapFailure(requireNonNull(failure.getCause()));
     }
@@ -178,7 +193,7 @@ public final class RefreshingCatalog implements Catalog, AutoCloseable {
   @Override
   public void close() {
     schedule = null;
-    namespace.close();
+    namespaces.values().forEach(TableNamespace::close);
   }
 
   private void checkTables(Timer timer) {
@@ -188,7 +203,7 @@ public final class RefreshingCatalog implements Catalog, AutoCloseable {
           Math.min(CHECK_INTERVAL.toNanos(), current.interval().toNanos()),
           () -> checkTables(timer));
       detectPause();
-      listingTask.startIfDue(current.interval());
+      listingTasks.forEach(task -> task.startIfDue(current.interval()));
       for (TableTracker tracker : trackers.values()) {
         tracker.getTask().startIfDue(current.interval());
       }
@@ -216,8 +231,7 @@ public final class RefreshingCatalog implements Catalog, AutoCloseable {
           limitWait(
               CompletableFuture.allOf(
                   requestRefreshes(knownNames),
-                  listingTask
-                      .requestRun()
+                  requestListings()
                       .thenCompose(_ ->
                           requestRefreshes(
                               trackers.keySet().stream()
@@ -225,6 +239,11 @@ public final class RefreshingCatalog implements Catalog, AutoCloseable {
                                   .toList()))));
     }
     lastCheckNanos = nowNanos;
+  }
+
+  private CompletableFuture<?> requestListings() {
+    return CompletableFuture.allOf(
+        listingTasks.stream().map(RefreshTask::requestRun).toArray(CompletableFuture<?>[]::new));
   }
 
   private CompletableFuture<?> requestRefreshes(Collection<String> tableNames) {
@@ -260,25 +279,40 @@ public final class RefreshingCatalog implements Catalog, AutoCloseable {
     }
   }
 
-  private void listTables() {
+  /** Returns the key in {@link #namespaces} to which {@code tableName} belongs. */
+  private String findPrefix(String tableName) {
+    String prefix = tableName.substring(0, tableName.indexOf('.') + 1);
+    return namespaces.containsKey(prefix) ? prefix : "";
+  }
+
+  private void listTables(String prefix, TableNamespace namespace) {
     Set<String> names;
     try {
-      names = namespace.listTableNames();
+      names = namespace.listTableNames().stream().map(prefix::concat).collect(Collectors.toSet());
     } catch (QueryException failure) {
       LOGGER.warn("could not list the tables: {}", failure.getMessage());
       throw failure;
     }
-    names.forEach(name -> trackers.computeIfAbsent(name, this::createTracker));
+    for (String name : names) {
+      if (findPrefix(name).equals(prefix)) {
+        trackers.computeIfAbsent(
+            name, _ -> createTracker(name, namespace, name.substring(prefix.length())));
+      } else if (ignoredNames.add(name)) {
+        LOGGER.warn("table={} of --data is ignored, because its name starts with a schema", name);
+      }
+    }
     List<String> removedNames =
-        trackers.keySet().stream().filter(name -> !names.contains(name)).toList();
+        trackers.keySet().stream()
+            .filter(name -> findPrefix(name).equals(prefix) && !names.contains(name))
+            .toList();
     if (!removedNames.isEmpty()) {
       removedNames.forEach(name -> requireNonNull(trackers.remove(name)).stopTracking());
       publishSnapshot();
     }
   }
 
-  private TableTracker createTracker(String name) {
-    String location = namespace.getTableLocation(name);
+  private TableTracker createTracker(String name, TableNamespace namespace, String localName) {
+    String location = namespace.getTableLocation(localName);
     FileReservation reservation = new FileReservation(location, pool);
     TimeColumnSelector timeColumn = new TimeColumnSelector(design.timeColumns().get(name));
     TableAssembler assembler =
@@ -295,7 +329,7 @@ public final class RefreshingCatalog implements Catalog, AutoCloseable {
     return new TableTracker(
         name,
         context,
-        namespace.createReader(name, context),
+        namespace.createReader(localName, context),
         this::publishSnapshot,
         this::getPausedNanos);
   }

@@ -6,7 +6,7 @@ import java.util.function.Supplier;
 import org.apache.iceberg.TableMetadata;
 
 /** A namespace of an Iceberg REST catalog. */
-record RestNamespace(RestCatalogClient client) implements TableNamespace {
+record RestNamespace(String namePrefix, RestCatalogClient client) implements TableNamespace {
   @Override
   public Set<String> listTableNames() {
     return client.listTableNames();
@@ -14,7 +14,7 @@ record RestNamespace(RestCatalogClient client) implements TableNamespace {
 
   @Override
   public String getTableLocation(String name) {
-    return name;
+    return namePrefix + name;
   }
 
   @Override

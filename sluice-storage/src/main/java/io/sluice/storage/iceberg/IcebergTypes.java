@@ -38,7 +38,8 @@ final class IcebergTypes {
           DataType.createDecimal(
               ((Types.DecimalType) type).precision(), ((Types.DecimalType) type).scale());
       case LIST -> DataType.createArray(convertType(type.asListType().elementType()));
-      // No stored field fits a variant or a later type, so only queries of that column fail.
+      case VARIANT -> DataType.JSONB;
+      // No stored field fits a later type, so only queries of that column fail.
       default -> DataType.JSON;
     };
   }

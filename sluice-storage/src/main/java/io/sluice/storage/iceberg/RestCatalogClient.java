@@ -2,14 +2,19 @@ package io.sluice.storage.iceberg;
 
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
+import io.sluice.storage.store.NodeCredentials;
 import io.sluice.storage.store.ObjectStore;
+import io.sluice.storage.store.RoutingObjectStore;
 import io.sluice.storage.store.TransientMemory;
+import io.sluice.storage.store.VendedCredential;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -58,12 +63,14 @@ public final class RestCatalogClient implements AutoCloseable {
   private final RequestPacer pacer = new RequestPacer(System::nanoTime, LockSupport::parkNanos);
   private final String uri;
   private final Namespace namespace;
-  private final ObjectStore store;
+  private final RoutingObjectStore store;
+  private final String location;
+  private final Map<String, Instant> renewalTimesByTable = new ConcurrentHashMap<>();
   private final Map<String, String> properties = new HashMap<>();
   private final SessionCatalog.SessionContext session = SessionCatalog.SessionContext.createEmpty();
   private volatile RESTSessionCatalog catalog;
 
-  public RestCatalogClient(String location, ObjectStore store) {
+  public RestCatalogClient(String location, RoutingObjectStore store) {
     String[] parts = location.substring(SCHEME_PREFIX.length()).split("\\?", 2);
     properties.put("rest.client.connection-timeout-ms", TIMEOUT_MILLIS);
     properties.put("rest.client.socket-timeout-ms", TIMEOUT_MILLIS);
@@ -74,6 +81,7 @@ public final class RestCatalogClient implements AutoCloseable {
     // Every OAuth server renews a token for client credentials, but few support token exchange.
     properties.put(
         "token-exchange-enabled", Boolean.toString(System.getenv("ICEBERG_TOKEN") != null));
+    properties.putAll(NodeCredentials.createSigningProperties(store.getS3Config()));
     if (parts.length > 1) {
       properties.putAll(RESTUtil.decodeFormData(parts[1]));
     }
@@ -83,6 +91,7 @@ public final class RestCatalogClient implements AutoCloseable {
     this.uri = parts[0];
     this.namespace = Namespace.of(properties.getOrDefault("namespace", "default").split("\\."));
     this.store = store;
+    this.location = location;
     try {
       this.catalog = sendRequest(this::openCatalog);
     } catch (RuntimeException failure) {
@@ -92,9 +101,17 @@ public final class RestCatalogClient implements AutoCloseable {
 
   public Set<String> listTableNames() {
     try {
-      return callCatalog(current -> current.listTables(session, namespace)).stream()
-          .map(TableIdentifier::name)
-          .collect(Collectors.toSet());
+      Set<String> names =
+          callCatalog(current -> current.listTables(session, namespace)).stream()
+              .map(TableIdentifier::name)
+              .collect(Collectors.toSet());
+      for (String name : Set.copyOf(renewalTimesByTable.keySet())) {
+        if (!names.contains(name)) {
+          renewalTimesByTable.remove(name);
+          registerCredentials(name, Map.of());
+        }
+      }
+      return names;
     } catch (RuntimeException failure) {
       throw ObjectStore.createIoError(uri, failure);
     }
@@ -141,6 +158,9 @@ public final class RestCatalogClient implements AutoCloseable {
   private TableMetadata requestMetadata(
       String tableName, MetadataReader.Attempt attempt, LongConsumer retainedBytesListener) {
     TableIdentifier identifier = TableIdentifier.of(namespace, tableName);
+    if (Instant.now().isAfter(renewalTimesByTable.getOrDefault(tableName, Instant.MAX))) {
+      catalog.invalidateTable(session, identifier);
+    }
     Table table =
         TableReplyDeserializer.runRequest(
             parser ->
@@ -149,8 +169,17 @@ public final class RestCatalogClient implements AutoCloseable {
                   retainedBytesListener.accept(parsed.retainedBytes());
                   return parsed.metadata();
                 }),
+            credentials -> {
+              registerCredentials(tableName, credentials.credentialsByPrefix());
+              renewalTimesByTable.put(tableName, credentials.renewalTime());
+            },
             () -> callCatalog(current -> current.loadTable(session, identifier)));
     return ((HasTableOperations) table).operations().current();
+  }
+
+  private void registerCredentials(
+      String tableName, Map<String, VendedCredential> credentialsByPrefix) {
+    store.getCredentials().setCredentials(location + "/" + tableName, credentialsByPrefix);
   }
 
   private <T> T callCatalog(Function<RESTSessionCatalog, T> call) {

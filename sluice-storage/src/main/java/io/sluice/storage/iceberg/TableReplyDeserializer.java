@@ -3,6 +3,7 @@ package io.sluice.storage.iceberg;
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.PropertyAccessor;
 import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonDeserializer;
@@ -10,27 +11,38 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import java.io.IOException;
+import java.time.Instant;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.rest.RESTSerializers;
+import org.apache.iceberg.rest.credentials.CredentialParser;
 import org.apache.iceberg.rest.responses.LoadTableResponse;
 import org.apache.iceberg.util.JsonUtil;
 
 /**
  * Passes the metadata in a REST catalog's reply to the caller's parser as it arrives, where
- * iceberg-core would build a tree of all of it. The reply's other fields serve only writers.
+ * iceberg-core would build a tree of all of it. The reply's credentials go to the caller too, and
+ * not to iceberg-core.
  */
 final class TableReplyDeserializer extends JsonDeserializer<LoadTableResponse> {
   /** That of iceberg-core is not public. */
   static final ObjectMapper MAPPER = createMapper();
 
-  private static final ScopedValue<Function<JsonParser, TableMetadata>> METADATA_PARSER =
-      ScopedValue.newInstance();
+  private record Receiver(
+      Function<JsonParser, TableMetadata> metadataParser,
+      Consumer<TableCredentials> credentialsListener) {}
+
+  private static final ScopedValue<Receiver> RECEIVER = ScopedValue.newInstance();
 
   /** Runs {@code request}, which loads a table on this thread through {@link #MAPPER}. */
-  static <T> T runRequest(Function<JsonParser, TableMetadata> metadataParser, Supplier<T> request) {
-    return ScopedValue.where(METADATA_PARSER, metadataParser).call(request::get);
+  static <T> T runRequest(
+      Function<JsonParser, TableMetadata> metadataParser,
+      Consumer<TableCredentials> credentialsListener,
+      Supplier<T> request) {
+    return ScopedValue.where(RECEIVER, new Receiver(metadataParser, credentialsListener))
+        .call(request::get);
   }
 
   @Override
@@ -38,14 +50,31 @@ final class TableReplyDeserializer extends JsonDeserializer<LoadTableResponse> {
       throws IOException {
     LoadTableResponse.Builder reply = LoadTableResponse.builder();
     while (parser.nextFieldName() instanceof String name) {
-      parser.nextToken();
-      if (name.equals("metadata")) {
-        reply.withTableMetadata(METADATA_PARSER.get().apply(parser));
-      } else {
-        parser.skipChildren();
+      if (parser.nextToken() == JsonToken.VALUE_NULL) {
+        continue;
+      }
+      switch (name) {
+        case "metadata" -> reply.withTableMetadata(RECEIVER.get().metadataParser().apply(parser));
+        case "config" ->
+            context
+                .readTree(parser)
+                .properties()
+                .forEach(
+                    property -> reply.addConfig(property.getKey(), property.getValue().asText()));
+        case "storage-credentials" ->
+            context
+                .readTree(parser)
+                .forEach(credential -> {
+                  if (!credential.path("config").isEmpty()) {
+                    reply.addCredential(CredentialParser.fromJson(credential));
+                  }
+                });
+        default -> parser.skipChildren();
       }
     }
-    return reply.build();
+    LoadTableResponse parsed = reply.build();
+    RECEIVER.get().credentialsListener().accept(TableCredentials.parseReply(parsed, Instant.now()));
+    return LoadTableResponse.builder().withTableMetadata(parsed.tableMetadata()).build();
   }
 
   private static ObjectMapper createMapper() {

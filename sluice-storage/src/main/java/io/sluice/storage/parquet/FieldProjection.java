@@ -76,6 +76,19 @@ public sealed interface FieldProjection {
     }
   }
 
+  /** A variant, which is assembled from all fields of its {@code group}. */
+  record Variant(Struct group) implements FieldProjection {
+    @Override
+    public DataType type() {
+      return DataType.JSONB;
+    }
+
+    @Override
+    public List<ParquetField.Primitive> listLeaves() {
+      return group.listLeaves();
+    }
+  }
+
   /** A list of {@code element}, or a map if there is a {@code key}. */
   record Repeated(
       DataType type, ParquetField.Repeated field, @Nullable Scalar key, FieldProjection element)

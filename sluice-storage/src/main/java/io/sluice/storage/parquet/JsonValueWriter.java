@@ -85,7 +85,7 @@ final class JsonValueWriter {
     }
     if (type.kind() == TypeKind.BOOLEAN) {
       generator.writeBoolean(value.toLong() != 0);
-    } else if (type.kind() == TypeKind.JSON) {
+    } else if (type.kind() == TypeKind.JSON || type.kind() == TypeKind.JSONB) {
       checkJson(value.toBytes());
       generator.writeRawValue(value.toText());
     } else if (type.isNumeric() && (!type.isFloatingPoint() || Double.isFinite(value.toDouble()))) {

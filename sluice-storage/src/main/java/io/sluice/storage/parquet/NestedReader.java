@@ -10,19 +10,25 @@ import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.Layout;
 import io.sluice.columnar.Value;
+import io.sluice.columnar.Values;
+import io.sluice.columnar.text.JsonTree;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.storage.store.MemoryBudget;
 import io.sluice.storage.store.ReadableObject;
 import io.sluice.storage.store.ScopedBudget;
+import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Assembles a list, map or struct column from the levels of its leaves. Lists become arrays; maps
- * and structs, with everything inside them, become JSON. Values have the table's member names,
- * order and types, so equal values of different files have equal bytes.
+ * and structs, with everything inside them, become JSON; variants become jsonb. Values have the
+ * table's member names, order and types, so equal values of different files have equal bytes.
  */
 final class NestedReader implements ColumnReader {
   private final FieldProjection root;
@@ -34,6 +40,7 @@ final class NestedReader implements ColumnReader {
   private final BytesVector output = new BytesVector();
   private final JsonValueWriter json;
   private final MemoryBudget budget;
+  private final VariantDecoder variants;
 
   /** The elements of one list. {@code rowBudget} covers all but the bytes of strings. */
   private record ElementBuffer(FlatVector elements, ScopedBudget rowBudget) {
@@ -55,6 +62,7 @@ final class NestedReader implements ColumnReader {
           leaf.leafIndex(), new LeafCursor(new LeafReader(object, leaf, buffers, budget)));
     }
     this.budget = budget;
+    this.variants = new VariantDecoder(budget);
     this.json = new JsonValueWriter(budget);
     budget.reserveGrowth(output);
   }
@@ -89,6 +97,8 @@ final class NestedReader implements ColumnReader {
       }
     } else if (skipIfNull(field)) {
       target.appendNull();
+    } else if (field instanceof FieldProjection.Variant variant) {
+      target.appendValue(readVariant(variant));
     } else if (field instanceof FieldProjection.Repeated list && list.key() == null) {
       ElementBuffer buffer = getElementBuffer(list.element());
       FlatVector elements = buffer.elements();
@@ -128,6 +138,7 @@ final class NestedReader implements ColumnReader {
           json.endArray();
         }
       }
+      case FieldProjection.Variant variant -> json.writeScalar(field.type(), readVariant(variant));
       case FieldProjection.Struct struct -> writeStruct(struct, depth);
       case FieldProjection.Repeated map when map.key() != null -> {
         FieldProjection.Scalar key = requireNonNull(map.key());
@@ -183,6 +194,61 @@ final class NestedReader implements ColumnReader {
     }
   }
 
+  private Value readVariant(FieldProjection.Variant variant) {
+    variants.startVariant(readMember(variant.group(), "metadata"));
+    return Value.fromText(
+        JsonTree.formatJsonb(
+            Objects.requireNonNullElse(readGroup(variant.group()), JsonTree.NULL)));
+  }
+
+  /** Consumes a group of {@code value} and {@code typed_value}. Returns null if it has neither. */
+  private @Nullable Object readShredded(FieldProjection field) {
+    if (!(field instanceof FieldProjection.Struct group)) {
+      throw new MalformedParquetException("a shredded part of a VARIANT is not a group");
+    }
+    return skipIfNull(group) ? null : readGroup(group);
+  }
+
+  /** The same as {@link #readShredded}, for a group that is not NULL. */
+  private @Nullable Object readGroup(FieldProjection.Struct group) {
+    Value encoded = readMember(group, "value");
+    Object untyped = encoded.isNull() ? null : variants.decodeValue(encoded);
+    FieldProjection typed = group.members().get("typed_value");
+    if (typed == null || skipIfNull(typed)) {
+      return untyped;
+    }
+    return switch (typed) {
+      case FieldProjection.Scalar scalar when untyped == null ->
+          variants.convertScalar(scalar.type(), readValue(scalar));
+      case FieldProjection.Repeated list when untyped == null && list.key() == null -> {
+        List<Object> elements = new ArrayList<>();
+        for (boolean hasNext = startElements(list); hasNext; hasNext = hasNextElement(list)) {
+          variants.reserveText("");
+          elements.add(Objects.requireNonNullElse(readShredded(list.element()), JsonTree.NULL));
+        }
+        yield elements;
+      }
+      case FieldProjection.Struct object when untyped == null || untyped instanceof Map -> {
+        Map<String, Object> members = JsonTree.createObject();
+        if (untyped instanceof Map<?, ?> remainder) {
+          remainder.forEach((name, value) -> members.put((String) name, value));
+        }
+        object
+            .members()
+            .forEach((name, member) ->
+                members.compute(variants.reserveText(name), (_, _) -> readShredded(member)));
+        yield members;
+      }
+      default -> throw new MalformedParquetException("value and typed_value of a VARIANT conflict");
+    };
+  }
+
+  private Value readMember(FieldProjection.Struct group, String name) {
+    return group.members().get(name) instanceof FieldProjection.Scalar scalar
+        ? readValue(scalar)
+        : Values.NULL;
+  }
+
   private Value readValue(FieldProjection.Scalar scalar) {
     LeafCursor leaf = getLeaves(scalar)[0].loadRow();
     return scalar.convertValue(leaf.values.getValue(leaf.row++));
@@ -200,6 +266,7 @@ final class NestedReader implements ColumnReader {
   private boolean skipIfNull(FieldProjection field) {
     return switch (field) {
       case FieldProjection.Constant constant -> constant.value().isNull();
+      case FieldProjection.Variant variant -> skipIfNull(variant.group());
       case FieldProjection.OnlyNull member ->
           skipIfBelowLevel(field, member.field().definitionLevel());
       case FieldProjection.OnlyEmpty collection ->

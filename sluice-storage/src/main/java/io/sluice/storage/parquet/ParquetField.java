@@ -33,6 +33,7 @@ public sealed interface ParquetField {
       case Primitive primitive ->
           NestedType.createScalar(
               primitive.isNullType() ? DataType.UNKNOWN : primitive.getDataType());
+      case Struct variant when variant.isVariant() -> NestedType.createScalar(DataType.JSONB);
       case Struct struct ->
           NestedType.createStruct(
               struct.members().stream()
@@ -105,11 +106,12 @@ public sealed interface ParquetField {
     }
   }
 
-  /** A group of named fields. */
-  record Struct(int definitionLevel, List<Member> members) implements ParquetField {
+  /** A group of named fields. Those of a variant together store one {@code jsonb} value. */
+  record Struct(int definitionLevel, List<Member> members, boolean isVariant)
+      implements ParquetField {
     @Override
     public DataType getDataType() {
-      return DataType.JSON;
+      return isVariant ? DataType.JSONB : DataType.JSON;
     }
 
     @Override

@@ -29,13 +29,17 @@ final class SchemaParser {
 
   static ParquetField.Struct parseSchema(FileMetaData metadata) {
     SchemaParser parser = new SchemaParser(metadata);
-    return parser.parseStruct(parser.markUnsupported(parser.readNode(0), null, true), 0, 0);
+    return parser.parseStruct(parser.markUnsupported(parser.readNode(0), null), 0, 0, false);
   }
 
   private record Node(
       SchemaElement element, List<Node> children, @Nullable String unsupportedFeature) {
     String getName() {
       return element.getName();
+    }
+
+    List<String> listChildNames() {
+      return children.stream().map(Node::getName).toList();
     }
 
     boolean isRepeated() {
@@ -62,17 +66,11 @@ final class SchemaParser {
   /**
    * Gives {@code feature}, or else its own unsupported one, to {@code node} and its descendants.
    */
-  private Node markUnsupported(Node node, @Nullable String feature, boolean isRoot) {
+  private Node markUnsupported(Node node, @Nullable String feature) {
     if (node.children().isEmpty()) {
       return new Node(node.element(), List.of(), feature);
     }
-    List<String> names = node.children().stream().map(Node::getName).toList();
-    SchemaElement element = node.element();
-    boolean isVariant =
-        (element.isSetLogicalType() && element.getLogicalType().isSetVARIANT())
-            || (!isRoot && conventions.isUnannotatedVariant(names));
-    String inherited =
-        isVariant ? "the Parquet type VARIANT of column \"%s\"".formatted(node.getName()) : feature;
+    List<String> names = node.listChildNames();
     Set<String> seenNames = new HashSet<>();
     Set<String> repeatedNames =
         names.stream().filter(name -> !seenNames.add(name)).collect(Collectors.toSet());
@@ -83,10 +81,9 @@ final class SchemaParser {
               child,
               repeatedNames.contains(child.getName())
                   ? "more than one column with the name \"%s\"".formatted(child.getName())
-                  : inherited,
-              false));
+                  : feature));
     }
-    return new Node(element, children, inherited);
+    return new Node(node.element(), children, feature);
   }
 
   /** Parses {@code node}, including its repetition, below a parent with the given levels. */
@@ -120,7 +117,10 @@ final class SchemaParser {
     }
     Node entries = node.children().getFirst();
     if (node.children().size() > 1 || !entries.isRepeated() || !isCollection(element)) {
-      return parseStruct(node, definitionLevel, repetitionLevel);
+      boolean isVariant =
+          (element.isSetLogicalType() && element.getLogicalType().isSetVARIANT())
+              || conventions.isUnannotatedVariant(node.listChildNames());
+      return parseStruct(node, definitionLevel, repetitionLevel, isVariant);
     }
     ParquetField entry =
         isElementWrapper(node, entries)
@@ -134,7 +134,8 @@ final class SchemaParser {
     return new ParquetField.Repeated(definitionLevel, repetitionLevel + 1, isMap, entry);
   }
 
-  private ParquetField.Struct parseStruct(Node node, int definitionLevel, int repetitionLevel) {
+  private ParquetField.Struct parseStruct(
+      Node node, int definitionLevel, int repetitionLevel, boolean isVariant) {
     List<ParquetField.Member> members = new ArrayList<>();
     for (Node child : node.children()) {
       if (!child.hasLeaves()) {
@@ -147,7 +148,7 @@ final class SchemaParser {
               element.isSetField_id() ? element.getField_id() : -1,
               parseField(child, definitionLevel, repetitionLevel)));
     }
-    return new ParquetField.Struct(definitionLevel, List.copyOf(members));
+    return new ParquetField.Struct(definitionLevel, List.copyOf(members), isVariant);
   }
 
   /** Applies the format's backward-compatibility rules for two-level and three-level lists. */

@@ -46,6 +46,8 @@ record FieldProjector(String columnName, BitSet nullLeaves, Predicate<ParquetFie
       ParquetField field, NestedType target, @Nullable FieldIdentity identity) {
     return switch (field) {
       case ParquetField.Primitive leaf -> projectLeaf(leaf, target);
+      case ParquetField.Struct variant when variant.isVariant() ->
+          target.type().equals(DataType.JSONB) ? projectVariant(variant) : null;
       case ParquetField.Struct struct ->
           target.fields().isEmpty() ? null : projectStruct(struct, target, identity);
       case ParquetField.Repeated repeated ->
@@ -72,6 +74,15 @@ record FieldProjector(String columnName, BitSet nullLeaves, Predicate<ParquetFie
     }
     // A value fails only the scans that read this member.
     return new FieldProjection.OnlyNull(columnName, target.type(), field);
+  }
+
+  private @Nullable FieldProjection projectVariant(ParquetField.Struct variant) {
+    ParquetField.Struct group =
+        new ParquetField.Struct(variant.definitionLevel(), variant.members(), false);
+    return projectStruct(group, group.buildNestedType(), null)
+            instanceof FieldProjection.Struct projection
+        ? new FieldProjection.Variant(projection)
+        : null;
   }
 
   private @Nullable FieldProjection projectLeaf(ParquetField.Primitive leaf, NestedType target) {

@@ -65,7 +65,9 @@ public record FileSchema(
     }
     ParquetField.Struct root =
         new ParquetField.Struct(
-            footer.schema().definitionLevel(), members.stream().map(MEMBERS::intern).toList());
+            footer.schema().definitionLevel(),
+            members.stream().map(MEMBERS::intern).toList(),
+            false);
     return SCHEMAS.intern(
         new FileSchema(
             ROOTS.intern(root),

@@ -3,10 +3,13 @@ package io.sluice.storage.store;
 import static java.util.Objects.requireNonNull;
 
 import io.sluice.columnar.VectorHasher;
+import io.sluice.runtime.error.QueryException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collection;
+import java.util.List;
 import java.util.regex.Pattern;
 
 /**
@@ -23,11 +26,26 @@ record LocalVolume(String origin) {
   private static final Path MOUNT_TABLE = Path.of("/proc/self/mountinfo");
   private static final int ORIGIN_LENGTH = 7;
 
-  /** Identifies the file system of {@code dataLocation}. Only a local directory has one. */
-  static LocalVolume identifyVolume(String dataLocation) {
-    if (dataLocation.contains("://") && !dataLocation.startsWith("file:")) {
-      return new LocalVolume(NETWORK_ORIGIN);
+  /** Identifies the file systems of the directories among {@code dataLocations} as one volume. */
+  static LocalVolume combineVolumes(Collection<String> dataLocations) {
+    List<String> directories =
+        dataLocations.stream()
+            .filter(location -> !location.contains("://") || location.startsWith("file:"))
+            .toList();
+    List<String> origins =
+        directories.stream()
+            .map(directory -> identifyVolume(directory).origin())
+            .distinct()
+            .sorted()
+            .toList();
+    if (origins.size() > 1 && origins.contains(NETWORK_ORIGIN)) {
+      throw QueryException.createUnsupported(
+          "a mix of local and network file systems in directories=" + directories);
     }
+    return new LocalVolume(String.join("", origins));
+  }
+
+  private static LocalVolume identifyVolume(String dataLocation) {
     try {
       Path directory = LocalObjectStore.toPath(dataLocation);
       while (!Files.exists(directory)) {

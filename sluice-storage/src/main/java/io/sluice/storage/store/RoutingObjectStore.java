@@ -2,6 +2,7 @@ package io.sluice.storage.store;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.runtime.error.QueryException;
+import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -11,13 +12,27 @@ public final class RoutingObjectStore implements ObjectStore, AutoCloseable {
 
   private final LocalObjectStore local;
   private final S3Config s3Config;
+  private final CredentialRegistry credentials;
 
   @GuardedBy("this")
   private @Nullable S3ObjectStore s3;
 
   public RoutingObjectStore(String dataLocation, S3Config s3Config) {
-    this.local = new LocalObjectStore(LocalVolume.identifyVolume(dataLocation));
+    this(List.of(dataLocation), s3Config);
+  }
+
+  public RoutingObjectStore(Collection<String> dataLocations, S3Config s3Config) {
+    this.local = new LocalObjectStore(LocalVolume.combineVolumes(dataLocations));
     this.s3Config = s3Config;
+    this.credentials = new CredentialRegistry(dataLocations);
+  }
+
+  public S3Config getS3Config() {
+    return s3Config;
+  }
+
+  public CredentialRegistry getCredentials() {
+    return credentials;
   }
 
   @Override
@@ -109,7 +124,7 @@ public final class RoutingObjectStore implements ObjectStore, AutoCloseable {
 
   private synchronized S3ObjectStore getS3Store() {
     if (s3 == null) {
-      s3 = new S3ObjectStore(s3Config);
+      s3 = new S3ObjectStore(s3Config, credentials);
     }
     return s3;
   }

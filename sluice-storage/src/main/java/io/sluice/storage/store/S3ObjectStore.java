@@ -9,18 +9,18 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
 import java.util.regex.Pattern;
-import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
-import software.amazon.awssdk.auth.credentials.AwsCredentialsProviderChain;
-import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
-import software.amazon.awssdk.auth.credentials.EnvironmentVariableCredentialsProvider;
-import software.amazon.awssdk.auth.credentials.ProfileCredentialsProvider;
-import software.amazon.awssdk.auth.credentials.WebIdentityTokenFileCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.AnonymousCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
-import software.amazon.awssdk.core.SdkSystemSetting;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.RetryableException;
 import software.amazon.awssdk.core.exception.SdkClientException;
@@ -51,7 +51,7 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
   private static final Duration CONNECTION_TIMEOUT = Duration.ofMillis(3100);
   private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(25);
-  private static final Duration CREDENTIALS_TIMEOUT = Duration.ofSeconds(15);
+
   private static final int UNAUTHORIZED = 401;
   private static final int PRECONDITION_FAILED = 412;
   private static final int RANGE_NOT_SATISFIABLE = 416;
@@ -59,6 +59,8 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
 
   private final SdkHttpClient httpClient;
   private final S3Client client;
+  private final Set<String> publicBuckets;
+  private final CredentialRegistry credentials;
   private final Cache<String, S3Listing> listings =
       Caffeine.newBuilder().executor(Runnable::run).expireAfterAccess(Duration.ofDays(1)).build();
   private final LongAdder totalReadBytes = new LongAdder();
@@ -79,8 +81,10 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
     }
   }
 
-  S3ObjectStore(S3Config config) {
-    String region = config.region() != null ? config.region() : System.getenv("AWS_REGION");
+  S3ObjectStore(S3Config config, CredentialRegistry credentials) {
+    Region region = config.resolveRegion();
+    this.credentials = credentials;
+    this.publicBuckets = config.publicBuckets();
     this.httpClient =
         new CancelableHttpClient(
             Apache5HttpClient.builder()
@@ -91,9 +95,12 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
     S3ClientBuilder builder =
         S3Client.builder()
             .defaultsMode(DefaultsMode.STANDARD)
-            .region(region == null ? Region.US_EAST_1 : Region.of(region))
+            .region(region)
+            .crossRegionAccessEnabled(true)
             .credentialsProvider(
-                new TimedCredentialsProvider(chooseCredentials(config), CREDENTIALS_TIMEOUT))
+                Objects.requireNonNullElseGet(
+                    config.credentials(),
+                    () -> new NodeCredentials(region.id(), config.usesInstanceRole())))
             .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
             .httpClient(httpClient)
             .overrideConfiguration(overrides ->
@@ -151,8 +158,14 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
   public long readSize(String location) {
     Address address = Address.parseLocation(location);
     try {
-      return client
-          .headObject(request -> request.bucket(address.bucket()).key(address.key()))
+      return sendRequest(
+              location,
+              identity ->
+                  client.headObject(request ->
+                      request
+                          .bucket(address.bucket())
+                          .key(address.key())
+                          .overrideConfiguration(identity)))
           .contentLength();
     } catch (SdkException | UncheckedIOException failure) {
       throw describeReadFailure(location, failure);
@@ -199,7 +212,12 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
   /** The SDK accepts a reply without a body, which would look like an empty prefix. */
   private ListObjectsV2Response listPage(String location, ListObjectsV2Request request) {
     try {
-      ListObjectsV2Response page = client.listObjectsV2(request);
+      ListObjectsV2Response page =
+          sendRequest(
+              location + "/",
+              identity ->
+                  client.listObjectsV2(
+                      request.toBuilder().overrideConfiguration(identity).build()));
       if ((page.isTruncated() == null
               && page.name() == null
               && !page.hasContents()
@@ -238,33 +256,35 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
   private void readRange(
       StoredObject object, long position, byte[] target, int offset, int length) {
     Address address = Address.parseLocation(object.location());
-    GetObjectRequest request =
+    GetObjectRequest.Builder request =
         GetObjectRequest.builder()
             .bucket(address.bucket())
             .key(address.key())
             .range("bytes=" + position + "-" + (position + length - 1))
-            .ifMatch(object.isImmutable() ? null : object.version())
-            .build();
+            .ifMatch(object.isImmutable() ? null : object.version());
     try {
-      client.getObject(
-          request,
-          (response, body) -> {
-            if (!hasVersion(response, object)
-                || (response.contentLength() instanceof Long sent && sent != length)) {
-              throw ObjectStore.createVanishedError(object.location());
-            }
-            try {
-              if (body.readNBytes(target, offset, length) < length) {
-                throw new EOFException("response ended before length=" + length);
-              }
-              if (response.contentLength() == null && body.read() >= 0) {
-                throw new IOException("response continues after length=" + length);
-              }
-              return response;
-            } catch (IOException failure) {
-              throw RetryableException.create("could not read the response body", failure);
-            }
-          });
+      sendRequest(
+          object.location(),
+          identity ->
+              client.getObject(
+                  request.overrideConfiguration(identity).build(),
+                  (response, body) -> {
+                    if (!hasVersion(response, object)
+                        || (response.contentLength() instanceof Long sent && sent != length)) {
+                      throw ObjectStore.createVanishedError(object.location());
+                    }
+                    try {
+                      if (body.readNBytes(target, offset, length) < length) {
+                        throw new EOFException("response ended before length=" + length);
+                      }
+                      if (response.contentLength() == null && body.read() >= 0) {
+                        throw new IOException("response continues after length=" + length);
+                      }
+                      return response;
+                    } catch (IOException failure) {
+                      throw RetryableException.create("could not read the response body", failure);
+                    }
+                  }));
     } catch (SdkException | UncheckedIOException failure) {
       throw describeReadFailure(object.location(), failure);
     } finally {
@@ -313,21 +333,40 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
         : ObjectStore.createIoError(location, failure);
   }
 
-  private static AwsCredentialsProvider chooseCredentials(S3Config config) {
-    if (config.credentials() != null) {
-      return config.credentials();
+  /**
+   * Sends {@code request} with the identity for {@code location}, and again if a rejected one has
+   * been renewed.
+   */
+  private <T> T sendRequest(String location, Function<AwsRequestOverrideConfiguration, T> request) {
+    if (publicBuckets.contains(Address.parseLocation(location).bucket())) {
+      return request.apply(
+          AwsRequestOverrideConfiguration.builder()
+              .credentialsProvider(AnonymousCredentialsProvider.create())
+              .build());
     }
-    // Web identities and profiles with a role build their own STS client, which reads only these.
-    if (config.region() != null && System.getenv("AWS_REGION") == null) {
-      System.setProperty(SdkSystemSetting.AWS_REGION.property(), config.region());
+    Optional<VendedCredential> credential = credentials.findCredential(location);
+    try {
+      return request.apply(createIdentity(credential));
+    } catch (SdkException failure) {
+      // S3 reports an expired token with status 400, and a node without credentials sends nothing.
+      if (failure instanceof S3Exception response
+          ? !isAccessDenied(response) && response.statusCode() != HttpStatusCode.BAD_REQUEST
+          : credential.isPresent()) {
+        throw failure;
+      }
+      Optional<VendedCredential> renewed = credentials.reloadCredential(location);
+      if (renewed.isEmpty() || renewed.equals(credential)) {
+        throw failure;
+      }
+      return request.apply(createIdentity(renewed));
     }
-    if (config.usesInstanceRole()) {
-      return DefaultCredentialsProvider.builder().build();
-    }
-    System.setProperty(SdkSystemSetting.AWS_EC2_METADATA_DISABLED.property(), "true");
-    return AwsCredentialsProviderChain.of(
-        EnvironmentVariableCredentialsProvider.create(),
-        WebIdentityTokenFileCredentialsProvider.create(),
-        ProfileCredentialsProvider.create());
+  }
+
+  private static AwsRequestOverrideConfiguration createIdentity(
+      Optional<VendedCredential> credential) {
+    AwsRequestOverrideConfiguration.Builder identity = AwsRequestOverrideConfiguration.builder();
+    credential.ifPresent(vended ->
+        identity.credentialsProvider(StaticCredentialsProvider.create(vended.toAwsCredentials())));
+    return identity.build();
   }
 }

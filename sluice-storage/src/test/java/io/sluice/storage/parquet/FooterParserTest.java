@@ -308,23 +308,21 @@ class FooterParserTest extends CatalogFixture {
         .contains("x".repeat(10000) + 999);
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"{'kind': 'click'}::VARIANT", "7::VARIANT"})
-  void refusesVariantColumn(String expression) throws Exception {
-    files.writeFile("t/a.parquet", "SELECT 1 AS id, %s AS payload".formatted(expression));
-    assertThat(refreshAndScan(openCatalog(), "id")).containsExactly("1");
-    assertFailure(
-        () -> refreshAndScan(openCatalog(), "payload"), SqlState.FEATURE_NOT_SUPPORTED, "VARIANT");
+  @Test
+  void readsVariantColumn() throws Exception {
+    files.writeFile("t/a.parquet", "SELECT {'kind': 'click'}::VARIANT AS payload");
+    files.writeFile("t/b.parquet", "SELECT 7::VARIANT AS payload");
+    assertThat(refreshAndScan(openCatalog(), "payload"))
+        .containsExactlyInAnyOrder("{\"kind\": \"click\"}", "7");
   }
 
   @Test
-  void refusesUnannotatedVariantOfSpark() throws Exception {
+  void readsUnannotatedVariantOfSpark() throws Exception {
     files.writeFile(
         "t/a.parquet",
-        "SELECT {'value': 'a'::BLOB, 'metadata': 'b'::BLOB} AS payload",
+        "SELECT {'value': '\\x0C\\x07'::BLOB, 'metadata': '\\x01\\x00\\x00'::BLOB} AS payload",
         "KV_METADATA {'org.apache.spark.sql.parquet.row.metadata': '{\"type\":\"variant\"}'}");
-    assertFailure(
-        () -> refreshAndScan(openCatalog(), "payload"), SqlState.FEATURE_NOT_SUPPORTED, "VARIANT");
+    assertThat(refreshAndScan(openCatalog(), "payload")).containsExactly("7");
   }
 
   @Test

@@ -44,7 +44,8 @@ class S3FaultTest {
     URI endpoint = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
     store =
         new S3ObjectStore(
-            new S3Config(endpoint, null, false, () -> AwsBasicCredentials.create("a", "b")));
+            new S3Config(endpoint, null, false, () -> AwsBasicCredentials.create("a", "b")),
+            new CredentialRegistry(List.of()));
   }
 
   @AfterEach

@@ -57,7 +57,9 @@ class WebIdentityTest {
             "aws.webIdentityTokenFile",
                 Files.writeString(directory.resolve("token"), "pod-token").toString());
     properties.forEach(System::setProperty);
-    try (S3ObjectStore store = new S3ObjectStore(new S3Config(endpoint, null, false, null))) {
+    try (S3ObjectStore store =
+        new S3ObjectStore(
+            new S3Config(endpoint, null, false, null), new CredentialRegistry(List.of()))) {
       return store.listDirectories("s3://tables");
     } finally {
       properties.keySet().forEach(System::clearProperty);
