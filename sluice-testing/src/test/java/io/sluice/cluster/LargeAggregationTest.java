@@ -45,7 +45,7 @@ class LargeAggregationTest {
   }
 
   @Test
-  void countsDistinctValuesAboveALargeJoinOfGroups() {
+  void rewritesLargeJoinsAndRollups() {
     Random random = new Random(1);
     List<Value> names =
         IntStream.range(0, 1000).mapToObj(index -> Value.fromText("name-" + index)).toList();
@@ -87,5 +87,14 @@ class LargeAggregationTest {
         .containsPattern("Join inner keys.*Aggregate final");
     assertThat(cluster.runQuery(sql.formatted(""), 0).getRows())
         .isEqualTo(cluster.runQuery(sql.formatted("HAVING bit_xor(v) >= 0"), 0).getRows());
+
+    String rollup = """
+        SELECT g, count(*), count(k), sum(v), sum(c * c), max(a) FROM (
+          SELECT grouping(k, v) g, k, v, count(*) c, avg(v) a FROM facts GROUP BY ROLLUP (k, v) %s) s
+        GROUP BY g ORDER BY g
+        """;
+    assertThat(cluster.runQuery("EXPLAIN " + rollup.formatted(""), 0).getRows().toString()).contains("Union");
+    assertThat(cluster.runQuery(rollup.formatted(""), 0).getRows())
+        .isEqualTo(cluster.runQuery(rollup.formatted("HAVING bit_xor(k) >= 0"), 0).getRows());
   }
 }

@@ -41,7 +41,7 @@ public final class LogicalOptimizer {
       plan =
           new PathPushdown(plan, query.constantReader(), derivedColumnAdmission, allocator)
               .pushPaths(plan);
-      plan = GroupingSetReduction.reduceGroupingSets(plan, allocator);
+      plan = GroupingSetReduction.reduceGroupingSets(plan, allocator, estimator);
       plan = PercentileSharing.sharePercentiles(plan, allocator);
       plan = RankPinning.pinRanks(plan, query.constantReader());
     }
