@@ -88,12 +88,14 @@ class LargeAggregationTest {
     assertThat(cluster.runQuery(sql.formatted(""), 0).getRows())
         .isEqualTo(cluster.runQuery(sql.formatted("HAVING bit_xor(v) >= 0"), 0).getRows());
 
-    String rollup = """
+    String rollup =
+        """
         SELECT g, count(*), count(k), sum(v), sum(c * c), max(a) FROM (
           SELECT grouping(k, v) g, k, v, count(*) c, avg(v) a FROM facts GROUP BY ROLLUP (k, v) %s) s
         GROUP BY g ORDER BY g
         """;
-    assertThat(cluster.runQuery("EXPLAIN " + rollup.formatted(""), 0).getRows().toString()).contains("Union");
+    assertThat(cluster.runQuery("EXPLAIN " + rollup.formatted(""), 0).getRows().toString())
+        .contains("Union");
     assertThat(cluster.runQuery(rollup.formatted(""), 0).getRows())
         .isEqualTo(cluster.runQuery(rollup.formatted("HAVING bit_xor(k) >= 0"), 0).getRows());
   }

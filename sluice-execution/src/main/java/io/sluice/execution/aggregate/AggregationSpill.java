@@ -10,6 +10,7 @@ import io.sluice.execution.operator.OperatorContext;
 import io.sluice.execution.operator.OperatorStatus;
 import io.sluice.execution.spill.PartitionedSpiller;
 import io.sluice.execution.spill.SpillContext;
+import io.sluice.runtime.memory.QueryMemory;
 import io.sluice.runtime.scheduler.WaitReason;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -31,6 +32,9 @@ final class AggregationSpill implements AutoCloseable {
 
   /** The buffered rows of a node's instances take this fraction of the query's memory. */
   private static final int BUFFER_DIVISOR = 8;
+
+  /** And at most this fraction of its limit, so that they fit in the pool's reserve. */
+  private static final int MAX_BUFFER_DIVISOR = 64;
 
   private final AggregationPlan plan;
   private final OperatorContext context;
@@ -54,10 +58,12 @@ final class AggregationSpill implements AutoCloseable {
   /** Creates the spill of a first table, of which {@code openGroupCount} groups are unfinished. */
   AggregationSpill(AggregationPlan plan, OperatorContext context, int level, int openGroupCount) {
     this.isByKey = canSpillByKey(plan, openGroupCount);
+    QueryMemory memory = context.getQuery().getMemory();
     this.bufferBytes =
-        context.getQuery().getMemory().getReservedBytes()
-            / context.getInstanceId().localCount()
-            / BUFFER_DIVISOR;
+        Math.min(
+                memory.getReservedBytes() / BUFFER_DIVISOR,
+                memory.getMaxBytes() / MAX_BUFFER_DIVISOR)
+            / context.getInstanceId().localCount();
     this.plan = plan;
     this.context = context;
     this.level = level;

@@ -74,8 +74,9 @@ public final class ColumnConstraint {
       return values.isNull(row) && comparison == Comparison.IS_NULL;
     }
     if (values instanceof BytesVector strings
-        && (isEnumeration() || comparison == Comparison.NOT_EQUAL) && ((operandLengthBits >>> strings.getLength(row)) & 1) == 0) {
- return comparison == Comparison.NOT_EQUAL && operands.getRowCount() > 0;
+        && (isEnumeration() || comparison == Comparison.NOT_EQUAL)
+        && ((operandLengthBits >>> strings.getLength(row)) & 1) == 0) {
+      return comparison == Comparison.NOT_EQUAL && operands.getRowCount() > 0;
     }
     return mayMatchRange(values, values, row);
   }
