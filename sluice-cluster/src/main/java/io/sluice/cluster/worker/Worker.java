@@ -20,6 +20,7 @@ import io.sluice.execution.operator.FastPath;
 import io.sluice.runtime.io.Clock;
 import io.sluice.runtime.transport.NodeAddress;
 import io.sluice.runtime.transport.Transport;
+import io.sluice.storage.segment.DictionaryEvent;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -90,6 +91,13 @@ public final class Worker {
 
   public List<NodeMonitor.Metric> collectMetrics() {
     List<NodeMonitor.Metric> metrics = new ArrayList<>(collectServiceMetrics());
+    for (DictionaryEvent event : DictionaryEvent.values()) {
+      metrics.add(
+          new NodeMonitor.Metric(
+              "sluice_dictionary_" + event.name().toLowerCase(Locale.ROOT) + "_total",
+              "Work on the dictionaries that a tenant's segments share.",
+              event.getCount()));
+    }
     for (FastPath path : FastPath.values()) {
       metrics.add(
           new NodeMonitor.Metric(

@@ -75,7 +75,7 @@ public final class CachedColumn {
     return index >= layout.columns().size();
   }
 
-  boolean isTenantColumn() {
+  public boolean isTenantColumn() {
     return index == layout.tenantColumnIndex();
   }
 

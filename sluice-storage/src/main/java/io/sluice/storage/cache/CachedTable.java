@@ -75,6 +75,7 @@ public final class CachedTable {
   private final RecentUses tenantBuckets;
   private final RecentUses usedColumns;
   private volatile long churnEndNanos;
+  private volatile boolean hasLargeGroups;
 
   CachedTable(
       TableDefinition definition,
@@ -347,6 +348,15 @@ public final class CachedTable {
    */
   boolean isLosingLargeFiles() {
     return resources.clock().getNanos() - churnEndNanos < 0;
+  }
+
+  /** Returns whether the table has had a group that is not small. */
+  boolean hasLargeGroups() {
+    return hasLargeGroups;
+  }
+
+  void recordLargeGroup() {
+    hasLargeGroups = true;
   }
 
   boolean isObsolete(FilePart part) {

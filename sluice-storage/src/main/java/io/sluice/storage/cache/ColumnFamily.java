@@ -88,10 +88,14 @@ final class ColumnFamily {
     return !dictionaries.isEmpty();
   }
 
-  /** Returns the rows in memory that use the current dictionary of {@code key}. */
-  long countAttachedRows(SegmentKey key) {
+  /** Pins the current dictionary of {@code key} if it is in memory and takes further values. */
+  @Nullable SharedDictionary tryPinGrowingDictionary(SegmentKey key) {
     SharedDictionary dictionary = dictionaries.get(getCurrentKey(key));
-    return dictionary == null ? 0 : dictionary.getAttachedRowCount();
+    if (dictionary == null || isFull(dictionary) || !dictionary.tryPin()) {
+      return null;
+    }
+    scheduleSweep();
+    return dictionary;
   }
 
   /**
@@ -123,6 +127,7 @@ final class ColumnFamily {
     }
     int valueCount = DictionaryDomain.countAdoptableValues(column);
     if (valueCount == 0
+        || segment.getGroup().isSelfContained()
         || !type.hasBitwiseEquality()
         || (segment.getRowCount() < MIN_EVIDENCE_COUNT && !hasDictionaries())) {
       return column;
@@ -179,12 +184,16 @@ final class ColumnFamily {
     while (true) {
       SharedDictionary.Key key = getCurrentKey(segmentKey);
       SharedDictionary dictionary = pinDictionary(key, budget);
-      if (dictionary.getDomain().getDictionary().getValues().getUsedBytes() <= maxDictionaryBytes) {
+      if (!isFull(dictionary)) {
         return dictionary;
       }
       retireDictionary(key);
       releaseDictionary(dictionary);
     }
+  }
+
+  private boolean isFull(SharedDictionary dictionary) {
+    return dictionary.getDomain().getDictionary().getValues().getUsedBytes() > maxDictionaryBytes;
   }
 
   private SharedDictionary.Key getCurrentKey(SegmentKey key) {
@@ -196,9 +205,13 @@ final class ColumnFamily {
     resources.queue().evictItem(dictionary);
   }
 
-  /** Otherwise arriving rows would keep the identifiers of deleted and evicted rows in memory. */
+  /**
+   * Without a disk tier, evicted rows are gone, and arriving rows must not keep their identifiers
+   * in memory.
+   */
   private void replaceIfSparse(SharedDictionary dictionary) {
-    if (dictionary.hasUnusedEntries()
+    if (resources.diskTier() == null
+        && dictionary.hasUnusedEntries()
         && dictionary.getDomain().getRetainedBytes() > MIN_RETIRED_BYTES) {
       retireDictionary(dictionary.getKey());
     }

@@ -40,6 +40,7 @@ final class ColumnStore implements ColumnTarget {
   public boolean requiresDictionary(int segmentIndex) {
     Segment segment = segments.get(segmentIndex);
     return isKey
+        || (segment.getGroup().isSelfContained() && family.hasDictionaries())
         || family.hasRepeatedValues(segment.getKey())
         || (segment.getRowCount() < MIN_INDEPENDENT_ROW_COUNT
             && family.findCurrentDomain(segment.getKey()) != null);
@@ -47,7 +48,9 @@ final class ColumnStore implements ColumnTarget {
 
   @Override
   public boolean acceptsDomain(int segmentIndex, DictionaryDomain domain) {
-    return family.findCurrentDomain(segments.get(segmentIndex).getKey()) == domain;
+    Segment segment = segments.get(segmentIndex);
+    return !segment.getGroup().isSelfContained()
+        && family.findCurrentDomain(segment.getKey()) == domain;
   }
 
   @Override

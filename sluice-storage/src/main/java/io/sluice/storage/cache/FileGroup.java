@@ -47,9 +47,6 @@ public final class FileGroup extends CacheItem {
   private static final int BYTES_PER_PART = 96;
   private static final int POOL_BYTES_PER_SMALL_ROW = 2048;
 
-  /** This many scans cost far more than a rewrite of a small group. */
-  private static final int REMAINDER_SCANS_PER_REWRITE = 1 << 10;
-
   /** Every worker opens all files, once for each of its shards, so it cannot keep their footers. */
   private static final Duration OPEN_TIME = Duration.ofSeconds(15);
 
@@ -83,9 +80,6 @@ public final class FileGroup extends CacheItem {
 
   /** Held while directories are read. */
   final Object directoryLock = new Object();
-
-  /** The scans of listed tenants that have read a remainder. A rewrite continues the count. */
-  final AtomicLong remainderScanCount = new AtomicLong();
 
   /** Set while the group is an input of a merge, or is being loaded because it has arrived. */
   final AtomicBoolean isBusy = new AtomicBoolean();
@@ -143,6 +137,9 @@ public final class FileGroup extends CacheItem {
           0,
           new BucketDirectory(
               List.of(new BucketDirectory.Entry(new SegmentKey.Whole(), getRowCount()))));
+    }
+    if (!isSmall()) {
+      table.recordLargeGroup();
     }
     isProtected = true;
   }
@@ -204,15 +201,11 @@ public final class FileGroup extends CacheItem {
   }
 
   /**
-   * Records that a tenant's scan has read a remainder. If the tenant has got a dictionary since the
-   * group was loaded, those few rows with other codes make its queries hash all their keys. So a
-   * small group is rewritten, at intervals that double.
+   * Returns whether new segments keep dictionaries of their own. The few rows of a small group in a
+   * large table must not bring all tenants' shared dictionaries into memory.
    */
-  public void recordRemainderScan() {
-    long count = isSmall() ? remainderScanCount.incrementAndGet() : 0;
-    if (count >= REMAINDER_SCANS_PER_REWRITE && Long.bitCount(count) == 1) {
-      table.getCache().getMerges().separateTenants(this);
-    }
+  public boolean isSelfContained() {
+    return table.hasLargeGroups() && hasTenants() && isSmall();
   }
 
   /** Returns the key of the segment that holds the rows of {@code key}, as far as it is known. */

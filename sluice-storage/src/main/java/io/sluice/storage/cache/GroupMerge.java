@@ -79,7 +79,7 @@ final class GroupMerge {
     this.merged = new FileGroup(table, parts, largestInput.getManifestKey());
     merged.isPreloaded = true;
     merged.isMerged = true;
-    merged.remainderScanCount.set(groups.size() == 1 ? largestInput.remainderScanCount.get() : 0);
+
     this.orderColumns = table.listOrderColumns();
     this.columns =
         Stream.concat(orderColumns.stream(), largestInput.listLoadedColumns().stream())
@@ -236,8 +236,7 @@ final class GroupMerge {
         rowCounts.merge(source.segment().getKey(), ownRowCount, Integer::sum);
       }
     }
-    writer.addDirectories(
-        buckets, rowCounts, key -> separateKeys.contains(key) || loader.hasDictionary(merged, key));
+    writer.addDirectories(buckets, rowCounts, separateKeys::contains);
   }
 
   /** Returns the sources of each merged segment. A remainder may be divided among several. */

@@ -62,11 +62,6 @@ final class MergeScheduler {
     }
   }
 
-  /** Replaces a small {@code group} by one in which each tenant with a dictionary has a segment. */
-  void separateTenants(FileGroup group) {
-    resources.timer().scheduleAction(0, () -> tryStartMerge(List.of(group)));
-  }
-
   /**
    * Replaces {@code group} by one without its obsolete parts. A merge that is already running keeps
    * those parts, so a retry looks up their groups again.

@@ -9,6 +9,7 @@ import io.sluice.storage.segment.EncodedColumn;
 import io.sluice.storage.segment.RowMask;
 import io.sluice.storage.segment.SegmentKey;
 import io.sluice.storage.segment.SourceRows;
+import io.sluice.storage.segment.Translation;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -44,6 +45,10 @@ public final class Segment extends CacheItem {
 
   @GuardedBy("this")
   private final List<SharedDictionary> dictionaries = new ArrayList<>(0);
+
+  /** By column index, the latest translation of all rows. */
+  @GuardedBy("this")
+  private @Nullable Translation[] translations = {};
 
   /** Creates a pinned segment of the pinned {@code group}, and reserves its memory. */
   Segment(FileGroup group, SegmentKey key, SourceRows sourceRows, LoadBudget budget) {
@@ -141,6 +146,28 @@ public final class Segment extends CacheItem {
       }
       provisionalColumns = List.copyOf(changed);
     }
+  }
+
+  synchronized @Nullable Translation findTranslation(CachedColumn column) {
+    return column.getIndex() < translations.length ? translations[column.getIndex()] : null;
+  }
+
+  /** Keeps a translation of all rows with the pinned segment. */
+  void retainTranslation(CachedColumn column, Translation translation, LoadBudget budget) {
+    budget.reserveForItem(translation.getRetainedBytes(), this);
+    if (replaceTranslation(column, translation) instanceof Translation replaced) {
+      addReservedBytes(-replaced.getRetainedBytes());
+      group.getResources().queue().release(replaced.getRetainedBytes());
+    }
+  }
+
+  private synchronized @Nullable Translation replaceTranslation(
+      CachedColumn column, Translation translation) {
+    Translation replaced = findTranslation(column);
+    translations =
+        Arrays.copyOf(translations, Math.max(translations.length, column.getIndex() + 1));
+    translations[column.getIndex()] = translation;
+    return replaced;
   }
 
   /** Takes over one pin of {@code dictionary} until the segment is evicted, and returns it. */

@@ -6,8 +6,6 @@ import io.sluice.runtime.io.IoExecutor;
 import io.sluice.runtime.io.Timer;
 import io.sluice.runtime.memory.MemoryPool;
 import io.sluice.storage.disk.DiskTier;
-import io.sluice.storage.segment.EncodedColumn;
-import io.sluice.storage.segment.SegmentKey;
 import io.sluice.storage.source.FilePart;
 import io.sluice.storage.source.FooterCache;
 import io.sluice.storage.source.Manifest;
@@ -87,9 +85,7 @@ public final class SegmentCache {
     this.steps =
         new BackgroundQueue(
             ioExecutor, timer, clock, () -> queue.getUsedShare(0) < DEFERRED_WRITE_MEMORY_LIMIT);
-    this.loader =
-        new SegmentLoader(
-            queue, extractServer, steps, ownership, getStallMonitor(), this::hasDictionary);
+    this.loader = new SegmentLoader(queue, extractServer, steps, ownership, getStallMonitor());
     this.preloader = new Preloader(this, loader, steps, ownership);
     this.warmUp = new WarmUp(steps, clock, preloader::computeFillShare);
     this.replacer = new GroupReplacer(this, resources, steps, ownership);
@@ -383,19 +379,6 @@ public final class SegmentCache {
 
   Stream<CachedTable> streamTables() {
     return tables.values().stream();
-  }
-
-  /**
-   * When memory is full, a few new rows must not keep a rarely used tenant's dictionaries in it.
-   */
-  private boolean hasDictionary(TableLayout layout, SegmentKey key) {
-    int minRowCount = resources.queue().isFull() ? EncodedColumn.BLOCK_ROW_COUNT : 0;
-    for (ColumnFamily family : getFamilies(layout).values()) {
-      if (family.hasDictionaries() && family.countAttachedRows(key) > minRowCount) {
-        return true;
-      }
-    }
-    return false;
   }
 
   private ColumnFamily getFamily(TableLayout layout, Column column) {

@@ -9,7 +9,6 @@ import io.sluice.storage.segment.RowSource;
 import io.sluice.storage.segment.SegmentBuilder;
 import io.sluice.storage.segment.SegmentKey;
 import io.sluice.storage.source.FooterCache;
-import io.sluice.storage.source.TableLayout;
 import io.sluice.storage.store.StallMonitor;
 import java.util.BitSet;
 import java.util.List;
@@ -17,7 +16,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -41,7 +39,7 @@ public final class SegmentLoader {
   private final ExtractServer extractServer;
   private final BackgroundQueue steps;
   private final Ownership ownership;
-  private final BiPredicate<TableLayout, SegmentKey> hasDictionary;
+
   private final long maxScratchBytes;
   private final long maxSliceBytes;
   private final LoadClaims claims;
@@ -51,19 +49,17 @@ public final class SegmentLoader {
   private volatile int peerCount;
   private volatile boolean arePeersReliable = true;
 
-  /** Creates a loader that gives a segment of its own to each tenant that has a dictionary. */
   SegmentLoader(
       EvictionQueue queue,
       ExtractServer extractServer,
       BackgroundQueue steps,
       Ownership ownership,
-      @Nullable StallMonitor stalls,
-      BiPredicate<TableLayout, SegmentKey> hasDictionary) {
+      @Nullable StallMonitor stalls) {
     this.steps = steps;
     this.ownership = ownership;
     this.queue = queue;
     this.extractServer = extractServer;
-    this.hasDictionary = hasDictionary;
+
     this.maxScratchBytes = queue.getCapacityBytes() / SCRATCH_CAPACITY_DIVISOR;
     this.maxSliceBytes = queue.getCapacityBytes() / SLICE_CAPACITY_DIVISOR;
     this.claims = new LoadClaims(maxScratchBytes, stalls);
@@ -314,10 +310,6 @@ public final class SegmentLoader {
     return maxScratchBytes / SegmentLoad.getScratchRowBytes(columns);
   }
 
-  boolean hasDictionary(FileGroup group, SegmentKey key) {
-    return hasDictionary.test(group.getLayout(), key);
-  }
-
   /**
    * Fetches the slices before claiming the segments, so that no query waits for that round trip.
    */
@@ -399,8 +391,7 @@ public final class SegmentLoader {
     // A shard has rows in one bucket only.
     BitSet countedBuckets =
         group.getLayout().findShard() == null ? builder.getBuilder().getBuckets() : buckets;
-    writer.addDirectories(
-        writer.restoreDirectories(countedBuckets), rowCounts, key -> hasDictionary(group, key));
+    writer.addDirectories(writer.restoreDirectories(countedBuckets), rowCounts, _ -> false);
     return true;
   }
 

@@ -6,13 +6,18 @@ import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.VectorHasher;
 import io.sluice.storage.disk.DiskTier;
 import io.sluice.storage.segment.DictionaryDomain;
+import io.sluice.storage.segment.DictionaryEvent;
 import io.sluice.storage.segment.DomainIds;
 import io.sluice.storage.segment.EncodedColumn;
 import io.sluice.storage.segment.SegmentKey;
+import io.sluice.storage.segment.Translation;
+import io.sluice.storage.store.MemoryBudget;
 import io.sluice.storage.store.ScopedBudget;
 import io.sluice.storage.store.ScratchBudget;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class SharedDictionary extends CacheItem {
   private static final int OVERHEAD_BYTES = 768;
+
+  /** Scans build a hash table of all entries only below this share of the pool. */
+  private static final double INDEX_MEMORY_LIMIT = 0.5;
 
   /**
    * A restored byte costs this many times one of a column, which is read in part and into pooled
@@ -68,6 +76,7 @@ final class SharedDictionary extends CacheItem {
     try (ScopedBudget scratch = new ScopedBudget(budget)) {
       restored = new SharedDictionary(family, key, chain.restoreEntries(diskTier, scratch), chain);
     }
+    DictionaryEvent.RESTORED_BYTES.addCount(restored.domain.getRetainedBytes());
     budget.reserveForItem(OVERHEAD_BYTES + restored.domain.getRetainedBytes(), restored);
     return restored;
   }
@@ -112,10 +121,28 @@ final class SharedDictionary extends CacheItem {
     if (domain.getDictionary().getEntryCount() > DictionaryDomain.MAX_ENTRY_COUNT) {
       return column;
     }
+    boolean buildsIndex = keepsIndex;
+    return extendDomain(
+        keepsIndex, budget, scratch -> domain.adoptColumn(column, rowCount, buildsIndex, scratch));
+  }
+
+  /** Adds the values of {@code sources}, and returns their codes. */
+  List<Translation> translateRows(List<Translation.Source> sources, LoadBudget budget) {
+    boolean mayBuildIndex =
+        family.getResources().queue().getUsedShare(getReservedBytes()) < INDEX_MEMORY_LIMIT;
+    return extendDomain(
+        true,
+        budget,
+        scratch -> Translation.translateRows(sources, domain, mayBuildIndex, scratch));
+  }
+
+  /** Runs {@code action} with scratch memory, and reserves the growth of the domain. */
+  private synchronized <T> T extendDomain(
+      boolean keepsIndex, LoadBudget budget, Function<MemoryBudget, T> action) {
     Dictionary previousVersion = domain.getDictionary();
     long previousBytes = domain.getRetainedBytes();
     try (ScratchBudget scratch = new ScratchBudget(budget)) {
-      return domain.adoptColumn(column, rowCount, scratch);
+      return action.apply(scratch);
     } finally {
       isGrowing |= keepsIndex;
       if (!isGrowing) {

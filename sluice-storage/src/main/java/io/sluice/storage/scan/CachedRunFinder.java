@@ -242,7 +242,7 @@ final class CachedRunFinder {
             ? SegmentRequest.WHOLE
             : new SegmentRequest(new SegmentKey.Tenant(tenant), tenant);
     pinner.table().recordBucketUse(request.key().getBucket(), tenant != null, pinner.nanos());
-    views.forEach(view -> visits.add(new Visit(pinner, view, request)));
+    queueKey(views.stream().map(view -> new Visit(pinner, view, request)).toList());
   }
 
   private void queueBucket(RunPinner pinner, int bucket, List<GroupView> views) {
@@ -262,7 +262,21 @@ final class CachedRunFinder {
             .add(new Visit(pinner, view, new SegmentRequest(entry.key(), null)));
       }
     }
-    visitsByKey.values().forEach(visits::addAll);
+    visitsByKey.values().forEach(this::queueKey);
+  }
+
+  /**
+   * Rows that may add values to the tenant's dictionaries come first, so that operators see one
+   * version of each.
+   */
+  private void queueKey(List<Visit> keyVisits) {
+    List<Visit> laterVisits = new ArrayList<>(keyVisits.size());
+    for (Visit visit : keyVisits) {
+      boolean isFirst =
+          !isDescending && RunPinner.needsTranslation(visit.view().getGroup(), visit.request());
+      (isFirst ? visits : laterVisits).add(visit);
+    }
+    visits.addAll(laterVisits);
   }
 
   private RunPinner getPinner(long tableId) {

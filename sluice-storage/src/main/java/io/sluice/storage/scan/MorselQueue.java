@@ -34,6 +34,11 @@ final class MorselQueue {
   private final Deque<RowRun> readyRuns = new ArrayDeque<>(0);
   private long assignedRowCount;
 
+  /**
+   * Untranslated runs of one tenant. They wait for its next run, which has pinned the dictionaries.
+   */
+  private final List<RowRun> deferredRuns = new ArrayList<>(0);
+
   MorselQueue(CachedRunFinder finder, ScanConditions conditions, boolean isDescending) {
     this.finder = finder;
     this.conditions = conditions;
@@ -54,6 +59,8 @@ final class MorselQueue {
     if (cursors.isEmpty()) {
       readyRuns.forEach(RowRun::release);
       readyRuns.clear();
+      deferredRuns.forEach(RowRun::release);
+      deferredRuns.clear();
     }
   }
 
@@ -148,7 +155,21 @@ final class MorselQueue {
     return wakers;
   }
 
-  private @Nullable RowRun takeRun(MorselCursor cursor) {
+  /**
+   * Translates the deferred runs and makes them the next of {@code cursor}. Returns whether there
+   * were any.
+   */
+  boolean resumeDeferredRuns(MorselCursor cursor) {
+    if (deferredRuns.isEmpty()) {
+      return false;
+    }
+    RunTranslator.translateRuns(deferredRuns);
+    deferredRuns.reversed().forEach(cursor.nextRuns::addFirst);
+    deferredRuns.clear();
+    return true;
+  }
+
+  private @Nullable RowRun pollRun(MorselCursor cursor) {
     if (cursor.nextRuns.isEmpty() && readyRuns.isEmpty()) {
       finder.findNextRuns(cursor.nextRuns);
     }
@@ -158,7 +179,21 @@ final class MorselQueue {
     }
     if (run != null) {
       conditions.narrowRun(run);
-      return run;
+    }
+    return run;
+  }
+
+  private @Nullable RowRun takeRun(MorselCursor cursor) {
+    RowRun run = pollRun(cursor);
+    // A descending scan feeds a top-N, which needs no codes.
+    while (run != null && !isDescending && RunTranslator.canJoinBatch(deferredRuns, run)) {
+      deferredRuns.add(run);
+      run = pollRun(cursor);
+    }
+    if (run != null) {
+      cursor.nextRuns.addFirst(run);
+      resumeDeferredRuns(cursor);
+      return cursor.nextRuns.remove();
     }
     for (MorselCursor other : cursors) {
       if (other.run != null && (run == null || other.run.getRowCount() > run.getRowCount())) {

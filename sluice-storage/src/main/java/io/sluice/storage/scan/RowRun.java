@@ -35,7 +35,7 @@ public final class RowRun {
   private record Identity(Segment.Identity segment, long maskHash, @Nullable Value tenant) {}
 
   private final Rows rows;
-  private final Runnable releaseAction;
+  private Runnable releaseAction;
 
   /** The number of runs that share the rows' memory, in one array for all of them. */
   private final int[] shareCount;
@@ -50,6 +50,9 @@ public final class RowRun {
 
   /** The bytes that the run holds if it was read from the disk tier, or else 0. */
   long bufferBytes;
+
+  /** Set until {@link RunTranslator} has seen a run that may lack its tenant's codes. */
+  RunTranslator.@Nullable Origin origin;
 
   RowRun(Rows rows, int rowCount, Runnable releaseAction) {
     this(rows, rowCount, releaseAction, new int[1]);
@@ -159,6 +162,16 @@ public final class RowRun {
     part.startRow = firstRow;
     part.endRow = limitRow;
     return part;
+  }
+
+  /** Adds to what the release does. The rows have not been shared yet. */
+  void addReleaseAction(Runnable action) {
+    Runnable previous = releaseAction;
+    releaseAction =
+        () -> {
+          previous.run();
+          action.run();
+        };
   }
 
   void release() {

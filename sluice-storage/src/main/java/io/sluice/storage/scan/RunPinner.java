@@ -10,6 +10,7 @@ import io.sluice.storage.cache.GroupView;
 import io.sluice.storage.cache.Segment;
 import io.sluice.storage.segment.BucketDirectory;
 import io.sluice.storage.segment.EncodedColumn;
+import io.sluice.storage.segment.Interval;
 import io.sluice.storage.segment.RowMask;
 import io.sluice.storage.segment.SegmentKey;
 import io.sluice.storage.source.ColumnConstraint;
@@ -31,6 +32,13 @@ record RunPinner(
     boolean isSelective,
     long nanos,
     QueryMemory memory) {
+  /** Returns whether the requested rows may lack the codes of their tenant's dictionaries. */
+  static boolean needsTranslation(FileGroup group, SegmentRequest request) {
+    return request.key() instanceof SegmentKey.Tenant
+        && (group.isSelfContained()
+            || group.locateKey(request.key()) instanceof SegmentKey.Remainder);
+  }
+
   /** Passes on the requested rows, if there are any. Returns false if they are not in memory. */
   boolean tryPinRun(GroupView view, SegmentRequest request, Consumer<RowRun> output) {
     FileGroup group = view.getGroup();
@@ -45,9 +53,6 @@ record RunPinner(
         return true;
       }
       segment = group.tryPinSegment(entry.key(), columns);
-      if (segment != null && entry.key() instanceof SegmentKey.Remainder) {
-        group.recordRemainderScan();
-      }
     }
     if (segment == null) {
       return false;
@@ -56,11 +61,20 @@ record RunPinner(
     if (segment.getRowCount() == 0) {
       segment.releasePin();
     } else {
-      output.accept(
+      RowRun run =
           new RowRun(
               createRows(view, segment, request.tenant()),
               segment.getRowCount(),
-              chargePin(segment.getReservedBytes(), segment::releasePin)));
+              chargePin(segment.getReservedBytes(), segment::releasePin));
+      if (needsTranslation(group, request)) {
+        run.origin =
+            new RunTranslator.Origin(
+                this,
+                request.key(),
+                new Interval(0, segment.getRowCount()),
+                segment.getKey().equals(request.key()) ? segment : null);
+      }
+      output.accept(run);
     }
     return true;
   }

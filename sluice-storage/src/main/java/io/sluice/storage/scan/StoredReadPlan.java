@@ -114,6 +114,13 @@ final class StoredReadPlan implements ColdTask {
 
   private synchronized List<ColdTask> createTasks() {
     misses.forEach(miss -> addReads(miss.expandBuckets()));
+    if (!reads.getContext().isDescending() && misses.stream().allMatch(GroupMiss::listsTenants)) {
+      // Their values enter the tenant's dictionaries before operators see those.
+      readsByScope.keySet().stream()
+          .filter(scope -> scope.key() instanceof SegmentKey.Remainder)
+          .toList()
+          .forEach(scope -> readsByScope.putFirst(scope, readsByScope.get(scope)));
+    }
     taskCount = Math.clamp(readsByScope.size(), 1, Math.max(1, maxTaskCount));
     return Stream.<ColdTask>generate(() -> new StoredReadTask(reads.getContext(), this))
         .limit(taskCount)

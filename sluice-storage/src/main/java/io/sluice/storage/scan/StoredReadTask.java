@@ -214,6 +214,9 @@ final class StoredReadTask implements ColdTask {
                     buffer.releaseReference();
                     stored.releaseReference();
                   }));
+      if (RunPinner.needsTranslation(read.miss().view().getGroup(), read.request())) {
+        run.origin = new RunTranslator.Origin(pinner, read.request().key(), window, null);
+      }
       run.startRow = window.start();
       run.endRow = window.end();
       if (remainingRows == null) {

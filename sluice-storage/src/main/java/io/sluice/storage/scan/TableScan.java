@@ -211,7 +211,7 @@ public final class TableScan {
    */
   public synchronized List<RowRun> takeCachedRuns() {
     takeResidentRuns();
-    return List.copyOf(takenRuns);
+    return translateTakenRuns();
   }
 
   /**
@@ -231,7 +231,7 @@ public final class TableScan {
         deferredMisses = null;
         if (misses.stream().noneMatch(StoredRunLocator::canLocate)) {
           queueMisses(misses);
-          return List.copyOf(takenRuns);
+          return translateTakenRuns();
         }
         locator = openColdReads().queueLocator(misses, minStoredRowCount, remainingPinBytes);
       }
@@ -241,7 +241,7 @@ public final class TableScan {
       if (!cursor.isWaiting) {
         takenRuns.addAll(locator.takeRuns());
         queueMisses(locator.listRemainingMisses());
-        return List.copyOf(takenRuns);
+        return translateTakenRuns();
       }
     }
     scheduler.startTasks();
@@ -255,6 +255,12 @@ public final class TableScan {
     } else if (!misses.isEmpty()) {
       openColdReads().queueMisses(misses, getCursorCount());
     }
+  }
+
+  @GuardedBy("this")
+  private List<RowRun> translateTakenRuns() {
+    RunTranslator.translateRuns(takenRuns);
+    return List.copyOf(takenRuns);
   }
 
   /** Returns how many more bytes taken runs may pin. */
@@ -344,7 +350,10 @@ public final class TableScan {
     cursor.isWaiting = coldReads != null && coldReads.getScheduler().hasPendingTasks();
     // The last task may have failed since the first check.
     checkFailure();
-    return cursor.isWaiting ? Status.BLOCKED : Status.FINISHED;
+    if (cursor.isWaiting) {
+      return Status.BLOCKED;
+    }
+    return morsels.resumeDeferredRuns(cursor) ? assignMorsel(cursor) : Status.FINISHED;
   }
 
   @GuardedBy("this")

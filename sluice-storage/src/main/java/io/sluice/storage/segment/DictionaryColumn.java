@@ -22,6 +22,9 @@ final class DictionaryColumn extends EncodedColumn {
   private final int firstCode;
   private final int meanValueBytes;
 
+  /** The column is read with a version of its domain that has this code. */
+  private final int requiredCode;
+
   // Exactly one of these is set.
   private final @Nullable Dictionary ownDictionary;
   private final @Nullable DictionaryDomain domain;
@@ -30,6 +33,7 @@ final class DictionaryColumn extends EncodedColumn {
   DictionaryColumn(CodeArray codes, Dictionary dictionary) {
     this.codes = codes;
     this.firstCode = 0;
+    this.requiredCode = 0;
     this.ownDictionary = dictionary;
     this.domain = null;
     this.meanValueBytes = getMeanValueBytes(dictionary.getValues());
@@ -37,6 +41,16 @@ final class DictionaryColumn extends EncodedColumn {
 
   /** Creates a column whose stored codes are offsets from {@code firstCode} in a shared domain. */
   DictionaryColumn(CodeArray codes, int firstCode, DictionaryDomain domain, int meanValueBytes) {
+    this(codes, firstCode, domain, meanValueBytes, firstCode + codes.getMaxCode());
+  }
+
+  DictionaryColumn(
+      CodeArray codes,
+      int firstCode,
+      DictionaryDomain domain,
+      int meanValueBytes,
+      int requiredCode) {
+    this.requiredCode = requiredCode;
     this.codes = codes;
     this.firstCode = firstCode;
     this.ownDictionary = null;
@@ -82,9 +96,7 @@ final class DictionaryColumn extends EncodedColumn {
     DictionaryVector vector = buffer.getDictionaryVector();
     int count = selection.getRowCount();
     Dictionary dictionary =
-        domain == null
-            ? requireNonNull(ownDictionary)
-            : buffer.getVersion(domain, firstCode + codes.getMaxCode());
+        domain == null ? requireNonNull(ownDictionary) : buffer.getVersion(domain, requiredCode);
     int[] target = vector.resetRows(dictionary, count);
     int offset = firstCode;
     codes.readCodes(selection, offset, target);

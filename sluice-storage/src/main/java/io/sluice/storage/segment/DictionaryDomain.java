@@ -6,6 +6,7 @@ import io.sluice.columnar.Dictionary;
 import io.sluice.columnar.FlatVector;
 import io.sluice.storage.store.MemoryBudget;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,12 @@ public final class DictionaryDomain {
   /** Arrays that must grow get room for this fraction of their previous content in addition. */
   private static final int SLACK_DIVISOR = 8;
 
+  /** A hash table of all entries costs about as much as this many searches. */
+  private static final int SEARCHES_PER_INDEX = 16;
+
+  /** {@link #recentIndex} has room for this many lookups without a common value. */
+  private static final int LOOKUPS_PER_RECENT_INDEX = 2;
+
   private final long id;
   private final Dictionary.Owner owner;
   private volatile Dictionary dictionary;
@@ -36,6 +43,17 @@ public final class DictionaryDomain {
   /** Null while the domain is not growing. */
   @GuardedBy("this")
   private @Nullable EntryIndex index;
+
+  /**
+   * The entries that scans have looked up since it was last full. Null while there is an {@link
+   * #index}.
+   */
+  @GuardedBy("this")
+  private @Nullable EntryIndex recentIndex;
+
+  /** The searches of scans since the hash tables were last freed. */
+  @GuardedBy("this")
+  private int searchCount;
 
   /** Creates a domain of the distinct {@code entries}, whose memory {@code owner} reserves. */
   public DictionaryDomain(FlatVector entries, Dictionary.Owner owner) {
@@ -55,7 +73,7 @@ public final class DictionaryDomain {
   public static int countAdoptableValues(EncodedColumn column) {
     return column instanceof DictionaryColumn encoded
             && encoded.getDomain() == null
-            && column.getMeanValueBytes() <= MAX_MEAN_VALUE_BYTES
+            && hasShortValues(column)
             && encoded.getEntries().getRowCount() <= MAX_ENTRY_COUNT
         ? encoded.getEntries().getRowCount()
         : 0;
@@ -64,7 +82,12 @@ public final class DictionaryDomain {
   /** Returns whether {@code column} has no dictionary, and values as short as identifiers are. */
   public static boolean mayBeKey(EncodedColumn column) {
     return (column instanceof WideColumn || column instanceof StringColumn)
-        && column.getMeanValueBytes() <= MAX_MEAN_VALUE_BYTES;
+        && hasShortValues(column);
+  }
+
+  /** Returns whether the values of {@code column} are short enough for a shared dictionary. */
+  public static boolean hasShortValues(EncodedColumn column) {
+    return column.getMeanValueBytes() <= MAX_MEAN_VALUE_BYTES;
   }
 
   /** Returns a number that no other domain has, except an evicted one that this continues. */
@@ -78,35 +101,108 @@ public final class DictionaryDomain {
   }
 
   public synchronized long getRetainedBytes() {
-    return entries.getRetainedBytes() + (index == null ? 0 : index.getRetainedBytes());
+    return entries.getRetainedBytes()
+        + (index == null ? 0 : index.getRetainedBytes())
+        + (recentIndex == null ? 0 : recentIndex.getRetainedBytes());
   }
 
-  /** Frees the hash table, which the next adoption rebuilds. */
+  /** Frees the hash tables. */
   public synchronized void dropIndex() {
     index = null;
+    recentIndex = null;
+    searchCount = 0;
   }
 
   /**
    * Adds the values of an adoptable {@code column} and returns that column with this domain's
    * codes. The result and the growth of the domain are reserved in {@code scratch} before they are
    * allocated.
+   *
+   * @param buildsIndex whether further columns will repay a hash table of all entries
    */
   public synchronized EncodedColumn adoptColumn(
-      EncodedColumn column, int rowCount, MemoryBudget scratch) {
+      EncodedColumn column, int rowCount, boolean buildsIndex, MemoryBudget scratch) {
     DictionaryColumn local = (DictionaryColumn) column;
     FlatVector values = local.getEntries();
     int valueCount = values.getRowCount();
     scratch.reserve((long) Integer.BYTES * rowCount);
     int knownCount = entries.getRowCount();
-    int[] codes = scratch.allocateInts(valueCount);
-    if (knownCount == 0) {
-      Arrays.fill(codes, -1);
-    } else {
-      if (index == null || !index.hasCapacity(knownCount)) {
-        index = new EntryIndex(knownCount, scratch);
-      }
-      index.findCodes(entries, values, codes);
+    int[] codes = findIndexedCodes(values, buildsIndex, scratch);
+    if (index == null) {
+      searchEntries(values, codes, scratch);
     }
+    // Values that are all new keep their order, so their codes only gain an offset.
+    if (appendMissingValues(values, codes, scratch) == valueCount) {
+      return new DictionaryColumn(local.getCodes(), knownCount, this, local.getMeanValueBytes());
+    }
+    return local.translateCodes(rowCount, codes, this, scratch);
+  }
+
+  /**
+   * Returns the code of each of the distinct {@code values}, and adds the new ones. Repeated calls
+   * with the same values search the entries once.
+   *
+   * @param mayBuildIndex whether there is memory for a hash table of all entries
+   */
+  synchronized int[] internValues(FlatVector values, boolean mayBuildIndex, MemoryBudget scratch) {
+    int valueCount = values.getRowCount();
+    int[] codes =
+        findIndexedCodes(values, mayBuildIndex && searchCount >= SEARCHES_PER_INDEX, scratch);
+    if (index != null) {
+      appendMissingValues(values, codes, scratch);
+      return codes;
+    }
+    int[] unindexedRows = IntStream.range(0, valueCount).filter(row -> codes[row] < 0).toArray();
+    searchCount += searchEntries(values, codes, scratch) ? 1 : 0;
+    appendMissingValues(values, codes, scratch);
+    if (recentIndex == null
+        || !recentIndex.hasCapacity(recentIndex.getIndexedCount() + unindexedRows.length)) {
+      recentIndex = new EntryIndex(LOOKUPS_PER_RECENT_INDEX * valueCount, scratch);
+      unindexedRows = IntStream.range(0, valueCount).toArray();
+    }
+    for (int row : unindexedRows) {
+      recentIndex.addRow(entries, codes[row]);
+    }
+    return codes;
+  }
+
+  /** Returns the code of each of {@code values} that a hash table has, and -1 for the others. */
+  @GuardedBy("this")
+  private int[] findIndexedCodes(FlatVector values, boolean buildsIndex, MemoryBudget scratch) {
+    int knownCount = entries.getRowCount();
+    int[] codes = scratch.allocateInts(values.getRowCount());
+    if (index == null ? buildsIndex && knownCount > 0 : !index.hasCapacity(knownCount)) {
+      index = new EntryIndex(knownCount, scratch);
+      recentIndex = null;
+    }
+    if (index != null) {
+      DictionaryEvent.INDEXED_ENTRIES.addCount(knownCount - index.getIndexedCount());
+      index.addRemainingRows(entries);
+      index.findCodes(entries, values, codes);
+    } else if (recentIndex != null) {
+      recentIndex.findCodes(entries, values, codes);
+    } else {
+      Arrays.fill(codes, 0, values.getRowCount(), -1);
+    }
+    return codes;
+  }
+
+  /** Returns whether any of {@code codes} was unknown. */
+  @GuardedBy("this")
+  private boolean searchEntries(FlatVector values, int[] codes, MemoryBudget scratch) {
+    boolean hasSearched =
+        entries.getRowCount() > 0 && EntrySearch.findMissingCodes(entries, values, codes, scratch);
+    DictionaryEvent.SEARCHED_ENTRIES.addCount(hasSearched ? entries.getRowCount() : 0);
+    return hasSearched;
+  }
+
+  /**
+   * Gives the next codes to the values whose {@code codes} are negative, and returns their number.
+   */
+  @GuardedBy("this")
+  private int appendMissingValues(FlatVector values, int[] codes, MemoryBudget scratch) {
+    int valueCount = values.getRowCount();
+    int knownCount = entries.getRowCount();
     int[] newValues = scratch.allocateInts(valueCount);
     int newCount = 0;
     for (int value = 0; value < valueCount; value++) {
@@ -120,11 +216,7 @@ public final class DictionaryDomain {
       entries.appendRows(values, newValues, 0, newCount);
       dictionary = new Dictionary(entries.shareRows(), true, id, owner);
     }
-    // Values that are all new keep their order, so their codes only gain an offset.
-    if (newCount == valueCount) {
-      return new DictionaryColumn(local.getCodes(), knownCount, this, local.getMeanValueBytes());
-    }
-    return local.translateCodes(rowCount, codes, this, scratch);
+    return newCount;
   }
 
   @GuardedBy("this")

@@ -4,7 +4,7 @@ import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.VectorHasher;
 import io.sluice.storage.store.MemoryBudget;
 
-/** A hash table of fixed capacity from the values of an append-only vector to their rows. */
+/** A hash table of fixed capacity from values of an append-only vector to their rows. */
 final class EntryIndex {
   private static final int CODE_MASK = (1 << 26) - 1;
 
@@ -25,6 +25,10 @@ final class EntryIndex {
     this.slots = new int[slotCount];
   }
 
+  int getIndexedCount() {
+    return indexedCount;
+  }
+
   boolean hasCapacity(int entryCount) {
     return entryCount <= MAX_LOAD_FACTOR * slots.length;
   }
@@ -33,16 +37,36 @@ final class EntryIndex {
     return (long) Integer.BYTES * slots.length;
   }
 
+  /** Adds the further rows of {@code entries} to an index of all their first rows. */
+  void addRemainingRows(FlatVector entries) {
+    long[] hashes = new long[Math.min(BATCH_SIZE, entries.getRowCount() - indexedCount)];
+    while (indexedCount < entries.getRowCount()) {
+      int batchSize = hashBatch(entries, indexedCount, hashes);
+      for (int offset = 0; offset < batchSize; offset++) {
+        insertCode(hashes[offset], indexedCount);
+      }
+    }
+  }
+
+  /** Adds one row of {@code entries} that the index lacks. */
+  void addRow(FlatVector entries, int code) {
+    insertCode(VectorHasher.hashRow(entries, code), code);
+  }
+
   /**
-   * Sets {@code codes[i]} to the row of {@code entries} that equals row i of {@code values}, or -1.
+   * Returns the indexed row of {@code entries} that equals {@code row} of {@code values}, or -1.
+   */
+  int findCode(FlatVector entries, FlatVector values, int row) {
+    return findCode(entries, values, row, VectorHasher.hashRow(values, row));
+  }
+
+  /**
+   * Sets {@code codes[i]} to the indexed row of {@code entries} that equals row i of {@code
+   * values}, or -1.
    */
   void findCodes(FlatVector entries, FlatVector values, int[] codes) {
     int count = values.getRowCount();
-    long[] hashes =
-        new long[Math.min(BATCH_SIZE, Math.max(count, entries.getRowCount() - indexedCount))];
-    while (indexedCount < entries.getRowCount()) {
-      insertHashes(hashes, hashBatch(entries, indexedCount, hashes));
-    }
+    long[] hashes = new long[Math.min(BATCH_SIZE, count)];
     for (int start = 0; start < count; start += hashes.length) {
       int batchSize = hashBatch(values, start, hashes);
       // A loop without branches loads the first slots, so that their cache misses overlap.
@@ -64,15 +88,13 @@ final class EntryIndex {
     return count;
   }
 
-  private void insertHashes(long[] hashes, int count) {
-    for (int offset = 0; offset < count; offset++) {
-      int slot = getFirstSlot(hashes[offset]);
-      while (slots[slot] != 0) {
-        slot = getNextSlot(slot);
-      }
-      indexedCount++;
-      slots[slot] = ((int) hashes[offset] & ~CODE_MASK) | indexedCount;
+  private void insertCode(long hash, int code) {
+    int slot = getFirstSlot(hash);
+    while (slots[slot] != 0) {
+      slot = getNextSlot(slot);
     }
+    indexedCount++;
+    slots[slot] = ((int) hash & ~CODE_MASK) | (code + 1);
   }
 
   private int findCode(FlatVector entries, FlatVector values, int row, long hash) {

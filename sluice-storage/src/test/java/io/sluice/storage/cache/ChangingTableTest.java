@@ -18,6 +18,7 @@ import io.sluice.storage.catalog.TableSnapshot;
 import io.sluice.storage.scan.MorselCursor;
 import io.sluice.storage.scan.TableScan;
 import io.sluice.storage.segment.CopyRequest;
+import io.sluice.storage.segment.DictionaryEvent;
 import io.sluice.storage.segment.PeerReplies;
 import io.sluice.storage.segment.PeerRequest;
 import io.sluice.storage.source.ColumnConstraint;
@@ -171,20 +172,43 @@ class ChangingTableTest {
   }
 
   @Test
-  void movesTenantOutOfRemainderOnceItHasDictionary() {
+  void readsRemainderWithTheTenantsDictionary() {
     createTable(1, "tenant_id");
     worker = new TestWorker("unused", 1 << 28);
     for (int rowCount : new int[] {100, 5000}) {
       addFile(rowCount);
       worker.readTable(snapshots.getLast().table());
     }
-    assertThat(countDictionaries(1)).isEqualTo(2);
-    for (int scan = 0; scan < 1024; scan++) {
-      countDictionaries(1);
-    }
-    worker.runOperations();
+
     assertThat(countDictionaries(1)).isEqualTo(1);
     checkScan(snapshots.getLast());
+  }
+
+  @ParameterizedTest
+  @MethodSource("listPeerSeeds")
+  void translatesArrivedRowsOnlyWhenTheirTenantIsScanned(long seed) {
+    createTable(seed, "tenant_id");
+    worker = new TestWorker("unused", 32 << 20);
+    addFile(20_000);
+    worker.readTable(snapshots.getLast().table());
+    BitSet allColumns = new BitSet();
+    allColumns.set(0, COLUMNS.size());
+    long reusedCount = DictionaryEvent.REUSED_TRANSLATIONS.getCount();
+    for (int fileIndex = 0; fileIndex < 8; fileIndex++) {
+      List<Long> eventCounts = listEventCounts();
+      addFile(200 + random.nextInt(600));
+      snapshots.add(createSnapshot(Integer.MAX_VALUE));
+      announceSnapshot(allColumns);
+      worker.runOperations();
+      assertThat(listEventCounts()).isEqualTo(eventCounts);
+      for (long tenant = 1; tenant <= 2; tenant++) {
+        assertThat(countDictionaries(tenant)).isEqualTo(1);
+      }
+      assertThat(listEventCounts()).isNotEqualTo(eventCounts);
+      checkScan(snapshots.getLast());
+    }
+    assertThat(countDictionaries(1)).isEqualTo(1);
+    assertThat(DictionaryEvent.REUSED_TRANSLATIONS.getCount()).isGreaterThan(reusedCount);
   }
 
   @Test
@@ -206,6 +230,10 @@ class ChangingTableTest {
       worker.runOperations();
       assertThat(worker.getCache().countGroups()).as("trial=%d", trial).isZero();
     }
+  }
+
+  private static List<Long> listEventCounts() {
+    return Arrays.stream(DictionaryEvent.values()).map(DictionaryEvent::getCount).toList();
   }
 
   /** Scans the pages of a cached tenant, and returns the number of dictionaries that they use. */

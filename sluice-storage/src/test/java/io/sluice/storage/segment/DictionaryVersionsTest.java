@@ -25,7 +25,7 @@ class DictionaryVersionsTest {
     Dictionary firstVersion = versions.getVersion(domain, 0);
     Dictionary addedValues = new Dictionary(new Int64Vector(new long[] {20}), true);
     DictionaryColumn column = new DictionaryColumn(new CodeArray(new int[] {0}, 1, 0), addedValues);
-    domain.adoptColumn(column, 1, new UnlimitedBudget());
+    domain.adoptColumn(column, 1, false, new UnlimitedBudget());
     System.gc();
 
     assertThat(versions.getVersion(domain, 0)).isSameAs(firstVersion);
