@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +31,7 @@ final class ColumnFamily {
   private static final long MIN_RETIRED_BYTES = 1 << 20;
   private static final long MAX_DICTIONARY_BYTES = 64 << 20;
   private static final int DICTIONARY_CAPACITY_DIVISOR = 16;
+  private static final int RESTORE_LOCK_COUNT = 17;
   private static final Duration SWEEP_INTERVAL = Duration.ofSeconds(30);
 
   private final DataType type;
@@ -41,6 +43,9 @@ final class ColumnFamily {
 
   /** The current generation of each dictionary that has had several. */
   private final Map<SegmentKey, Integer> generations = new ConcurrentHashMap<>();
+
+  private final Object[] restoreLocks =
+      Stream.generate(Object::new).limit(RESTORE_LOCK_COUNT).toArray();
 
   private final AtomicBoolean isSweepScheduled = new AtomicBoolean();
 
@@ -147,18 +152,24 @@ final class ColumnFamily {
 
   /** Pins the dictionary of {@code key}, after restoring or creating it if necessary. Blocks. */
   SharedDictionary pinDictionary(SharedDictionary.Key key, LoadBudget budget) {
-    SharedDictionary cached = dictionaries.get(key);
-    if (cached != null && cached.tryPin()) {
+    if (tryPinDictionary(key) instanceof SharedDictionary cached) {
       return cached;
     }
-    SharedDictionary restored =
-        SharedDictionary.restoreDictionary(this, key, resources.diskTier(), budget);
-    SharedDictionary pinned =
-        dictionaries.compute(key, (_, known) -> known != null && known.tryPin() ? known : restored);
-    if (pinned != restored) {
-      releaseDictionary(restored);
+    // Only a dictionary in memory writes its records, so none of them changes during a restore.
+    synchronized (restoreLocks[Math.floorMod(key.hashCode(), restoreLocks.length)]) {
+      if (tryPinDictionary(key) instanceof SharedDictionary cached) {
+        return cached;
+      }
+      SharedDictionary restored =
+          SharedDictionary.restoreDictionary(this, key, resources.diskTier(), budget);
+      dictionaries.put(key, restored);
+      return restored;
     }
-    return pinned;
+  }
+
+  private @Nullable SharedDictionary tryPinDictionary(SharedDictionary.Key key) {
+    SharedDictionary cached = dictionaries.get(key);
+    return cached != null && cached.tryPin() ? cached : null;
   }
 
   void removeDictionary(SharedDictionary dictionary) {

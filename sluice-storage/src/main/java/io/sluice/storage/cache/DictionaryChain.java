@@ -29,10 +29,13 @@ final class DictionaryChain {
   /** A record stays apart if it has more than this many times the entries that follow it. */
   private static final int MERGE_RATIO = 2;
 
+  /**
+   * Restored arrays have room for this fraction in addition, so that arriving values copy nothing.
+   */
+  private static final int SLACK_DIVISOR = 64;
+
   /** The end of a record, as an index into the checkpoints and a number of entries. */
   private record Boundary(int checkpointIndex, int entryCount) {}
-
-  private record Increment(long[] checkpoints, FlatVector entries) {}
 
   private final ColumnFamily family;
   private final SharedDictionary.Key key;
@@ -57,24 +60,16 @@ final class DictionaryChain {
 
   /** Reads the entries that {@code diskTier} has, if any. This is the first call. */
   synchronized FlatVector restoreEntries(@Nullable DiskTier diskTier, MemoryBudget scratch) {
-    List<FlatVector> vectors = new ArrayList<>();
+    List<ByteBuffer> vectors = new ArrayList<>();
     while (diskTier != null
-        && diskTier.readRecord(
-                createRecordKey(boundaries.getLast()), scratch, this::decodeIncrement)
-            instanceof Increment next) {
-      scratch.reserve(next.entries().getRetainedBytes());
-      vectors.add(next.entries());
+        && diskTier.readContent(createRecordKey(boundaries.getLast()), scratch)
+            instanceof ByteBuffer content) {
+      long[] addedCheckpoints = decodeCheckpoints(content);
+      vectors.add(content);
       addBoundary(
-          next.checkpoints(), boundaries.getLast().entryCount() + next.entries().getRowCount());
+          addedCheckpoints, boundaries.getLast().entryCount() + SegmentCodec.peekRowCount(content));
     }
-    return switch (vectors.size()) {
-      case 0 -> family.getType().createVector();
-      case 1 -> vectors.getFirst();
-      default -> {
-        scratch.reserve(vectors.stream().mapToLong(FlatVector::getRetainedBytes).sum());
-        yield FlatVector.concatenateVectors(vectors);
-      }
-    };
+    return SegmentCodec.decodeVectors(vectors, family.getType(), SLACK_DIVISOR, scratch);
   }
 
   /** Stores what the disk tier lacks or has lost of {@code domain}, and returns its checkpoint. */
@@ -153,11 +148,11 @@ final class DictionaryChain {
     }
   }
 
-  private Increment decodeIncrement(ByteBuffer input) {
+  private static long[] decodeCheckpoints(ByteBuffer input) {
     long lastCheckpoint = input.getLong();
     long[] added = new long[input.getInt()];
     Arrays.setAll(added, index -> index < added.length - 1 ? input.getLong() : lastCheckpoint);
-    return new Increment(added, SegmentCodec.decodeVector(input, family.getType()));
+    return added;
   }
 
   @GuardedBy("this")

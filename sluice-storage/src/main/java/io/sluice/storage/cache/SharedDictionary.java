@@ -12,7 +12,6 @@ import io.sluice.storage.segment.EncodedColumn;
 import io.sluice.storage.segment.SegmentKey;
 import io.sluice.storage.segment.Translation;
 import io.sluice.storage.store.MemoryBudget;
-import io.sluice.storage.store.ScopedBudget;
 import io.sluice.storage.store.ScratchBudget;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -73,7 +72,7 @@ final class SharedDictionary extends CacheItem {
       ColumnFamily family, Key key, @Nullable DiskTier diskTier, LoadBudget budget) {
     DictionaryChain chain = new DictionaryChain(family, key);
     SharedDictionary restored;
-    try (ScopedBudget scratch = new ScopedBudget(budget)) {
+    try (ScratchBudget scratch = new ScratchBudget(budget)) {
       restored = new SharedDictionary(family, key, chain.restoreEntries(diskTier, scratch), chain);
     }
     DictionaryEvent.RESTORED_BYTES.addCount(restored.domain.getRetainedBytes());

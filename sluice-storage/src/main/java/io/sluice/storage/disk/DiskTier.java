@@ -204,19 +204,29 @@ public final class DiskTier implements AutoCloseable {
    */
   public <T> @Nullable T readRecord(
       RecordKey key, MemoryBudget budget, Function<ByteBuffer, @Nullable T> decoder) {
-    RecordReader record = findRecord(key);
-    if (record == null) {
-      return null;
-    }
     try (ScratchBudget scratch = new ScratchBudget(budget)) {
+      ByteBuffer content = readContent(key, scratch);
+      if (content == null) {
+        return null;
+      }
       // Covers the decoded form, until the caller has reserved it.
-      scratch.reserve(record.getLength());
-      byte[] content = scratch.allocateBytes(record.getLength());
-      return record.tryRead(0, record.getLength(), 0, content, 0)
-          ? decoder.apply(
-              ByteBuffer.wrap(content, 0, record.getLength()).order(ByteOrder.LITTLE_ENDIAN))
-          : null;
+      scratch.reserve(content.remaining());
+      return decoder.apply(content);
     }
+  }
+
+  /**
+   * Returns the content of a record in an array of {@code scratch}, or null if it is not stored. A
+   * failed read forgets its record, so one that is found again has been moved to another file.
+   */
+  public @Nullable ByteBuffer readContent(RecordKey key, MemoryBudget scratch) {
+    while (findRecord(key) instanceof RecordReader record) {
+      byte[] content = scratch.allocateBytes(record.getLength());
+      if (record.tryRead(0, record.getLength(), 0, content, 0)) {
+        return ByteBuffer.wrap(content, 0, record.getLength()).order(ByteOrder.LITTLE_ENDIAN);
+      }
+    }
+    return null;
   }
 
   void recordRead(int byteCount, long elapsedNanos) {

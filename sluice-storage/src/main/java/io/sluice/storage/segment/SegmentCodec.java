@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.BatchCodec;
+import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Dictionary;
@@ -144,6 +145,37 @@ public final class SegmentCodec {
 
   public static void encodeVector(FlatVector values, ByteBuffer output) {
     BatchCodec.encodeBatch(new Batch(values.getRowCount(), new ColumnVector[] {values}), output);
+  }
+
+  /** Returns the row count of the vector at the position of the little-endian {@code input}. */
+  public static int peekRowCount(ByteBuffer input) {
+    return input.getInt(input.position());
+  }
+
+  /**
+   * Joins the vectors that fill {@code inputs}, with room for another part in {@code slackDivisor}.
+   * The first is copied only once.
+   */
+  public static FlatVector decodeVectors(
+      List<ByteBuffer> inputs, DataType type, int slackDivisor, MemoryBudget scratch) {
+    FlatVector joined = type.createVector();
+    int rowCount = inputs.stream().mapToInt(SegmentCodec::peekRowCount).sum();
+    long byteCount = inputs.stream().mapToLong(ByteBuffer::remaining).sum();
+    scratch.reserve(byteCount);
+    joined.ensureCapacity(rowCount + rowCount / slackDivisor);
+    if (joined instanceof BytesVector strings) {
+      long dataBytes = byteCount - (long) Integer.BYTES * rowCount;
+      strings.reserveData(dataBytes + dataBytes / slackDivisor);
+    }
+    for (ByteBuffer input : inputs) {
+      if (joined.getRowCount() == 0) {
+        var _ = BatchCodec.decodeBatch(input, List.of(type), new ColumnVector[] {joined});
+      } else {
+        FlatVector next = decodeVector(input, type);
+        joined.appendRange(next, 0, next.getRowCount());
+      }
+    }
+    return joined;
   }
 
   public static FlatVector decodeVector(ByteBuffer input, DataType type) {

@@ -196,7 +196,9 @@ class ChangingTableTest {
     long reusedCount = DictionaryEvent.REUSED_TRANSLATIONS.getCount();
     for (int fileIndex = 0; fileIndex < 8; fileIndex++) {
       List<Long> eventCounts = listEventCounts();
-      addFile(200 + random.nextInt(600));
+      // Together they stay below the size at which an idle manifest merges them with the first
+      // file.
+      addFile(130 + random.nextInt(20));
       snapshots.add(createSnapshot(Integer.MAX_VALUE));
       announceSnapshot(allColumns);
       worker.runOperations();
@@ -205,10 +207,12 @@ class ChangingTableTest {
         assertThat(countDictionaries(tenant)).isEqualTo(1);
       }
       assertThat(listEventCounts()).isNotEqualTo(eventCounts);
-      checkScan(snapshots.getLast());
     }
     assertThat(countDictionaries(1)).isEqualTo(1);
     assertThat(DictionaryEvent.REUSED_TRANSLATIONS.getCount()).isGreaterThan(reusedCount);
+    for (int scan = 0; scan < 8; scan++) {
+      checkScan(snapshots.getLast());
+    }
   }
 
   @Test
