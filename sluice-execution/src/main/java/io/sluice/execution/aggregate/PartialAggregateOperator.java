@@ -33,8 +33,9 @@ final class PartialAggregateOperator implements MergingAggregation {
   private static final long MIN_FLUSH_BYTES = 256 << 10;
 
   /**
-   * The tables of a node's instances share this fraction of a query's or tenant's limit. A table is
-   * released only after its flush, during which the exchange and its consumers need the rest.
+   * The tables of a node's instances share this fraction of the pool, or of a query's or tenant's
+   * limit. A table is released only after its flush, during which the exchange and its consumers
+   * need the rest.
    */
   private static final int MEMORY_LIMIT_DIVISOR = 4;
 
@@ -211,17 +212,14 @@ final class PartialAggregateOperator implements MergingAggregation {
       return false;
     }
     getTable().getMemory().markSpillable(context.getWaker());
-    return arena.isExhausted() || arena.getReservedBytes() > computeMaxTableBytes();
+    return arena.isExhausted()
+        || arena.getReservedBytes() > computeMaxTableBytes()
+        || context.displacesCache(arena.getReservedBytes());
   }
 
-  /**
-   * Without a query's or tenant's limit, the pool requests the flush at about half its capacity.
-   */
   private long computeMaxTableBytes() {
     QueryMemory memory = context.getQuery().getMemory();
-    return memory.getMaxBytes() < memory.getPool().getCapacityBytes()
-        ? memory.getMaxBytes() / MEMORY_LIMIT_DIVISOR / context.getInstanceId().localCount()
-        : Long.MAX_VALUE;
+    return memory.getMaxBytes() / MEMORY_LIMIT_DIVISOR / context.getInstanceId().localCount();
   }
 
   private boolean shouldFlush() {
