@@ -5,6 +5,7 @@ import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
+import java.util.OptionalInt;
 import java.util.Set;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -25,6 +26,11 @@ public record NodeApi(URI baseUri, Credentials credentials) {
         .filter(line -> names.contains(line.split("[ {]", 2)[0]))
         .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
         .sum();
+  }
+
+  /** Returns how far the node has filled its disk tier, unless its release does not report that. */
+  public OptionalInt fetchFillPercent() throws IOException {
+    return JsonMapper.shared().readTree(fetchText("/health")).path("fill_percent").intValueOpt();
   }
 
   /** Asks a coordinator to cancel a query, which may run on another one, or may have ended. */

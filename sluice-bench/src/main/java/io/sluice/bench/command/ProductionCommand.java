@@ -37,7 +37,8 @@ import picocli.CommandLine.Option;
 final class ProductionCommand implements Callable<Integer> {
   private static final int DATA_TO_MEMORY_RATIO = 3;
   private static final int ARRIVING_ROWS_PER_CORE_SECOND = 2_500;
-  private static final Duration FILL_POLL_INTERVAL = Duration.ofSeconds(10);
+  private static final Duration FILL_POLL_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration FILL_IDLE_TIMEOUT = Duration.ofSeconds(10);
 
   enum Phase {
     COLD,
@@ -264,18 +265,25 @@ final class ProductionCommand implements Callable<Integer> {
     }
   }
 
-  /** Waits until the cluster neither reads source files nor adds to its disk tiers. */
+  /**
+   * Waits until all nodes report filled disk tiers. Those of a release without that report count as
+   * filled once the cluster neither reads source files nor adds to them.
+   */
   private void waitForFill(ReleaseCluster cluster, long dataBytes)
       throws IOException, InterruptedException {
     ResourceUsage start = ResourceUsage.readCounters(cluster, engineCores);
     ResourceUsage total = start;
+    boolean reportsProgress = cluster.fetchFillPercent().isPresent();
     boolean isComplete = false;
     while (!isComplete && total.subtractUsage(start).seconds() < fillTimeoutSeconds) {
-      Thread.sleep(FILL_POLL_INTERVAL);
+      Thread.sleep(reportsProgress ? FILL_POLL_INTERVAL : FILL_IDLE_TIMEOUT);
       ResourceUsage next = ResourceUsage.readCounters(cluster, engineCores);
       ResourceUsage growth = next.subtractUsage(total);
-      isComplete = growth.sourceBytes() <= 0 && growth.diskTierBytes() <= 0;
-      total = isComplete ? total : next;
+      isComplete =
+          reportsProgress
+              ? cluster.fetchFillPercent().orElse(0) == 100
+              : growth.sourceBytes() <= 0 && growth.diskTierBytes() <= 0;
+      total = isComplete && !reportsProgress ? total : next;
     }
     reportLines.add(
         "fill: %s %.0f s after COLD; read %.2f times the data, and stores %.2f times"

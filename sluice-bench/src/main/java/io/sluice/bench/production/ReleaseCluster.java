@@ -15,7 +15,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * A cluster that the {@code bin/sluice} of any release runs. When it is closed or this process
@@ -51,15 +53,29 @@ public final class ReleaseCluster implements AutoCloseable {
     double sum = 0;
     for (NodeDefinition node : listNodes()) {
       var key = new MetricKey(node.nodeId(), name);
-      URI uri = URI.create("http://%s:%d".formatted(node.host(), node.httpPort()));
+
       try {
-        latestValues.put(key, new NodeApi(uri, Credentials.NONE).sumMetrics(Set.of(name)));
+        latestValues.put(key, createApi(node).sumMetrics(Set.of(name)));
       } catch (IOException failure) {
         IO.println("node_id=%s returned no %s: %s".formatted(node.nodeId(), name, failure));
       }
       sum += latestValues.getOrDefault(key, 0.0);
     }
     return sum;
+  }
+
+  /** Returns the lowest fill percentage of the nodes, unless the release reports none. */
+  public OptionalInt fetchFillPercent() throws IOException {
+    IntStream.Builder percentages = IntStream.builder();
+    for (NodeDefinition node : listNodes()) {
+      createApi(node).fetchFillPercent().ifPresent(percentages);
+    }
+    return percentages.build().min();
+  }
+
+  private static NodeApi createApi(NodeDefinition node) {
+    return new NodeApi(
+        URI.create("http://%s:%d".formatted(node.host(), node.httpPort())), Credentials.NONE);
   }
 
   private List<NodeDefinition> listNodes() {

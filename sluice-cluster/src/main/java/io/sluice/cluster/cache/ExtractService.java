@@ -16,11 +16,11 @@ import io.sluice.runtime.transport.NodeAddress;
 import io.sluice.runtime.transport.Transport;
 import io.sluice.storage.cache.ExtractServer;
 import io.sluice.storage.cache.SegmentCache;
-import io.sluice.storage.segment.CopyRequest;
 import io.sluice.storage.segment.DeleteRequest;
 import io.sluice.storage.segment.PeerReplies;
 import io.sluice.storage.segment.PeerRequest;
 import io.sluice.storage.segment.RequestPriority;
+import io.sluice.storage.segment.UnitRequest;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -170,7 +170,7 @@ public final class ExtractService implements AutoCloseable {
     long readId = request.computeReadId();
     Predicate<NodeAddress> isAvailable =
         peer -> !failedPeers.contains(peer) && !peer.equals(previousPeer);
-    if (request instanceof CopyRequest) {
+    if (request instanceof UnitRequest) {
       return peers
           .streamOwners(readId)
           .filter(isAvailable)
@@ -250,7 +250,7 @@ public final class ExtractService implements AutoCloseable {
     if (pendingRequests.remove(reply.requestId()) == null) {
       return;
     }
-    if (!isInSequence && pending.request() instanceof CopyRequest) {
+    if (!isInSequence && pending.request() instanceof UnitRequest) {
       retryRequest(pending);
     } else {
       pending.content().complete(isInSequence ? Optional.of(received.array()) : Optional.empty());

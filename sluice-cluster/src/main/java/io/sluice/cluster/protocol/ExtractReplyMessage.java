@@ -59,7 +59,10 @@ public record ExtractReplyMessage(
   @Override
   public void encode(ByteBuf output) {
     output.writeLong(requestId).writeInt(extractBytes).writeInt(offset);
-    output.writeInt(content.remaining()).writeBytes(content.duplicate());
+    output
+        .writeInt(content.remaining())
+        .writeBytes(
+            content.array(), content.arrayOffset() + content.position(), content.remaining());
   }
 
   @Override

@@ -147,6 +147,14 @@ public final class Worker {
             "Bytes read from the disk tier.",
             (double) services.segmentCache().getDiskReadBytes()),
         new NodeMonitor.Metric(
+            "sluice_copied_bytes_total",
+            "Bytes of disk records and dictionaries copied from other workers.",
+            (double) services.segmentCache().getDiskFill().getCopiedBytes()),
+        new NodeMonitor.Metric(
+            "sluice_scanned_extracts_total",
+            "Extracts that scans have read because their rows were not stored yet.",
+            (double) services.segmentCache().getLoader().getScannedExtractCount()),
+        new NodeMonitor.Metric(
             "sluice_reused_rows_total",
             "Rows whose cached partial results were merged instead of scanning them.",
             (double) services.stateCache().getReusedRowCount()),

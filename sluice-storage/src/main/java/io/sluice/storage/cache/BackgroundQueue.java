@@ -222,13 +222,6 @@ final class BackgroundQueue {
     return lane.runningCount + lane.delayedCount + lane.steps.size() > 0;
   }
 
-  /** Starts no standby step for about {@code duration}, unless the queue is unrestricted. */
-  synchronized void pauseStandby(Duration duration) {
-    if (!isUnrestricted) {
-      startPause(duration);
-    }
-  }
-
   synchronized int countSteps(LoadPriority priority) {
     return getLane(priority).steps.size();
   }
@@ -305,10 +298,15 @@ final class BackgroundQueue {
       case WRITE ->
           getLane(priority).runningCount == 0
               && !(isBusy(LoadPriority.OWNED) && hasAmpleMemory.getAsBoolean());
-      case REQUESTED, OWNED, OVERFLOW -> countRunningLoads() < loadLimit;
+      case REQUESTED, OVERFLOW -> countRunningLoads() < loadLimit;
+      case OWNED -> countRunningLoads() < loadLimit && !(hasPeers && isBusy(LoadPriority.OVERFLOW));
       case STANDBY, STANDBY_OVERFLOW ->
-          countRunningLoads() < (isUnrestricted ? loadLimit : Math.min(1, loadLimit))
-              && pauseCount == 0;
+          countRunningLoads()
+                  < (isUnrestricted || !isBusyWithQueries.getAsBoolean()
+                      ? loadLimit
+                      : Math.min(1, loadLimit))
+              && pauseCount == 0
+              && !isBusy(LoadPriority.OVERFLOW);
     };
   }
 

@@ -71,7 +71,7 @@ public final class CachedColumn {
     return family;
   }
 
-  boolean isDerived() {
+  public boolean isDerived() {
     return index >= layout.columns().size();
   }
 

@@ -141,7 +141,9 @@ final class ColumnFamily {
     }
     boolean keepsIndex =
         segment.getGroup().isSmall()
-            || (segment.getGroup().isDivided && !resources.queue().isFull());
+            || (segment.getGroup().isDivided
+                && resources.diskTier() == null
+                && !resources.queue().isFull());
     if (keepsIndex) {
       scheduleSweep();
     }
@@ -191,7 +193,7 @@ final class ColumnFamily {
     throw new IllegalStateException("a merged column has a dictionary that is not pinned");
   }
 
-  private SharedDictionary pinCurrentDictionary(SegmentKey segmentKey, LoadBudget budget) {
+  SharedDictionary pinCurrentDictionary(SegmentKey segmentKey, LoadBudget budget) {
     while (true) {
       SharedDictionary.Key key = getCurrentKey(segmentKey);
       SharedDictionary dictionary = pinDictionary(key, budget);
@@ -207,7 +209,7 @@ final class ColumnFamily {
     return dictionary.getDomain().getDictionary().getValues().getUsedBytes() > maxDictionaryBytes;
   }
 
-  private SharedDictionary.Key getCurrentKey(SegmentKey key) {
+  SharedDictionary.Key getCurrentKey(SegmentKey key) {
     return new SharedDictionary.Key(key, generations.getOrDefault(key, 0));
   }
 

@@ -23,13 +23,28 @@ import org.jspecify.annotations.Nullable;
  */
 final class ColumnRecord {
   private static final int NO_GENERATION = -1;
-  private static final int PREFIX_BYTES = Integer.BYTES + Long.BYTES;
+  static final int PREFIX_BYTES = Integer.BYTES + Long.BYTES;
 
   /** Reading fewer bytes costs less than the second read that would skip them. */
   private static final int MIN_SKIPPED_BYTES = 16 * 1024;
 
   /** A head of at most this size is covered by the reservation of the read buffer. */
   private static final int UNRESERVED_HEAD_BYTES = 4 * 1024;
+
+  /** The start of the record of a column with a shared dictionary. */
+  record Prefix(int generation, long checkpoint) {
+    /** Returns null if the column in {@code content} has no shared dictionary. */
+    static @Nullable Prefix decode(ByteBuffer content) {
+      int generation = content.getInt(0);
+      return generation == NO_GENERATION
+          ? null
+          : new Prefix(generation, content.getLong(Integer.BYTES));
+    }
+
+    ByteBuffer encode(ByteBuffer output) {
+      return output.putInt(generation).putLong(checkpoint);
+    }
+  }
 
   private final DiskTier diskTier;
   private final BucketDirectory.Entry entry;

@@ -94,6 +94,10 @@ final class DictionaryChain {
         : 0;
   }
 
+  long[] listCheckpoints() {
+    return checkpoints.clone();
+  }
+
   boolean hasCheckpoint(long checkpoint) {
     return Arrays.stream(checkpoints).anyMatch(known -> known == checkpoint);
   }

@@ -4,8 +4,10 @@ import io.sluice.storage.disk.DiskTier;
 import io.sluice.storage.segment.ChunkReader;
 import io.sluice.storage.segment.CopyRequest;
 import io.sluice.storage.segment.DeleteRequest;
+import io.sluice.storage.segment.DictionaryRequest;
 import io.sluice.storage.segment.ExtractRequest;
 import io.sluice.storage.segment.PeerRequest;
+import io.sluice.storage.segment.RecordRequest;
 import io.sluice.storage.segment.SourceChunk;
 import io.sluice.storage.source.FilePart;
 import java.time.Duration;
@@ -32,6 +34,9 @@ public final class ExtractServer {
   /** A receiver decodes a request before it can reserve it. */
   private static final int REQUEST_DIVISOR = 64;
 
+  /** The dictionaries of the units that other workers are copying take at most this share. */
+  private static final int DICTIONARY_CAPACITY_DIVISOR = 8;
+
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(4);
 
   /** Smaller files mostly arrive alone, and all workers request them at the same time. */
@@ -44,6 +49,7 @@ public final class ExtractServer {
   private final @Nullable ChunkSpool spool;
   private final CacheResources resources;
   private final EvictionQueue queue;
+  private final RetainedDictionaries exportedDictionaries;
   private final Map<Long, CachedChunk> chunks = new ConcurrentHashMap<>();
   private final AtomicLong requestBytes = new AtomicLong();
 
@@ -56,6 +62,12 @@ public final class ExtractServer {
         resources.diskTier() instanceof DiskTier diskTier ? new ChunkSpool(diskTier) : null;
     this.resources = resources;
     this.queue = resources.queue();
+    this.exportedDictionaries =
+        new RetainedDictionaries(resources, queue.getCapacityBytes() / DICTIONARY_CAPACITY_DIVISOR);
+  }
+
+  RetainedDictionaries getExportedDictionaries() {
+    return exportedDictionaries;
   }
 
   /** Returns the requested extract, or fails if it does not fit or cannot be read. Blocks. */
@@ -65,6 +77,10 @@ public final class ExtractServer {
           switch (request) {
             case ExtractRequest extract -> encodeExtract(extract, budget);
             case CopyRequest copy -> SegmentExporter.exportSegments(cache, copy, budget);
+            case RecordRequest records ->
+                RecordExporter.exportRecords(cache, resources.diskTier(), records, budget);
+            case DictionaryRequest dictionaries ->
+                RecordExporter.exportDictionaries(cache, dictionaries, budget);
             case DeleteRequest deletes ->
                 readChunk(
                     deletes.computeReadId(),

@@ -10,6 +10,7 @@ import io.sluice.storage.disk.RecordKey;
 import io.sluice.storage.segment.BucketDirectory;
 import io.sluice.storage.segment.SegmentKey;
 import io.sluice.storage.segment.SegmentMerger;
+import io.sluice.storage.segment.SliceFetcher;
 import io.sluice.storage.segment.SourceChunk;
 import io.sluice.storage.segment.SourceRows;
 import io.sluice.storage.source.FilePart;
@@ -250,6 +251,17 @@ public final class FileGroup extends CacheItem {
     }
   }
 
+  /** Describes the rows of {@code buckets} for requests to other workers. Blocks. */
+  public SliceFetcher.Selection selectBuckets(BitSet buckets) {
+    boolean usesIndex = SourceChunk.needsIndex(parts) || findIndex() != null;
+    return new SliceFetcher.Selection(
+        table.getDefinition(),
+        manifestKey,
+        parts,
+        usesIndex ? openData().getIndex() : null,
+        buckets);
+  }
+
   long getId() {
     return id;
   }
@@ -417,6 +429,10 @@ public final class FileGroup extends CacheItem {
   double estimateFrequency(SegmentKey key) {
     double frequency = getResources().queue().getSketch().estimateFrequency(hashUse(key));
     return isRetired ? -1 : isSmall() ? SMALL_GROUP_WEIGHT * (frequency + 1) : frequency;
+  }
+
+  boolean hasSegment(SegmentKey key) {
+    return segments.containsKey(key);
   }
 
   boolean hasColumn(SegmentKey key, CachedColumn column) {

@@ -1,6 +1,8 @@
 package io.sluice.storage.cache;
 
 import io.sluice.columnar.VectorHasher;
+import io.sluice.storage.segment.RowMask;
+import io.sluice.storage.segment.SourceRows;
 import io.sluice.storage.source.DeletedRows;
 import io.sluice.storage.source.FilePart;
 import io.sluice.storage.source.Manifest;
@@ -15,6 +17,7 @@ import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -102,6 +105,11 @@ public final class GroupView {
     return new OpenFiles(
         absentParts.isEmpty() ? group.openData() : group.getTable().openParts(listParts(false)),
         deletedRows);
+  }
+
+  /** Returns the mask of those of the group's {@code rows} that the view excludes, if any. */
+  public @Nullable RowMask maskRows(SourceRows rows) {
+    return excludedRows.isEmpty() ? null : RowMask.maskRows(rows, excludedRows);
   }
 
   public boolean hasAbsentParts() {

@@ -75,10 +75,7 @@ final class GroupWriter implements AutoCloseable {
     for (int bucket : group.findUnknownBuckets(buckets).stream().toArray()) {
       BucketDirectory stored =
           readRecord(
-              () -> RecordKey.forDirectory(group.getId(), bucket),
-              input ->
-                  BucketDirectory.decode(
-                      Unpooled.wrappedBuffer(input.order(ByteOrder.BIG_ENDIAN))));
+              () -> RecordKey.forDirectory(group.getId(), bucket), GroupWriter::decodeDirectory);
       if (stored != null) {
         group.addDirectory(bucket, stored, budget);
       }
@@ -102,6 +99,11 @@ final class GroupWriter implements AutoCloseable {
               bucket, rowCountsByBucket.getOrDefault(bucket, Map.of()), isSeparate);
       group.addDirectory(bucket, directory, budget);
     }
+  }
+
+  /** Adds the directory whose record has {@code content}. */
+  void addDirectory(int bucket, ByteBuffer content) {
+    group.addDirectory(bucket, decodeDirectory(content), budget);
   }
 
   /** Adds a segment without columns. */
@@ -162,12 +164,12 @@ final class GroupWriter implements AutoCloseable {
     return segment != null && segments.add(segment);
   }
 
-  /** Writes what the disk tier lacks of the segments. The caller holds no claim. */
-  void storeSegments() {
+  /** Writes the group's parts and directories, and returns whether it may have further records. */
+  boolean tryStoreDirectories() {
     if (diskTier == null
         || group.isRetired()
         || !group.getResources().storedGroups().tryAddGroup(group)) {
-      return;
+      return false;
     }
     for (int bucket = 0; bucket < TenantBuckets.COUNT; bucket++) {
       BucketDirectory directory = group.findDirectory(bucket);
@@ -177,6 +179,14 @@ final class GroupWriter implements AutoCloseable {
             RecordKey.forDirectory(group.getId(), bucket),
             _ -> ByteBuffer.wrap(directory.encode()));
       }
+    }
+    return true;
+  }
+
+  /** Writes what the disk tier lacks of the segments. The caller holds no claim. */
+  void storeSegments() {
+    if (diskTier == null || !tryStoreDirectories()) {
+      return;
     }
     List<ColumnStore> stores =
         group.listLoadedColumns().stream()
@@ -205,6 +215,10 @@ final class GroupWriter implements AutoCloseable {
   @Override
   public void close() {
     segments.forEach(Segment::releasePin);
+  }
+
+  private static BucketDirectory decodeDirectory(ByteBuffer input) {
+    return BucketDirectory.decode(Unpooled.wrappedBuffer(input.order(ByteOrder.BIG_ENDIAN)));
   }
 
   private boolean tryRestoreSegment(SegmentKey key) {

@@ -6,7 +6,7 @@ public enum LoadCause {
   DEMAND,
   /** The files are new, so all workers load them at the same time. */
   ARRIVAL,
-  /** The segments are loaded for the disk tier. They are evicted first, so they displace little. */
+  /** The segments are loaded for the disk tier. */
   OVERFLOW,
   /** The segments may be of use, and take only free memory. */
   SPECULATION,
@@ -19,6 +19,11 @@ public enum LoadCause {
 
   boolean mayEvict() {
     return this != SPECULATION && this != PRELOAD;
+  }
+
+  /** Returns whether the segments are needed only until they have been written or sent. */
+  boolean isTransient() {
+    return this == OVERFLOW || this == EXPORT;
   }
 
   boolean isBackground() {

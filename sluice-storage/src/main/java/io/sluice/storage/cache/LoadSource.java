@@ -12,7 +12,6 @@ import io.sluice.storage.segment.RequestPriority;
 import io.sluice.storage.segment.RowSource;
 import io.sluice.storage.segment.SegmentKey;
 import io.sluice.storage.segment.SliceFetcher;
-import io.sluice.storage.segment.SourceChunk;
 import io.sluice.storage.source.TenantBuckets;
 import java.util.Collection;
 import java.util.LinkedHashSet;
@@ -86,15 +85,10 @@ final class LoadSource {
             || group.getParts().size() == 1)) {
       return new FileRowSource(group::openData, executor);
     }
-    boolean usesIndex = SourceChunk.needsIndex(group.getParts()) || group.findIndex() != null;
+
     return new ExtractRowSource(
         new SliceFetcher(
-            new SliceFetcher.Selection(
-                group.getTable().getDefinition(),
-                group.getManifestKey(),
-                group.getParts(),
-                usesIndex ? group.openData().getIndex() : null,
-                load.buckets()),
+            group.selectBuckets(load.buckets()),
             peers,
             choosePriority(),
             chooseCopyMode(),

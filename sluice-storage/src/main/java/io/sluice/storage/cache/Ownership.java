@@ -47,6 +47,16 @@ final class Ownership {
     return buckets;
   }
 
+  /** Like {@link #listBuckets} for the undivided {@code table}, with the buckets of its shards. */
+  BitSet listUnitBuckets(TableDefinition table, boolean isStandby) {
+    OwnedRows.Units units = isStandby ? rows.second() : rows.first();
+    BitSet buckets = listBuckets(table, isStandby);
+    if (table.getLayout().tenantColumnIndex() >= 0) {
+      units.shards().forEach(shard -> buckets.set(shard.getBucket()));
+    }
+    return buckets;
+  }
+
   /** Returns the shards of the undivided {@code table} that this worker owns, first or second. */
   Stream<ShardFilter> listShards(TableDefinition table) {
     OwnedRows current = rows;

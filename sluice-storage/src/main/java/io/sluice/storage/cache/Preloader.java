@@ -6,7 +6,6 @@ import io.sluice.storage.segment.BucketDirectory;
 import io.sluice.storage.source.FilePart;
 import io.sluice.storage.source.Manifest;
 import io.sluice.storage.source.ShardFilter;
-import java.time.Duration;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -28,16 +27,14 @@ import java.util.stream.Stream;
  *
  * <p>A <em>target</em> is a manifest with the columns that are loaded for all owned tenants, into
  * free memory. A <em>pass</em> over a target plans its loads, and repeats when its columns or the
- * ownership change. Files that arrive are loaded at once instead, and may evict older data.
+ * ownership change. It also starts the {@link DiskFill}. Files that arrive are loaded at once
+ * instead, and may evict older data.
  */
 public final class Preloader {
   /** The most manifests that a worker loads ahead. */
   private static final int MAX_TARGET_COUNT = 4096;
 
   private static final int MAX_REQUESTED_STEP_COUNT = 256;
-
-  /** A pass for the disk tier is repeated until this many in a row have stored nothing more. */
-  private static final int MAX_STALLED_PASS_COUNT = 4;
 
   /** A larger group takes too long for a snapshot to wait for it, so a pass loads it. */
   private static final int MAX_ARRIVAL_ROW_COUNT = 8 << 20;
@@ -67,12 +64,19 @@ public final class Preloader {
   private final SegmentLoader loader;
   private final BackgroundQueue steps;
   private final Ownership ownership;
+  private final DiskFill diskFill;
 
   /** By manifest key. */
   @GuardedBy("this")
   private final SequencedMap<Long, Target> targets = new LinkedHashMap<>();
 
-  Preloader(SegmentCache cache, SegmentLoader loader, BackgroundQueue steps, Ownership ownership) {
+  Preloader(
+      SegmentCache cache,
+      SegmentLoader loader,
+      BackgroundQueue steps,
+      Ownership ownership,
+      DiskFill diskFill) {
+    this.diskFill = diskFill;
     this.cache = cache;
     this.loader = loader;
     this.steps = steps;
@@ -189,6 +193,7 @@ public final class Preloader {
   }
 
   public synchronized void removeTarget(long manifestKey) {
+    diskFill.removeTarget(manifestKey);
     Target target = targets.remove(manifestKey);
     if (target != null) {
       target.passNumber++;
@@ -199,6 +204,9 @@ public final class Preloader {
    * Returns the share, from 0 to 1, of the hot columns of all owned units whose loads have ended.
    */
   public synchronized double computeFillShare() {
+    if (cache.hasDiskTier()) {
+      return diskFill.computeFillShare();
+    }
     double missingRowCount = 0;
     long rowCount = 1;
     for (Target target : targets.values()) {
@@ -314,6 +322,7 @@ public final class Preloader {
     target.manifest = isLatest ? manifest : target.manifest;
     target.columns.or(columns);
     target.rowCount = target.manifest.parts().stream().mapToLong(FilePart::rowCount).sum();
+    diskFill.updateTarget(target.manifest, target.columns, target.rowCount);
     if (targets.size() > MAX_TARGET_COUNT) {
       removeTarget(targets.sequencedKeySet().getFirst());
     }
@@ -338,33 +347,18 @@ public final class Preloader {
       target.passColumnCount = target.columns.cardinality();
       target.passEnd = passEnd;
     }
+    diskFill.startFill(target.manifest.key());
     Function<LoadPriority, CompletableFuture<Void>> submitter =
-        priority ->
-            steps.submitLast(
-                priority, () -> planPass(target, passNumber, priority, Long.MAX_VALUE, 0));
-    var _ =
-        CompletableFuture.allOf(
-                submitter.apply(LoadPriority.OWNED), submitter.apply(LoadPriority.OVERFLOW))
-            .thenAccept(passEnd::complete);
+        priority -> steps.submitLast(priority, () -> planPass(target, passNumber, priority));
+    var _ = submitter.apply(LoadPriority.OWNED).thenAccept(passEnd::complete);
     var _ =
         passEnd.thenCompose(
             _ -> steps.submitLast(LoadPriority.STANDBY, () -> releaseForMerge(target, passNumber)));
     var _ = submitter.apply(LoadPriority.STANDBY);
-    var _ = submitter.apply(LoadPriority.STANDBY_OVERFLOW);
   }
 
-  /**
-   * Queues the loads of a pass. Loads may get no memory, and groups may be evicted meanwhile, so a
-   * pass for the disk tier ends only when planning finds nothing missing.
-   *
-   * @param previousBytes what was missing when the pass was last planned
-   */
-  private CompletableFuture<Void> planPass(
-      Target target,
-      int passNumber,
-      LoadPriority priority,
-      long previousBytes,
-      int stalledPassCount) {
+  /** Queues the loads of a pass. */
+  private CompletableFuture<Void> planPass(Target target, int passNumber, LoadPriority priority) {
     Manifest manifest;
     BitSet columnIndexes;
     synchronized (this) {
@@ -378,7 +372,7 @@ public final class Preloader {
       }
       return BackgroundQueue.DONE;
     }
-    LoadCause cause = priority.isOverflow() ? LoadCause.OVERFLOW : LoadCause.PRELOAD;
+    LoadCause cause = LoadCause.PRELOAD;
     List<SegmentLoad> ownedRows =
         cache.listActiveShards(manifest).stream()
             .flatMap(shard -> listOwnedRows(shard, columnIndexes, priority))
@@ -386,16 +380,14 @@ public final class Preloader {
     List<SegmentLoad> loads =
         ownedRows.stream()
             .flatMap(rows ->
-                (priority.isOverflow()
-                        ? loader.planUnstoredLoads(rows.group(), rows.buckets(), rows.columns())
-                        : loader.planMissingLoads(
-                            rows.group(), rows.buckets(), rows.columns(), cause))
+                loader
+                    .planMissingLoads(rows.group(), rows.buckets(), rows.columns(), cause)
                     .stream())
             // Large tenants share few row groups with others, and their streams cost the most.
             .sorted(Comparator.comparingInt(load -> load.keys().size()))
             .toList();
     long missingBytes = SegmentLoad.estimateResultBytes(loads);
-    int nextStalledCount = missingBytes < previousBytes ? 0 : stalledPassCount + 1;
+
     long totalBytes =
         ownedRows.stream()
             .mapToLong(rows ->
@@ -424,26 +416,16 @@ public final class Preloader {
                   return true;
                 })
             .thenRun(() -> pinnedGroups.forEach(FileGroup::releasePin));
-    if (!priority.isOverflow() || loads.isEmpty() || nextStalledCount == MAX_STALLED_PASS_COUNT) {
-      return end.thenRun(() -> {
-        if (isCurrent(target, passNumber)) {
-          recordProgress(target, priority, 0, 0);
-        }
-      });
-    }
-    return end.thenCompose(_ ->
-        steps.submitLater(
-            priority,
-            Duration.ofSeconds(nextStalledCount),
-            () -> planPass(target, passNumber, priority, missingBytes, nextStalledCount)));
+    return end.thenRun(() -> {
+      if (isCurrent(target, passNumber)) {
+        recordProgress(target, priority, 0, 0);
+      }
+    });
   }
 
-  /** With a disk tier, its passes determine the progress. They end after those for memory. */
-  private void recordProgress(
+  private static void recordProgress(
       Target target, LoadPriority priority, long missingBytes, long totalBytes) {
-    if (priority.isOverflow() == cache.hasDiskTier()) {
-      target.progress.setMissingBytes(priority.isStandby(), missingBytes, totalBytes);
-    }
+    target.progress.setMissingBytes(priority.isStandby(), missingBytes, totalBytes);
   }
 
   /** Returns, for each group of {@code manifest}, all buckets and columns that a pass covers. */
@@ -454,15 +436,12 @@ public final class Preloader {
       return Stream.empty();
     }
     CachedTable table = cache.getTable(manifest.table());
-    // Copies and merges of stored segments need their time column, even if no query does.
-    List<CachedColumn> columns =
-        Stream.concat(
-                priority.isOverflow() ? table.listOrderColumns().stream() : Stream.empty(),
-                table.listColumns(columnIndexes).stream())
-            .distinct()
-            .toList();
+    List<CachedColumn> columns = table.listColumns(columnIndexes);
+    // Only queries show which stored rows deserve memory that does not hold all of them.
+    boolean omitsStoredRows = cache.getDiskFill().exceedsMemory();
     return table.openCover(manifest).views().reversed().stream()
         .map(GroupView::getGroup)
+        .filter(group -> !omitsStoredRows || group.findDiskTier() == null)
         .map(group -> SegmentLoad.forBuckets(group, buckets, columns));
   }
 
@@ -484,11 +463,7 @@ public final class Preloader {
   }
 
   private boolean hasCapacity(LoadPriority priority, long bytes) {
-    return switch (priority) {
-      case STANDBY -> ownership.hasStandbyRoom(bytes);
-      case OVERFLOW, STANDBY_OVERFLOW -> cache.hasFreeDiskSpace();
-      default -> cache.hasFreeBytes(bytes);
-    };
+    return priority.isStandby() ? ownership.hasStandbyRoom(bytes) : cache.hasFreeBytes(bytes);
   }
 
   /** Files may be replaced faster than they are loaded. */

@@ -50,6 +50,9 @@ public final class Segment extends CacheItem {
   @GuardedBy("this")
   private @Nullable Translation[] translations = {};
 
+  /** Whether the last load was {@linkplain LoadCause#isTransient transient}, and created it. */
+  volatile boolean isTransient;
+
   /** Creates a pinned segment of the pinned {@code group}, and reserves its memory. */
   Segment(FileGroup group, SegmentKey key, SourceRows sourceRows, LoadBudget budget) {
     this.group = group;
@@ -175,6 +178,18 @@ public final class Segment extends CacheItem {
     dictionaries.add(dictionary);
     dictionary.addAttachedRows(getRowCount());
     return dictionary;
+  }
+
+  synchronized List<SharedDictionary> listDictionaries() {
+    return List.copyOf(dictionaries);
+  }
+
+  /** Releases the pin of a load, and evicts a transient segment that no tenant's scan has used. */
+  void releaseLoadPin() {
+    releasePin();
+    if (isTransient && !isProtected) {
+      group.getResources().queue().evictItem(this);
+    }
   }
 
   /** Returns the attached dictionary of {@code domain}. */

@@ -39,15 +39,13 @@ public final class SegmentCache {
   /** Above this share of the pool, segments might be evicted before a deferred write. */
   private static final double DEFERRED_WRITE_MEMORY_LIMIT = 0.5;
 
-  /** A worker that has only restarted is back by then, and its buckets need no new standby. */
-  private static final Duration STANDBY_DELAY = Duration.ofSeconds(30);
-
   private final CacheResources resources;
   private final Ownership ownership;
   private final ExtractServer extractServer;
   private final SegmentLoader loader;
   private final BackgroundQueue steps;
   private final Preloader preloader;
+  private final DiskFill diskFill;
   private final MergeScheduler merges;
   private final GroupReplacer replacer;
   private final WarmUp warmUp;
@@ -86,7 +84,8 @@ public final class SegmentCache {
         new BackgroundQueue(
             ioExecutor, timer, clock, () -> queue.getUsedShare(0) < DEFERRED_WRITE_MEMORY_LIMIT);
     this.loader = new SegmentLoader(queue, extractServer, steps, ownership, getStallMonitor());
-    this.preloader = new Preloader(this, loader, steps, ownership);
+    this.diskFill = new DiskFill(this, resources, steps, ownership);
+    this.preloader = new Preloader(this, loader, steps, ownership, diskFill);
     this.warmUp = new WarmUp(steps, clock, preloader::computeFillShare);
     this.replacer = new GroupReplacer(this, resources, steps, ownership);
     this.merges = new MergeScheduler(this, resources, steps, ownership);
@@ -127,6 +126,10 @@ public final class SegmentCache {
 
   public SegmentLoader getLoader() {
     return loader;
+  }
+
+  public DiskFill getDiskFill() {
+    return diskFill;
   }
 
   public Preloader getPreloader() {
@@ -170,7 +173,7 @@ public final class SegmentCache {
       if (!hadRows) {
         preloader.resetProgress();
       }
-      steps.pauseStandby(STANDBY_DELAY);
+
       preloader.repeatPasses();
     }
     warmUp.recordBuckets();

@@ -32,11 +32,13 @@ final class SegmentExporter {
   private final CopyRequest request;
   private final List<CachedColumn> columns;
   private final MemoryBudget budget;
+  private final RetainedDictionaries dictionaries;
   private final List<byte[]> blocks = new ArrayList<>();
 
   private SegmentExporter(CachedTable table, CopyRequest request, MemoryBudget budget) {
     this.loader = table.getCache().getLoader();
     this.request = request;
+    this.dictionaries = table.getCache().getExtractServer().getExportedDictionaries();
     this.columns =
         request.columnIndexes().stream()
             .map(request.table().getLayout()::getColumn)
@@ -129,7 +131,8 @@ final class SegmentExporter {
       segments.forEach(segment -> exportSegment(segment, firstRows));
 
     } finally {
-      segments.forEach(Segment::releasePin);
+      dictionaries.retainDictionaries(segments);
+      segments.forEach(Segment::releaseLoadPin);
     }
   }
 

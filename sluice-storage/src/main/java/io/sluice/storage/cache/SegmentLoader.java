@@ -4,7 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import io.sluice.storage.disk.DiskTier;
 import io.sluice.storage.segment.BucketDirectory;
+import io.sluice.storage.segment.ExtractRequest;
 import io.sluice.storage.segment.ExtractSource;
+import io.sluice.storage.segment.PeerRequest;
+import io.sluice.storage.segment.RequestPriority;
 import io.sluice.storage.segment.RowSource;
 import io.sluice.storage.segment.SegmentBuilder;
 import io.sluice.storage.segment.SegmentKey;
@@ -14,9 +17,12 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +53,7 @@ public final class SegmentLoader {
   private final AtomicInteger peerRequestCount = new AtomicInteger();
   private volatile ExtractSource peers = ExtractSource.NONE;
   private volatile int peerCount;
+  private final LongAdder scannedExtractCount = new LongAdder();
   private volatile boolean arePeersReliable = true;
 
   SegmentLoader(
@@ -76,6 +83,25 @@ public final class SegmentLoader {
         };
     this.peerCount = peerCount;
     steps.setHasPeers(peerCount > 1);
+  }
+
+  /** Asks the decoder of a chunk for rows that a query waits for. Does not block. */
+  public CompletableFuture<Optional<byte[]>> requestExtract(ExtractRequest request) {
+    scannedExtractCount.increment();
+    return peers.sendRequest(request, RequestPriority.DEMAND);
+  }
+
+  /** Returns how many extracts scans have requested in place of a load. */
+  public long getScannedExtractCount() {
+    return scannedExtractCount.sum();
+  }
+
+  CompletableFuture<Optional<byte[]>> requestInBackground(PeerRequest request) {
+    return peers.sendRequest(request, RequestPriority.BACKGROUND);
+  }
+
+  int getPeerCount() {
+    return peerCount;
   }
 
   /** Returns whether any load waits for the reply of another worker. */
@@ -237,12 +263,22 @@ public final class SegmentLoader {
       // Stands for the unknown segments, so that the pass is repeated.
       return List.of(new SegmentLoad(group, List.of(), new BitSet(), columns, 1));
     }
-    return planLoads(
-        group,
-        buckets,
-        key -> !isStored(diskTier, group, key, columns, _ -> false),
-        columns,
-        LoadCause.OVERFLOW);
+    List<BucketDirectory.Entry> entries = group.listEntries(buckets);
+    List<CachedColumn> missing =
+        columns.stream()
+            .filter(column ->
+                !entries.stream()
+                    .allMatch(entry ->
+                        isStored(diskTier, group, entry.key(), List.of(column), _ -> false)))
+            .toList();
+    return missing.isEmpty()
+        ? List.of()
+        : planLoads(
+            group,
+            buckets,
+            key -> !isStored(diskTier, group, key, missing, _ -> false),
+            missing,
+            LoadCause.OVERFLOW);
   }
 
   /** Loads what the segments lack, from the disk tier or else from their files. */
@@ -261,7 +297,7 @@ public final class SegmentLoader {
       }
     }
     long scratchBytes = load.estimateScratchBytes();
-    if (scratchBytes > queue.getCapacityBytes() / LOAD_CAPACITY_DIVISOR) {
+    if (exceedsLimit(load)) {
       return new LoadOutcome.Refused();
     }
     long sliceBytes =
@@ -305,6 +341,10 @@ public final class SegmentLoader {
         });
   }
 
+  boolean exceedsLimit(SegmentLoad load) {
+    return load.estimateScratchBytes() > queue.getCapacityBytes() / LOAD_CAPACITY_DIVISOR;
+  }
+
   /** Returns the rows of {@code columns} above which {@link #planLoads} divides a load. */
   long computeMaxLoadRowCount(List<CachedColumn> columns) {
     return maxScratchBytes / SegmentLoad.getScratchRowBytes(columns);
@@ -343,8 +383,15 @@ public final class SegmentLoader {
                   readDirectories(writer, load.buckets(), builder);
                 }
                 load.group().recordLoad(load.buckets(), load.columns());
+                Set<SegmentKey> residentKeys =
+                    load.keys().stream()
+                        .filter(load.group()::hasSegment)
+                        .collect(Collectors.toSet());
                 writer.loadSegments(load, builder::getBuilder);
                 List<Segment> loaded = writer.takeSegments();
+                loaded.forEach(segment ->
+                    segment.isTransient =
+                        cause.isTransient() && !residentKeys.contains(segment.getKey()));
                 if (cause != LoadCause.OVERFLOW && builder.builder != null) {
                   segmentWriter.scheduleWrite(load.group(), loaded);
                 } else if (cause == LoadCause.DEMAND && load.group().findDiskTier() != null) {

@@ -51,6 +51,9 @@ final class SharedDictionary extends CacheItem {
   @GuardedBy("this")
   private boolean isGrowing;
 
+  @GuardedBy("this")
+  private int indexRetainCount;
+
   /** The rows of the segments in memory that use the dictionary. */
   private final AtomicLong attachedRowCount = new AtomicLong();
 
@@ -120,7 +123,7 @@ final class SharedDictionary extends CacheItem {
     if (domain.getDictionary().getEntryCount() > DictionaryDomain.MAX_ENTRY_COUNT) {
       return column;
     }
-    boolean buildsIndex = keepsIndex;
+    boolean buildsIndex = keepsIndex || indexRetainCount > 0;
     return extendDomain(
         keepsIndex, budget, scratch -> domain.adoptColumn(column, rowCount, buildsIndex, scratch));
   }
@@ -144,7 +147,7 @@ final class SharedDictionary extends CacheItem {
       return action.apply(scratch);
     } finally {
       isGrowing |= keepsIndex;
-      if (!isGrowing) {
+      if (!isGrowing && indexRetainCount == 0) {
         domain.dropIndex();
       }
       budget.reserveForItem(domain.getRetainedBytes() - previousBytes, this);
@@ -158,12 +161,29 @@ final class SharedDictionary extends CacheItem {
       isGrowing = false;
       return true;
     }
-    long previousBytes = domain.getRetainedBytes();
-    domain.dropIndex();
-    long freedBytes = previousBytes - domain.getRetainedBytes();
-    addReservedBytes(-freedBytes);
-    queue.release(freedBytes);
+    dropUnusedIndex(queue);
     return false;
+  }
+
+  /** Keeps the hash table of the pinned dictionary until {@link #releaseIndex}. */
+  synchronized void retainIndex() {
+    indexRetainCount++;
+  }
+
+  synchronized void releaseIndex(EvictionQueue queue) {
+    indexRetainCount--;
+    dropUnusedIndex(queue);
+  }
+
+  @GuardedBy("this")
+  private void dropUnusedIndex(EvictionQueue queue) {
+    if (!isGrowing && indexRetainCount == 0) {
+      long previousBytes = domain.getRetainedBytes();
+      domain.dropIndex();
+      long freedBytes = previousBytes - domain.getRetainedBytes();
+      addReservedBytes(-freedBytes);
+      queue.release(freedBytes);
+    }
   }
 
   /** Records that a selective scan needs the pinned dictionary for a column from the disk tier. */

@@ -154,6 +154,10 @@ public final class DiskTier implements AutoCloseable {
     return usedBytes.get();
   }
 
+  public long getCapacityBytes() {
+    return capacityBytes;
+  }
+
   public long getFreeBytes() {
     return capacityBytes - usedBytes.get();
   }
@@ -165,7 +169,12 @@ public final class DiskTier implements AutoCloseable {
 
   /** Returns whether more records fit without displacing any, with room left for merges. */
   public boolean hasFreeSpace() {
-    return index.hasFreeEntries() && usedBytes.get() < capacityBytes / 8 * 7;
+    return hasFreeSpace(0);
+  }
+
+  /** The same after another {@code byteCount} bytes. */
+  public boolean hasFreeSpace(long byteCount) {
+    return index.hasFreeEntries() && usedBytes.get() + byteCount < capacityBytes / 8 * 7;
   }
 
   public Set<Long> listGroupIds() {

@@ -17,6 +17,11 @@ interface ColdTask {
     return false;
   }
 
+  /** Returns how many such tasks may wait for a condition in place of one that runs. */
+  default int getPipelineDepth() {
+    return 1;
+  }
+
   /** Frees what a task holds when its scan ends before it runs. This may block. */
   default void discard() {}
 

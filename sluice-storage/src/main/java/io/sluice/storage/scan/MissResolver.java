@@ -1,5 +1,7 @@
 package io.sluice.storage.scan;
 
+import static java.util.Objects.requireNonNull;
+
 import io.sluice.columnar.Value;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
@@ -14,6 +16,7 @@ import io.sluice.storage.cache.Segment;
 import io.sluice.storage.cache.SegmentCache;
 import io.sluice.storage.cache.SegmentLoad;
 import io.sluice.storage.cache.SegmentLoader;
+import io.sluice.storage.segment.ChunkRead;
 import io.sluice.storage.segment.FileRowSource;
 import io.sluice.storage.segment.RowGroupStream;
 import io.sluice.storage.segment.SegmentKey;
@@ -50,6 +53,9 @@ final class MissResolver {
 
   /** Each load of unsorted files decodes them all, so more loads are not worth running. */
   private static final int MAX_UNCLUSTERED_LOAD_COUNT = 8;
+
+  /** An extract that is larger reserves the rest when it has arrived. */
+  private static final long MAX_ESTIMATED_EXTRACT_BYTES = 1 << 20;
 
   /** A stream takes this many remote row groups at once, so that it can read ahead in them. */
   private static final int REMOTE_ROW_GROUPS_PER_BATCH = 16;
@@ -88,6 +94,12 @@ final class MissResolver {
 
   /** Delivers the rows of {@code miss}, or schedules the tasks that do. */
   void resolveMiss(GroupMiss miss, ColdTask.Output output) {
+    if (miss.listsTenants()
+        && joinFill(miss)
+        && readGroup(() -> planExtracts(miss)) instanceof List<ColdTask> tasks) {
+      output.addTasks(tasks);
+      return;
+    }
     Plan plan = readGroup(() -> miss.listsTenants() ? planTenants(miss) : planBuckets(miss));
     if (plan == null) {
       if (!miss.listsTenants() && group.getMissHistory().recordMiss(List.of(), columns)) {
@@ -99,6 +111,54 @@ final class MissResolver {
     } else {
       output.addTasks(divideMiss(plan, miss.expandBuckets()));
     }
+  }
+
+  /** Adds the scan's columns to the disk fill, and returns whether that will store the rows. */
+  private boolean joinFill(GroupMiss miss) {
+    if (!loader.usesPeers(group, LoadCause.DEMAND)
+        || !cache.hasDiskTier()
+        || group.isSmall()
+        || group.isMergedFromSmallParts()
+        || view.hasAbsentParts()
+        || columns.stream().anyMatch(CachedColumn::isDerived)) {
+      return false;
+    }
+    if (!cache.getDiskFill().hasHotColumns(view.getManifest(), columns)) {
+      cache.addHotColumns(view, columns);
+    }
+    return cache.getDiskFill().isStoring(view.getManifest(), miss.listBuckets());
+  }
+
+  private List<ColdTask> planExtracts(GroupMiss miss) {
+    RowGroupIndex index = group.openData().getIndex();
+    List<Integer> columnIndexes = Arrays.stream(CachedColumn.listIndexes(columns)).boxed().toList();
+    List<ColdTask> tasks = new ArrayList<>();
+    for (List<SegmentRequest> requests :
+        miss.requests().stream()
+            .collect(Collectors.groupingBy(request -> request.key().getBucket()))
+            .values()) {
+      GroupMiss bucketMiss = new GroupMiss(view, pinner, requests, new BitSet());
+      List<Value> tenants =
+          requests.stream().map(request -> requireNonNull(request.tenant())).toList();
+      BitSet buckets = bucketMiss.listBuckets();
+      BitSet rowGroups = findRowGroups(bucketMiss, index);
+      for (ChunkRead read :
+          ChunkRead.planReads(group.selectBuckets(buckets), buckets, rowGroups, columnIndexes)) {
+        BitSet chunkRowGroups = read.listRowGroups(index);
+        chunkRowGroups.and(rowGroups);
+        long estimatedBytes =
+            index.countRows(chunkRowGroups) * CachedColumn.estimateRowBytes(columns);
+        tasks.add(
+            new ExtractTask(
+                loader,
+                view,
+                tenants,
+                read,
+                Math.min(estimatedBytes, MAX_ESTIMATED_EXTRACT_BYTES),
+                () -> planStreams(bucketMiss, view.openFiles(), chunkRowGroups)));
+      }
+    }
+    return tasks;
   }
 
   /** Loads that together hold all rows of a miss. */
@@ -311,7 +371,10 @@ final class MissResolver {
 
   private List<ColdTask> planStreams(GroupMiss miss) {
     GroupView.OpenFiles files = view.openFiles();
-    RowGroupIndex index = files.data().getIndex();
+    return planStreams(miss, files, findRowGroups(miss, files.data().getIndex()));
+  }
+
+  private BitSet findRowGroups(GroupMiss miss, RowGroupIndex index) {
     BitSet rowGroups =
         miss.buckets().isEmpty()
             ? FileRowSource.findRowGroups(index, miss.listKeys())
@@ -322,6 +385,12 @@ final class MissResolver {
       rowGroups.and(FileRowSource.findShardRowGroups(index));
       FileRowSource.pruneRowGroups(index, tenantFilter, rowGroups);
     }
+    return rowGroups;
+  }
+
+  private List<ColdTask> planStreams(GroupMiss miss, GroupView.OpenFiles files, BitSet rowGroups) {
+    RowGroupIndex index = files.data().getIndex();
+    Predicate<Value> tenantFilter = miss.createTenantFilter();
     Queue<BitSet> queue = new ConcurrentLinkedQueue<>();
     int batchSize = files.data().isRemote() ? REMOTE_ROW_GROUPS_PER_BATCH : 1;
     for (PrimitiveIterator.OfInt remaining = rowGroups.stream().iterator(); remaining.hasNext(); ) {

@@ -161,7 +161,7 @@ final class ReadScheduler {
     }
     // Held streams may wait for one that has buffers, so they must not keep it from running.
     ColdTask task =
-        runningTaskCount + heldTaskCount < limit
+        runningTaskCount + heldTaskCount < limit * queuedTasks.getFirst().getPipelineDepth()
             ? queuedTasks.getFirst()
             : queuedTasks.stream().filter(ColdTask::hasBuffers).findFirst().orElse(null);
     if (task != null) {

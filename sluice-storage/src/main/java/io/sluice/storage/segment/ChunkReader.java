@@ -174,6 +174,16 @@ public final class ChunkReader {
     return data.getIndex().getLayout().getColumnIndex(layout.getColumn(columnIndex));
   }
 
+  /** Returns a generous estimate of the chunk's uncompressed pages of a column. */
+  private long estimatePageBytes(int columnIndex) {
+    RowGroupIndex index = data.getIndex();
+    return (long)
+        (1.25
+            * chunk.getRowCount()
+            / index.getRowCount()
+            * (double) index.getSummary(translateIndex(columnIndex)).byteCount());
+  }
+
   private void announceReads(SourceReader reader, List<Integer> columnIndexes) {
     reader.announceReads(
         rowGroups, columnIndexes.stream().mapToInt(this::translateIndex).toArray());
@@ -189,7 +199,10 @@ public final class ChunkReader {
                 columnIndex,
                 _ ->
                     new ColumnConcatenation(
-                        layout.getType(columnIndex), chunk.getRowCount(), budget));
+                        layout.getType(columnIndex),
+                        chunk.getRowCount(),
+                        estimatePageBytes(columnIndex),
+                        budget));
         ColumnCursor cursor = reader.openColumn(rowGroup, translateIndex(columnIndex));
         for (int remainingCount = data.getIndex().getRowCount(rowGroup); remainingCount > 0; ) {
           ColumnVector rows = cursor.readRows(remainingCount);

@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * concatenated too, so that later steps hash and copy entries instead of rows.
  */
 final class ColumnConcatenation {
+  private static final int MAX_PREALLOCATED_BYTES = 64 << 20;
+
   private final MemoryBudget budget;
   private final ScopedBudget growthBudget;
   private final FlatVector entries;
@@ -33,10 +35,13 @@ final class ColumnConcatenation {
 
   private int dictionaryStart;
 
-  ColumnConcatenation(DataType type, int maxRowCount, MemoryBudget budget) {
+  /** Creates an empty column with room for {@code stringBytes} in its entries. */
+  ColumnConcatenation(DataType type, int maxRowCount, long stringBytes, MemoryBudget budget) {
     this.budget = budget;
     this.growthBudget = new ScopedBudget(budget);
-    this.entries = budget.allocateVector(type.getLayout(), maxRowCount, 0);
+    this.entries =
+        budget.allocateVector(
+            type.getLayout(), maxRowCount, (int) Math.min(stringBytes, MAX_PREALLOCATED_BYTES));
     this.initialEntryBytes = entries.getRetainedBytes();
     this.entryIndexes = budget.allocateInts(maxRowCount);
     if (entries instanceof BytesVector strings) {
@@ -47,8 +52,17 @@ final class ColumnConcatenation {
   /** Concatenates the column at {@code position} of all {@code slices}. */
   static ColumnConcatenation concatenateSlices(
       DataType type, List<Slice> slices, int position, MemoryBudget budget) {
+    long stringBytes = 0;
+    for (Slice slice : slices) {
+      EncodedColumn column = slice.columns().get(position);
+      stringBytes +=
+          column instanceof DictionaryColumn encoded
+              ? ColumnStager.measureStrings(encoded.getEntries())
+              : (long) slice.getRowCount() * column.getMeanValueBytes();
+    }
     ColumnConcatenation rows =
-        new ColumnConcatenation(type, slices.stream().mapToInt(Slice::getRowCount).sum(), budget);
+        new ColumnConcatenation(
+            type, slices.stream().mapToInt(Slice::getRowCount).sum(), stringBytes, budget);
     slices.forEach(slice -> rows.appendColumn(slice.columns().get(position), slice.getRowCount()));
     return rows;
   }
@@ -96,8 +110,9 @@ final class ColumnConcatenation {
    * @param isIndexed whether to stage entries; required unless the values have 64 bits
    */
   StagedColumn stageRows(int[] order, boolean isIndexed) {
-    int[] ordered = budget.allocateInts(order.length);
-    for (int row = 0; row < order.length; row++) {
+    // Without dictionaries, each row is its own entry.
+    int[] ordered = hasDictionaryEntries ? budget.allocateInts(order.length) : order;
+    for (int row = 0; hasDictionaryEntries && row < order.length; row++) {
       ordered[row] = entryIndexes[order[row]];
     }
     if (isIndexed) {

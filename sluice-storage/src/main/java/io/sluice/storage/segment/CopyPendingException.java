@@ -4,7 +4,7 @@ package io.sluice.storage.segment;
 public final class CopyPendingException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
-  CopyPendingException(int bucket) {
+  public CopyPendingException(int bucket) {
     super("the first owner has not loaded bucket=" + bucket, null, false, false);
   }
 }

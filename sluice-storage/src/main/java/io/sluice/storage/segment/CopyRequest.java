@@ -2,10 +2,7 @@ package io.sluice.storage.segment;
 
 import io.netty.buffer.ByteBuf;
 import io.sluice.columnar.wire.WirePrimitives;
-import io.sluice.storage.source.FilePart;
-import io.sluice.storage.source.Shard;
 import io.sluice.storage.source.TableDefinition;
-import io.sluice.storage.source.TenantBuckets;
 import java.util.List;
 
 /**
@@ -24,7 +21,7 @@ public record CopyRequest(
     List<SegmentKey> tenants,
     List<Integer> columnIndexes,
     boolean mayWait)
-    implements PeerRequest {
+    implements UnitRequest {
   private static final int BYTES_PER_PART = 24;
   private static final int BYTES_PER_TENANT = 96;
 
@@ -51,22 +48,9 @@ public record CopyRequest(
   }
 
   @Override
-  public List<FilePart> parts() {
-    return List.of();
-  }
-
-  @Override
   public long estimateRetainedBytes() {
     return table.estimateRetainedBytes()
         + (long) BYTES_PER_PART * partIds.size()
         + (long) BYTES_PER_TENANT * tenants.size();
-  }
-
-  /** Returns the placement key of the rows. */
-  @Override
-  public long computeReadId() {
-    return table.getLayout().findShard() instanceof Shard shard
-        ? shard.getPlacementKey()
-        : TenantBuckets.getPlacementKey(bucket);
   }
 }

@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 
 /**
@@ -81,6 +82,17 @@ public final class ExtractCodec {
     return remainingBlockCount == 0 && !input.hasRemaining();
   }
 
+  /**
+   * Returns the contents of joined blocks that each count as a slice, or none if any is damaged.
+   */
+  public static List<ByteBuffer> decodeBlocks(byte[] reply) {
+    if (!isIntact(reply, 0)) {
+      return List.of();
+    }
+    ByteBuffer input = ByteBuffer.wrap(reply);
+    return IntStream.range(0, input.getInt()).mapToObj(_ -> readBlock(input)).toList();
+  }
+
   /** Decodes an {@linkplain #isIntact intact} extract whose columns have {@code types}. */
   static List<Slice> decodeSlices(byte[] extract, List<DataType> types) {
     ByteBuffer input = ByteBuffer.wrap(extract);
@@ -98,7 +110,8 @@ public final class ExtractCodec {
     return slices;
   }
 
-  private static byte[] createBlock(ByteBuffer content, MemoryBudget budget) {
+  /** Returns the block of {@code content}, which stays reserved in {@code budget}. */
+  public static byte[] createBlock(ByteBuffer content, MemoryBudget budget) {
     budget.reserve((long) BLOCK_HEADER_BYTES + content.remaining());
     return ByteBuffer.allocate(BLOCK_HEADER_BYTES + content.remaining())
         .putInt(content.remaining())

@@ -20,11 +20,11 @@ public final class PeerReplies {
     return new byte[] {BUSY};
   }
 
-  static boolean isPending(byte[] reply) {
+  public static boolean isPending(byte[] reply) {
     return reply.length == 1 && reply[0] == PENDING;
   }
 
-  static boolean isBusy(byte[] reply) {
+  public static boolean isBusy(byte[] reply) {
     return reply.length == 1 && reply[0] == BUSY;
   }
 }

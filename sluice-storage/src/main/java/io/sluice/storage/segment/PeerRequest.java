@@ -6,12 +6,14 @@ import io.sluice.storage.source.TableDefinition;
 import java.util.List;
 
 /** Asks for the result of a read that one worker does for all the others. */
-public sealed interface PeerRequest permits ExtractRequest, DeleteRequest, CopyRequest {
+public sealed interface PeerRequest permits ExtractRequest, DeleteRequest, UnitRequest {
   static PeerRequest decodeTagged(ByteBuf input) {
     return switch (input.readByte()) {
       case 0 -> DeleteRequest.decode(input);
       case 1 -> ExtractRequest.decode(input);
-      default -> CopyRequest.decode(input);
+      case 2 -> CopyRequest.decode(input);
+      case 3 -> RecordRequest.decode(input);
+      default -> DictionaryRequest.decode(input);
     };
   }
 
@@ -22,6 +24,8 @@ public sealed interface PeerRequest permits ExtractRequest, DeleteRequest, CopyR
               case DeleteRequest _ -> 0;
               case ExtractRequest _ -> 1;
               case CopyRequest _ -> 2;
+              case RecordRequest _ -> 3;
+              case DictionaryRequest _ -> 4;
             }));
   }
 

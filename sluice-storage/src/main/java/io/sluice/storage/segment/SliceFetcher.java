@@ -166,20 +166,8 @@ public final class SliceFetcher {
       ObjIntConsumer<byte[]> collector) {
     RowGroupIndex index = selection.index();
     BitSet rowGroups = index == null ? new BitSet() : findRowGroups(index, buckets, keys);
-    List<ExtractRequest> requests = new ArrayList<>();
-    List<Integer> firstRows = new ArrayList<>();
-    int firstRow = 0;
-    for (SourceChunk chunk : SourceChunk.divideParts(selection.table(), selection.parts(), index)) {
-      int endRow = firstRow + chunk.getRowCount();
-      if (index == null
-          || !rowGroups
-              .get(index.findRowGroup(firstRow), index.findRowGroup(endRow - 1) + 1)
-              .isEmpty()) {
-        requests.add(new ExtractRequest(chunk, buckets, columnIndexes));
-        firstRows.add(firstRow);
-      }
-      firstRow = endRow;
-    }
+    List<ChunkRead> reads = ChunkRead.planReads(selection, buckets, rowGroups, columnIndexes);
+    List<ExtractRequest> requests = reads.stream().map(ChunkRead::request).toList();
     exchangeRequests(
         requests,
         (reply, position) ->
@@ -187,7 +175,7 @@ public final class SliceFetcher {
                 ExtractCodec.isIntact(reply, columnIndexes.size())
                     ? reply
                     : localDecoder.apply(requests.get(position)),
-                firstRows.get(position)));
+                reads.get(position).firstRow()));
   }
 
   private static BitSet findRowGroups(

@@ -21,6 +21,7 @@ import io.sluice.storage.segment.CopyRequest;
 import io.sluice.storage.segment.DictionaryEvent;
 import io.sluice.storage.segment.PeerReplies;
 import io.sluice.storage.segment.PeerRequest;
+import io.sluice.storage.segment.UnitRequest;
 import io.sluice.storage.source.ColumnConstraint;
 import io.sluice.storage.source.FilePart;
 import io.sluice.storage.source.Shard;
@@ -332,7 +333,7 @@ class ChangingTableTest {
   private Optional<byte[]> answerUnreliably(PeerRequest request, TestWorker sender) {
     TestWorker peer = workers.get(Math.floorMod(request.computeReadId(), PEER_COUNT));
     int fault = random.nextInt(40);
-    if (fault < 2 || (peer == sender && request instanceof CopyRequest)) {
+    if (fault < 2 || (peer == sender && request instanceof UnitRequest)) {
       return Optional.empty();
     }
     byte[] reply;

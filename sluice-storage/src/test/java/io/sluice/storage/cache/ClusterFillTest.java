@@ -11,10 +11,10 @@ import io.sluice.storage.catalog.MemoryCatalog;
 import io.sluice.storage.catalog.RefreshingCatalog;
 import io.sluice.storage.catalog.Split;
 import io.sluice.storage.catalog.TableSnapshot;
-import io.sluice.storage.segment.CopyRequest;
 import io.sluice.storage.segment.ExtractRequest;
 import io.sluice.storage.segment.PeerRequest;
 import io.sluice.storage.segment.SourceChunk;
+import io.sluice.storage.segment.UnitRequest;
 import io.sluice.storage.source.FilePart;
 import io.sluice.storage.source.Manifest;
 import io.sluice.storage.source.Shard;
@@ -210,7 +210,7 @@ class ClusterFillTest {
   }
 
   private CompletableFuture<Optional<byte[]>> sendRequest(TestWorker sender, PeerRequest request) {
-    if (!(request instanceof CopyRequest copy)) {
+    if (!(request instanceof UnitRequest copy)) {
       return workers
           .get(Math.floorMod(request.computeReadId(), WORKER_COUNT))
           .answerRequest(request);

@@ -1,0 +1,66 @@
+package io.sluice.storage.cache;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.sluice.runtime.io.Timer;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the dictionaries of transient segments in memory for the same tenants' next segments.
+ * Thread-safe.
+ */
+final class RetainedDictionaries {
+  private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(2);
+
+  private final CacheResources resources;
+  private final long maxBytes;
+
+  /** The least recently used first. */
+  @GuardedBy("this")
+  private final SequencedSet<SharedDictionary> dictionaries = new LinkedHashSet<>();
+
+  @GuardedBy("this")
+  private Timer.@Nullable Timeout idleTimeout;
+
+  RetainedDictionaries(CacheResources resources, long maxBytes) {
+    this.resources = resources;
+    this.maxBytes = maxBytes;
+  }
+
+  /**
+   * Retains the dictionaries of the pinned {@code segments}, with any hash index that they build.
+   */
+  synchronized void retainDictionaries(Collection<Segment> segments) {
+    for (Segment segment : segments) {
+      for (SharedDictionary dictionary : segment.listDictionaries()) {
+        if (!dictionaries.contains(dictionary)) {
+          dictionary.addPin();
+          dictionary.retainIndex();
+        }
+        dictionaries.addLast(dictionary);
+      }
+    }
+    long byteCount = dictionaries.stream().mapToLong(SharedDictionary::getReservedBytes).sum();
+    while (byteCount > maxBytes && !dictionaries.isEmpty()) {
+      byteCount -= dictionaries.getFirst().getReservedBytes();
+      releaseDictionary(dictionaries.removeFirst());
+    }
+    if (idleTimeout != null) {
+      idleTimeout.cancel();
+    }
+    idleTimeout = resources.timer().scheduleAction(IDLE_TIMEOUT.toNanos(), this::releaseAll);
+  }
+
+  synchronized void releaseAll() {
+    dictionaries.forEach(this::releaseDictionary);
+    dictionaries.clear();
+  }
+
+  private void releaseDictionary(SharedDictionary dictionary) {
+    dictionary.releaseIndex(resources.queue());
+    resources.queue().release(dictionary.releaseAndEvict());
+  }
+}

@@ -1,0 +1,163 @@
+package io.sluice.storage.scan;
+
+import io.sluice.columnar.Column;
+import io.sluice.columnar.Value;
+import io.sluice.plan.ScanPredicate;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
+import io.sluice.runtime.memory.MemoryGrant;
+import io.sluice.storage.cache.GroupView;
+import io.sluice.storage.cache.SegmentLoader;
+import io.sluice.storage.segment.ChunkRead;
+import io.sluice.storage.segment.EncodedColumn;
+import io.sluice.storage.segment.RowMask;
+import io.sluice.storage.segment.Slice;
+import io.sluice.storage.source.ColumnConstraint;
+import io.sluice.storage.source.TableLayout;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Delivers the rows that one source chunk has of some tenants of one bucket, from the worker that
+ * decodes the chunk. That worker keeps what it decodes, so the scan only does a part of the disk
+ * fill early. No thread waits for the reply.
+ */
+final class ExtractTask implements ColdTask {
+  /** Decoders answer in order of arrival, so a large scan needs a share of their queues. */
+  private static final int PIPELINE_DEPTH = 4;
+
+  private final SegmentLoader loader;
+  private final GroupView view;
+  private final List<Value> tenants;
+  private final ChunkRead read;
+  private final Supplier<List<ColdTask>> fileStreams;
+  private final long grantBytes;
+
+  /** Both are set from the request until its reply is consumed. */
+  private @Nullable MemoryGrant grant;
+
+  private @Nullable CompletableFuture<Optional<byte[]>> reply;
+
+  /**
+   * Creates a task that expects a reply of {@code estimatedBytes}.
+   *
+   * @param fileStreams read the same rows from their files, in less memory, if no intact extract
+   *     arrives or fits
+   */
+  ExtractTask(
+      SegmentLoader loader,
+      GroupView view,
+      List<Value> tenants,
+      ChunkRead read,
+      long estimatedBytes,
+      Supplier<List<ColdTask>> fileStreams) {
+    this.loader = loader;
+    this.view = view;
+    this.tenants = tenants;
+    this.read = read;
+    this.grantBytes = estimatedBytes;
+    this.fileStreams = fileStreams;
+  }
+
+  @Override
+  public void run(Output output) {
+    if (grant == null || reply == null) {
+      sendRequest(output);
+      return;
+    }
+    byte[] extract = reply.join().orElseGet(() -> new byte[0]);
+    // The slices are a copy of the extract.
+    if (!read.isIntact(extract) || !tryReserve(grant, 2L * extract.length)) {
+      releaseBuffers();
+      output.addTasks(List.of(next -> next.addTasks(fileStreams.get())));
+      return;
+    }
+    List<Slice> slices = read.decodeSlices(extract);
+    grant.release(extract.length);
+    grant.releaseUnusedBytes();
+    deliverRuns(slices, grant, output);
+    grant = null;
+  }
+
+  /** Neither run decodes a file. */
+  @Override
+  public boolean isDiskRead() {
+    return true;
+  }
+
+  @Override
+  public int getPipelineDepth() {
+    return PIPELINE_DEPTH;
+  }
+
+  @Override
+  public boolean hasBuffers() {
+    return grant != null;
+  }
+
+  @Override
+  public void releaseBuffers() {
+    if (grant != null) {
+      grant.close();
+    }
+    grant = null;
+    reply = null;
+  }
+
+  @Override
+  public void discard() {
+    releaseBuffers();
+  }
+
+  private static boolean tryReserve(MemoryGrant target, long byteCount) {
+    try {
+      target.reserve(byteCount);
+      return true;
+    } catch (QueryException failure) {
+      if (failure.getSqlState() != SqlState.OUT_OF_MEMORY) {
+        throw failure;
+      }
+      return false;
+    }
+  }
+
+  private void sendRequest(Output output) {
+    grant = output.takeGrant(grantBytes);
+    if (grant != null) {
+      reply = loader.requestExtract(read.request());
+      output.addTaskAfter(CompletableFuture.allOf(reply), this);
+    }
+  }
+
+  /** The last of the runs closes {@code sliceGrant}. */
+  private void deliverRuns(List<Slice> slices, MemoryGrant sliceGrant, Output output) {
+
+    AtomicInteger referenceCount = new AtomicInteger(1 + slices.size() * tenants.size());
+    Runnable releaseAction =
+        () -> {
+          if (referenceCount.decrementAndGet() == 0) {
+            sliceGrant.close();
+          }
+        };
+    TableLayout layout = view.getGroup().getLayout();
+    Column tenantColumn = layout.getColumn(layout.tenantColumnIndex());
+    for (Slice slice : slices) {
+      EncodedColumn[] columns = slice.columns().toArray(EncodedColumn[]::new);
+      RowMask mask = view.maskRows(slice.rows());
+      for (Value tenant : tenants) {
+        var constraint =
+            new ColumnConstraint(tenantColumn, ScanPredicate.Comparison.EQUAL, List.of(tenant));
+        output.addRun(
+            new RowRun(
+                new RowRun.Rows(columns, mask, constraint, null, -1),
+                slice.rows().getRowCount(),
+                releaseAction));
+      }
+    }
+    releaseAction.run();
+  }
+}
