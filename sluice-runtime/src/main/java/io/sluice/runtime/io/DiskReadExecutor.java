@@ -5,11 +5,14 @@ import io.sluice.runtime.scheduler.PriorityLevels;
 import io.sluice.runtime.scheduler.TaskGroup;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.PriorityBlockingQueue;
-import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The threads that read the local disk for queries. Their CPU time is charged to those queries.
@@ -18,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * decoding nor for those of heavy queries. They have more threads, and so most of the disk's queue.
  */
 final class DiskReadExecutor implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(DiskReadExecutor.class);
+
   /** A thread waits for the disk for most of a read that the kernel has not cached. */
   private static final int LIGHT_THREADS_PER_CORE = 2;
 
@@ -41,8 +46,19 @@ final class DiskReadExecutor implements AutoCloseable {
       implements Runnable, Comparable<Request> {
     @Override
     public void run() {
+      ReadThread thread = (ReadThread) Thread.currentThread();
+      for (Request request = this; request != null; request = thread.pollNextRequest()) {
+        request.runOperation();
+      }
+    }
+
+    private void runOperation() {
       long startCpuNanos = THREAD_CLOCKS.getCurrentThreadCpuTime();
-      operation.run();
+      try {
+        operation.run();
+      } catch (Throwable failure) {
+        LOGGER.error("A disk read threw instead of reporting its failure", failure);
+      }
       if (group != null) {
         group.addCpuNanos(THREAD_CLOCKS.getCurrentThreadCpuTime() - startCpuNanos);
       }
@@ -51,6 +67,34 @@ final class DiskReadExecutor implements AutoCloseable {
     @Override
     public int compareTo(Request other) {
       return Long.signum(dueNanos - other.dueNanos);
+    }
+  }
+
+  /** Runs the read that its last one has submitted, instead of waking another thread for it. */
+  private static final class ReadThread extends Thread {
+    private final BlockingQueue<Runnable> queue;
+    private @Nullable Request nextRequest;
+
+    ReadThread(String name, BlockingQueue<Runnable> queue, Runnable body) {
+      super(body, name);
+      this.queue = queue;
+      setDaemon(true);
+    }
+
+    /** Takes {@code request}, unless it is for other threads or would pass a queued one. */
+    @SuppressWarnings("ReferenceEquality")
+    boolean tryRunNext(Request request, BlockingQueue<Runnable> targetQueue) {
+      if (targetQueue != queue || nextRequest != null || !queue.isEmpty()) {
+        return false;
+      }
+      nextRequest = request;
+      return true;
+    }
+
+    @Nullable Request pollNextRequest() {
+      Request request = nextRequest;
+      nextRequest = null;
+      return request;
     }
   }
 
@@ -70,8 +114,12 @@ final class DiskReadExecutor implements AutoCloseable {
   void execute(@Nullable TaskGroup group, Runnable operation) {
     int level = group == null ? PriorityLevels.LOWEST : group.getPriority();
     boolean isLight = level < PriorityLevels.FIRST_BACKGROUND || (group != null && group.isLight());
-    (isLight ? lightThreads : heavyThreads)
-        .execute(new Request(group, operation, System.nanoTime() + level * LEVEL_DELAY_NANOS));
+    ThreadPoolExecutor threads = isLight ? lightThreads : heavyThreads;
+    Request request = new Request(group, operation, System.nanoTime() + level * LEVEL_DELAY_NANOS);
+    if (!(Thread.currentThread() instanceof ReadThread thread
+        && thread.tryRunNext(request, threads.getQueue()))) {
+      threads.execute(request);
+    }
   }
 
   /** Stops the threads once the queued reads have run. Later ones never run. */
@@ -83,16 +131,17 @@ final class DiskReadExecutor implements AutoCloseable {
 
   private static ThreadPoolExecutor startThreads(
       String namePrefix, int threadCount, Runnable initializer) {
-    ThreadFactory factory = Thread.ofPlatform().name(namePrefix, 0).daemon().factory();
+    AtomicInteger nextIndex = new AtomicInteger();
+    BlockingQueue<Runnable> queue = new PriorityBlockingQueue<>();
     ThreadPoolExecutor threads =
         new ThreadPoolExecutor(
             threadCount,
             threadCount,
             0,
             TimeUnit.SECONDS,
-            new PriorityBlockingQueue<>(),
+            queue,
             worker ->
-                factory.newThread(() -> {
+                new ReadThread(namePrefix + nextIndex.getAndIncrement(), queue, () -> {
                   initializer.run();
                   worker.run();
                 }),

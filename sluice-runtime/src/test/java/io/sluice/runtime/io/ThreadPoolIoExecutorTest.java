@@ -9,6 +9,7 @@ import io.sluice.runtime.scheduler.PriorityLevels;
 import io.sluice.runtime.scheduler.SteppedScheduler;
 import io.sluice.runtime.scheduler.TaskGroup;
 import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -17,6 +18,23 @@ import org.junit.jupiter.api.Test;
 
 class ThreadPoolIoExecutorTest {
   private final TaskGroup lightGroup = new SteppedScheduler(1, Runnable::run).createGroup("light");
+
+  @Test
+  void continuesDiskReadsOnTheSameThreadAlsoAfterAFailure() throws Exception {
+    CompletableFuture<Boolean> hasSameThread = new CompletableFuture<>();
+    try (ThreadPoolIoExecutor executor = new ThreadPoolIoExecutor(2)) {
+      executor.executeDiskRead(
+          lightGroup,
+          () -> {
+            Thread firstThread = Thread.currentThread();
+            executor.executeDiskRead(
+                lightGroup,
+                () -> hasSameThread.complete(Thread.currentThread().equals(firstThread)));
+            throw new IllegalStateException("expected by the test");
+          });
+      assertThat(hasSameThread.get(2, TimeUnit.MINUTES)).isTrue();
+    }
+  }
 
   @Test
   void backgroundOperationsLeaveAThreadForShortQueries() throws InterruptedException {
