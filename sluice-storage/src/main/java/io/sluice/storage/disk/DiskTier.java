@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -274,16 +275,17 @@ public final class DiskTier implements AutoCloseable {
    */
   public synchronized void deleteGroups(LongPredicate groupIds) {
     long previousBytes = usedBytes.get();
-    RoaringBitmap previouslyUsedIds = collectUsedDictionaryIds();
     LongPredicate deletedIds = groupIds.and(groupId -> groupId != RecordKey.NO_GROUP);
     List<LogFile> affectedFiles = listFilesOfGroups(deletedIds);
+    RoaringBitmap affectedIds = collectDictionaryIds(affectedFiles, _ -> true);
     affectedFiles.forEach(file -> file.removeGroups(groupIds));
     eraseRecords(affectedFiles, (key, _) -> deletedIds.test(key.groupId()));
     freedBytesSinceSweep += previousBytes - usedBytes.get();
     boolean isSweep = freedBytesSinceSweep > usedBytes.get() / SWEEP_DIVISOR;
     freedBytesSinceSweep = isSweep ? 0 : freedBytesSinceSweep;
-    RoaringBitmap usedIds = collectUsedDictionaryIds();
-    deleteDictionaries(id -> (isSweep || previouslyUsedIds.contains(id)) && !usedIds.contains(id));
+    IntPredicate isCandidate = id -> isSweep || affectedIds.contains(id);
+    RoaringBitmap usedIds = collectDictionaryIds(List.copyOf(files.values()), isCandidate);
+    deleteDictionaries(isCandidate.and(id -> !usedIds.contains(id)));
   }
 
   private List<LogFile> listFilesOfGroups(LongPredicate groupIds) {
@@ -320,11 +322,18 @@ public final class DiskTier implements AutoCloseable {
     }
   }
 
-  private RoaringBitmap collectUsedDictionaryIds() {
+  /** Returns the ids that pass {@code filter} and that columns in the ordered {@code logFiles} use. */
+  private RoaringBitmap collectDictionaryIds(List<LogFile> logFiles, IntPredicate filter) {
+    long[] startPositions = logFiles.stream().mapToLong(LogFile::getStartPosition).toArray();
     RoaringBitmap usedIds = new RoaringBitmap();
     index.visitRecords((extent, _) -> {
-      if (extent.dictionaryTag() > 0 && findFile(extent) != null) {
-        usedIds.add(extent.dictionaryTag());
+      if (extent.dictionaryTag() > 0 && filter.test(extent.dictionaryTag())) {
+        int found = Arrays.binarySearch(startPositions, extent.position());
+        int fileIndex = found >= 0 ? found : -found - 2;
+        if (fileIndex >= 0
+            && extent.position() < startPositions[fileIndex] + logFiles.get(fileIndex).getSize()) {
+          usedIds.add(extent.dictionaryTag());
+        }
       }
     });
     return usedIds;
