@@ -141,10 +141,13 @@ final class DiskReadExecutor implements AutoCloseable {
             TimeUnit.SECONDS,
             queue,
             worker ->
-                new ReadThread(namePrefix + nextIndex.getAndIncrement(), queue, () -> {
-                  initializer.run();
-                  worker.run();
-                }),
+                new ReadThread(
+                    namePrefix + nextIndex.getAndIncrement(),
+                    queue,
+                    () -> {
+                      initializer.run();
+                      worker.run();
+                    }),
             new ThreadPoolExecutor.DiscardPolicy());
     // A thread inherits the priority of the one that starts it.
     threads.prestartAllCoreThreads();

@@ -124,6 +124,19 @@ class MemoryArbitratorTest {
   }
 
   @Test
+  void memoryBecomesSpareOnlyAfterThePeakOfQueriesHasExpired() {
+    MemoryAccount account = pool.createQueryMemory().createAccount();
+    account.reserve(60 * MEBIBYTE);
+    account.releaseAll();
+    for (int period = 0; period < 2; period++) {
+      assertThat(pool.hasSpareBytes(20 * MEBIBYTE)).isTrue();
+      assertThat(pool.hasSpareBytes(30 * MEBIBYTE)).isFalse();
+      loop.advanceMillis((int) TimeUnit.NANOSECONDS.toMillis(RecentPeak.PERIOD_NANOS));
+    }
+    assertThat(pool.hasSpareBytes(80 * MEBIBYTE)).isTrue();
+  }
+
+  @Test
   void heavyStateDisplacesTheCacheOnlyWhileLightQueriesMiss() {
     QueryMemory heavy = new TestAttempt(MemoryPriority.LONG, 1).memory;
     for (boolean misses : List.of(false, true)) {

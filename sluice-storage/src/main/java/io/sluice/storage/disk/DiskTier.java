@@ -322,7 +322,9 @@ public final class DiskTier implements AutoCloseable {
     }
   }
 
-  /** Returns the ids that pass {@code filter} and that columns in the ordered {@code logFiles} use. */
+  /**
+   * Returns the ids that pass {@code filter} and that columns in the ordered {@code logFiles} use.
+   */
   private RoaringBitmap collectDictionaryIds(List<LogFile> logFiles, IntPredicate filter) {
     long[] startPositions = logFiles.stream().mapToLong(LogFile::getStartPosition).toArray();
     RoaringBitmap usedIds = new RoaringBitmap();
