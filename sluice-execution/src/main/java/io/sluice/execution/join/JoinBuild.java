@@ -2,6 +2,7 @@ package io.sluice.execution.join;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.columnar.Batch;
+import io.sluice.execution.operator.InstanceId;
 import io.sluice.execution.operator.OperatorContext;
 import io.sluice.execution.operator.OperatorStatus;
 import io.sluice.execution.operator.QueryContext;
@@ -38,6 +39,7 @@ final class JoinBuild {
 
   private final QueryContext query;
   private final boolean shared;
+  private final InstanceId instanceId;
 
   /** Not under the lock, because the memory pool may wake this build from inside another one. */
   private final List<Waker> wakers = new CopyOnWriteArrayList<>();
@@ -105,6 +107,7 @@ final class JoinBuild {
     this.join = join;
     this.query = context.getQuery();
     this.shared = instanceCount > 1;
+    this.instanceId = context.getInstanceId();
     this.openInstanceCount = instanceCount;
     this.probingInstanceCount = instanceCount;
     this.readerCount = join.scope == TableScope.STAGE ? instanceCount : 0;
@@ -338,7 +341,7 @@ final class JoinBuild {
   @GuardedBy("this")
   private OperatorStatus continueSpill(OperatorContext context) {
     if (partitioner == null) {
-      if (table == null || !table.mustSpill()) {
+      if (table == null || !(table.mustSpill() || displacesCache(table))) {
         return OperatorStatus.NEEDS_INPUT;
       }
       copyLock.unlockWrite(copyLock.writeLock());
@@ -353,6 +356,17 @@ final class JoinBuild {
     }
     spillTableRows(table, target);
     return OperatorStatus.IN_PROGRESS;
+  }
+
+  /**
+   * Only a partitioned join spills for the cache: its left rows have crossed an exchange, so a
+   * spill costs about as much again. Those of other joins may be all rows of a scan, as codes.
+   */
+  @GuardedBy("this")
+  private boolean displacesCache(JoinTable source) {
+    return join.scope == TableScope.INSTANCE
+        && instanceId.partitionCount() > 1
+        && query.getMemory().displacesCache(source.getReservedBytes(), instanceId.localCount());
   }
 
   @GuardedBy("this")

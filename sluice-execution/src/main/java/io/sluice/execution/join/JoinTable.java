@@ -168,6 +168,10 @@ final class JoinTable {
     return true;
   }
 
+  long getReservedBytes() {
+    return arena.getReservedBytes();
+  }
+
   boolean mustSpill() {
     return (arena.isExhausted() && arena.getReservedBytes() >= MIN_SPILL_BYTES)
         || rowCount >= RowStore.MAX_ROW_COUNT;

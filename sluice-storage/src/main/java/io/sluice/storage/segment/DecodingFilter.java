@@ -67,7 +67,7 @@ final class DecodingFilter implements RowFilter {
   }
 
   /** Returns whether {@code constraint} tests if a value has, or lacks, the bits of one operand. */
-  private static boolean comparesBits(ColumnConstraint constraint) {
+  static boolean comparesBits(ColumnConstraint constraint) {
     return (constraint.isEnumeration() || constraint.getComparison() == Comparison.NOT_EQUAL)
         && constraint.getOperands().getRowCount() == 1
         && constraint.getColumn().type().hasBitwiseEquality();

@@ -113,6 +113,10 @@ final class DictionaryColumn extends EncodedColumn {
     if (DecodingFilter.testsEquality(constraint) && isSearchable()) {
       return new EntryLookupFilter(codes, entries, firstCode, constraint.getOperands());
     }
+    if (DecodingFilter.comparesBits(constraint) && isSearchable() && !entries.mayHaveNulls()) {
+      return new EntryLookupFilter(codes, entries, firstCode, constraint.getOperands())
+          ::removeMatchingRows;
+    }
     return CodeFilters.createCodeFilter(
         codes,
         code -> constraint.matchesRow(entries, firstCode + code),

@@ -21,6 +21,7 @@ final class EntryLookupFilter implements RowFilter {
   private final int firstCode;
   private final FlatVector operand;
   private long seenRowCount;
+  private int operandCode = -1;
 
   /** Codes that are known not to match. */
   private @Nullable Interval searchedCodes;
@@ -43,6 +44,20 @@ final class EntryLookupFilter implements RowFilter {
       codeFilter = code < 0 ? null : CodeFilters.createRangeFilter(codes, code, code);
     }
     Objects.requireNonNullElse(codeFilter, RowFilter.NONE).narrowSelection(selection);
+  }
+
+  /** Keeps the other rows instead. No entry may be NULL. */
+  void removeMatchingRows(RowSelection selection) {
+    operandCode = operandCode < 0 ? findSelectedCode(selection) : operandCode;
+    int code = operandCode;
+    if (code >= 0) {
+      int[] differences = selection.getScratch();
+      codes.readCodes(selection, 0, differences);
+      for (int index = 0, count = selection.getRowCount(); index < count; index++) {
+        differences[index] ^= code;
+      }
+      selection.retainCodeRange(differences, 1, Integer.MAX_VALUE);
+    }
   }
 
   /** Returns the operand's code, or -1 only if no selected row has it. */
