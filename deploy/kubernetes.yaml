@@ -57,6 +57,9 @@ spec:
         - name: sluice
           image: sluice:0.4.0
           args: [node, --role=coordinator, --memory=4GB, --threads=4]
+          # Connections keep arriving until all proxies have removed the pod.
+          lifecycle:
+            preStop: {sleep: {seconds: 5}}
           envFrom:
             - configMapRef: {name: sluice}
           env:

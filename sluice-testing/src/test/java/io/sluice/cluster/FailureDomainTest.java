@@ -2,6 +2,7 @@ package io.sluice.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sluice.cluster.balance.UpgradeHalves;
 import io.sluice.cluster.membership.WorkerRing;
 import java.time.Duration;
 import java.util.List;
@@ -29,6 +30,27 @@ class FailureDomainTest {
                 .runQuery("SELECT count(DISTINCT failure_domain) FROM system.nodes", 0)
                 .getRows())
         .containsExactly(Integer.toString(domainCount));
+  }
+
+  @Test
+  void keepsAnOwnerInEachHalfDuringAnUpgrade() {
+    SimulatedCluster cluster = new SimulatedCluster(1).setDomainCount(3).startNodes(1, 6);
+    cluster.runQuery("SELECT count(amount) FROM events WHERE tenant_id = 1", 0);
+    Node coordinator = cluster.getProcess("c0").node();
+    List<String> firstIds = List.of("w0", "w3", "w1");
+
+    coordinator.setUpgradeHalves(UpgradeHalves.fromFirstHalf(firstIds));
+    cluster.getSimulation().runFor(Duration.ofMinutes(2));
+    WorkerRing ring = coordinator.getClusterView().workers();
+    assertThat(ring.getMap().getEntries())
+        .extracting(entry -> ring.findOwners(entry.unit().getKey()))
+        .allMatch(owners ->
+            firstIds.contains(ring.getWorker(owners.firstIndex()).getNodeId())
+                != firstIds.contains(ring.getWorker(owners.secondIndex()).getNodeId()));
+
+    firstIds.forEach(nodeId -> cluster.getProcess(nodeId).host().crash());
+    cluster.getSimulation().runFor(Duration.ofMinutes(6));
+    assertThat(coordinator.getClusterView().workers().getMap()).isSameAs(ring.getMap());
   }
 
   @Test

@@ -122,7 +122,7 @@ public final class Balancer {
     boolean isInitial =
         latest.isInitial() && latest.getVersion() == ownVersion && !traffic.hasScannedRows();
     boolean isDue =
-        pacer.checkDue(view.workers().getMap() != latest, nanos)
+        (pacer.checkDue(view.workers().getMap() != latest, nanos) && !halves.isHalved(latest))
             || !workerHashes.equals(latest.getWorkerHashes())
             || !domainIds.equals(plannedDomainIds)
             || (snapshot != plannedSnapshot

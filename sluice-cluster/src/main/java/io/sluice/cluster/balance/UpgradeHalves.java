@@ -10,7 +10,7 @@ import java.util.stream.Collectors;
 
 /**
  * The halves of the workers that an upgrade restarts in turn. While there are any, they replace the
- * failure domains, and absent workers stay in the map.
+ * failure domains, absent workers stay in the map, and no unit moves for its load.
  *
  * @param firstHashes the placement hashes of the first half; empty outside an upgrade
  */
@@ -24,23 +24,26 @@ public record UpgradeHalves(Set<Long> firstHashes) {
 
   /** Returns how far each half has stored all units. It is 100 only once they have. */
   public int computeHalvedPercent(ClusterView view) {
-    PlacementMap map = view.workers().getMap();
     List<Member> workers = view.listJoinedWorkers();
     if (!isActive() || workers.isEmpty()) {
       return 0;
     }
-    boolean isHalved =
-        !spansBothHalves(map.getWorkerHashes())
-            || map.getEntries().stream()
-                .allMatch(
-                    entry -> spansBothHalves(List.of(entry.firstOwner(), entry.secondOwner())));
     double fillShare =
         workers.stream().mapToDouble(worker -> worker.getUsage().fillShare()).average().orElse(0);
-    return isHalved
+    return isHalved(view.workers().getMap())
             && workers.stream()
                 .allMatch(worker -> worker.getCacheProgress().hasStoredAssignedRows())
         ? 100
         : (int) (99 * fillShare);
+  }
+
+  /** Returns whether {@code map} gives each unit an owner in each half that has workers. */
+  boolean isHalved(PlacementMap map) {
+    return isActive()
+        && (!spansBothHalves(map.getWorkerHashes())
+            || map.getEntries().stream()
+                .allMatch(
+                    entry -> spansBothHalves(List.of(entry.firstOwner(), entry.secondOwner()))));
   }
 
   boolean isActive() {
