@@ -52,15 +52,12 @@ record CodeRange(
     long step = longs.getStep() <= MAX_STEP ? longs.getStep() : 1;
     if (!(longs.findDeferredRows() instanceof RowRuns)
         && (step > 1 || Long.compareUnsigned(max - min, SMALL_SIZE) >= 0)) {
-      min = Long.MAX_VALUE;
-      max = Long.MIN_VALUE;
+      
       long[] values = longs.getValues();
       if (longs.mayHaveNulls()) {
         boolean[] nulls = longs.getNulls();
-        for (int row = 0; row < rowCount; row++) {
-          min = Math.min(min, nulls[row] ? Long.MAX_VALUE : values[row]);
-          max = Math.max(max, nulls[row] ? Long.MIN_VALUE : values[row]);
-        }
+        min = ~RowKernels.findGreatestUnflagged(values, nulls, rowCount, -1);
+max = RowKernels.findGreatestUnflagged(values, nulls, rowCount, 0);
       } else {
         min = ~RowKernels.findGreatest(values, 0, rowCount, -1);
         max = RowKernels.findGreatest(values, 0, rowCount, 0);
@@ -142,9 +139,8 @@ record CodeRange(
     if (longs.mayHaveNulls()) {
       boolean[] nulls = longs.getNulls();
       for (int row = 0; row < rowCount; row++) {
-        slots[row] =
-            outerSlots[row] * size
-                + (nulls[row] ? size - 1 : (int) ((values[row] - firstValue) >> shift) * inverse);
+        int offset = (int) ((values[row] - firstValue) >> shift) * inverse;
+slots[row] = outerSlots[row] * size + offset + (nulls[row] ? 1 : 0) * (size - 1 - offset);
       }
     } else {
       for (int row = 0; row < rowCount; row++) {

@@ -302,14 +302,8 @@ final class RangeIndex implements JoinIndex {
       for (int row = 0; bound.type().isFloatingPoint() && row < count; row++) {
         searched[row] = getOrderedValue(bound, words[row]);
       }
-      long least = Long.MAX_VALUE;
-      long greatest = Long.MIN_VALUE;
-      for (int row = 0; row < count; row++) {
-        least = Math.min(least, searched[row]);
-        greatest = Math.max(greatest, searched[row]);
-      }
-      int minPosition = findPosition(index, least);
-      int maxPosition = findPosition(index, greatest);
+      int minPosition = findPosition(index, ~RowKernels.findGreatest(searched, 0, count, -1));
+int maxPosition = findPosition(index, RowKernels.findGreatest(searched, 0, count, 0));
       if (bound.rightIsGreater()) {
         commonStart = Math.max(commonStart, minPosition);
       } else {

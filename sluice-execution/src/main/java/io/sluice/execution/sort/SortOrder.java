@@ -1,5 +1,6 @@
 package io.sluice.execution.sort;
 
+import io.sluice.columnar.RowKernels;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.ColumnVector;
@@ -151,16 +152,16 @@ public final class SortOrder {
   static void computeKeyPrefixes(SortKey key, ColumnVector column, int rowCount, long[] prefixes) {
     DataType type = key.column().type();
     long inversionMask = key.descending() ? -1 : 0;
-    if (column instanceof Int64Vector longs && !longs.mayHaveNulls()) {
-      long[] values = longs.getValues();
-      boolean isFloat = type.isFloatingPoint();
-      for (int row = 0; row < rowCount; row++) {
-        prefixes[row] =
-            (isFloat ? ValueOrder.getDoubleSortKey(values[row]) : values[row]) ^ inversionMask;
-      }
-      return;
-    }
     long nullPrefix = key.nullsFirst() ? Long.MIN_VALUE : Long.MAX_VALUE;
+if (column instanceof Int64Vector longs) {
+long[] values = longs.getValues();
+boolean isFloat = type.isFloatingPoint();
+for (int row = 0; row < rowCount; row++) {
+prefixes[row] = (isFloat ? ValueOrder.getDoubleSortKey(values[row]) : values[row]) ^ inversionMask;
+}
+if (longs.mayHaveNulls()) { RowKernels.fillFlaggedRows(longs.getNulls(), rowCount, nullPrefix, prefixes); }
+return;
+}
     int[] flatRows = VectorRows.getIndexes(column);
     FlatVector values = VectorRows.getValues(column);
     for (int row = 0; row < rowCount; row++) {

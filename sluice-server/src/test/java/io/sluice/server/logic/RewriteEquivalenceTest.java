@@ -281,7 +281,22 @@ class RewriteEquivalenceTest {
         .containsExactly("error 22003");
   }
 
-  @Test
+  @ParameterizedTest
+@ValueSource(strings = {"", "LEFT"})
+void aggregatesIntervalsByCells(String joinType) throws SQLException {
+  String template = "SELECT d / 2, count(n), avg(n) FROM (VALUES (1), (5), (5), (9), (20), (NULL), (2147483640)) p (d) %s JOIN (SELECT n, nullif(n %% 23, 4) low, nullif(n %% 29, 7) high FROM numbers) f ON %s GROUP BY 1";
+  for (String condition : List.of("low <= d AND (high IS NULL OR high > d)", "high >= d AND low < d + 9", "low > d OR nullif(high, 9) < d OR high IS NULL")) {
+    assertRewrite("lead(", template.formatted(joinType, condition));
+  }
+  assertThat(compareResults(template.formatted(joinType, "high <= d AND low < d + 9"))).containsExactly("error 22003");
+}
+
+@Test
+void computesNoValueOfAFactWithoutPeriods() throws SQLException {
+  assertRewrite("bit_xor", "SELECT d, sum(n) FROM generate_series(1, 40) d JOIN numbers ON n * 2000000000 > d - 9 AND n * 2000000000 <= d WHERE d::text NOT LIKE '%' GROUP BY 1");
+}
+
+@Test
   void spillsAsOfJoinsAndRollingCounts(@TempDir Path temporaryDirectory)
       throws IOException, SQLException {
     String asOfSql =
