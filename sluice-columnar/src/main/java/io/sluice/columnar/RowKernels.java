@@ -276,34 +276,42 @@ public final class RowKernels {
   }
 
   /** Sets the value of each row whose flag is true to {@code replacement}. */
-public static void fillFlaggedRows(boolean[] flags, int rowCount, long replacement, long[] values) {
-int row = 0;
-for (; IS_ENABLED && row <= rowCount - LONGS.length(); row += LONGS.length()) {
-LongVector.fromArray(LONGS, values, row).blend(replacement, VectorMask.fromArray(LONGS, flags, row)).intoArray(values, row);
-}
-for (; row < rowCount; row++) {
-values[row] = flags[row] ? replacement : values[row];
-}
-}
+  public static void fillFlaggedRows(
+      boolean[] flags, int rowCount, long replacement, long[] values) {
+    int row = 0;
+    for (; IS_ENABLED && row <= rowCount - LONGS.length(); row += LONGS.length()) {
+      LongVector.fromArray(LONGS, values, row)
+          .blend(replacement, VectorMask.fromArray(LONGS, flags, row))
+          .intoArray(values, row);
+    }
+    for (; row < rowCount; row++) {
+      values[row] = flags[row] ? replacement : values[row];
+    }
+  }
 
-/** Like {@link #findGreatest}, over the rows whose flag is false. */
-public static long findGreatestUnflagged(long[] values, boolean[] flags, int rowCount, long mask) {
-long greatest = Long.MIN_VALUE;
-int row = 0;
-if (IS_ENABLED && rowCount >= LANES) {
-LongVector lanes = LongVector.broadcast(LONGS, greatest);
-for (; row <= rowCount - LONGS.length(); row += LONGS.length()) {
-lanes = lanes.max(LongVector.fromArray(LONGS, values, row).lanewise(VectorOperators.XOR, mask).blend(Long.MIN_VALUE, VectorMask.fromArray(LONGS, flags, row)));
-}
-greatest = lanes.reduceLanes(VectorOperators.MAX);
-}
-for (; row < rowCount; row++) {
-greatest = flags[row] ? greatest : Math.max(greatest, values[row] ^ mask);
-}
-return greatest;
-}
+  /** Like {@link #findGreatest}, over the rows whose flag is false. */
+  public static long findGreatestUnflagged(
+      long[] values, boolean[] flags, int rowCount, long mask) {
+    long greatest = Long.MIN_VALUE;
+    int row = 0;
+    if (IS_ENABLED && rowCount >= LANES) {
+      LongVector lanes = LongVector.broadcast(LONGS, greatest);
+      for (; row <= rowCount - LONGS.length(); row += LONGS.length()) {
+        lanes =
+            lanes.max(
+                LongVector.fromArray(LONGS, values, row)
+                    .lanewise(VectorOperators.XOR, mask)
+                    .blend(Long.MIN_VALUE, VectorMask.fromArray(LONGS, flags, row)));
+      }
+      greatest = lanes.reduceLanes(VectorOperators.MAX);
+    }
+    for (; row < rowCount; row++) {
+      greatest = flags[row] ? greatest : Math.max(greatest, values[row] ^ mask);
+    }
+    return greatest;
+  }
 
-/** Lists the rows whose flag is false, and returns their number. */
+  /** Lists the rows whose flag is false, and returns their number. */
   public static int listFalseRows(boolean[] flags, int rowCount, int[] rows) {
     int count = 0;
     int row = 0;

@@ -55,7 +55,7 @@ public final class DictionaryMapping {
   private volatile @Nullable Snapshot snapshot;
 
   public DictionaryMapping(DataType resultType) {
-    builder = new Builder(resultType.createVector());
+    builder = new Builder(resultType);
     snapshot = new Snapshot(0, null, new Dictionary(resultType.createVector(), true), 0, -1, 0);
   }
 
@@ -94,6 +94,7 @@ public final class DictionaryMapping {
   /** Only appends to its arrays, so that snapshots can share them. */
   private static final class Builder {
     private final FlatVector results;
+    private final boolean isDistinct;
     private int[] resultCodes = {};
 
     /** A hash table of the strings in {@link #results}, as their codes plus one. */
@@ -102,15 +103,15 @@ public final class DictionaryMapping {
     private long lowerBound = Long.MAX_VALUE;
     private long upperBound = Long.MIN_VALUE;
 
-    Builder(FlatVector results) {
-      this.results = results;
+    Builder(DataType type) {
+      this.results = type.createVector();
+      this.isDistinct = results instanceof BytesVector && type.hasBitwiseEquality();
     }
 
     /** Strings are stored once each, so that grouping by them hashes nothing. */
     Snapshot appendResults(Snapshot previous, FlatVector values) {
       int sourceCount = previous.sourceCount() + values.getRowCount();
-      boolean isDistinct = results instanceof BytesVector;
-      if (isDistinct) {
+      if (results instanceof BytesVector) {
         if (resultCodes.length < sourceCount) {
           resultCodes = Arrays.copyOf(resultCodes, sourceCount + sourceCount / 4);
         }

@@ -122,7 +122,7 @@ public record Fuzzer(
         queryCount,
         seed -> ShapeQueryGenerator.generateQuery(grammar, seed),
         true,
-        DuckDb::openParquetViews,
+        DuckDb::openMemoryTables,
         ShapeQueryGenerator.PLAN_MARKERS,
         reporter);
   }

@@ -52,12 +52,12 @@ record CodeRange(
     long step = longs.getStep() <= MAX_STEP ? longs.getStep() : 1;
     if (!(longs.findDeferredRows() instanceof RowRuns)
         && (step > 1 || Long.compareUnsigned(max - min, SMALL_SIZE) >= 0)) {
-      
+
       long[] values = longs.getValues();
       if (longs.mayHaveNulls()) {
         boolean[] nulls = longs.getNulls();
         min = ~RowKernels.findGreatestUnflagged(values, nulls, rowCount, -1);
-max = RowKernels.findGreatestUnflagged(values, nulls, rowCount, 0);
+        max = RowKernels.findGreatestUnflagged(values, nulls, rowCount, 0);
       } else {
         min = ~RowKernels.findGreatest(values, 0, rowCount, -1);
         max = RowKernels.findGreatest(values, 0, rowCount, 0);
@@ -140,7 +140,7 @@ max = RowKernels.findGreatestUnflagged(values, nulls, rowCount, 0);
       boolean[] nulls = longs.getNulls();
       for (int row = 0; row < rowCount; row++) {
         int offset = (int) ((values[row] - firstValue) >> shift) * inverse;
-slots[row] = outerSlots[row] * size + offset + (nulls[row] ? 1 : 0) * (size - 1 - offset);
+        slots[row] = outerSlots[row] * size + offset + (nulls[row] ? 1 : 0) * (size - 1 - offset);
       }
     } else {
       for (int row = 0; row < rowCount; row++) {

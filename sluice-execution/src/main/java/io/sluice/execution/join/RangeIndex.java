@@ -303,7 +303,7 @@ final class RangeIndex implements JoinIndex {
         searched[row] = getOrderedValue(bound, words[row]);
       }
       int minPosition = findPosition(index, ~RowKernels.findGreatest(searched, 0, count, -1));
-int maxPosition = findPosition(index, RowKernels.findGreatest(searched, 0, count, 0));
+      int maxPosition = findPosition(index, RowKernels.findGreatest(searched, 0, count, 0));
       if (bound.rightIsGreater()) {
         commonStart = Math.max(commonStart, minPosition);
       } else {

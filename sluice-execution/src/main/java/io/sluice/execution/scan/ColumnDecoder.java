@@ -41,6 +41,16 @@ final class ColumnDecoder {
             Integer.highestOneBit(Batch.TARGET_BYTE_COUNT / maxValueBytes), 1, Batch.MAX_ROW_COUNT);
   }
 
+  /** Drops all references to the current columns, and so invalidates the decoded vectors. */
+  void releaseColumns() {
+    setColumns(new EncodedColumn[0]);
+    for (ColumnBuffer buffer : buffers) {
+      if (buffer != null) {
+        buffer.releaseColumn();
+      }
+    }
+  }
+
   EncodedColumn getColumn(int position) {
     return encodedColumns[position];
   }

@@ -16,7 +16,6 @@ import io.sluice.runtime.scheduler.WaitReason;
 import io.sluice.storage.scan.MorselCursor;
 import io.sluice.storage.scan.RowRun;
 import io.sluice.storage.scan.TableScan;
-import io.sluice.storage.segment.EncodedColumn;
 import io.sluice.storage.segment.RowFilter;
 import io.sluice.storage.segment.RowSelection;
 import java.util.ArrayList;
@@ -187,7 +186,7 @@ final class ScanOperator implements Operator {
     private void clearRun() {
       run = null;
       filters.clear();
-      decoder.setColumns(new EncodedColumn[0]);
+      decoder.releaseColumns();
     }
 
     private void startMorsel() {

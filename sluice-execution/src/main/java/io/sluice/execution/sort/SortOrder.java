@@ -1,6 +1,5 @@
 package io.sluice.execution.sort;
 
-import io.sluice.columnar.RowKernels;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.ColumnVector;
@@ -10,6 +9,7 @@ import io.sluice.columnar.Int128Vector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.Intervals;
 import io.sluice.columnar.Layout;
+import io.sluice.columnar.RowKernels;
 import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.VectorRows;
 import io.sluice.columnar.order.ValueOrder;
@@ -153,15 +153,18 @@ public final class SortOrder {
     DataType type = key.column().type();
     long inversionMask = key.descending() ? -1 : 0;
     long nullPrefix = key.nullsFirst() ? Long.MIN_VALUE : Long.MAX_VALUE;
-if (column instanceof Int64Vector longs) {
-long[] values = longs.getValues();
-boolean isFloat = type.isFloatingPoint();
-for (int row = 0; row < rowCount; row++) {
-prefixes[row] = (isFloat ? ValueOrder.getDoubleSortKey(values[row]) : values[row]) ^ inversionMask;
-}
-if (longs.mayHaveNulls()) { RowKernels.fillFlaggedRows(longs.getNulls(), rowCount, nullPrefix, prefixes); }
-return;
-}
+    if (column instanceof Int64Vector longs) {
+      long[] values = longs.getValues();
+      boolean isFloat = type.isFloatingPoint();
+      for (int row = 0; row < rowCount; row++) {
+        prefixes[row] =
+            (isFloat ? ValueOrder.getDoubleSortKey(values[row]) : values[row]) ^ inversionMask;
+      }
+      if (longs.mayHaveNulls()) {
+        RowKernels.fillFlaggedRows(longs.getNulls(), rowCount, nullPrefix, prefixes);
+      }
+      return;
+    }
     int[] flatRows = VectorRows.getIndexes(column);
     FlatVector values = VectorRows.getValues(column);
     for (int row = 0; row < rowCount; row++) {

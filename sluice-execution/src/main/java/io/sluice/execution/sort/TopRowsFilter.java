@@ -58,8 +58,10 @@ final class TopRowsFilter extends PrefixBound {
   @Nullable Batch filterBatch(Batch batch) {
     int rowCount = batch.getRowCount();
     computePrefixes(batch);
-if (~RowKernels.findGreatest(prefixes, 0, rowCount, -1) > threshold) { return null; }
-if (limit <= MAX_HEAP_SIZE) {
+    if (~RowKernels.findGreatest(prefixes, 0, rowCount, -1) > threshold) {
+      return null;
+    }
+    if (limit <= MAX_HEAP_SIZE) {
       lowerThreshold(rowCount);
     }
     int selectedCount = 0;

@@ -282,21 +282,39 @@ class RewriteEquivalenceTest {
   }
 
   @ParameterizedTest
-@ValueSource(strings = {"", "LEFT"})
-void aggregatesIntervalsByCells(String joinType) throws SQLException {
-  String template = "SELECT d / 2, count(n), avg(n) FROM (VALUES (1), (5), (5), (9), (20), (NULL), (2147483640)) p (d) %s JOIN (SELECT n, nullif(n %% 23, 4) low, nullif(n %% 29, 7) high FROM numbers) f ON %s GROUP BY 1";
-  for (String condition : List.of("low <= d AND (high IS NULL OR high > d)", "high >= d AND low < d + 9", "low > d OR nullif(high, 9) < d OR high IS NULL")) {
-    assertRewrite("lead(", template.formatted(joinType, condition));
+  @ValueSource(strings = {"", "LEFT"})
+  void aggregatesIntervalsByCells(String joinType) throws SQLException {
+    String template =
+        "SELECT d / 2, count(n), avg(n) FROM (VALUES (1), (5), (5), (9), (20), (NULL), (2147483640)) p (d) %s JOIN (SELECT n, nullif(n %% 23, 4) low, nullif(n %% 29, 7) high FROM numbers) f ON %s GROUP BY 1";
+    for (String condition :
+        List.of(
+            "low <= d AND (high IS NULL OR high > d)",
+            "high >= d AND low < d + 9",
+            "low > d OR nullif(high, 9) < d OR high IS NULL")) {
+      assertRewrite("lead(", template.formatted(joinType, condition));
+    }
+    assertThat(compareResults(template.formatted(joinType, "high <= d AND low < d + 9")))
+        .containsExactly("error 22003");
   }
-  assertThat(compareResults(template.formatted(joinType, "high <= d AND low < d + 9"))).containsExactly("error 22003");
-}
 
-@Test
-void computesNoValueOfAFactWithoutPeriods() throws SQLException {
-  assertRewrite("bit_xor", "SELECT d, sum(n) FROM generate_series(1, 40) d JOIN numbers ON n * 2000000000 > d - 9 AND n * 2000000000 <= d WHERE d::text NOT LIKE '%' GROUP BY 1");
-}
+  @Test
+  void computesNoValueOfAFactWithoutPeriods() throws SQLException {
+    assertRewrite(
+        "bit_xor",
+        "SELECT d, sum(n) FROM (SELECT d FROM generate_series(1, 40) d WHERE d::text NOT LIKE '%') p JOIN numbers ON n * 2000000000 > d - 9 AND n * 2000000000 <= d GROUP BY 1");
+  }
 
-@Test
+  /**
+   * The later runs read the cached results of the expression, in which 1.0 and 1.00 have two codes.
+   */
+  @Test
+  void partitionsByEqualNumbersOfDifferentScales() throws SQLException {
+    String sql =
+        "SELECT DISTINCT count(*) OVER (PARTITION BY (ascii(right(label, 1)) % 2 || '.' || repeat('0', ascii(right(label, 1)) % 3))::numeric) FROM numbers";
+    assertThat(compareResults(sql)).containsExactly("2000", "2667", "5333");
+  }
+
+  @Test
   void spillsAsOfJoinsAndRollingCounts(@TempDir Path temporaryDirectory)
       throws IOException, SQLException {
     String asOfSql =

@@ -78,4 +78,17 @@ public final class ColumnBuffer {
     selectionCopy.copyRowsFrom(selection);
     return selectionCopy;
   }
+
+  /** Invalidates the decoded vector, whose deferred rows would keep their column reachable. */
+  public void releaseColumn() {
+    if (flat != null) {
+      flat.clear();
+    }
+    if (packedRows != null) {
+      packedRows.resetRows(0);
+    }
+    if (storedStrings != null) {
+      storedStrings.releaseColumn();
+    }
+  }
 }

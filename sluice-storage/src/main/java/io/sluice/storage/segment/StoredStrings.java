@@ -41,4 +41,8 @@ final class StoredStrings implements BytesVector.DeferredData {
   public void writeRow(int row, byte[] target, int start, int end) {
     Objects.requireNonNull(column).copyData(positions[row], target, start, end);
   }
+
+  void releaseColumn() {
+    column = null;
+  }
 }
