@@ -27,3 +27,30 @@ Their results are discarded, so a query of several workers becomes one instance 
 Moving unstarted splits would not free an attempt from the slow worker, which also holds partitions of every exchange. A hedge would double its memory.
 The attempt is replaced, unless the worker has scanned 70% of its rows. A fault that begins in mid-query therefore still costs up to about twice the time; one that began before it costs the detection.
 
+## Measurements
+
+Single runs. All nodes and the load generator shared three cores, so the others could use an ejected worker's core. Workers had one thread.
+
+Four workers, 10 million rows in memory, 1,500 of at most 4,000 queries a second. One worker is paused for 40 of every 50 ms:
+
+| | Healthy | Without ejection | With it |
+|---|---|---|---|
+| Light p99 of 5 s windows, from the second on | 3 to 9 ms | 41 to 43 ms | 3 to 9 ms |
+| A heavy query alone, three times | 1.9 to 2.6 s | 8.4, 7.5, 7.9 s | 3.3, 2.2, 2.4 s |
+
+The first of those heavy queries includes the detection. A cold start with 33 clients, and then 128 clients, ejected nobody.
+
+Three workers of 256 MB with 0.7 GB each in their disk tiers, 40 million rows, 500 of at most 1,100 queries a second. Healthy windows had a p99 of 17 to 47 ms.
+
+| Fault | Ejected after | p99 of the first 5 s | Of later ones | Back after its end |
+|---|---|---|---|---|
+| 10 ms more for each disk read | 2 s | 684 ms | 21 to 77 ms | 5 s |
+| Four busy processes on its core; all others on two cores | 2 s | 881 ms | 64 to 107 ms | 5 s |
+| Paused for 40 of every 50 ms | 2 s | 143 ms | 16 to 22 ms | 4 s |
+| Killed; no source bytes were read | | 145 ms | 16 to 104 ms | |
+
+## Open
+
+- A core that runs slowly but is not taken away, as under thermal throttling, changes none of the three delays.
+- With only heavy queries, healthy workers run nothing in the foreground, so a worker that lacks CPU time has no median to differ from.
+- Nine or more workers, arrivals and concurrent heavy clients were not measured.
