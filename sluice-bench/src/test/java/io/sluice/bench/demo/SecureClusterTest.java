@@ -1,5 +1,7 @@
 package io.sluice.bench.demo;
 
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -41,12 +43,13 @@ class SecureClusterTest {
 
   @TempDir private static Path directory;
   private static ManagedCluster cluster;
+private static String applicationOrigin;
 
   @BeforeAll
   static void startCluster() throws Exception {
     try (DuckDb database = DuckDb.openInMemory(new DuckDb.Limits(1, "1GB", "1GB"))) {
       writeTable(
-          database, "events", "SELECT i % 3 AS tenant_id, i AS amount FROM range(30000) t(i)");
+          database, "events", "SELECT i % 3 AS tenant_id, i AS amount, if(i % 2 = 0, 'DE', 'US') AS country FROM range(30000) t(i)");
       writeTable(database, "regions", "SELECT 'north' AS name");
       writeTable(database, "invoices", "SELECT 'secret' AS name");
     }
@@ -57,12 +60,13 @@ class SecureClusterTest {
     runCommand("security", "set-user", "sluice", security, password);
     runCommand("security", "set-user", "first", "--tenant=1", security, password);
     runCommand("security", "set-user", "second", "--tenant=2", security, password);
-    cluster =
+    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) { applicationOrigin = "http://127.0.0.1:" + socket.getLocalPort(); }
+cluster =
         ManagedCluster.startCluster(
             directory.resolve("state"),
             security,
             "--data=" + directory.resolve("data"),
-            "--shared-tables=regions",
+            "--shared-tables=regions", "--token-keys=" + Files.writeString(directory.resolve("keys.json"), "{\"keys\": []}"), "--token-issuer=application", "--token-audience=sluice", "--allowed-origins=" + applicationOrigin,
             "--coordinators=2",
             "--workers=2",
             "--threads=1",
@@ -105,6 +109,11 @@ class SecureClusterTest {
   }
 
   @Test
+void signsInWithTokens() throws Exception {
+RealClients.runBrowserScript(cluster, "embedded-dashboard.js", Stream.of("https://127.0.0.1:" + getCoordinator(0).httpPort(), Integer.toString(getCoordinator(0).pgPort()), directory.resolve("keys.json").toString(), applicationOrigin));
+}
+
+@Test
   void protectsServiceConnectionFromItsTenant() throws SQLException {
     try (Connection service = openConnection(0, "sluice");
         Connection local = openConnection(0, "first");

@@ -251,7 +251,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
       byte[] content = ByteBufUtil.getBytes(body);
       releaseBody();
       request = null;
-      response = new Response(socket, head);
+      response = router.createResponse(socket, head);
       router.routeRequest(head, content, response);
     }
   }
@@ -313,7 +313,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
     if (request != null) {
       // The rest of the request is unread, so the next one cannot be found.
-      response = new Response(socket, request);
+      response = router.createResponse(socket, request);
       response.disableKeepAlive();
       socket.markUnreadInput();
       request = null;

@@ -1,5 +1,6 @@
 package io.sluice.server.http;
 
+import io.sluice.server.net.SocketWriter;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -48,13 +49,21 @@ final class RequestRouter {
     return accessControl.authenticateRequest(request);
   }
 
-  void routeRequest(HttpRequest request, byte[] content, Response response) {
+  Response createResponse(SocketWriter socket, HttpRequest request) {
+return new Response(socket, request, accessControl.findAllowedOrigin(request));
+}
+
+void routeRequest(HttpRequest request, byte[] content, Response response) {
     int queryStart = request.uri().indexOf('?');
     String path = queryStart < 0 ? request.uri() : request.uri().substring(0, queryStart);
     if (isOverLimit) {
       response.disableKeepAlive();
     }
-    if (path.equals("/health") || path.equals("/ready")) {
+    if (request.method().equals(HttpMethod.OPTIONS) && accessControl.findAllowedOrigin(request) != null) {
+response.sendPreflight();
+return;
+}
+if (path.equals("/health") || path.equals("/ready")) {
       requireMethod(request, HttpMethod.GET);
       sendHealth(path.equals("/ready"), response);
       return;

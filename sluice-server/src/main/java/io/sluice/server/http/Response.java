@@ -1,5 +1,6 @@
 package io.sluice.server.http;
 
+import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -29,19 +30,30 @@ final class Response {
       X-Content-Type-Options: nosniff\r
       Content-Security-Policy: default-src 'self'; frame-ancestors 'none'\r
       """;
-  private static final int CHUNK_SIZE_DIGIT_COUNT = 8;
+  private static final String PREFLIGHT_HEADERS =
+      """
+      HTTP/1.1 204 No Content\r
+      Access-Control-Allow-Methods: GET, POST, DELETE\r
+      Access-Control-Allow-Headers: Authorization, Content-Type\r
+      Access-Control-Max-Age: 7200\r
+      """;
+private static final int CHUNK_SIZE_DIGIT_COUNT = 8;
   private static final int CRLF = '\r' << 8 | '\n';
 
   private final SocketWriter socket;
   private final boolean isChunked;
   private final boolean hasBody;
   private final boolean isPageRequest;
-  private boolean isKeepAlive;
+  private final boolean hasToken;
+private final String originHeaders;
+private boolean isKeepAlive;
   private boolean isStreaming;
   private boolean isFinished;
 
-  Response(SocketWriter socket, HttpRequest request) {
-    this.socket = socket;
+  Response(SocketWriter socket, HttpRequest request, @Nullable String allowedOrigin) {
+this.socket = socket;
+this.hasToken = AccessControl.hasToken(request);
+this.originHeaders = allowedOrigin == null ? "" : "Access-Control-Allow-Origin: " + allowedOrigin + "\r\nVary: Origin\r\n";
     this.isPageRequest =
         request.headers().contains("Upgrade-Insecure-Requests")
             || "navigate".equals(request.headers().get("Sec-Fetch-Mode"));
@@ -63,7 +75,13 @@ final class Response {
     return isFinished;
   }
 
-  void sendBody(HttpResponseStatus status, String contentType, byte[] body) {
+  /** Tells a browser which requests the allowed origin may send. */
+void sendPreflight() {
+ByteBufUtil.writeAscii(socket.getBuffer(), PREFLIGHT_HEADERS + formatCommonHeaders() + "\r\n");
+finishResponse();
+}
+
+void sendBody(HttpResponseStatus status, String contentType, byte[] body) {
     String headers =
         "HTTP/1.1 %s\r\nContent-Type: %s\r\nContent-Length: %d\r\n%s%s%s\r\n"
             .formatted(
@@ -72,9 +90,7 @@ final class Response {
                 body.length,
                 BROWSER_HEADERS,
                 status.equals(HttpResponseStatus.UNAUTHORIZED)
-                    ? "WWW-Authenticate: Basic realm=\"Sluice\", charset=\"UTF-8\"\r\n"
-                    : "",
-                isKeepAlive ? "" : CLOSE_HEADER);
+                    ? formatChallenge() : "", formatCommonHeaders());
     ByteBufUtil.writeAscii(socket.getBuffer(), headers);
     socket.getBuffer().writeBytes(body, 0, hasBody ? body.length : 0);
     finishResponse();
@@ -96,7 +112,13 @@ final class Response {
     }
   }
 
-  /** Returns the text for a browser that opens a page, and would download an error line. */
+  private String formatCommonHeaders() { return isKeepAlive ? originHeaders : originHeaders + CLOSE_HEADER; }
+
+private String formatChallenge() {
+return hasToken ? "WWW-Authenticate: Bearer realm=\"Sluice\", error=\"invalid_token\"\r\n" : "WWW-Authenticate: Basic realm=\"Sluice\", charset=\"UTF-8\"\r\n";
+}
+
+/** Returns the text for a browser that opens a page, and would download an error line. */
   private static String formatErrorPage(HttpException refusal) {
     String message = refusal.getError().getMessage();
     return refusal.getStatus().equals(HttpResponseStatus.UNAUTHORIZED)
@@ -129,7 +151,7 @@ final class Response {
     ByteBuf output = socket.getBuffer();
     if (!isStreaming) {
       isStreaming = true;
-      ByteBufUtil.writeAscii(output.writeBytes(STREAM_HEADERS), isKeepAlive ? "" : CLOSE_HEADER);
+      ByteBufUtil.writeAscii(output.writeBytes(STREAM_HEADERS), formatCommonHeaders());
       if (isChunked) {
         output.writeBytes(CHUNKED_HEADER);
       } else {

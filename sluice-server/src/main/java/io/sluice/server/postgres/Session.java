@@ -38,8 +38,8 @@ final class Session implements Backend {
   final Transaction transaction;
   final NamedObjects objects;
 
-  /** The account with which the client authenticated, or null without security. */
-  private final @Nullable Account account;
+  /** Throws if the password or token with which the client authenticated is no longer valid. */
+private final Runnable credentialCheck;
 
   private final ReservedBytes requestMemory;
   private final byte[] secretKey;
@@ -54,9 +54,9 @@ final class Session implements Backend {
       PostgresConnection connection,
       ServerContext server,
       SessionSettings settings,
-      @Nullable Account account,
+      Runnable credentialCheck,
       int keyLength) {
-    this.account = account;
+    this.credentialCheck = credentialCheck;
     this.connection = connection;
     this.server = server;
     this.clientAddress = (InetSocketAddress) connection.getChannel().remoteAddress();
@@ -134,9 +134,7 @@ final class Session implements Backend {
 
   /** Throws unless the session may run {@code statement} now. */
   void checkRunnable(@Nullable Statement statement) {
-    if (server.security() != null && account != null) {
-      server.security().users().checkStillValid(account);
-    }
+    credentialCheck.run();
     if (transaction.getStatus() == Transaction.Status.FAILED
         && statement != null
         && !(statement instanceof Statement.Commit

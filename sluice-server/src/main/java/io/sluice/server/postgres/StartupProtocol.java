@@ -1,5 +1,6 @@
 package io.sluice.server.postgres;
 
+import io.sluice.server.security.TokenVerifier;
 import static io.sluice.server.postgres.MessageBody.createProtocolError;
 
 import io.netty.channel.Channel;
@@ -31,7 +32,8 @@ final class StartupProtocol {
   private static final int MAX_SECRET_KEY_LENGTH = 256;
 
   private static final int AUTHENTICATION_OK = 0;
-  private static final int AUTHENTICATION_SASL = 10;
+  private static final int AUTHENTICATION_CLEARTEXT_PASSWORD = 3;
+private static final int AUTHENTICATION_SASL = 10;
   private static final int AUTHENTICATION_SASL_CONTINUE = 11;
   private static final int AUTHENTICATION_SASL_FINAL = 12;
 
@@ -69,7 +71,10 @@ final class StartupProtocol {
     }
     if (login == null) {
       handlePacket(body, reader);
-    } else if (exchange == null) {
+    } else if (findTokenVerifier(login) instanceof TokenVerifier tokens) {
+TokenVerifier.Grant grant = tokens.verifyToken(body.readString());
+startSession(login.packet(), grant.user(), () -> tokens.checkStillValid(grant));
+} else if (exchange == null) {
       beginExchange(login, body);
     } else {
       finishExchange(login, exchange, body);
@@ -128,7 +133,7 @@ final class StartupProtocol {
     }
     ClusterSecurity security = server.security();
     if (security == null) {
-      startSession(packet, new User(packet.user(), null));
+      startSession(packet, new User(packet.user(), null), () -> {});
       return;
     }
     if (!isSslRequested) {
@@ -137,11 +142,20 @@ final class StartupProtocol {
           "this server requires TLS; connect with sslmode=verify-full");
     }
     login = new Login(packet, security.users().findAccount(packet.user()), security);
-    String mechanisms = String.join("\0", ScramExchange.listMechanisms(certificateHash)) + "\0\0";
+    if (findTokenVerifier(login) != null) {
+connection.getWriter().writeAuthentication(AUTHENTICATION_CLEARTEXT_PASSWORD, "");
+return;
+}
+String mechanisms = String.join("\0", ScramExchange.listMechanisms(certificateHash)) + "\0\0";
     connection.getWriter().writeAuthentication(AUTHENTICATION_SASL, mechanisms);
   }
 
-  private void beginExchange(Login login, MessageBody body) {
+  /** Returns null unless the password of {@code login} is a token. */
+private static @Nullable TokenVerifier findTokenVerifier(Login login) {
+return login.packet().user().equals(TokenVerifier.USER_NAME) ? login.security().tokens() : null;
+}
+
+private void beginExchange(Login login, MessageBody body) {
     String mechanism = body.readString();
     MessageBody response = body.readValue();
     if (response == null) {
@@ -166,10 +180,12 @@ final class StartupProtocol {
       throw UserDirectory.createPasswordError(login.packet().user());
     }
     connection.getWriter().writeAuthentication(AUTHENTICATION_SASL_FINAL, serverFinal);
-    startSession(login.packet(), login.account().user());
+    UserDirectory users = login.security().users();
+Account account = login.account();
+startSession(login.packet(), account.user(), () -> users.checkStillValid(account));
   }
 
-  private void startSession(StartupPacket packet, User user) {
+  private void startSession(StartupPacket packet, User user, Runnable credentialCheck) {
     connection.getWriter().writeAuthentication(AUTHENTICATION_OK, "");
     packet.checkDatabase();
     SessionSettings settings = SessionSettings.createSettings(user, packet.settings());
@@ -180,7 +196,7 @@ final class StartupProtocol {
                 connection,
                 server,
                 settings,
-                login == null ? null : login.account(),
+                credentialCheck,
                 packet.getSecretKeyLength())));
   }
 }

@@ -1,5 +1,7 @@
 package io.sluice.server.security;
 
+import org.jspecify.annotations.Nullable;
+import io.sluice.server.config.TokenOptions;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.SslHandler;
 import java.util.concurrent.ExecutorService;
@@ -12,22 +14,23 @@ import java.util.function.Supplier;
  * What secures a node's client ports.
  *
  * @param certificates returns the version for a new connection
+ * @param tokens null unless the node is a coordinator with {@code --token-keys}
  * @param handshakeExecutor runs the cryptography of TLS handshakes, which takes too long for a
  *     network thread
  */
 public record ClusterSecurity(
-    Supplier<NodeCertificates> certificates, UserDirectory users, ExecutorService handshakeExecutor)
+    Supplier<NodeCertificates> certificates, UserDirectory users, @Nullable TokenVerifier tokens, ExecutorService handshakeExecutor)
     implements AutoCloseable {
 
   /** Beyond {@code maxQueuedHandshakeCount}, a handshake runs on its network thread. */
   public static ClusterSecurity loadSecurity(
-      SecurityDirectory files,
+      SecurityDirectory files, TokenOptions tokenOptions,
       Supplier<NodeCertificates> certificates,
       int handshakeThreadCount,
       int maxQueuedHandshakeCount) {
     return new ClusterSecurity(
         certificates,
-        new UserDirectory(files.getUserFile(), () -> certificates.get().nodeKey()),
+        new UserDirectory(files.getUserFile(), () -> certificates.get().nodeKey()), tokenOptions.keyLocation == null ? null : new TokenVerifier(tokenOptions.keyLocation, tokenOptions),
         startHandshakeExecutor(handshakeThreadCount, maxQueuedHandshakeCount));
   }
 
@@ -55,6 +58,7 @@ public record ClusterSecurity(
   @Override
   public void close() {
     users.close();
+if (tokens != null) { tokens.close(); }
     handshakeExecutor.shutdownNow();
   }
 }
