@@ -3,5 +3,5 @@
 - **Found by.** A model that tested the clients independently.
 - **Symptom.** After a failed `DECLARE`, psycopg's named cursors and Django's `iterator()` raise 42P01 in place of the original error. Closing an unused named cursor fails too.
 - **Cause.** psycopg then looks for the cursor in `pg_catalog.pg_cursors`, which Sluice lacks.
-- **Open.** No fix was tried. An empty view would satisfy psycopg, but would be wrong while cursors are open. A right one needs the session's portals in the catalog rows.
-- **Test.** `regression/errors/server_cursor_error_is_replaced.py` is expected to fail.
+- **Fix.** The view lists the session's named portals. An empty one would satisfy psycopg, but would be wrong while cursors are open.
+- **Test.** `regression/errors/server_cursor_error_is_replaced.py`.

@@ -1,6 +1,6 @@
 """A failed DECLARE of psycopg's server-side cursor, which Django's QuerySet.iterator() uses, keeps its SQLSTATE.
 
-psycopg closes a cursor without a description only after `SELECT 1 FROM pg_catalog.pg_cursors`. Sluice lacks that view, so
+psycopg closes a cursor without a description only after `SELECT 1 FROM pg_catalog.pg_cursors`. Without that view,
 42P01 replaces the original error, also a retryable one, and closing an unused cursor fails. PostgreSQL is the reference.
 CONTROL=1 uses client-side cursors.
 """

@@ -138,11 +138,18 @@ class RealClientTest {
     }
   }
 
-  @Test
-  void servesNodePostgres() throws Exception {
-    requireNodeModules();
-    runClient(cluster, "node", "node-postgres.js");
-  }
+  @ParameterizedTest
+@ValueSource(strings = {"node-postgres.js", "typeorm.js", "drizzle.js"})
+void servesNodeClient(String script) throws Exception {
+requireNodeModules();
+runClient(cluster, "node", script);
+}
+
+@Test
+void servesOdbc() throws Exception {
+requirePythonModules("pyodbc");
+runClient(cluster, PYTHON, "check_odbc.py");
+}
 
   @Test
   void servesConsole() throws Exception {

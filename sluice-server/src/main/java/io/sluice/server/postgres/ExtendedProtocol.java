@@ -184,7 +184,7 @@ final class ExtendedProtocol {
                   prepared,
                   parameters,
                   format,
-                  session.transaction.createContext(prepared.statement())));
+                  session.transaction.createContext(prepared.statement(), session.objects)));
           writer.writeEmptyMessage(MessageWriter.BIND_COMPLETE);
           return Operation.COMPLETED;
         });

@@ -1,5 +1,7 @@
 package io.sluice.server.postgres;
 
+import java.util.concurrent.ConcurrentHashMap;
+import io.sluice.sql.session.StatementContext;
 import io.sluice.cluster.api.ClientMemory;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
@@ -30,7 +32,8 @@ final class NamedObjects {
   private final ClientLimits limits;
   private final Supplier<String> memoryOwner;
   private final Map<String, Entry<PreparedStatement>> statements = new HashMap<>();
-  private final Map<String, Entry<Portal>> portals = new HashMap<>();
+  private final Map<String, Entry<Portal>> portals = new ConcurrentHashMap<>();
+private final Supplier<List<StatementContext.OpenCursor>> cursorLister = createCursorLister(portals);
   private final ReservedBytes unnamedStatementMemory;
   private final ReservedBytes unnamedPortalMemory;
   private @Nullable PreparedStatement unnamedStatement;
@@ -83,7 +86,10 @@ final class NamedObjects {
     List.copyOf(statements.keySet()).forEach(this::closeStatement);
   }
 
-  Portal getPortal(String name) {
+  /** Returns a thread-safe source of the named portals, which retains nothing of a closed session. */
+Supplier<List<StatementContext.OpenCursor>> getCursorLister() { return cursorLister; }
+
+Portal getPortal(String name) {
     Portal portal = name.isEmpty() ? unnamedPortal : findObject(portals, name);
     if (portal == null) {
       throw new QueryException(
@@ -171,7 +177,11 @@ final class NamedObjects {
     closeAllStatements();
   }
 
-  private static <T> @Nullable T findObject(Map<String, Entry<T>> entries, String name) {
+  private static Supplier<List<StatementContext.OpenCursor>> createCursorLister(Map<String, Entry<Portal>> portals) {
+return () -> portals.entrySet().stream().map(entry -> entry.getValue().object().describeCursor(entry.getKey())).toList();
+}
+
+private static <T> @Nullable T findObject(Map<String, Entry<T>> entries, String name) {
     Entry<T> entry = entries.get(name);
     return entry == null ? null : entry.object();
   }

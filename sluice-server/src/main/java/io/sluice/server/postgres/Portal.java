@@ -1,5 +1,7 @@
 package io.sluice.server.postgres;
 
+import io.sluice.cluster.api.QuerySnapshot;
+import io.sluice.sql.session.StatementContext;
 import io.sluice.execution.result.ResultFormat;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
@@ -16,7 +18,7 @@ final class Portal {
   private final ResultFormat format;
   private final PortalContext context;
   private @Nullable RowSender rows;
-  private boolean isHoldable;
+  private volatile boolean isHoldable;
   private boolean outlastsTransaction;
 
   /** The rows that a FETCH statement has yet to take from its cursor, or -1 before it starts. */
@@ -34,7 +36,11 @@ final class Portal {
     this.context = context;
   }
 
-  PreparedStatement getPrepared() {
+  StatementContext.OpenCursor describeCursor(String name) {
+return new StatementContext.OpenCursor(name, QuerySnapshot.truncateText(prepared.sql()), isHoldable);
+}
+
+PreparedStatement getPrepared() {
     return prepared;
   }
 

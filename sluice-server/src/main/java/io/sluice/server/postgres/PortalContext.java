@@ -1,5 +1,6 @@
 package io.sluice.server.postgres;
 
+import java.util.function.Supplier;
 import io.sluice.cluster.api.SessionState;
 import io.sluice.plan.catalog.CatalogMetadata;
 import io.sluice.runtime.error.QueryException;
@@ -17,11 +18,13 @@ import org.jspecify.annotations.Nullable;
 final class PortalContext implements StatementContext {
   private final SessionSettings settings;
   private final TransactionSnapshot snapshot;
+private final Supplier<List<OpenCursor>> cursorLister;
   private final List<Statement.SetSetting> stagedChanges = new ArrayList<>(0);
 
   private @Nullable String warning;
 
-  PortalContext(SessionSettings settings, TransactionSnapshot snapshot) {
+  PortalContext(SessionSettings settings, TransactionSnapshot snapshot, Supplier<List<OpenCursor>> cursorLister) {
+this.cursorLister = cursorLister;
     this.settings = settings;
     this.snapshot = snapshot;
   }
@@ -60,6 +63,9 @@ final class PortalContext implements StatementContext {
   }
 
   @Override
+public List<OpenCursor> listCursors() { return cursorLister.get(); }
+
+@Override
   public synchronized void reportWarning(String message) {
     warning = message;
   }

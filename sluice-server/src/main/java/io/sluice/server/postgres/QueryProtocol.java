@@ -173,7 +173,7 @@ final class QueryProtocol {
                 PreparedStatement.createSimple(statement, text),
                 List.of(),
                 ResultFormat.POSTGRES_TEXT,
-                session.transaction.createContext(statement));
+                session.transaction.createContext(statement, session.objects));
         session.objects.addSimplePortal(portal);
         session.transaction.setQueryPending(findPendingQuery());
         current = executor.executePortal(portal, Long.MAX_VALUE, true);

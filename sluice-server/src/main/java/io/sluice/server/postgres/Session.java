@@ -170,7 +170,7 @@ private final Runnable credentialCheck;
             server
                 .gateway()
                 .describeStatement(
-                    transaction.createContext(query).createState(),
+                    transaction.createContext(query, objects).createState(),
                     query.sql(),
                     declaredTypes,
                     connection.getChannel().eventLoop()),

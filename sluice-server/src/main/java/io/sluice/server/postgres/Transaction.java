@@ -146,8 +146,8 @@ final class Transaction {
   }
 
   /** Creates the context in which {@code statement} is described or runs. */
-  PortalContext createContext(@Nullable Statement statement) {
-    PortalContext context = new PortalContext(settings, snapshot);
+  PortalContext createContext(@Nullable Statement statement, NamedObjects objects) {
+    PortalContext context = new PortalContext(settings, snapshot, objects.getCursorLister());
     if (!hasQuery
         && PreparedStatement.findQuery(statement) != null
         && (status != Status.IDLE || context.pinsSnapshot())) {

@@ -134,18 +134,10 @@ final class CatalogFunctions {
     };
   }
 
-  /**
-   * Returns whether {@code operands} have the form of {@code typreceive <> 0}. Catalog columns of
-   * type regproc hold the function's name, which is "-" for OID 0.
-   */
-  static boolean comparesRegprocWithZero(List<ExpressionNode> operands) {
-    return operands.size() == 2
-        && operands.getFirst() instanceof ExpressionNode.ColumnName column
-        && REGPROC_COLUMNS.contains(column.parts().getLast())
-        && operands.getLast() instanceof ExpressionNode.Literal literal
-        && literal.numeric()
-        && literal.text().equals("0");
-  }
+  /** Returns whether {@code node} may be a catalog column of type regproc, which holds a name. */
+static boolean isRegprocColumn(ExpressionNode node) {
+return node instanceof ExpressionNode.ColumnName column && REGPROC_COLUMNS.contains(column.parts().getLast());
+}
 
   Expression castObjectIdentifier(Expression operand, String typeName) {
     boolean isOid = operand.type().isInteger();

@@ -1,5 +1,6 @@
 package io.sluice.sql.binder;
 
+import java.util.Set;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.TypeKind;
 import io.sluice.plan.Expression;
@@ -63,12 +64,11 @@ final class PredicateBinder {
           : compareRows(
               call.symbol(), bindFields(operands.getFirst()), bindFields(operands.getLast()));
     }
-    if (CatalogFunctions.comparesRegprocWithZero(operands)) {
-      Expression name = binder.bindExpression(operands.getFirst());
-      if (name.type().equals(DataType.TEXT)) {
-        return applyOperator(call.symbol(), List.of(name, TypeResolver.createText("-")));
-      }
-    }
+    if (Set.of("=", "<>", ">").contains(call.symbol()) && operands.stream().anyMatch(CatalogFunctions::isRegprocColumn)) {
+List<Expression> values = binder.bindAll(operands);
+boolean hasName = values.stream().anyMatch(value -> value.type().equals(DataType.TEXT));
+return applyOperator(call.symbol(), values.stream().map(value -> hasName && value.type().isInteger() ? new CatalogFunctions(context).castObjectIdentifier(value, "regproc") : value).toList());
+}
     Expression rangeTest = new RangePredicates(binder).bindOperator(call);
     return rangeTest != null
         ? rangeTest

@@ -1,5 +1,7 @@
 package io.sluice.sql.catalog;
 
+import java.util.Collections;
+import java.util.TreeMap;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.PostgresType;
 import io.sluice.columnar.TypeKind;
@@ -17,7 +19,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.UUID;
 import java.util.stream.IntStream;
 
 /**
@@ -26,7 +27,10 @@ import java.util.stream.IntStream;
  * session's user appears as the only role and owns everything.
  */
 public final class CatalogRows {
-  private final VisibleCatalog catalog;
+  /** The rows of {@code pg_proc}: the functions by which drivers recognize an array type. */
+static final Map<String, Long> FUNCTION_OIDS = Collections.unmodifiableMap(new TreeMap<>(Map.of("array_in", 750L, "array_out", 751L, "array_recv", 2400L, "array_send", 2401L)));
+
+private final VisibleCatalog catalog;
   private final SessionContext session;
   private final Instant now;
   private final Map<String, Long> schemaOids;
@@ -96,7 +100,9 @@ public final class CatalogRows {
       }
       case "pg_roles", "pg_user" ->
           rows.add(Map.of("rolname", session.user(), "usename", session.user()));
-      case "pg_database", "pg_am", "pg_collation", "pg_tablespace" -> rows.add(Map.of());
+      case "pg_database", "pg_am", "pg_collation", "pg_tablespace", "character_sets" -> rows.add(Map.of());
+case "pg_proc" -> FUNCTION_OIDS.forEach((name, oid) -> rows.add(Map.of("oid", oid, "proname", name)));
+case "pg_cursors" -> session.statement().listCursors().forEach(cursor -> rows.add(Map.of("name", cursor.name(), "statement", cursor.sql(), "is_holdable", cursor.isHoldable())));
       case "pg_get_keywords" ->
           SqlParsing.listKeywords().forEach(word -> rows.add(Map.of("word", word)));
       case "pg_settings" ->

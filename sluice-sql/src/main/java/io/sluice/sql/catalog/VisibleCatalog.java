@@ -238,7 +238,8 @@ public final class VisibleCatalog {
           }
         }
       }
-      case "regnamespace" -> oids.putAll(assignSchemaOids());
+      case "regproc" -> oids.putAll(CatalogRows.FUNCTION_OIDS);
+case "regnamespace" -> oids.putAll(assignSchemaOids());
       default -> {}
     }
     return oids;

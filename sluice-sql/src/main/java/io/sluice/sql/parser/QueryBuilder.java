@@ -267,7 +267,7 @@ final class QueryBuilder {
 
   private ExpressionNode.FunctionCall buildCall(TableFunctionContext function) {
     return new ExpressionNode.FunctionCall(
-        ExpressionBuilder.buildSystemName(function.qualifiedName()),
+        function.CURRENT_SCHEMA() != null ? "current_schema" : ExpressionBuilder.buildSystemName(function.qualifiedName()),
         expressions.buildList(function.expressionList()),
         findPosition(function));
   }

@@ -77,7 +77,8 @@ final class StatementBuilder extends SqlBaseVisitor<Statement> {
     return new Statement.SetSetting(
         switch (name) {
           case "names" -> "client_encoding";
-          case "schema" -> "search_path";
+          case "authorization" -> "session_authorization";
+case "schema" -> "search_path";
           default -> name;
         },
         context.DEFAULT() == null ? joinTexts(context.settingValue(), ", ") : null,

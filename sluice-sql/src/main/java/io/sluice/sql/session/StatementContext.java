@@ -1,5 +1,6 @@
 package io.sluice.sql.session;
 
+import java.util.List;
 import io.sluice.plan.catalog.CatalogMetadata;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
@@ -10,7 +11,13 @@ public interface StatementContext {
   /** The context of a statement without a session, such as an HTTP request. */
   StatementContext STANDALONE = new StatementContext() {};
 
-  /** Returns the value of {@code now()}, in microseconds since 1970. */
+  /** A cursor or a named portal. */
+record OpenCursor(String name, String sql, boolean isHoldable) {}
+
+/** Returns the rows of {@code pg_cursors}. */
+default List<OpenCursor> listCursors() { return List.of(); }
+
+/** Returns the value of {@code now()}, in microseconds since 1970. */
   default long getTransactionStartMicros(long statementStartMicros) {
     return statementStartMicros;
   }

@@ -141,7 +141,7 @@ table
 joinType: INNER? | (LEFT | RIGHT | FULL) OUTER?;
 
 tablePrimary
-  : LATERAL? qualifiedName '(' expressionList? ')' (WITH ORDINALITY)?
+  : LATERAL? (qualifiedName | CURRENT_SCHEMA) '(' expressionList? ')' (WITH ORDINALITY)?
       (tableAlias | AS? identifier? '(' columnDefinition (',' columnDefinition)* ')')?  #tableFunction
   | LATERAL? ROWS FROM '(' expressionList ')' (WITH ORDINALITY)? tableAlias?       #rowsFrom
   | ONLY? qualifiedName tableAlias? tableSample?                                   #namedTable
