@@ -139,17 +139,17 @@ class RealClientTest {
   }
 
   @ParameterizedTest
-@ValueSource(strings = {"node-postgres.js", "typeorm.js", "drizzle.js"})
-void servesNodeClient(String script) throws Exception {
-requireNodeModules();
-runClient(cluster, "node", script);
-}
+  @ValueSource(strings = {"node-postgres.js", "typeorm.js", "drizzle.js"})
+  void servesNodeClient(String script) throws Exception {
+    requireNodeModules();
+    runClient(cluster, "node", script);
+  }
 
-@Test
-void servesOdbc() throws Exception {
-requirePythonModules("pyodbc");
-runClient(cluster, PYTHON, "check_odbc.py");
-}
+  @Test
+  void servesOdbc() throws Exception {
+    requirePythonModules("pyodbc");
+    runClient(cluster, PYTHON, "check_odbc.py");
+  }
 
   @Test
   void servesConsole() throws Exception {

@@ -1,7 +1,5 @@
 package io.sluice.bench.demo;
 
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,6 +7,8 @@ import io.sluice.bench.duckdb.DuckDb;
 import io.sluice.server.cli.SluiceMain;
 import io.sluice.server.launcher.NodeDefinition;
 import io.sluice.server.security.SecurityDirectory;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -43,13 +43,15 @@ class SecureClusterTest {
 
   @TempDir private static Path directory;
   private static ManagedCluster cluster;
-private static String applicationOrigin;
+  private static String applicationOrigin;
 
   @BeforeAll
   static void startCluster() throws Exception {
     try (DuckDb database = DuckDb.openInMemory(new DuckDb.Limits(1, "1GB", "1GB"))) {
       writeTable(
-          database, "events", "SELECT i % 3 AS tenant_id, i AS amount, if(i % 2 = 0, 'DE', 'US') AS country FROM range(30000) t(i)");
+          database,
+          "events",
+          "SELECT i % 3 AS tenant_id, i AS amount, if(i % 2 = 0, 'DE', 'US') AS country FROM range(30000) t(i)");
       writeTable(database, "regions", "SELECT 'north' AS name");
       writeTable(database, "invoices", "SELECT 'secret' AS name");
     }
@@ -60,13 +62,19 @@ private static String applicationOrigin;
     runCommand("security", "set-user", "sluice", security, password);
     runCommand("security", "set-user", "first", "--tenant=1", security, password);
     runCommand("security", "set-user", "second", "--tenant=2", security, password);
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) { applicationOrigin = "http://127.0.0.1:" + socket.getLocalPort(); }
-cluster =
+    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      applicationOrigin = "http://127.0.0.1:" + socket.getLocalPort();
+    }
+    cluster =
         ManagedCluster.startCluster(
             directory.resolve("state"),
             security,
             "--data=" + directory.resolve("data"),
-            "--shared-tables=regions", "--token-keys=" + Files.writeString(directory.resolve("keys.json"), "{\"keys\": []}"), "--token-issuer=application", "--token-audience=sluice", "--allowed-origins=" + applicationOrigin,
+            "--shared-tables=regions",
+            "--token-keys=" + Files.writeString(directory.resolve("keys.json"), "{\"keys\": []}"),
+            "--token-issuer=application",
+            "--token-audience=sluice",
+            "--allowed-origins=" + applicationOrigin,
             "--coordinators=2",
             "--workers=2",
             "--threads=1",
@@ -109,11 +117,18 @@ cluster =
   }
 
   @Test
-void signsInWithTokens() throws Exception {
-RealClients.runBrowserScript(cluster, "embedded-dashboard.js", Stream.of("https://127.0.0.1:" + getCoordinator(0).httpPort(), Integer.toString(getCoordinator(0).pgPort()), directory.resolve("keys.json").toString(), applicationOrigin));
-}
+  void signsInWithTokens() throws Exception {
+    RealClients.runBrowserScript(
+        cluster,
+        "embedded-dashboard.js",
+        Stream.of(
+            "https://127.0.0.1:" + getCoordinator(0).httpPort(),
+            Integer.toString(getCoordinator(0).pgPort()),
+            directory.resolve("keys.json").toString(),
+            applicationOrigin));
+  }
 
-@Test
+  @Test
   void protectsServiceConnectionFromItsTenant() throws SQLException {
     try (Connection service = openConnection(0, "sluice");
         Connection local = openConnection(0, "first");

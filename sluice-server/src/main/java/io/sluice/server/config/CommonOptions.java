@@ -23,7 +23,7 @@ public final class CommonOptions {
   @Mixin public LimitOptions limits = new LimitOptions();
   @Mixin public StorageOptions storage = new StorageOptions();
 
-@Mixin public TokenOptions tokens = new TokenOptions();
+  @Mixin public TokenOptions tokens = new TokenOptions();
 
   @Option(
       names = "--data",
@@ -213,7 +213,7 @@ public final class CommonOptions {
   /** Throws a {@link ConfigurationException} for the first invalid option. */
   public void validateOptions() {
     limits.validateOptions();
-tokens.validateOptions(securityDirectory != null);
+    tokens.validateOptions(securityDirectory != null);
     ConfigurationException.checkRange("--rows-per-partition", rowsPerPartition, 1, Long.MAX_VALUE);
     for (String name : schemaLocations.keySet()) {
       if (!CatalogSettings.isValidSchemaName(name)) {

@@ -112,8 +112,10 @@ public final class NodeOptions {
         common.maxConnections, () -> (int) Math.min(100_000, getMemoryCap().bytes() >> 16));
   }
 
-/** Only a coordinator accepts tokens, so a worker needs no keys. */
-public TokenOptions getTokenOptions() { return role.isCoordinator() ? common.tokens : new TokenOptions(); }
+  /** Only a coordinator accepts tokens, so a worker needs no keys. */
+  public TokenOptions getTokenOptions() {
+    return role.isCoordinator() ? common.tokens : new TokenOptions();
+  }
 
   /** Throws a {@link ConfigurationException} for the first invalid option. */
   public void validateOptions() {

@@ -1,6 +1,5 @@
 package io.sluice.server.http;
 
-import io.sluice.server.security.TokenVerifier;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
@@ -9,6 +8,7 @@ import io.netty.util.NetUtil;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.server.security.ClusterSecurity;
+import io.sluice.server.security.TokenVerifier;
 import io.sluice.server.security.User;
 import java.nio.charset.StandardCharsets;
 import java.util.Base64;
@@ -16,10 +16,13 @@ import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Authenticates the requests of one connection, and refuses cross-origin ones, unless they have a token and an allowed origin. */
+/**
+ * Authenticates the requests of one connection, and refuses cross-origin ones, unless they have a
+ * token and an allowed origin.
+ */
 final class AccessControl {
   private static final String BASIC_PREFIX = "Basic ";
-private static final String BEARER_PREFIX = "Bearer ";
+  private static final String BEARER_PREFIX = "Bearer ";
   private static final CompletableFuture<User> DEFAULT_USER =
       CompletableFuture.completedFuture(new User(User.DEFAULT_NAME, null));
 
@@ -38,12 +41,18 @@ private static final String BEARER_PREFIX = "Bearer ";
       throw new QueryException(SqlState.INSUFFICIENT_PRIVILEGE, "this server requires https");
     }
     String header = request.headers().get(HttpHeaderNames.AUTHORIZATION);
-if (security != null && security.tokens() instanceof TokenVerifier tokens && hasToken(request)) {
-if (findAllowedOrigin(request) == null) { checkOrigin(request); }
-return tokens.authenticateToken(header.substring(BEARER_PREFIX.length()).strip()).thenApply(TokenVerifier.Grant::user);
-}
-// A browser adds stored Basic credentials by itself, so no other origin may use them.
-checkOrigin(request);
+    if (security != null
+        && security.tokens() instanceof TokenVerifier tokens
+        && hasToken(request)) {
+      if (findAllowedOrigin(request) == null) {
+        checkOrigin(request);
+      }
+      return tokens
+          .authenticateToken(header.substring(BEARER_PREFIX.length()).strip())
+          .thenApply(TokenVerifier.Grant::user);
+    }
+    // A browser adds stored Basic credentials by itself, so no other origin may use them.
+    checkOrigin(request);
     if (header == null && security == null) {
       return DEFAULT_USER;
     }
@@ -59,15 +68,23 @@ checkOrigin(request);
   }
 
   /** Returns the origin of {@code request} if it is one of {@code --allowed-origins}. */
-@Nullable String findAllowedOrigin(HttpRequest request) {
-return security != null && security.tokens() instanceof TokenVerifier tokens && request.headers().get(HttpHeaderNames.ORIGIN) instanceof String origin && tokens.isAllowedOrigin(origin) ? origin : null;
-}
+  @Nullable String findAllowedOrigin(HttpRequest request) {
+    return security != null
+            && security.tokens() instanceof TokenVerifier tokens
+            && request.headers().get(HttpHeaderNames.ORIGIN) instanceof String origin
+            && tokens.isAllowedOrigin(origin)
+        ? origin
+        : null;
+  }
 
-static boolean hasToken(HttpRequest request) {
-return request.headers().get(HttpHeaderNames.AUTHORIZATION, "").regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length());
-}
+  static boolean hasToken(HttpRequest request) {
+    return request
+        .headers()
+        .get(HttpHeaderNames.AUTHORIZATION, "")
+        .regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length());
+  }
 
-/**
+  /**
    * Refuses requests that a page of another origin made a browser send. Without passwords, it also
    * refuses host names other than localhost, which such a page could have rebound to loopback.
    */

@@ -1,6 +1,5 @@
 package io.sluice.server.http;
 
-import io.sluice.server.net.SocketWriter;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -18,6 +17,7 @@ import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.server.config.NodeOptions;
 import io.sluice.server.monitoring.PrometheusExporter;
+import io.sluice.server.net.SocketWriter;
 import io.sluice.server.security.User;
 import io.sluice.server.session.QueryGateway;
 import io.sluice.server.session.Setting;
@@ -50,20 +50,21 @@ final class RequestRouter {
   }
 
   Response createResponse(SocketWriter socket, HttpRequest request) {
-return new Response(socket, request, accessControl.findAllowedOrigin(request));
-}
+    return new Response(socket, request, accessControl.findAllowedOrigin(request));
+  }
 
-void routeRequest(HttpRequest request, byte[] content, Response response) {
+  void routeRequest(HttpRequest request, byte[] content, Response response) {
     int queryStart = request.uri().indexOf('?');
     String path = queryStart < 0 ? request.uri() : request.uri().substring(0, queryStart);
     if (isOverLimit) {
       response.disableKeepAlive();
     }
-    if (request.method().equals(HttpMethod.OPTIONS) && accessControl.findAllowedOrigin(request) != null) {
-response.sendPreflight();
-return;
-}
-if (path.equals("/health") || path.equals("/ready")) {
+    if (request.method().equals(HttpMethod.OPTIONS)
+        && accessControl.findAllowedOrigin(request) != null) {
+      response.sendPreflight();
+      return;
+    }
+    if (path.equals("/health") || path.equals("/ready")) {
       requireMethod(request, HttpMethod.GET);
       sendHealth(path.equals("/ready"), response);
       return;

@@ -1,6 +1,5 @@
 package io.sluice.server.http;
 
-import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -13,6 +12,7 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.sluice.server.net.SocketWriter;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Frames the response to one request: a complete body, or a stream of JSON Lines. */
 final class Response {
@@ -37,7 +37,7 @@ final class Response {
       Access-Control-Allow-Headers: Authorization, Content-Type\r
       Access-Control-Max-Age: 7200\r
       """;
-private static final int CHUNK_SIZE_DIGIT_COUNT = 8;
+  private static final int CHUNK_SIZE_DIGIT_COUNT = 8;
   private static final int CRLF = '\r' << 8 | '\n';
 
   private final SocketWriter socket;
@@ -45,15 +45,18 @@ private static final int CHUNK_SIZE_DIGIT_COUNT = 8;
   private final boolean hasBody;
   private final boolean isPageRequest;
   private final boolean hasToken;
-private final String originHeaders;
-private boolean isKeepAlive;
+  private final String originHeaders;
+  private boolean isKeepAlive;
   private boolean isStreaming;
   private boolean isFinished;
 
   Response(SocketWriter socket, HttpRequest request, @Nullable String allowedOrigin) {
-this.socket = socket;
-this.hasToken = AccessControl.hasToken(request);
-this.originHeaders = allowedOrigin == null ? "" : "Access-Control-Allow-Origin: " + allowedOrigin + "\r\nVary: Origin\r\n";
+    this.socket = socket;
+    this.hasToken = AccessControl.hasToken(request);
+    this.originHeaders =
+        allowedOrigin == null
+            ? ""
+            : "Access-Control-Allow-Origin: " + allowedOrigin + "\r\nVary: Origin\r\n";
     this.isPageRequest =
         request.headers().contains("Upgrade-Insecure-Requests")
             || "navigate".equals(request.headers().get("Sec-Fetch-Mode"));
@@ -76,12 +79,12 @@ this.originHeaders = allowedOrigin == null ? "" : "Access-Control-Allow-Origin: 
   }
 
   /** Tells a browser which requests the allowed origin may send. */
-void sendPreflight() {
-ByteBufUtil.writeAscii(socket.getBuffer(), PREFLIGHT_HEADERS + formatCommonHeaders() + "\r\n");
-finishResponse();
-}
+  void sendPreflight() {
+    ByteBufUtil.writeAscii(socket.getBuffer(), PREFLIGHT_HEADERS + formatCommonHeaders() + "\r\n");
+    finishResponse();
+  }
 
-void sendBody(HttpResponseStatus status, String contentType, byte[] body) {
+  void sendBody(HttpResponseStatus status, String contentType, byte[] body) {
     String headers =
         "HTTP/1.1 %s\r\nContent-Type: %s\r\nContent-Length: %d\r\n%s%s%s\r\n"
             .formatted(
@@ -89,8 +92,8 @@ void sendBody(HttpResponseStatus status, String contentType, byte[] body) {
                 contentType,
                 body.length,
                 BROWSER_HEADERS,
-                status.equals(HttpResponseStatus.UNAUTHORIZED)
-                    ? formatChallenge() : "", formatCommonHeaders());
+                status.equals(HttpResponseStatus.UNAUTHORIZED) ? formatChallenge() : "",
+                formatCommonHeaders());
     ByteBufUtil.writeAscii(socket.getBuffer(), headers);
     socket.getBuffer().writeBytes(body, 0, hasBody ? body.length : 0);
     finishResponse();
@@ -112,13 +115,17 @@ void sendBody(HttpResponseStatus status, String contentType, byte[] body) {
     }
   }
 
-  private String formatCommonHeaders() { return isKeepAlive ? originHeaders : originHeaders + CLOSE_HEADER; }
+  private String formatCommonHeaders() {
+    return isKeepAlive ? originHeaders : originHeaders + CLOSE_HEADER;
+  }
 
-private String formatChallenge() {
-return hasToken ? "WWW-Authenticate: Bearer realm=\"Sluice\", error=\"invalid_token\"\r\n" : "WWW-Authenticate: Basic realm=\"Sluice\", charset=\"UTF-8\"\r\n";
-}
+  private String formatChallenge() {
+    return hasToken
+        ? "WWW-Authenticate: Bearer realm=\"Sluice\", error=\"invalid_token\"\r\n"
+        : "WWW-Authenticate: Basic realm=\"Sluice\", charset=\"UTF-8\"\r\n";
+  }
 
-/** Returns the text for a browser that opens a page, and would download an error line. */
+  /** Returns the text for a browser that opens a page, and would download an error line. */
   private static String formatErrorPage(HttpException refusal) {
     String message = refusal.getError().getMessage();
     return refusal.getStatus().equals(HttpResponseStatus.UNAUTHORIZED)

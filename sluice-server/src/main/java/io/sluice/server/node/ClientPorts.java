@@ -101,7 +101,8 @@ public final class ClientPorts implements AutoCloseable {
         certificates == null
             ? null
             : ClusterSecurity.loadSecurity(
-                new SecurityDirectory(Objects.requireNonNull(options.common.securityDirectory)), options.getTokenOptions(),
+                new SecurityDirectory(Objects.requireNonNull(options.common.securityDirectory)),
+                options.getTokenOptions(),
                 certificates,
                 (int) StreamSupport.stream(eventLoops.getGroup().spliterator(), false).count(),
                 // A queued handshake keeps its state after its connection has closed.

@@ -126,7 +126,8 @@ public final class SluiceNode implements AutoCloseable {
     if (options.common.securityDirectory != null) {
       SecurityDirectory security = new SecurityDirectory(options.common.securityDirectory);
       NodeCertificates certificates = NodeCertificates.loadCertificates(security);
-      ClusterSecurity.loadSecurity(security, options.getTokenOptions(), () -> certificates, 1, 1).close();
+      ClusterSecurity.loadSecurity(security, options.getTokenOptions(), () -> certificates, 1, 1)
+          .close();
     }
   }
 

@@ -1,16 +1,16 @@
 package io.sluice.server.postgres;
 
-import java.util.concurrent.ConcurrentHashMap;
-import io.sluice.sql.session.StatementContext;
 import io.sluice.cluster.api.ClientMemory;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.server.net.ClientLimits;
 import io.sluice.server.net.ReservedBytes;
 import io.sluice.server.session.RequestSizes;
+import io.sluice.sql.session.StatementContext;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +33,8 @@ final class NamedObjects {
   private final Supplier<String> memoryOwner;
   private final Map<String, Entry<PreparedStatement>> statements = new HashMap<>();
   private final Map<String, Entry<Portal>> portals = new ConcurrentHashMap<>();
-private final Supplier<List<StatementContext.OpenCursor>> cursorLister = createCursorLister(portals);
+  private final Supplier<List<StatementContext.OpenCursor>> cursorLister =
+      createCursorLister(portals);
   private final ReservedBytes unnamedStatementMemory;
   private final ReservedBytes unnamedPortalMemory;
   private @Nullable PreparedStatement unnamedStatement;
@@ -86,10 +87,14 @@ private final Supplier<List<StatementContext.OpenCursor>> cursorLister = createC
     List.copyOf(statements.keySet()).forEach(this::closeStatement);
   }
 
-  /** Returns a thread-safe source of the named portals, which retains nothing of a closed session. */
-Supplier<List<StatementContext.OpenCursor>> getCursorLister() { return cursorLister; }
+  /**
+   * Returns a thread-safe source of the named portals, which retains nothing of a closed session.
+   */
+  Supplier<List<StatementContext.OpenCursor>> getCursorLister() {
+    return cursorLister;
+  }
 
-Portal getPortal(String name) {
+  Portal getPortal(String name) {
     Portal portal = name.isEmpty() ? unnamedPortal : findObject(portals, name);
     if (portal == null) {
       throw new QueryException(
@@ -177,11 +182,15 @@ Portal getPortal(String name) {
     closeAllStatements();
   }
 
-  private static Supplier<List<StatementContext.OpenCursor>> createCursorLister(Map<String, Entry<Portal>> portals) {
-return () -> portals.entrySet().stream().map(entry -> entry.getValue().object().describeCursor(entry.getKey())).toList();
-}
+  private static Supplier<List<StatementContext.OpenCursor>> createCursorLister(
+      Map<String, Entry<Portal>> portals) {
+    return () ->
+        portals.entrySet().stream()
+            .map(entry -> entry.getValue().object().describeCursor(entry.getKey()))
+            .toList();
+  }
 
-private static <T> @Nullable T findObject(Map<String, Entry<T>> entries, String name) {
+  private static <T> @Nullable T findObject(Map<String, Entry<T>> entries, String name) {
     Entry<T> entry = entries.get(name);
     return entry == null ? null : entry.object();
   }

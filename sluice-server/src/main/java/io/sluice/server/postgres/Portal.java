@@ -1,13 +1,13 @@
 package io.sluice.server.postgres;
 
 import io.sluice.cluster.api.QuerySnapshot;
-import io.sluice.sql.session.StatementContext;
 import io.sluice.execution.result.ResultFormat;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.server.session.ParameterValue;
 import io.sluice.server.session.RequestSizes;
 import io.sluice.sql.ast.Statement;
+import io.sluice.sql.session.StatementContext;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -37,10 +37,11 @@ final class Portal {
   }
 
   StatementContext.OpenCursor describeCursor(String name) {
-return new StatementContext.OpenCursor(name, QuerySnapshot.truncateText(prepared.sql()), isHoldable);
-}
+    return new StatementContext.OpenCursor(
+        name, QuerySnapshot.truncateText(prepared.sql()), isHoldable);
+  }
 
-PreparedStatement getPrepared() {
+  PreparedStatement getPrepared() {
     return prepared;
   }
 

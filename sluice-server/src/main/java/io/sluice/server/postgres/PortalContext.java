@@ -1,6 +1,5 @@
 package io.sluice.server.postgres;
 
-import java.util.function.Supplier;
 import io.sluice.cluster.api.SessionState;
 import io.sluice.plan.catalog.CatalogMetadata;
 import io.sluice.runtime.error.QueryException;
@@ -12,19 +11,23 @@ import io.sluice.sql.session.StatementContext;
 import io.sluice.storage.catalog.CatalogSnapshot;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What the query of a portal reads from its transaction, and the settings that it changes. */
 final class PortalContext implements StatementContext {
   private final SessionSettings settings;
   private final TransactionSnapshot snapshot;
-private final Supplier<List<OpenCursor>> cursorLister;
+  private final Supplier<List<OpenCursor>> cursorLister;
   private final List<Statement.SetSetting> stagedChanges = new ArrayList<>(0);
 
   private @Nullable String warning;
 
-  PortalContext(SessionSettings settings, TransactionSnapshot snapshot, Supplier<List<OpenCursor>> cursorLister) {
-this.cursorLister = cursorLister;
+  PortalContext(
+      SessionSettings settings,
+      TransactionSnapshot snapshot,
+      Supplier<List<OpenCursor>> cursorLister) {
+    this.cursorLister = cursorLister;
     this.settings = settings;
     this.snapshot = snapshot;
   }
@@ -63,9 +66,11 @@ this.cursorLister = cursorLister;
   }
 
   @Override
-public List<OpenCursor> listCursors() { return cursorLister.get(); }
+  public List<OpenCursor> listCursors() {
+    return cursorLister.get();
+  }
 
-@Override
+  @Override
   public synchronized void reportWarning(String message) {
     warning = message;
   }

@@ -11,7 +11,6 @@ import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.server.net.CloseReasons;
 import io.sluice.server.net.ReservedBytes;
-import io.sluice.server.security.UserFile.Account;
 import io.sluice.server.session.ServerContext;
 import io.sluice.server.session.SessionSettings;
 import io.sluice.server.session.Setting;
@@ -39,7 +38,7 @@ final class Session implements Backend {
   final NamedObjects objects;
 
   /** Throws if the password or token with which the client authenticated is no longer valid. */
-private final Runnable credentialCheck;
+  private final Runnable credentialCheck;
 
   private final ReservedBytes requestMemory;
   private final byte[] secretKey;

@@ -1,6 +1,5 @@
 package io.sluice.server.postgres;
 
-import io.sluice.server.security.TokenVerifier;
 import static io.sluice.server.postgres.MessageBody.createProtocolError;
 
 import io.netty.channel.Channel;
@@ -13,6 +12,7 @@ import io.sluice.server.net.HandshakePacer;
 import io.sluice.server.security.ClusterSecurity;
 import io.sluice.server.security.NodeCertificates;
 import io.sluice.server.security.ScramExchange;
+import io.sluice.server.security.TokenVerifier;
 import io.sluice.server.security.User;
 import io.sluice.server.security.UserDirectory;
 import io.sluice.server.security.UserFile.Account;
@@ -33,7 +33,7 @@ final class StartupProtocol {
 
   private static final int AUTHENTICATION_OK = 0;
   private static final int AUTHENTICATION_CLEARTEXT_PASSWORD = 3;
-private static final int AUTHENTICATION_SASL = 10;
+  private static final int AUTHENTICATION_SASL = 10;
   private static final int AUTHENTICATION_SASL_CONTINUE = 11;
   private static final int AUTHENTICATION_SASL_FINAL = 12;
 
@@ -72,9 +72,9 @@ private static final int AUTHENTICATION_SASL = 10;
     if (login == null) {
       handlePacket(body, reader);
     } else if (findTokenVerifier(login) instanceof TokenVerifier tokens) {
-TokenVerifier.Grant grant = tokens.verifyToken(body.readString());
-startSession(login.packet(), grant.user(), () -> tokens.checkStillValid(grant));
-} else if (exchange == null) {
+      TokenVerifier.Grant grant = tokens.verifyToken(body.readString());
+      startSession(login.packet(), grant.user(), () -> tokens.checkStillValid(grant));
+    } else if (exchange == null) {
       beginExchange(login, body);
     } else {
       finishExchange(login, exchange, body);
@@ -143,19 +143,19 @@ startSession(login.packet(), grant.user(), () -> tokens.checkStillValid(grant));
     }
     login = new Login(packet, security.users().findAccount(packet.user()), security);
     if (findTokenVerifier(login) != null) {
-connection.getWriter().writeAuthentication(AUTHENTICATION_CLEARTEXT_PASSWORD, "");
-return;
-}
-String mechanisms = String.join("\0", ScramExchange.listMechanisms(certificateHash)) + "\0\0";
+      connection.getWriter().writeAuthentication(AUTHENTICATION_CLEARTEXT_PASSWORD, "");
+      return;
+    }
+    String mechanisms = String.join("\0", ScramExchange.listMechanisms(certificateHash)) + "\0\0";
     connection.getWriter().writeAuthentication(AUTHENTICATION_SASL, mechanisms);
   }
 
   /** Returns null unless the password of {@code login} is a token. */
-private static @Nullable TokenVerifier findTokenVerifier(Login login) {
-return login.packet().user().equals(TokenVerifier.USER_NAME) ? login.security().tokens() : null;
-}
+  private static @Nullable TokenVerifier findTokenVerifier(Login login) {
+    return login.packet().user().equals(TokenVerifier.USER_NAME) ? login.security().tokens() : null;
+  }
 
-private void beginExchange(Login login, MessageBody body) {
+  private void beginExchange(Login login, MessageBody body) {
     String mechanism = body.readString();
     MessageBody response = body.readValue();
     if (response == null) {
@@ -181,8 +181,8 @@ private void beginExchange(Login login, MessageBody body) {
     }
     connection.getWriter().writeAuthentication(AUTHENTICATION_SASL_FINAL, serverFinal);
     UserDirectory users = login.security().users();
-Account account = login.account();
-startSession(login.packet(), account.user(), () -> users.checkStillValid(account));
+    Account account = login.account();
+    startSession(login.packet(), account.user(), () -> users.checkStillValid(account));
   }
 
   private void startSession(StartupPacket packet, User user, Runnable credentialCheck) {
@@ -193,10 +193,6 @@ startSession(login.packet(), account.user(), () -> users.checkStillValid(account
     connection.startQueries(
         new QueryProtocol(
             new Session(
-                connection,
-                server,
-                settings,
-                credentialCheck,
-                packet.getSecretKeyLength())));
+                connection, server, settings, credentialCheck, packet.getSecretKeyLength())));
   }
 }

@@ -1,14 +1,14 @@
 package io.sluice.server.security;
 
-import org.jspecify.annotations.Nullable;
-import io.sluice.server.config.TokenOptions;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.SslHandler;
+import io.sluice.server.config.TokenOptions;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What secures a node's client ports.
@@ -19,18 +19,25 @@ import java.util.function.Supplier;
  *     network thread
  */
 public record ClusterSecurity(
-    Supplier<NodeCertificates> certificates, UserDirectory users, @Nullable TokenVerifier tokens, ExecutorService handshakeExecutor)
+    Supplier<NodeCertificates> certificates,
+    UserDirectory users,
+    @Nullable TokenVerifier tokens,
+    ExecutorService handshakeExecutor)
     implements AutoCloseable {
 
   /** Beyond {@code maxQueuedHandshakeCount}, a handshake runs on its network thread. */
   public static ClusterSecurity loadSecurity(
-      SecurityDirectory files, TokenOptions tokenOptions,
+      SecurityDirectory files,
+      TokenOptions tokenOptions,
       Supplier<NodeCertificates> certificates,
       int handshakeThreadCount,
       int maxQueuedHandshakeCount) {
     return new ClusterSecurity(
         certificates,
-        new UserDirectory(files.getUserFile(), () -> certificates.get().nodeKey()), tokenOptions.keyLocation == null ? null : new TokenVerifier(tokenOptions.keyLocation, tokenOptions),
+        new UserDirectory(files.getUserFile(), () -> certificates.get().nodeKey()),
+        tokenOptions.keyLocation == null
+            ? null
+            : new TokenVerifier(tokenOptions.keyLocation, tokenOptions),
         startHandshakeExecutor(handshakeThreadCount, maxQueuedHandshakeCount));
   }
 
@@ -58,7 +65,9 @@ public record ClusterSecurity(
   @Override
   public void close() {
     users.close();
-if (tokens != null) { tokens.close(); }
+    if (tokens != null) {
+      tokens.close();
+    }
     handshakeExecutor.shutdownNow();
   }
 }

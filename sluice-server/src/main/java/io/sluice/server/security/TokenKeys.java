@@ -1,28 +1,33 @@
 package io.sluice.server.security;
 
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Files;
-import java.io.IOException;
-import org.slf4j.LoggerFactory;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.ScheduledExecutorService;
-import java.net.URI;
-import java.nio.file.Path;
-import io.sluice.server.config.FileReloader;
-import io.sluice.server.config.ConfigurationException;
-import org.slf4j.Logger;
-import java.util.concurrent.Executors;
 import com.nimbusds.jose.jwk.JWKSet;
+import io.sluice.server.config.ConfigurationException;
+import io.sluice.server.config.FileReloader;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.text.ParseException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** The current keys of {@code --token-keys}. A version that cannot be read changes nothing. Thread-safe. */
+/**
+ * The current keys of {@code --token-keys}. A version that cannot be read changes nothing.
+ * Thread-safe.
+ */
 final class TokenKeys implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(TokenKeys.class);
   private static final int FETCH_INTERVAL_SECONDS = 10;
   private static final int FETCH_TIMEOUT_MILLIS = 5000;
   private static final int MAX_REPLY_BYTES = 256 << 10;
 
-  private final ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().name("sluice-token-keys").daemon().factory());
+  private final ScheduledExecutorService executor =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("sluice-token-keys").daemon().factory());
   private final @Nullable FileReloader reloader;
   private volatile JWKSet keySet = new JWKSet();
 
@@ -31,7 +36,12 @@ final class TokenKeys implements AutoCloseable {
     if (location.contains("://")) {
       reloader = null;
       fetchKeys(location);
-      var _ = executor.scheduleWithFixedDelay(() -> fetchKeys(location), FETCH_INTERVAL_SECONDS, FETCH_INTERVAL_SECONDS, TimeUnit.SECONDS);
+      var _ =
+          executor.scheduleWithFixedDelay(
+              () -> fetchKeys(location),
+              FETCH_INTERVAL_SECONDS,
+              FETCH_INTERVAL_SECONDS,
+              TimeUnit.SECONDS);
     } else {
       reloader = FileReloader.loadAndWatch(Path.of(location), executor, () -> readKeys(location));
     }
@@ -60,9 +70,19 @@ final class TokenKeys implements AutoCloseable {
   /** Ignores symmetric keys, with which every reader of {@code url} could sign. */
   private void fetchKeys(String url) {
     try {
-      keySet = JWKSet.load(URI.create(url).toURL(), FETCH_TIMEOUT_MILLIS, FETCH_TIMEOUT_MILLIS, MAX_REPLY_BYTES).toPublicJWKSet();
+      keySet =
+          JWKSet.load(
+                  URI.create(url).toURL(),
+                  FETCH_TIMEOUT_MILLIS,
+                  FETCH_TIMEOUT_MILLIS,
+                  MAX_REPLY_BYTES)
+              .toPublicJWKSet();
     } catch (IOException | ParseException | RuntimeException e) {
-      LOGGER.atError().addKeyValue("url", url).addKeyValue("reason", e.toString()).log("cannot fetch --token-keys; keeping the previous keys");
+      LOGGER
+          .atError()
+          .addKeyValue("url", url)
+          .addKeyValue("reason", e.toString())
+          .log("cannot fetch --token-keys; keeping the previous keys");
     }
   }
 }

@@ -1,16 +1,6 @@
 package io.sluice.server.security;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Set;
-import io.sluice.server.config.TokenOptions;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.CompletableFuture;
-import io.sluice.runtime.error.SqlState;
 import com.github.benmanes.caffeine.cache.Cache;
-import java.util.regex.Pattern;
-import io.sluice.runtime.error.QueryException;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.Executors;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JOSEObjectType;
@@ -26,7 +16,17 @@ import com.nimbusds.jwt.SignedJWT;
 import com.nimbusds.jwt.proc.BadJWTException;
 import com.nimbusds.jwt.proc.DefaultJWTClaimsVerifier;
 import com.nimbusds.jwt.proc.DefaultJWTProcessor;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
+import io.sluice.server.config.TokenOptions;
 import java.text.ParseException;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Authenticates signed JSON Web Tokens, each as a user that is bound to a tenant. Thread-safe. */
 public final class TokenVerifier implements AutoCloseable {
@@ -44,9 +44,15 @@ public final class TokenVerifier implements AutoCloseable {
   private final TokenOptions options;
   private final TokenKeys keys;
   private final Semaphore checkPermits = new Semaphore(MAX_PENDING_CHECK_COUNT);
-  private final ExecutorService checkExecutor = Executors.newSingleThreadExecutor(Thread.ofPlatform().name("sluice-tokens").daemon().factory());
-  private final Cache<String, Grant> grants = Caffeine.newBuilder().executor(Runnable::run).maximumWeight(MAX_CACHE_BYTES)
-      .<String, Grant>weigher((token, _) -> ENTRY_BYTES + token.length()).build();
+  private final ExecutorService checkExecutor =
+      Executors.newSingleThreadExecutor(
+          Thread.ofPlatform().name("sluice-tokens").daemon().factory());
+  private final Cache<String, Grant> grants =
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .maximumWeight(MAX_CACHE_BYTES)
+          .<String, Grant>weigher((token, _) -> ENTRY_BYTES + token.length())
+          .build();
 
   TokenVerifier(String keyLocation, TokenOptions options) {
     this.options = options;
@@ -65,12 +71,17 @@ public final class TokenVerifier implements AutoCloseable {
       return CompletableFuture.completedFuture(grant);
     }
     if (!checkPermits.tryAcquire()) {
-      return CompletableFuture.failedFuture(new QueryException(SqlState.INSUFFICIENT_RESOURCES, "more than %d token checks are pending".formatted(MAX_PENDING_CHECK_COUNT)));
+      return CompletableFuture.failedFuture(
+          new QueryException(
+              SqlState.INSUFFICIENT_RESOURCES,
+              "more than %d token checks are pending".formatted(MAX_PENDING_CHECK_COUNT)));
     }
-    return CompletableFuture.supplyAsync(() -> {
-      checkPermits.release();
-      return verifyToken(token);
-    }, checkExecutor);
+    return CompletableFuture.supplyAsync(
+        () -> {
+          checkPermits.release();
+          return verifyToken(token);
+        },
+        checkExecutor);
   }
 
   /** The same as {@link #authenticateToken}, on the calling thread. */
@@ -98,7 +109,8 @@ public final class TokenVerifier implements AutoCloseable {
   }
 
   private boolean isValid(Grant grant) {
-    return System.currentTimeMillis() < grant.expirationMillis() && keys.getKeySet().getKeys().contains(grant.key());
+    return System.currentTimeMillis() < grant.expirationMillis()
+        && keys.getKeySet().getKeys().contains(grant.key());
   }
 
   private Grant parseToken(String token) {
@@ -106,22 +118,39 @@ public final class TokenVerifier implements AutoCloseable {
       SignedJWT parsed = SignedJWT.parse(token);
       for (JWK key : keys.getKeySet().getKeys()) {
         if (verifyClaims(parsed, key) instanceof JWTClaimsSet claims) {
-          String name = claims.getSubject() == null ? USER_NAME : USER_NAME + ":" + readClaim(claims, "sub");
-          return new Grant(new User(name, readClaim(claims, options.tenantClaim)), claims.getExpirationTime().toInstant().toEpochMilli(), key);
+          String name =
+              claims.getSubject() == null ? USER_NAME : USER_NAME + ":" + readClaim(claims, "sub");
+          return new Grant(
+              new User(name, readClaim(claims, options.tenantClaim)),
+              claims.getExpirationTime().toInstant().toEpochMilli(),
+              key);
         }
       }
       throw createRefusal("no key of --token-keys has signed it");
-    } catch (ParseException _) {
+    } catch (QueryException refusal) {
+      throw refusal;
+    } catch (ParseException | RuntimeException _) {
+      // The parser throws unchecked exceptions too, such as for a header that is a JSON null.
       throw createRefusal("it is not a signed JSON Web Token");
     }
   }
 
-  /** Returns null unless {@code key} has signed {@code token}, with an algorithm of the key's type. */
+  /**
+   * Returns null unless {@code key} has signed {@code token}, with an algorithm of the key's type.
+   */
   private @Nullable JWTClaimsSet verifyClaims(SignedJWT token, JWK key) {
     DefaultJWTProcessor<SecurityContext> processor = new DefaultJWTProcessor<>();
-    processor.setJWSTypeVerifier(new DefaultJOSEObjectTypeVerifier<>(JOSEObjectType.JWT, new JOSEObjectType("at+jwt"), null));
-    processor.setJWSKeySelector(new JWSVerificationKeySelector<>(token.getHeader().getAlgorithm(), new ImmutableJWKSet<>(new JWKSet(key))));
-    processor.setJWTClaimsSetVerifier(new DefaultJWTClaimsVerifier<>(options.audience, new JWTClaimsSet.Builder().issuer(options.issuer).build(), Set.of("exp")));
+    processor.setJWSTypeVerifier(
+        new DefaultJOSEObjectTypeVerifier<>(
+            JOSEObjectType.JWT, new JOSEObjectType("at+jwt"), null));
+    processor.setJWSKeySelector(
+        new JWSVerificationKeySelector<>(
+            token.getHeader().getAlgorithm(), new ImmutableJWKSet<>(new JWKSet(key))));
+    processor.setJWTClaimsSetVerifier(
+        new DefaultJWTClaimsVerifier<>(
+            options.audience,
+            new JWTClaimsSet.Builder().issuer(options.issuer).build(),
+            Set.of("exp")));
     try {
       JWTClaimsSet claims = processor.process(token, null);
       if (claims.getExpirationTime() == null) {
@@ -137,13 +166,16 @@ public final class TokenVerifier implements AutoCloseable {
 
   private static String readClaim(JWTClaimsSet claims, String name) {
     Object value = claims.getClaim(name);
-    if ((value instanceof String || value instanceof Long) && CLAIM_TEXT.matcher(value.toString()).matches()) {
+    if ((value instanceof String || value instanceof Long)
+        && CLAIM_TEXT.matcher(value.toString()).matches()) {
       return value.toString();
     }
-    throw createRefusal("claim %s must be an integer or a string of 1 to 256 characters".formatted(name));
+    throw createRefusal(
+        "claim %s must be an integer or a string of 1 to 256 characters".formatted(name));
   }
 
   private static QueryException createRefusal(String reason) {
-    return new QueryException(SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "the token is refused: " + reason);
+    return new QueryException(
+        SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "the token is refused: " + reason);
   }
 }

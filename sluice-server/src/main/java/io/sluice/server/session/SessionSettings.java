@@ -217,10 +217,10 @@ public final class SessionSettings {
           "user \"%s\" is bound to a tenant and cannot change %s".formatted(user.name(), key));
     }
     if (key.equals(Setting.SESSION_AUTHORIZATION) && text.equals(user.name())) {
-// Connection pools reset it, although no session can have another user.
-return;
-}
-String value = Setting.findSetting(key).normalizeValue(text);
+      // Connection pools reset it, although no session can have another user.
+      return;
+    }
+    String value = Setting.findSetting(key).normalizeValue(text);
     values.put(key, value);
     if (key.startsWith("default_transaction_")) {
       values.put(key.substring("default_".length()), value);

@@ -8,8 +8,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.ssl.SslHandler;
-import io.sluice.server.config.TokenOptions;
 import io.sluice.server.cli.CommandResult;
+import io.sluice.server.config.TokenOptions;
 import io.sluice.server.node.TestServer;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -194,7 +194,8 @@ class SecurityTest {
   void runsHandshakeOnAnotherThread() throws Exception {
     SecurityDirectory files = new SecurityDirectory(directory);
     NodeCertificates certificates = NodeCertificates.loadCertificates(files);
-    try (ClusterSecurity security = ClusterSecurity.loadSecurity(files, new TokenOptions(), () -> certificates, 1, 1)) {
+    try (ClusterSecurity security =
+        ClusterSecurity.loadSecurity(files, new TokenOptions(), () -> certificates, 1, 1)) {
       EmbeddedChannel client =
           new EmbeddedChannel(new SslHandler(createClientEngine(files.createTrustingContext())));
       EmbeddedChannel accepted =

@@ -135,9 +135,10 @@ final class CatalogFunctions {
   }
 
   /** Returns whether {@code node} may be a catalog column of type regproc, which holds a name. */
-static boolean isRegprocColumn(ExpressionNode node) {
-return node instanceof ExpressionNode.ColumnName column && REGPROC_COLUMNS.contains(column.parts().getLast());
-}
+  static boolean isRegprocColumn(ExpressionNode node) {
+    return node instanceof ExpressionNode.ColumnName column
+        && REGPROC_COLUMNS.contains(column.parts().getLast());
+  }
 
   Expression castObjectIdentifier(Expression operand, String typeName) {
     boolean isOid = operand.type().isInteger();

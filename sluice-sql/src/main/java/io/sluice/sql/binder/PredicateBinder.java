@@ -1,6 +1,5 @@
 package io.sluice.sql.binder;
 
-import java.util.Set;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.TypeKind;
 import io.sluice.plan.Expression;
@@ -24,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** Binds operators and predicates. Those on rows are expanded to predicates on their fields. */
@@ -64,11 +64,19 @@ final class PredicateBinder {
           : compareRows(
               call.symbol(), bindFields(operands.getFirst()), bindFields(operands.getLast()));
     }
-    if (Set.of("=", "<>", ">").contains(call.symbol()) && operands.stream().anyMatch(CatalogFunctions::isRegprocColumn)) {
-List<Expression> values = binder.bindAll(operands);
-boolean hasName = values.stream().anyMatch(value -> value.type().equals(DataType.TEXT));
-return applyOperator(call.symbol(), values.stream().map(value -> hasName && value.type().isInteger() ? new CatalogFunctions(context).castObjectIdentifier(value, "regproc") : value).toList());
-}
+    if (Set.of("=", "<>", ">").contains(call.symbol())
+        && operands.stream().anyMatch(CatalogFunctions::isRegprocColumn)) {
+      List<Expression> values = binder.bindAll(operands);
+      boolean hasName = values.stream().anyMatch(value -> value.type().equals(DataType.TEXT));
+      return applyOperator(
+          call.symbol(),
+          values.stream()
+              .map(value ->
+                  hasName && value.type().isInteger()
+                      ? new CatalogFunctions(context).castObjectIdentifier(value, "regproc")
+                      : value)
+              .toList());
+    }
     Expression rangeTest = new RangePredicates(binder).bindOperator(call);
     return rangeTest != null
         ? rangeTest

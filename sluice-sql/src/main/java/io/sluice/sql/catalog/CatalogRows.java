@@ -1,7 +1,5 @@
 package io.sluice.sql.catalog;
 
-import java.util.Collections;
-import java.util.TreeMap;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.PostgresType;
 import io.sluice.columnar.TypeKind;
@@ -15,10 +13,12 @@ import io.sluice.sql.session.SessionContext;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /**
@@ -28,9 +28,13 @@ import java.util.stream.IntStream;
  */
 public final class CatalogRows {
   /** The rows of {@code pg_proc}: the functions by which drivers recognize an array type. */
-static final Map<String, Long> FUNCTION_OIDS = Collections.unmodifiableMap(new TreeMap<>(Map.of("array_in", 750L, "array_out", 751L, "array_recv", 2400L, "array_send", 2401L)));
+  static final Map<String, Long> FUNCTION_OIDS =
+      Collections.unmodifiableMap(
+          new TreeMap<>(
+              Map.of(
+                  "array_in", 750L, "array_out", 751L, "array_recv", 2400L, "array_send", 2401L)));
 
-private final VisibleCatalog catalog;
+  private final VisibleCatalog catalog;
   private final SessionContext session;
   private final Instant now;
   private final Map<String, Long> schemaOids;
@@ -100,9 +104,23 @@ private final VisibleCatalog catalog;
       }
       case "pg_roles", "pg_user" ->
           rows.add(Map.of("rolname", session.user(), "usename", session.user()));
-      case "pg_database", "pg_am", "pg_collation", "pg_tablespace", "character_sets" -> rows.add(Map.of());
-case "pg_proc" -> FUNCTION_OIDS.forEach((name, oid) -> rows.add(Map.of("oid", oid, "proname", name)));
-case "pg_cursors" -> session.statement().listCursors().forEach(cursor -> rows.add(Map.of("name", cursor.name(), "statement", cursor.sql(), "is_holdable", cursor.isHoldable())));
+      case "pg_database", "pg_am", "pg_collation", "pg_tablespace", "character_sets" ->
+          rows.add(Map.of());
+      case "pg_proc" ->
+          FUNCTION_OIDS.forEach((name, oid) -> rows.add(Map.of("oid", oid, "proname", name)));
+      case "pg_cursors" ->
+          session
+              .statement()
+              .listCursors()
+              .forEach(cursor ->
+                  rows.add(
+                      Map.of(
+                          "name",
+                          cursor.name(),
+                          "statement",
+                          cursor.sql(),
+                          "is_holdable",
+                          cursor.isHoldable())));
       case "pg_get_keywords" ->
           SqlParsing.listKeywords().forEach(word -> rows.add(Map.of("word", word)));
       case "pg_settings" ->

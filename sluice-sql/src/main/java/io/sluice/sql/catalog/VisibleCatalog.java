@@ -239,7 +239,7 @@ public final class VisibleCatalog {
         }
       }
       case "regproc" -> oids.putAll(CatalogRows.FUNCTION_OIDS);
-case "regnamespace" -> oids.putAll(assignSchemaOids());
+      case "regnamespace" -> oids.putAll(assignSchemaOids());
       default -> {}
     }
     return oids;

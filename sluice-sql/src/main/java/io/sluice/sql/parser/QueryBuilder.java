@@ -267,7 +267,9 @@ final class QueryBuilder {
 
   private ExpressionNode.FunctionCall buildCall(TableFunctionContext function) {
     return new ExpressionNode.FunctionCall(
-        function.CURRENT_SCHEMA() != null ? "current_schema" : ExpressionBuilder.buildSystemName(function.qualifiedName()),
+        function.CURRENT_SCHEMA() != null
+            ? "current_schema"
+            : ExpressionBuilder.buildSystemName(function.qualifiedName()),
         expressions.buildList(function.expressionList()),
         findPosition(function));
   }

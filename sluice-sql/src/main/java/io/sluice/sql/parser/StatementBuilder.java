@@ -78,7 +78,7 @@ final class StatementBuilder extends SqlBaseVisitor<Statement> {
         switch (name) {
           case "names" -> "client_encoding";
           case "authorization" -> "session_authorization";
-case "schema" -> "search_path";
+          case "schema" -> "search_path";
           default -> name;
         },
         context.DEFAULT() == null ? joinTexts(context.settingValue(), ", ") : null,

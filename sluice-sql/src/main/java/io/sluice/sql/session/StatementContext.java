@@ -1,9 +1,9 @@
 package io.sluice.sql.session;
 
-import java.util.List;
 import io.sluice.plan.catalog.CatalogMetadata;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Connects one statement to its client's transaction. Thread-safe. */
@@ -12,12 +12,14 @@ public interface StatementContext {
   StatementContext STANDALONE = new StatementContext() {};
 
   /** A cursor or a named portal. */
-record OpenCursor(String name, String sql, boolean isHoldable) {}
+  record OpenCursor(String name, String sql, boolean isHoldable) {}
 
-/** Returns the rows of {@code pg_cursors}. */
-default List<OpenCursor> listCursors() { return List.of(); }
+  /** Returns the rows of {@code pg_cursors}. */
+  default List<OpenCursor> listCursors() {
+    return List.of();
+  }
 
-/** Returns the value of {@code now()}, in microseconds since 1970. */
+  /** Returns the value of {@code now()}, in microseconds since 1970. */
   default long getTransactionStartMicros(long statementStartMicros) {
     return statementStartMicros;
   }
