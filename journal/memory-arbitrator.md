@@ -72,7 +72,7 @@ On a worker of 370 MB, two heavy clients alone completed 12 and 12 queries a min
 
 ## Next
 
-- Find why spills get several times slower with half the memory. If that is fixed, `MissRate` is worth a sixth.
+- Spills were [made cheap](spill-by-key.md) later, and `MissRate` returned.
 - Unread results still take about 300 kB of a coordinator's memory for each cursor, and beyond half of its pool statements fail with 53200.
 - A step that exhausts the reserve guesses its retry's minimum, 8 times the last. The worker knows what it needed.
 - A preempted heavy query repeats all its work, and its waits count toward `--queue-timeout`.
