@@ -7,6 +7,9 @@ import io.sluice.columnar.DataType;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.Values;
 import io.sluice.execution.operator.FastPath;
+import io.sluice.runtime.memory.MemoryOwner;
+import io.sluice.runtime.memory.MemoryPriority;
+import io.sluice.runtime.memory.QueryMemory;
 import io.sluice.storage.catalog.MemoryCatalog;
 import java.util.List;
 import java.util.Random;
@@ -98,5 +101,78 @@ class LargeAggregationTest {
         .contains("Union");
     assertThat(cluster.runQuery(rollup.formatted(""), 0).getRows())
         .isEqualTo(cluster.runQuery(rollup.formatted("HAVING bit_xor(k) >= 0"), 0).getRows());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT sum(c * c) FROM (SELECT count(DISTINCT n) c FROM %1$s a GROUP BY t) s",
+        "SELECT sum(a.n + b.n) FROM %1$s a FULL JOIN %1$s b USING (t)",
+        "SELECT n FROM %1$s a ORDER BY t, n OFFSET 19990"
+      })
+  void spillsOnlyWhileLightQueriesMissTheCache(String template) {
+    SimulatedCluster cluster =
+        new SimulatedCluster(1)
+            .setResources(192 << 20, 1, 64 << 10)
+            .setRowsPerPartition(100)
+            .startNodes(1, 0);
+    String sql =
+        template.formatted(
+            "(SELECT event_id n, lpad((event_id % 19000)::text, 1500) t FROM events)");
+    List<String> expected = cluster.runQuery(sql, 2).getRows();
+    assertThat(cluster.runQuery("EXPLAIN ANALYZE " + sql, 2).getRows().toString())
+        .doesNotContain("wait_spill");
+
+    recordLightMisses(cluster);
+    assertThat(cluster.runQuery("EXPLAIN ANALYZE " + sql, 2).getRows().toString())
+        .contains("wait_spill");
+    recordLightMisses(cluster);
+    assertThat(cluster.runQuery(sql, 2).getRows()).isEqualTo(expected);
+  }
+
+  private static void recordLightMisses(SimulatedCluster cluster) {
+    for (int count = 0; count < 100; count++) {
+      QueryMemory memory =
+          cluster
+              .getProcess("c0")
+              .pool()
+              .createAttemptMemory(new LightOwner(), Long.MAX_VALUE, null);
+      assertThat(memory.tryAdmit(0)).isTrue();
+      memory.recordCacheMiss();
+      memory.close();
+    }
+  }
+
+  private static final class LightOwner implements MemoryOwner {
+    @Override
+    public String getTenant() {
+      return "light";
+    }
+
+    @Override
+    public long getArrivalOrder() {
+      return 0;
+    }
+
+    @Override
+    public MemoryPriority getPriority() {
+      return MemoryPriority.LIGHT;
+    }
+
+    @Override
+    public boolean isDelivering() {
+      return false;
+    }
+
+    @Override
+    public boolean isIdle() {
+      return false;
+    }
+
+    @Override
+    public void requestRevocation() {}
+
+    @Override
+    public void abortAttempt() {}
   }
 }
