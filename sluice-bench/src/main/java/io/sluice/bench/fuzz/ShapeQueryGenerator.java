@@ -189,13 +189,15 @@ final class ShapeQueryGenerator {
                 30_000 * random.drawLiteral(1, 7));
     return createSelect(
         List.of("d", "count(*)", "sum(amount)"),
-        "FROM events %s JOIN %s ON %s(low IS NULL OR id %s low) AND (high %s id OR high IS NULL) WHERE %s GROUP BY 1"
+        "FROM (SELECT *, %s AS v FROM events) e %s JOIN %s ON %s(%s IS NULL OR v %s low) AND (high > v OR %s IS NULL) WHERE %s GROUP BY 1"
             .formatted(
+                random.chooseText("id", "id + 0 * bucket"),
                 random.chooseText("", "LEFT"),
                 periods,
                 random.chooseText("", "k = kind AND "),
+                random.chooseText("low", "low", "v"),
                 random.chooseText(">", ">="),
-                random.chooseText(">", ">="),
+                random.chooseText("high", "high", "v"),
                 generateFilter()));
   }
 

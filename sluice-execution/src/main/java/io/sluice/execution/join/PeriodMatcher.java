@@ -63,8 +63,8 @@ final class PeriodMatcher {
             && bounds.stream()
                 .allMatch(bound ->
                     !bound.type().isFloatingPoint()
-                        && isColumn(bound.left())
-                        && bound.isRightColumn()
+                        && RangeBound.isColumn(bound.left())
+                        && RangeBound.isColumn(bound.right())
                         && Arrays.equals(
                             bound.left().columnIndexes(), bounds.getFirst().left().columnIndexes()))
         ? bounds
@@ -162,9 +162,5 @@ final class PeriodMatcher {
       }
     }
     return true;
-  }
-
-  private static boolean isColumn(JoinExpression expression) {
-    return expression.expression().getSource() instanceof Expression.ColumnReference;
   }
 }

@@ -52,14 +52,16 @@ record RangeBound(
     return getExtremeValue(type, isRight == rightIsGreater);
   }
 
-  /** Returns whether the right operand is a column, in which NULL may mean an open end. */
-  boolean isRightColumn() {
-    Expression operand = right.expression().getSource();
+  /**
+   * Returns whether {@code side} of a bound is a column, in which NULL may stand for an extreme.
+   */
+  static boolean isColumn(JoinExpression side) {
+    Expression operand = side.expression().getSource();
     return operand instanceof Expression.ColumnReference
         || (operand instanceof Expression.Call call
             && call.name().equals(FunctionNames.COALESCE)
             && call.getArgument(0) instanceof Expression.ColumnReference column
-            && operand.equals(closeEnd(column, rightIsGreater)));
+            && List.of(closeEnd(column, false), closeEnd(column, true)).contains(operand));
   }
 
   private static Expression closeEnd(Expression end, boolean isGreatest) {
@@ -98,8 +100,11 @@ record RangeBound(
     if (!comparable || type.getLayout() != Layout.INT64) {
       return;
     }
-    Expression closedLesser = openEnds.contains(lesser) ? closeEnd(lesser, false) : lesser;
-    Expression closedGreater = openEnds.contains(greater) ? closeEnd(greater, true) : greater;
+    // A NULL beside an open end takes that end's value, so that it matches only such ends.
+    Expression closedLesser =
+        openEnds.isEmpty() ? lesser : closeEnd(lesser, !openEnds.contains(lesser));
+    Expression closedGreater =
+        openEnds.isEmpty() ? greater : closeEnd(greater, openEnds.contains(greater));
     if (JoinExpression.readsOnlyLeft(lesser, leftColumnCount)
         && JoinExpression.readsOnlyRight(greater, leftColumnCount)) {
       bounds.add(

@@ -314,6 +314,27 @@ class RewriteEquivalenceTest {
     assertThat(compareResults(sql)).containsExactly("2000", "2667", "5333");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "a IS NULL OR a < b",
+        "a IS NULL OR a > b",
+        "b IS NULL OR a <= b",
+        "b IS NULL OR a >= b",
+        "a IS NULL OR b IS NULL OR a < b"
+      })
+  void matchesANullValueWithAnOpenEnd(String condition) throws SQLException {
+    for (String type : List.of("integer", "float8")) {
+      String template =
+          "SELECT a, b FROM (VALUES (1::%1$s), (3), (NULL)) l (a) JOIN (VALUES (2::%1$s), (3), (NULL)) r (b) ON %2$s";
+      // No index serves the second condition.
+      assertThat(compareResults(template.formatted(type, condition)))
+          .hasSizeGreaterThan(3)
+          .isEqualTo(
+              compareResults(template.formatted(type, "(" + condition + ")::text = 'true'")));
+    }
+  }
+
   @Test
   void spillsAsOfJoinsAndRollingCounts(@TempDir Path temporaryDirectory)
       throws IOException, SQLException {
