@@ -299,8 +299,11 @@ public final class ClusterNode implements AutoCloseable {
             Thread.ofPlatform().name("sluice-arrival-", 0).daemon().factory(),
             cache.getArrivalThreadCount()));
     cache.setWriteExecutor(startBackgroundThreads("sluice-cache-writer-", 1));
-    cache.setPreloadExecutor(
-        startBackgroundThreads("sluice-preload-", ioExecutor.getThreadCount()));
+    cache.setPreloadExecutors(
+        startBackgroundThreads("sluice-preload-", ioExecutor.getThreadCount()),
+        startThreads(
+            Thread.ofPlatform().name("sluice-fill-", 0).daemon().factory(),
+            ioExecutor.getThreadCount()));
     ExtractService extracts =
         new ExtractService(
             runtime,

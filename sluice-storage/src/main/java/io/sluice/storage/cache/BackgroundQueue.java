@@ -93,6 +93,7 @@ final class BackgroundQueue {
   private volatile Executor arrivalExecutor;
   private volatile Executor writeExecutor;
   private volatile Executor preloadExecutor;
+  private volatile Executor urgentFillExecutor;
   private volatile boolean hasPeers;
   private volatile BooleanSupplier isBusyWithQueries = () -> false;
   private final Timer timer;
@@ -132,6 +133,7 @@ final class BackgroundQueue {
     this.arrivalExecutor = action -> ioExecutor.execute(null, action);
     this.writeExecutor = arrivalExecutor;
     this.preloadExecutor = arrivalExecutor;
+    this.urgentFillExecutor = arrivalExecutor;
   }
 
   IoExecutor getIoExecutor() {
@@ -154,7 +156,8 @@ final class BackgroundQueue {
     writeExecutor = executor;
   }
 
-  void setPreloadExecutor(Executor executor) {
+  void setPreloadExecutors(Executor executor, Executor urgentExecutor) {
+    urgentFillExecutor = urgentExecutor;
     preloadExecutor = executor;
   }
 
@@ -262,13 +265,18 @@ final class BackgroundQueue {
         case WRITE -> writeExecutor.execute(action);
         default -> {
           if (hasPeers && step.priority() != LoadPriority.MERGE) {
-            preloadExecutor.execute(action);
+            (isUrgent(step.priority()) ? urgentFillExecutor : preloadExecutor).execute(action);
           } else {
             ioExecutor.execute(null, action);
           }
         }
       }
     }
+  }
+
+  /** Cold scans can take all cores for as long as the fill that would end them gives way. */
+  private synchronized boolean isUrgent(LoadPriority priority) {
+    return priority == LoadPriority.OVERFLOW && burstTimeout != null;
   }
 
   private synchronized @Nullable Step pollStep() {

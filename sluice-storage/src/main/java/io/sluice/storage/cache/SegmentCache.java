@@ -114,9 +114,12 @@ public final class SegmentCache {
     steps.setWriteExecutor(executor);
   }
 
-  /** Loads ahead on {@code executor} while there are other workers, for which those loads wait. */
-  public void setPreloadExecutor(Executor executor) {
-    steps.setPreloadExecutor(executor);
+  /**
+   * Loads ahead on {@code executor} while there are other workers, for which those loads wait. A
+   * fill that scans are waiting for runs on {@code urgentExecutor}.
+   */
+  public void setPreloadExecutors(Executor executor, Executor urgentExecutor) {
+    steps.setPreloadExecutors(executor, urgentExecutor);
   }
 
   /** Slows the loads of standby rows while {@code isBusy} returns true. */

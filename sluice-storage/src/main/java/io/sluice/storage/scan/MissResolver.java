@@ -97,6 +97,7 @@ final class MissResolver {
     if (miss.listsTenants()
         && joinFill(miss)
         && readGroup(() -> planExtracts(miss)) instanceof List<ColdTask> tasks) {
+      reads.openTenantScan();
       output.addTasks(tasks);
       return;
     }

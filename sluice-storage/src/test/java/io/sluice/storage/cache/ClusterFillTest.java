@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sluice.columnar.Column;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Value;
+import io.sluice.plan.ScanPredicate;
+import io.sluice.runtime.memory.MemoryAccount;
 import io.sluice.storage.DuckDbFiles;
 import io.sluice.storage.TestWorker;
 import io.sluice.storage.catalog.MemoryCatalog;
@@ -15,6 +17,7 @@ import io.sluice.storage.segment.ExtractRequest;
 import io.sluice.storage.segment.PeerRequest;
 import io.sluice.storage.segment.SourceChunk;
 import io.sluice.storage.segment.UnitRequest;
+import io.sluice.storage.source.ColumnConstraint;
 import io.sluice.storage.source.FilePart;
 import io.sluice.storage.source.Manifest;
 import io.sluice.storage.source.Shard;
@@ -74,8 +77,78 @@ class ClusterFillTest {
     }
 
     TestWorker.assertSameRows(readUnits(1), expectedRows);
-    assertThat(workers.stream().mapToLong(worker -> worker.getCache().getReadBytes()).sum())
-        .isBetween(fileBytes * 9 / 10, fileBytes * 13 / 10);
+    assertThat(sumSourceBytes()).isBetween(fileBytes * 9 / 10, fileBytes * 13 / 10);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"tenant_id, event_time", "event_time"})
+  void scansExtractsUntilAllColumnsAreStored(String sortOrder) throws Exception {
+    startCluster(sortOrder);
+    TestWorker worker = workers.getFirst();
+    worker.getCache().setOwnership(new OwnedRows(TenantBuckets.selectAllBuckets(), new BitSet()));
+    List<Value> tenants = List.of(DIVIDED_TENANT, Value.fromLong(7), Value.fromLong(300));
+    List<ColumnConstraint> constraints =
+        List.of(
+            new ColumnConstraint(
+                table.getColumns().getFirst(), ScanPredicate.Comparison.IN, tenants));
+
+    TestWorker.assertSameRows(
+        worker.readRows(
+            table.selectSplits(constraints), table.getColumns().subList(0, 3), constraints),
+        expectedRows.stream()
+            .filter(row -> tenants.contains(row.getFirst()))
+            .map(row -> row.subList(0, 3))
+            .toList());
+    assertThat(worker.getCache().getLoader().getScannedExtractCount()).isPositive();
+
+    worker.runOperationsWithoutTimers();
+    workers.forEach(TestWorker::runOperations);
+    worker.evictBytes(POOL_BYTES);
+    long sourceBytes = sumSourceBytes();
+    assertThat(sourceBytes).isLessThan(fileBytes * 13 / 10);
+    TestWorker.assertSameRows(worker.readTable(table), expectedRows);
+    assertThat(sumSourceBytes()).isEqualTo(sourceBytes);
+  }
+
+  /** The second owner has other codes for the same values, from another table. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void copiesRecordsIntoOtherDictionaries(boolean isDiskDamaged) throws Exception {
+    startCluster("tenant_id, event_time");
+    OwnedRows.Units units = selectUnits(0);
+    loadUnits(workers.getFirst(), units, NO_UNITS);
+    workers.forEach(TestWorker::runOperations);
+    workers.getFirst().evictBytes(POOL_BYTES);
+    if (isDiskDamaged) {
+      damageFiles(directory.resolve("worker-0"));
+    }
+    TestWorker secondOwner = workers.getLast();
+    MemoryCatalog otherCatalog = new MemoryCatalog("tenant_id");
+    List<List<Value>> ownedRows =
+        expectedRows.stream()
+            .filter(row -> units.buckets().get(TenantBuckets.getBucket(row.getFirst())))
+            .toList();
+    otherCatalog.putTable(
+        "other", table.getColumns(), ownedRows.reversed().subList(0, ownedRows.size() / 2), 10_000);
+    secondOwner.readTable(otherCatalog.getSnapshot().findTable("other"));
+    long sourceBytes = sumSourceBytes();
+
+    // With free memory, the units would be loaded into that first.
+    MemoryAccount pressure = secondOwner.getPool().createQueryMemory().createAccount();
+    pressure.reserve(POOL_BYTES / 8 * 5);
+    loadUnits(secondOwner, NO_UNITS, units);
+    pressure.releaseAll();
+    secondOwner.evictBytes(POOL_BYTES);
+
+    List<Split> splits =
+        table.selectSplits(List.of()).stream()
+            .filter(split -> units.buckets().get(split.bucket()))
+            .toList();
+    TestWorker.assertSameRows(
+        secondOwner.readRows(splits, table.getColumns(), List.of()), ownedRows);
+    assertThat(secondOwner.getCache().getDiskFill().getCopiedBytes())
+        .isGreaterThan(workers.getFirst().getCache().getDiskBytes() / 10);
+    assertThat(sumSourceBytes() > sourceBytes).isEqualTo(isDiskDamaged);
   }
 
   @Test
@@ -258,6 +331,22 @@ class ClusterFillTest {
       rows.addAll(workers.get(index).readRows(splits, table.getColumns(), List.of()));
     }
     return rows;
+  }
+
+  private long sumSourceBytes() {
+    return workers.stream().mapToLong(each -> each.getCache().getReadBytes()).sum();
+  }
+
+  private static void damageFiles(Path cacheDirectory) throws IOException {
+    try (Stream<Path> paths = Files.walk(cacheDirectory)) {
+      for (Path path : paths.filter(Files::isRegularFile).toList()) {
+        byte[] content = Files.readAllBytes(path);
+        for (int offset = 100; offset < content.length; offset += 200_000) {
+          content[offset] ^= 1;
+        }
+        Files.write(path, content);
+      }
+    }
   }
 
   private List<Path> listChunkFiles() throws IOException {
