@@ -48,8 +48,8 @@ public final class MemoryArbitrator {
   private static final Comparator<Candidate> GRANT_ORDER =
       Comparator.comparing((Candidate candidate) -> !candidate.isUrgent())
           .thenComparing(Candidate::priority)
-          .thenComparing(candidate -> candidate.request() instanceof MemoryRequest.Admission)
           .thenComparingLong(Candidate::tenantBytes)
+          .thenComparing(candidate -> candidate.request() instanceof MemoryRequest.Admission)
           .thenComparingLong(candidate -> candidate.request().query.getOwner().getArrivalOrder());
 
   private final MemoryPool pool;
@@ -210,8 +210,11 @@ public final class MemoryArbitrator {
             new QueryException(SqlState.QUERY_CANCELED, "the attempt has ended"));
       } else if (exceedsPriorityShare(request, candidate.priority(), () -> usage)) {
         aboveShareCount++;
-      } else if ((candidate.isUrgent() || !isAtOrBelow(candidate.priority(), exhausted))
-          && grantOrRevoke(candidate, usage) instanceof MemoryPriority waiting
+      } else if (!candidate.isUrgent() && isAtOrBelow(candidate.priority(), exhausted)) {
+        if (candidate.priority() == MemoryPriority.LIGHT) {
+          request.recordDeferral(clock.getNanos());
+        }
+      } else if (grantOrRevoke(candidate, usage) instanceof MemoryPriority waiting
           && !isAtOrBelow(waiting, exhausted)) {
         exhausted = waiting;
       }
@@ -307,7 +310,7 @@ public final class MemoryArbitrator {
               && (isOldestOfPriority(owner, priority, usage) || revoker.isRevoked(request.query));
       candidates.add(
           new Candidate(
-              request, priority, isUrgent, usage.getTenantBytes(priority, owner.getTenant())));
+              request, priority, isUrgent, usage.countCompetingBytes(priority, owner.getTenant())));
     }
     candidates.sort(GRANT_ORDER);
     return candidates;

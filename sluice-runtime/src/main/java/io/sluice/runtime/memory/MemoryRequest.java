@@ -11,6 +11,8 @@ abstract sealed class MemoryRequest<T> {
 
   private boolean wasRefused;
   private long firstRefusalNanos;
+  private boolean wasDeferred;
+  private long firstDeferralNanos;
 
   private MemoryRequest(QueryMemory query, long bytes) {
     this.query = query;
@@ -20,11 +22,23 @@ abstract sealed class MemoryRequest<T> {
   /** Reserves the bytes and completes {@link #result}, or returns the limit that refuses them. */
   abstract QueryMemory.@Nullable Limit tryComplete(ReservationKind kind);
 
-  /** Records a refusal at the request's turn, and returns the time since the first one. */
+  /** Records that the request waits behind another one that lacks memory. */
+  void recordDeferral(long nanos) {
+    if (!wasDeferred) {
+      wasDeferred = true;
+      firstDeferralNanos = nanos;
+    }
+  }
+
+  /**
+   * Records a refusal at the request's turn, and returns the time since the first one. A deferral
+   * counts toward the delay of a revocation, so that the delays of a queue do not add up.
+   */
   long recordRefusal(long nanos) {
     if (!wasRefused) {
       wasRefused = true;
-      firstRefusalNanos = nanos;
+      long deferredNanos = wasDeferred ? nanos - firstDeferralNanos : 0;
+      firstRefusalNanos = nanos - Math.min(deferredNanos, MemoryRevoker.REVOCATION_DELAY_NANOS);
     }
     return nanos - firstRefusalNanos;
   }

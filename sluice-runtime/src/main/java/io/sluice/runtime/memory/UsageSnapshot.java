@@ -77,6 +77,15 @@ final class UsageSnapshot {
     return isNoYounger(owner, oldestLight);
   }
 
+  /**
+   * Returns what {@code tenant} holds at {@code priority} and in client-blocked attempts. Otherwise
+   * each of its new cursors would go first, as soon as the last one has stalled.
+   */
+  long countCompetingBytes(MemoryPriority priority, String tenant) {
+    return getTenantBytes(MemoryPriority.CLIENT_BLOCKED, tenant)
+        + (priority == MemoryPriority.CLIENT_BLOCKED ? 0 : getTenantBytes(priority, tenant));
+  }
+
   long getTenantBytes(MemoryPriority priority, String tenant) {
     return tenantBytes.getOrDefault(priority, Map.of()).getOrDefault(tenant, 0L);
   }
