@@ -52,6 +52,17 @@ A cache that grows into it has to evict at the next peak anyway. In the mixed ph
 
 **The collector.** The heap is a few large arrays. G1 marked it three times a second, and still ran full collections. ZGC is unchanged from 2 GB.
 
+## Result
+
+One build with these changes, self-contained small groups and cheaper spills, one run each. 60 sampled answers of the last run equal DuckDB's.
+
+| Light queries a second | Workers of 5.5 GB | Of 990 MB | Share |
+|---|---|---|---|
+| Alone | 2,264 | 1,594 | 70% |
+| Beside heavy clients and arrivals | 1,486 | 1,031; p99 0.46 s | 69% |
+
+The build before it had 1,890 alone, so much of the distance to 85% may be the machine. In the mixed phase the collector still takes 0.27 cores and pauses for 12% of the time, with a full collection every 2 s.
+
 ## Load
 
 With a light share of 8% left over from an experiment, which refused 4% of the starts:
@@ -69,6 +80,19 @@ Workers of 490 MB, which is a sixth of the data, served 1,014, 1,081 and 923 a s
 
 They gave 1,427 a second alone and 829 beside heavy clients, at 0.6 and 0.8 GB/s. A read costs about 30 µs of CPU time in this virtual machine, so the disk threads took 0.73 cores instead of 0.43, and the count of reads matters more than their size.
 
+## The order of waiting requests
+
+A change elsewhere made `AdmissionTest` fail: beside one tenant's 20 cursors in a nearly full pool, another tenant's 50 light queries took 3 s instead of just under 2. A trace of the first waiting request showed three causes.
+The cursors' requests passed every admission. Stalled cursors did not count as their tenant's memory. And each request began its 0.2 s before a revocation only at the head of the queue.
+
+| Fixed | Mean and worst virtual seconds of 12 seeds |
+|---|---|
+| The first two | 1.45, 2.25 |
+| **All three** | 1.18, 2.0 |
+| And spooling even if the victims hold too little | 1.66, 2.5 |
+
+The test's own seed is the worst one, and passes by less than 50 ms. The oldest light attempt still goes first, and that is a cursor until it stalls.
+
 ## Wrong guesses and rejected options
 
 - **Admission churn was not the garbage.** Admitted columns were 0.2% of the allocation and a tenth of the surviving bytes. A cache of pages, on or off the heap, would have saved little, so I did not build it.
@@ -78,7 +102,7 @@ They gave 1,427 a second alone and 829 beside heavy clients, at 0.6 and 0.8 GB/s
 
 ## Next
 
-- Beside heavy joins, queries hold 250 MB of a worker instead of 100, and its segments shrink to 100 MB.
+- Beside heavy joins, queries held 250 MB of a worker instead of 100, and its segments shrank to 100 MB. Partitioned joins now spill sooner, which these runs do not include.
 - Slot tables have the size of a tenant's whole dictionary, although a window uses a few ranges of it. They were 57% of the surviving bytes.
 - Caching heads, and one read for a small segment's adjacent columns, would each save about a quarter of the direct reads, by estimate.
 - Workers up to 512 MB pause for 18% of the time in the serial collector, with their second core idle. The parallel one is untried there.
