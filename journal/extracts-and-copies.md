@@ -1,5 +1,7 @@
 # Decoding each row group once, and copying segments
 
+Continued in [disk-fill.md](disk-fill.md), which replaces the passes for the disk tier.
+
 All figures are single runs on a shared virtual machine whose load average was 20 to 100, so only the byte counts are precise. Unless stated otherwise: 92 million dashboard events
 in six sorted files (2.66 GB), 4 one-thread workers of 220 MB on 4 cores, empty disks, 16 closed-loop light clients.
 

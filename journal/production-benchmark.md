@@ -12,7 +12,7 @@ several scripts, none of which checked answers or ran DuckDB.
 | Load generator | `bench run` and `bench live` as child processes under `taskset` | Threads of one JVM: DuckDB needs the engine's cores and the clients the others, and a JVM sizes its own threads by its first affinity. |
 | Starting the cluster | The measured release's own `bin/sluice` | The launcher in process, which would give another release this one's JVM options. |
 | Counters of a phase | Samples of every second, cut to the timed window | Differences around the process, which include the answer check and the removal of the arrived files. |
-| End of the fill | 10 s without source reads or growth of the disk tiers | `/ready`, which commit 0d8e8795 reports with a quarter of the data on disk. |
+| End of the fill | The nodes' `fill_percent`. In a release without it, 10 s without source reads or growth of the disk tiers | `/ready`, which commit 0d8e8795 reports with a quarter of the data on disk. |
 
 The command has no mode for direct reads, so its figures include the kernel's page cache.
 
