@@ -21,7 +21,9 @@ Nothing assumes days or a fixed length, and all operators are existing ones.
 
 **Wrong guess.** The pairs were thought to be the whole cost. The correlated form had the same 15 million pairs and took 0.15 s, because it probed with the events and kept their dictionary codes.
 
-**Cost.** Like join keys, the operands of the bounds and the periods' grouping keys are now computed for all rows, so an overflow in one fails the query even if that row has no match. Partial calls, such as a division, prevent the rewrite.
+**Errors.** Bounds and keys are computed for all periods, so at first an overflow failed the query even if its period had no match. Such a value is now NULL.
+A further join tests only the failing periods against the facts, with the original condition, and raises the error if a pair reaches it. Its table is normally empty, so it scans no fact of a plain table: 0.13 ms of a query of 11.
+Treating the period as unmatched without that join would have hidden real errors. Partial calls, such as a division, prevent the rewrite. [query-shapes.md](query-shapes.md) extends cells to facts with two ends.
 
 **Remaining.** Joins that also have an equality, `count(*)` of a left join, percentiles, and `approx_count_distinct` keep the pairs.
 
