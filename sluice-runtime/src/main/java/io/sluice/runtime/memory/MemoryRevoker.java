@@ -21,6 +21,9 @@ final class MemoryRevoker {
   /** The time that a spill or a revocation may take before a costlier means replaces it. */
   static final long REVOCATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  /** A light request leaves the rest of that time to the preemption that replaces a spill. */
+  private static final long LIGHT_SPILL_TIMEOUT_NANOS = REVOCATION_TIMEOUT_NANOS * 3 / 4;
+
   /** The longest wait for a spool that makes progress, or for memory that cannot be revoked. */
   static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
@@ -68,7 +71,9 @@ final class MemoryRevoker {
     if (waitedNanos < REVOCATION_DELAY_NANOS) {
       return true;
     }
-    long remainingBytes = isOverdue ? missingBytes : missingBytes - spillingBytes;
+    boolean awaitsSpills =
+        priority == MemoryPriority.LIGHT ? waitedNanos < LIGHT_SPILL_TIMEOUT_NANOS : !isOverdue;
+    long remainingBytes = awaitsSpills ? missingBytes - spillingBytes : missingBytes;
     List<Holder> victims =
         listVictims(usage, holder -> mayPreempt(usage, request, priority, holder, isOverdue));
     if (sumBytes(victims) < remainingBytes) {

@@ -124,6 +124,21 @@ class MemoryArbitratorTest {
   }
 
   @Test
+  void lightRequestPreemptsBeforeAStalledSpillTimesOut() {
+    TestAttempt oldest = new TestAttempt(MemoryPriority.LONG, 44);
+    TestAttempt youngest = new TestAttempt(MemoryPriority.LONG, 44);
+    oldest.account.markSpillableAsLastResort(() -> {});
+    var grant = new TestAttempt(MemoryPriority.LIGHT, 0).requestGrant(12);
+
+    loop.advanceMillis(1400);
+    assertThat(youngest.isRevoked).isFalse();
+    loop.advanceMillis(200);
+    assertThat(youngest.isRevoked).isTrue();
+    youngest.account.releaseAll();
+    assertThat(grant).isCompleted();
+  }
+
+  @Test
   void memoryBecomesSpareOnlyAfterThePeakOfQueriesHasExpired() {
     MemoryAccount account = pool.createQueryMemory().createAccount();
     account.reserve(60 * MEBIBYTE);
