@@ -1,5 +1,6 @@
 package io.sluice.server.node;
 
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
@@ -54,6 +55,9 @@ import org.jspecify.annotations.Nullable;
 public final class ClientPorts implements AutoCloseable {
   private static final int ACCEPT_BACKLOG = 8192;
   private static final int PARSING_THREAD_COUNT = 2;
+
+  /** Each turn also starts a TLS handshake, so a burst must be accepted in few turns. */
+  private static final int ACCEPTS_PER_TURN = 128;
 
   @FunctionalInterface
   private interface PipelineBuilder {
@@ -240,6 +244,9 @@ public final class ClientPorts implements AutoCloseable {
             .group(eventLoops.getGroup())
             .channel(eventLoops.getServerChannelClass())
             .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
+            .option(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(ACCEPTS_PER_TURN))
             .childOption(ChannelOption.TCP_NODELAY, true)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             // One read bounds what a connection buffers beyond its read-ahead.
