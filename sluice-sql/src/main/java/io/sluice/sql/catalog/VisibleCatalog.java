@@ -51,8 +51,8 @@ public final class VisibleCatalog {
   private @Nullable List<CatalogTable> readableViews;
   private final List<String> sessionSearchPath;
 
-  /** The schemas of unqualified tables: those of the session, or of the view being bound. */
-  private List<String> searchPath;
+  /** The schema of the view being bound, or null outside views. */
+  private @Nullable String viewSchema;
 
   /** Derives a view's columns, or returns null if a session with {@code catalog} cannot read it. */
   @FunctionalInterface
@@ -68,7 +68,6 @@ public final class VisibleCatalog {
       ViewDescriber viewDescriber) {
     this.settings = settings;
     this.sessionSearchPath = searchPath;
-    this.searchPath = searchPath;
     this.views = settings.views();
     this.viewDescriber = viewDescriber;
     this.snapshot = snapshot;
@@ -113,12 +112,12 @@ public final class VisibleCatalog {
    * tables.
    */
   public <T> T runInView(View view, Supplier<T> binder) {
-    List<String> outerPath = searchPath;
-    searchPath = List.of(findSchema(view), DATA_SCHEMA);
+    String outerSchema = viewSchema;
+    viewSchema = findSchema(view);
     try {
       return binder.get();
     } finally {
-      searchPath = outerPath;
+      viewSchema = outerSchema;
     }
   }
 
@@ -279,11 +278,23 @@ public final class VisibleCatalog {
 
   private List<String> listSchemas(List<String> parts) {
     if (parts.size() == 1) {
-      return addSystemSchema(searchPath);
+      return addSystemSchema(
+          viewSchema == null ? sessionSearchPath : listViewSchemas(viewSchema, parts.getFirst()));
     }
     boolean isInDatabase =
         parts.size() == 2 || (parts.size() == 3 && parts.getFirst().equals(DATABASE_NAME));
     return isInDatabase ? List.of(parts.get(parts.size() - 2)) : List.of();
+  }
+
+  /** A table of a view's own schema ends the search even if the session may not see it. */
+  private List<String> listViewSchemas(String schema, String name) {
+    String storedName = settings.findStoredName(schema, name);
+    boolean hasTable =
+        snapshot.listTables().stream()
+            .map(TableMetadata::getName)
+            .anyMatch(other ->
+                other.equals(storedName) || Identifiers.foldCase(other).equals(storedName));
+    return hasTable ? List.of(schema) : List.of(schema, DATA_SCHEMA);
   }
 
   private @Nullable CatalogTable findTableInSchema(String schema, String name) {
