@@ -5,5 +5,5 @@
 - **Cause.** A handshake takes several milliseconds of CPU time before the JIT has compiled it, and ran on the network thread.
 - **Fix.** Its cryptography runs on threads of its own. With a cold coordinator and a worker on two cores of a busy machine, 2,000 connections within a second got their answer in 1.8 s instead of 3.6 s, and an open session's slowest query took 0.4 s instead of 1.5 s (one run each). With 512, both versions answered within 2.3 s in three runs each.
 - **One core.** There the last of 512 connections still got its answer after 4.5 to 8 s. The network thread has a quarter of that core beside the compilers and the cryptography, and each turn of its event loop also completes the earlier handshakes, which takes most of its 1.7 s of CPU time. Accepting 1,024 connections in each turn and creating the TLS engine on the other threads gave 4.8 to 6.4 s, and was not kept. BoringSSL was not tried, since its state lies outside the memory cap.
-- **Second fix.** I had assumed that this needs a separate event loop. The order suffices: a turn of the loop accepts 16 connections and now starts only one handshake. The last of 900 answers came after 2.5 s instead of 5.4 s, and the burst ended after 3.7 s instead of 6.3 s (one run each). A semaphore would let silent clients block all handshakes.
+- **Second fix.** I had assumed that this needs a separate event loop. The order suffices: a turn of the loop accepts many connections and now starts only one handshake. The last of 900 answers came after 2.5 s instead of 5.4 s, and the burst ended after 3.7 s instead of 6.3 s (one run each). On a busy machine that still took 3.4 to 5.2 s in three runs, and 3.3 and 3.5 s with 128 instead of 16 connections in each turn. A semaphore would let silent clients block all handshakes.
 - **Test.** `SecurityTest.runsHandshakeOnAnotherThread`. `regression/hangs/tls_burst_exceeds_driver_timeout.py`.
