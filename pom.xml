@@ -26,6 +26,8 @@
   </modules>
 
   <properties>
+    <!-- Surefire runs one test JVM for every ten cores, and at least one. -->
+    <forkCount>0.1C</forkCount>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- Disabled checks: arrays in records and identity comparisons are deliberate in vectors, enum
