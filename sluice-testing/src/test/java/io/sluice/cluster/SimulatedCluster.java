@@ -21,7 +21,6 @@ import io.sluice.columnar.DataType;
 import io.sluice.columnar.Value;
 import io.sluice.execution.exchange.ExchangeService;
 import io.sluice.execution.result.ResultFormat;
-import io.sluice.execution.reuse.Precomputer;
 import io.sluice.execution.reuse.StateCache;
 import io.sluice.execution.spill.SpillSpace;
 import io.sluice.runtime.io.DiskProbe;
@@ -34,7 +33,6 @@ import io.sluice.simulation.Simulation;
 import io.sluice.sql.catalog.CatalogSettings;
 import io.sluice.storage.Storage;
 import io.sluice.storage.StorageConfig;
-import io.sluice.storage.cache.SegmentCache;
 import io.sluice.storage.catalog.Catalog;
 import io.sluice.storage.catalog.MemoryCatalog;
 import java.nio.file.Path;
@@ -278,9 +276,6 @@ public final class SimulatedCluster {
       SimulatedNode host, MemoryPool pool, SpillSpace spillSpace) {
     IoExecutor ioExecutor = host.getIoExecutor();
 
-    SegmentCache segments =
-        new Storage(storageConfig, pool, simulation, ioExecutor, host).getSegmentCache();
-    StateCache states = new StateCache(pool, simulation, MIN_SPAN_ROW_COUNT);
     return new WorkerRuntime(
         host.getScheduler(),
         ioExecutor,
@@ -291,10 +286,8 @@ public final class SimulatedCluster {
             exchangeBufferBytes),
         spillSpace,
         new DiskProbe(host.getDisk(), action -> ioExecutor.execute(null, action)),
-        segments,
-        states,
-        new Precomputer(
-            states, segments, pool, host.getScheduler()::createGroup, ioExecutor, host));
+        new Storage(storageConfig, pool, simulation, ioExecutor, host).getSegmentCache(),
+        new StateCache(pool, simulation, MIN_SPAN_ROW_COUNT));
   }
 
   /**

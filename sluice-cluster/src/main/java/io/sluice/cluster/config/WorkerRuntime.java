@@ -1,7 +1,6 @@
 package io.sluice.cluster.config;
 
 import io.sluice.execution.exchange.ExchangeService;
-import io.sluice.execution.reuse.Precomputer;
 import io.sluice.execution.reuse.StateCache;
 import io.sluice.execution.spill.SpillSpace;
 import io.sluice.runtime.io.DiskProbe;
@@ -17,5 +16,4 @@ public record WorkerRuntime(
     SpillSpace spillSpace,
     DiskProbe diskProbe,
     SegmentCache segmentCache,
-    StateCache stateCache,
-    Precomputer precomputer) {}
+    StateCache stateCache) {}

@@ -107,7 +107,9 @@ public final class StateBuilder implements MergingAggregation {
   }
 
   public List<DataType> getOutputTypes() {
-    return plan.getStateTypes(distinctIndex);
+    return distinctIndex == StateBatch.CALL_STATES
+        ? plan.stateRowTypes
+        : plan.getPairTypes(distinctIndex);
   }
 
   @Override

@@ -21,8 +21,7 @@ public enum ReuseOutcome {
   UNSUPPORTED_INPUT,
   VOLATILE_OR_LARGE_PLAN,
   OFF,
-  SWAPPED_INPUTS,
-  RESTORED;
+  SWAPPED_INPUTS;
 
   /** Adds this outcome to the profile of the operator that is being created or advanced. */
   public void recordOutcome(OperatorContext context) {

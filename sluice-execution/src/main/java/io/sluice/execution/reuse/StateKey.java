@@ -19,10 +19,6 @@ final class StateKey {
     this.hashCode = 31 * fragmentHashCode + spans.hashCode();
   }
 
-  FragmentKey getFragmentKey() {
-    return fragment;
-  }
-
   FragmentDefinition getDefinition() {
     return fragment.definition();
   }

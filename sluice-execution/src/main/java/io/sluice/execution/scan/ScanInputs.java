@@ -63,7 +63,7 @@ public final class ScanInputs {
     return !getSplits(scanId).isEmpty();
   }
 
-  public SegmentCache getCache() {
+  SegmentCache getCache() {
     return cache;
   }
 

@@ -95,10 +95,6 @@ public final class DictionaryDomain {
     return id;
   }
 
-  public Dictionary.Owner getOwner() {
-    return owner;
-  }
-
   /** Returns the latest version. */
   public Dictionary getDictionary() {
     return dictionary;
