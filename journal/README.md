@@ -11,12 +11,14 @@ Each file records one decision: its problem, the options with their figures, and
 - [Aggregates of overlapping periods](rolling-aggregates.md)
 - [Aggregating over codes without group ids](fused-aggregation.md)
 - [Aggregations whose keys are nearly unique](unique-keys.md)
+- [Arriving rows outside the shared dictionaries](self-contained-arrivals.md)
 - [Audit of the promises after the rewrites](audit.md)
 - [Balancing bytes and load without agreement](placement-map.md)
 - [Baseline](baseline.md)
 - [Cached join tables](cached-join-tables.md)
 - [Checking the promises under faults](fault-harness.md)
 - [Client protocols](client-protocols.md)
+- [Cloud catalogs, schemas, variants and tokens](catalog-connections.md)
 - [Data that exceeds memory](disk-tier.md)
 - [Decoding each row group once, and copying segments](extracts-and-copies.md)
 - [Deletes and compactions without stalls](iceberg-maintenance.md)
@@ -26,6 +28,7 @@ Each file records one decision: its problem, the options with their figures, and
 - [Expression evaluation](expression-evaluation.md)
 - [Fan-out and placement](placement.md)
 - [Files that are replaced faster than they are loaded](replaced-files.md)
+- [Filling disk tiers unit by unit, and scanning extracts meanwhile](disk-fill.md)
 - [Finding wrong values in functions and casts](function-probing.md)
 - [Floating-point sums](floating-point-sums.md)
 - [From 8 workers to 200 and 1,000](scale.md)
@@ -38,14 +41,15 @@ Each file records one decision: its problem, the options with their figures, and
 - [History checks after the memory and segment redesigns](history-checks-after-redesign.md)
 - [How far the cached scan is from its roofline](cached-scan.md)
 - [Isolation: the queues outside the scheduler](isolation.md)
-- [Joins on OR, and evicting an outer join](join-alternatives.md)
 - [JSON extraction: templates, matched a column at a time](json-extraction.md)
 - [JVM options](jvm-options.md)
+- [Joins on OR, and evicting an outer join](join-alternatives.md)
 - [Keeping light queries on codes](aggregation-on-codes.md)
 - [Keys and sums that follow from others](redundant-aggregation.md)
 - [Large tenants on a saturated worker](saturated-workers.md)
 - [Large values and long steps](large-values.md)
 - [Light queries beside a cold scan](cold-scan-isolation.md)
+- [Light queries in a heap that the cache fills](full-heaps.md)
 - [Light queries while a worker fails and returns](failover.md)
 - [Light queries with 64 partitions](partitioned-light-queries.md)
 - [Listings that are exact](exact-listings.md)
@@ -66,6 +70,7 @@ Each file records one decision: its problem, the options with their figures, and
 - [Promises that the documents stated in two strengths](stronger-promises.md)
 - [Refreshing tables, and Iceberg while data arrives](table-refresh.md)
 - [Regular expressions](regular-expressions.md)
+- [Restarts and upgrades](upgrades.md)
 - [Reuse of partial results](partial-results.md)
 - [Roots, logarithms and powers of decimals](decimal-functions.md)
 - [Row order and tie-breakers](row-order.md)
@@ -73,13 +78,19 @@ Each file records one decision: its problem, the options with their figures, and
 - [Segment encodings: bit-packed blocks that scans read in place](segment-encodings.md)
 - [Segment format: one segment for each tenant and source set](segment-format.md)
 - [Shared subplans and grouping sets](shared-subplans.md)
+- [Single-table queries with many groups](many-groups.md)
 - [Slices: decoding files in arrival order once for all workers](slices.md)
+- [Slow query shapes on untuned schemas](query-shapes.md)
+- [Slow workers](slow-workers.md)
 - [Sort and top-N](sort.md)
 - [Source sets, refresh, S3, Iceberg and the disk tier](table-sources.md)
 - [Spill](spill.md)
+- [Spilling in a small footprint](spill-by-key.md)
 - [State machines, tenant slots and queries that kill workers](query-state-machines.md)
+- [Stored and precomputed states](stored-states.md)
 - [Streaming or loading on a cold node](cold-start.md)
 - [Suspected storage bugs that did not show](storage-leads.md)
+- [TPC-H](tpch.md)
 - [Tenant isolation and hostile input](tenant-isolation.md)
 - [The cost of merging reused states](state-merging.md)
 - [The light mix on one node](light-mix.md)
@@ -94,7 +105,6 @@ Each file records one decision: its problem, the options with their figures, and
 - [The speed of loads, and the first 20 seconds](load-speed.md)
 - [Three more schemas](other-workloads.md)
 - [Time to warm up](cold-loads.md)
-- [TPC-H](tpch.md)
 - [Trailing zeros of decimals](decimal-scales.md)
 - [Unreadable files and columns](unreadable-data.md)
 - [Views](views.md)

@@ -14,7 +14,7 @@ several scripts, none of which checked answers or ran DuckDB.
 | Counters of a phase | Samples of every second, cut to the timed window | Differences around the process, which include the answer check and the removal of the arrived files. |
 | End of the fill | The nodes' `fill_percent`. In a release without it, 10 s without source reads or growth of the disk tiers | `/ready`, which commit 0d8e8795 reports with a quarter of the data on disk. |
 
-The command has no mode for direct reads, so its figures include the kernel's page cache.
+Its figures include the kernel's page cache, unless it has `--node-option disk-cache-direct-reads=true`.
 
 ## Commit 0d8e8795
 
@@ -36,3 +36,13 @@ which agrees with the fallback to streams under memory pressure. Light queries a
 Leaving out `LIGHT` and `HEAVY`, with `--duration 45`, was expected only to save time. Commit 0d8e8795 then gave 22, 22 and 30 light queries a second in `MIXED`, and commit 332fc62b gave 43, 132 and 53,
 with 2.5 to 4 GB of source reads. Its fills had read 0.85, 0.97 and 0.85 times the data. The probable cause is that a fill loads only hot columns, and 15 s of `COLD` at 3 queries a second do not make all of them hot.
 So the end of the fill does not show that the disk tiers hold every column that the workload needs.
+
+## After the first redesign, and after profiling it
+
+One long run of commit 65c8f0b7 gave 944 light queries a second alone and 204 in `MIXED` (p99 2.3 s), below the 321 and 378 of earlier commits. One heavy query ended in `HEAVY`.
+That code had been tuned on one worker without arrivals, which predicted none of this. Two workers with half the data and with arrivals did: their profile led to
+[full heaps](full-heaps.md), [self-contained arrivals](self-contained-arrivals.md) and [spills by key](spill-by-key.md).
+
+With those and the [fill by unit](disk-fill.md), commit 6eeb98dc gave 798, 844 and 974 (seed 82), alternately with 24, 58 and 45 of commit 0d8e8795. The changes were not timed apart at this scale.
+All 8 cores are busy, and the disk tiers supply 1.0 to 1.2 GB/s. Light queries alone read 0.8 MB and take 6 to 7 ms of CPU time each, so they alone already miss 10 times DuckDB's rate.
+Half the scale gave 1,031 on half the cores, because its tenants have half the rows: its rates do not carry over.
