@@ -40,6 +40,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
@@ -53,6 +54,7 @@ public final class TestWorker implements Clock {
   private final IoExecutor executor = new QueuingExecutor();
   private final MemoryPool pool;
   private final Storage storage;
+  private final AtomicLong servedSourceBytes = new AtomicLong();
   private long nanos;
   private Runnable scanInterleaving = () -> {};
 
@@ -160,10 +162,20 @@ public final class TestWorker implements Clock {
   public CompletableFuture<Optional<byte[]>> answerRequest(PeerRequest request) {
     ByteBuf encoded = Unpooled.buffer();
     request.encodeTagged(encoded);
+    long previousBytes = getCache().getReadBytes();
     ExtractServer.Extract extract =
         getCache().getExtractServer().createExtract(PeerRequest.decodeTagged(encoded));
+    servedSourceBytes.addAndGet(getCache().getReadBytes() - previousBytes);
     extract.releaseAction().run();
     return CompletableFuture.completedFuture(Optional.of(extract.content()));
+  }
+
+  /**
+   * Returns the source bytes that were not read for {@link #answerRequest}. A node answers on other
+   * threads, also its own requests, whereas this class answers within the requester's operation.
+   */
+  private long countOwnSourceBytes() {
+    return getCache().getReadBytes() - servedSourceBytes.get();
   }
 
   public TableScan createScan(
@@ -306,9 +318,9 @@ public final class TestWorker implements Clock {
     @Override
     public void executeDiskRead(@Nullable TaskGroup group, Runnable operation) {
       operations.add(() -> {
-        long readBytes = getCache().getReadBytes();
+        long readBytes = countOwnSourceBytes();
         operation.run();
-        assertThat(getCache().getReadBytes())
+        assertThat(countOwnSourceBytes())
             .as("source bytes after a read of the disk tier")
             .isEqualTo(readBytes);
       });
