@@ -3,6 +3,7 @@
 import io
 import threading
 import time
+import zlib
 from collections.abc import Callable
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from urllib.parse import parse_qsl, unquote, urlparse
@@ -85,7 +86,8 @@ class S3Handler(BaseHTTPRequestHandler):
                        for name in {key.removeprefix(prefix).split("/")[0] for key in keys}]
         else:
             page_keys = keys[:self.server.page_key_count]
-            entries = [f'<Contents><Key>{key}</Key><Size>{len(objects[key][0])}</Size><ETag>"1"</ETag><LastModified>'
+            entries = [f"<Contents><Key>{key}</Key><Size>{len(objects[key][0])}</Size>"
+                       f'<ETag>"{zlib.crc32(objects[key][0])}"</ETag><LastModified>'
                        f"{time.strftime('%Y-%m-%dT%H:%M:%SZ', time.gmtime(objects[key][1]))}</LastModified></Contents>"
                        for key in page_keys]
             if len(page_keys) < len(keys):

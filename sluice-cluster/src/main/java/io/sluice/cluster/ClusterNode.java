@@ -1,6 +1,7 @@
 package io.sluice.cluster;
 
 import com.sun.management.OperatingSystemMXBean;
+import io.sluice.cluster.api.ConfigStatus;
 import io.sluice.cluster.api.NodeMonitor;
 import io.sluice.cluster.api.QueryService;
 import io.sluice.cluster.balance.PlacementMapFile;
@@ -33,6 +34,7 @@ import io.sluice.runtime.stream.StreamService;
 import io.sluice.runtime.transport.EventLoops;
 import io.sluice.runtime.transport.NettyTransport;
 import io.sluice.runtime.transport.NodeAddress;
+import io.sluice.sql.catalog.View;
 import io.sluice.storage.Storage;
 import io.sluice.storage.cache.SegmentCache;
 import io.sluice.storage.catalog.Catalog;
@@ -43,12 +45,15 @@ import java.lang.management.ManagementFactory;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /** A {@link Node} with its threads, sockets and directories. All threads start with it. */
 public final class ClusterNode implements AutoCloseable {
@@ -166,6 +171,16 @@ public final class ClusterNode implements AutoCloseable {
 
   public void setTenantPolicy(TenantPolicy policy) {
     node.setTenantPolicy(policy);
+  }
+
+  /** See {@link Node#replaceViews}. */
+  public void replaceViews(Map<String, View> views) {
+    node.replaceViews(views);
+  }
+
+  /** See {@link Node#reportConfigStatuses}. */
+  public void reportConfigStatuses(Supplier<List<ConfigStatus>> source) {
+    node.reportConfigStatuses(source);
   }
 
   /** See {@link Node#setDataPresence}. */

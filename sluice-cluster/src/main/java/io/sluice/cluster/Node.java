@@ -2,6 +2,7 @@ package io.sluice.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import io.sluice.cluster.api.ConfigStatus;
 import io.sluice.cluster.api.InstanceWait;
 import io.sluice.cluster.api.NodeMonitor;
 import io.sluice.cluster.api.NodeMonitor.Metric;
@@ -18,16 +19,21 @@ import io.sluice.cluster.membership.ClusterView;
 import io.sluice.cluster.protocol.NodeDescription;
 import io.sluice.cluster.protocol.NodeUsage;
 import io.sluice.cluster.protocol.PlacementMap;
+import io.sluice.cluster.protocol.Procedure;
 import io.sluice.cluster.protocol.RemoteCalls;
 import io.sluice.cluster.worker.CredentialExchange;
 import io.sluice.cluster.worker.SessionManager;
 import io.sluice.cluster.worker.Worker;
 import io.sluice.cluster.worker.WorkerProcedures;
+import io.sluice.sql.catalog.View;
 import io.sluice.storage.store.CredentialRegistry;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A coordinator, a worker or both, on injected services. Thread-safe. */
@@ -37,6 +43,7 @@ public final class Node implements NodeMonitor {
   private final RemoteCalls calls;
   private final @Nullable Coordinator coordinator;
   private final @Nullable Worker worker;
+  private volatile Supplier<List<ConfigStatus>> configStatuses = List::of;
 
   /**
    * Starts a node, which joins its coordinators in the background.
@@ -82,6 +89,11 @@ public final class Node implements NodeMonitor {
       new WorkerProcedures(sessions, calls, requireNonNull(workerRuntime).stateCache())
           .registerProcedures(runtime.planningExecutor());
     }
+    calls.registerProcedure(
+        Procedure.LIST_CONFIG_STATUSES,
+        Runnable::run,
+        (_, _) ->
+            CompletableFuture.completedFuture(configStatuses.get().toArray(ConfigStatus[]::new)));
     sessions.startJoining();
   }
 
@@ -119,6 +131,16 @@ public final class Node implements NodeMonitor {
     if (coordinator != null) {
       coordinator.setTenantPolicy(policy);
     }
+  }
+
+  /** See {@link Coordinator#replaceViews}. */
+  public void replaceViews(Map<String, View> views) {
+    requireNonNull(coordinator, "the node is not a coordinator").replaceViews(views);
+  }
+
+  /** Sets the source of this node's rows of {@code system.configuration}. It must not block. */
+  public void reportConfigStatuses(Supplier<List<ConfigStatus>> source) {
+    configStatuses = source;
   }
 
   /** Sets whether the node's data location has a table. A worker needs one if a coordinator has. */

@@ -15,6 +15,7 @@ import io.sluice.sql.binder.ExecutionInputs;
 import io.sluice.sql.binder.ParameterSource;
 import io.sluice.sql.binder.SignalStatement;
 import io.sluice.sql.binder.ViewBinder;
+import io.sluice.sql.binder.ViewChange;
 import io.sluice.sql.budget.PlanSize;
 import io.sluice.sql.cache.DerivedColumnQuota;
 import io.sluice.sql.cache.ShapeCache;
@@ -23,6 +24,7 @@ import io.sluice.sql.catalog.CatalogRows;
 import io.sluice.sql.catalog.CatalogSettings;
 import io.sluice.sql.catalog.CatalogTypes;
 import io.sluice.sql.catalog.TenantRestriction;
+import io.sluice.sql.catalog.View;
 import io.sluice.sql.catalog.VirtualTables;
 import io.sluice.sql.catalog.VisibleCatalog;
 import io.sluice.sql.logical.BoundQuery;
@@ -31,6 +33,7 @@ import io.sluice.sql.session.SessionContext;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -67,7 +70,8 @@ public final class StatementPlanner<P> {
   private final CatalogSettings catalogSettings;
   private final ShapeCache<CachedPlan<P>> plans;
   private final ShapeCache<StatementTypes> descriptions;
-  private final DerivedColumnQuota derivedColumns = new DerivedColumnQuota();
+  private final long cacheCapacityBytes;
+  private final DerivedColumnQuota derivedColumns;
 
   /**
    * Creates a planner.
@@ -79,11 +83,35 @@ public final class StatementPlanner<P> {
       CatalogSettings catalogSettings,
       long cacheCapacityBytes,
       Function<OptimizedQuery, P> planCompiler) {
+    this(catalogSettings, cacheCapacityBytes, planCompiler, new DerivedColumnQuota());
+  }
+
+  private StatementPlanner(
+      CatalogSettings catalogSettings,
+      long cacheCapacityBytes,
+      Function<OptimizedQuery, P> planCompiler,
+      DerivedColumnQuota derivedColumns) {
+    this.cacheCapacityBytes = cacheCapacityBytes;
+    this.derivedColumns = derivedColumns;
     long descriptionBytes = cacheCapacityBytes / DESCRIPTION_CAPACITY_DIVISOR;
     this.planCompiler = planCompiler;
     this.catalogSettings = catalogSettings;
     this.plans = new ShapeCache<>(cacheCapacityBytes - descriptionBytes);
     this.descriptions = new ShapeCache<>(descriptionBytes);
+  }
+
+  /**
+   * Returns a planner with {@code views}. A planner's views never change, so no cached plan or
+   * description outlives its definitions.
+   *
+   * @throws QueryException if the change adds or leaves a view that {@code snapshot} cannot serve,
+   *     other than an unchanged one that was unreadable before
+   */
+  public StatementPlanner<P> withViews(Map<String, View> views, CatalogMetadata snapshot) {
+    CatalogSettings settings =
+        new CatalogSettings(catalogSettings.sharedTables(), views, catalogSettings.schemas());
+    ViewChange.checkChange(catalogSettings, settings, snapshot);
+    return new StatementPlanner<>(settings, cacheCapacityBytes, planCompiler, derivedColumns);
   }
 
   /**

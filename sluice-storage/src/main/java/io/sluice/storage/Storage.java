@@ -86,7 +86,8 @@ public final class Storage implements AutoCloseable {
     }
   }
 
-  private static String normalizeLocation(String location) {
+  /** Returns {@code location} in the form that an object store takes. */
+  public static String normalizeLocation(String location) {
     if (location.startsWith("file:")) {
       // Listings report plain paths, whose partition directories follow the table's location.
       return Path.of(URI.create(location.replace(" ", "%20"))).normalize().toString();

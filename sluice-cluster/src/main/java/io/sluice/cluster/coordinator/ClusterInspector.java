@@ -2,6 +2,7 @@ package io.sluice.cluster.coordinator;
 
 import io.sluice.cluster.api.AccessScope;
 import io.sluice.cluster.api.ClusterReport;
+import io.sluice.cluster.api.ConfigStatus;
 import io.sluice.cluster.api.CoordinatorReport;
 import io.sluice.cluster.api.Inspection;
 import io.sluice.cluster.api.LostNode;
@@ -18,6 +19,7 @@ import io.sluice.cluster.protocol.Procedure;
 import io.sluice.cluster.protocol.RemoteCalls;
 import io.sluice.execution.reuse.FragmentUsage;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -183,16 +185,26 @@ final class ClusterInspector {
    */
   CompletableFuture<Map<String, Optional<FragmentUsage[]>>> listFragments() {
     List<Member> workers = context.membership().getView().workers().listWorkers();
-    Map<String, Optional<FragmentUsage[]>> replies = new ConcurrentHashMap<>();
+    return callMembers(
+        workers,
+        Procedure.LIST_FRAGMENTS,
+        Math.ceilDiv(MAX_FRAGMENT_COUNT, Math.max(1, workers.size())));
+  }
+
+  /** Returns the configuration of each node by its id, or nothing for one that does not answer. */
+  CompletableFuture<Map<String, Optional<ConfigStatus[]>>> listConfigStatuses() {
+    return callMembers(
+        context.membership().getView().members(), Procedure.LIST_CONFIG_STATUSES, true);
+  }
+
+  private <A, R> CompletableFuture<Map<String, Optional<R>>> callMembers(
+      Collection<Member> members, Procedure<A, R> procedure, A argument) {
+    Map<String, Optional<R>> replies = new ConcurrentHashMap<>();
     return RemoteCalls.awaitAll(
-            workers.stream()
-                .map(worker ->
-                    callMember(
-                            worker,
-                            Procedure.LIST_FRAGMENTS,
-                            Math.ceilDiv(MAX_FRAGMENT_COUNT, workers.size()),
-                            WORKER_TIMEOUT)
-                        .thenAccept(reply -> replies.put(worker.getNodeId(), reply)))
+            members.stream()
+                .map(member ->
+                    callMember(member, procedure, argument, WORKER_TIMEOUT)
+                        .thenAccept(reply -> replies.put(member.getNodeId(), reply)))
                 .toList())
         .thenApply(_ -> replies);
   }

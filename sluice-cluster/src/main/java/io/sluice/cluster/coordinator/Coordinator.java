@@ -43,14 +43,17 @@ import io.sluice.runtime.transport.Transport;
 import io.sluice.sql.OptimizedQuery;
 import io.sluice.sql.StatementPlanner;
 import io.sluice.sql.StatementTypes;
+import io.sluice.sql.catalog.View;
 import io.sluice.storage.catalog.Catalog;
 import io.sluice.storage.catalog.CatalogSnapshot;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -93,7 +96,8 @@ public final class Coordinator implements QueryService {
             settings,
             runtime,
             new FreshCatalog(catalog),
-            new StatementPlanner<>(settings.catalog(), planCacheBytes, this::compileQuery),
+            new AtomicReference<>(
+                new StatementPlanner<>(settings.catalog(), planCacheBytes, this::compileQuery)),
             new PlanningScheduler(
                 runtime.planningExecutor(),
                 runtime.longPlanningExecutor(),
@@ -150,6 +154,23 @@ public final class Coordinator implements QueryService {
 
   public void setTenantPolicy(TenantPolicy policy) {
     context.tenantSlots().setPolicy(policy);
+  }
+
+  /**
+   * Gives {@code views} to the statements that are planned from now on, or throws and changes
+   * nothing if they are invalid for the current tables. Blocks; one thread at a time may call this.
+   */
+  public void replaceViews(Map<String, View> views) {
+    StatementPlanner<CachedQuery> planner = context.planner();
+    CompletableFuture<StatementPlanner<CachedQuery>> replacement =
+        context
+            .planningScheduler()
+            .submitTask("", () -> planner.withViews(views, context.catalog().peekSnapshot()));
+    try {
+      context.currentPlanner().set(replacement.join());
+    } catch (CompletionException _) {
+      throw QueryException.wrapFailure(replacement.exceptionNow());
+    }
   }
 
   public void setDataPresence(boolean hasData) {

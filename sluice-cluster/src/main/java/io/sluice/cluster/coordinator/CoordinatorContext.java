@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 
@@ -27,7 +28,7 @@ record CoordinatorContext(
     NodeSettings settings,
     NodeRuntime runtime,
     FreshCatalog catalog,
-    StatementPlanner<CachedQuery> planner,
+    AtomicReference<StatementPlanner<CachedQuery>> currentPlanner,
     PlanningScheduler planningScheduler,
     Membership membership,
     QueryPlacer placer,
@@ -45,6 +46,11 @@ record CoordinatorContext(
     AtomicLong lastId) {
   /** The events that metrics report. */
   record Counters(LongAdder retryCount, LongAdder hedgeCount) {}
+
+  /** Returns the planner with the views that are in force. */
+  StatementPlanner<CachedQuery> planner() {
+    return Objects.requireNonNull(currentPlanner.get());
+  }
 
   /** Returns a new even id for a query, an attempt or a request. */
   long allocateId() {

@@ -13,7 +13,6 @@ import io.sluice.cluster.protocol.ResultDefinition;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.Values;
-import io.sluice.execution.reuse.FragmentUsage;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.sql.PlanRequest;
 import io.sluice.sql.catalog.VirtualTables;
@@ -27,6 +26,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +36,7 @@ record SystemTables(CoordinatorContext context, ClusterInspector inspector) {
   private static final String QUERIES = "system.queries";
   private static final String TENANTS = "system.tenants";
   private static final String PARTIAL_RESULTS = "system.partial_results";
+  private static final String CONFIGURATION = "system.configuration";
   private static final String ACTIVITY = "pg_catalog.pg_stat_activity";
 
   /** The state in the row that stands for a coordinator that does not answer. */
@@ -44,19 +45,20 @@ record SystemTables(CoordinatorContext context, ClusterInspector inspector) {
   /** Returns the encoded batches of each of {@code tableNames}, as {@code session} may see them. */
   CompletableFuture<Map<String, List<byte[]>>> encodeTables(
       List<String> tableNames, PlanRequest<CatalogSnapshot> request, SessionState session) {
-    if (tableNames.contains(PARTIAL_RESULTS)) {
-      return encodeTables(
-              tableNames.stream().filter(name -> !name.equals(PARTIAL_RESULTS)).toList(),
-              request,
-              session)
-          .thenCombine(
-              listFragments(session),
-              (tables, rows) -> {
-                tables.put(
-                    PARTIAL_RESULTS,
-                    encodeBatches(VirtualTables.createBatches(PARTIAL_RESULTS, rows)));
-                return tables;
-              });
+    for (String nodeTable : List.of(PARTIAL_RESULTS, CONFIGURATION)) {
+      if (tableNames.contains(nodeTable)) {
+        return encodeTables(
+                tableNames.stream().filter(name -> !name.equals(nodeTable)).toList(),
+                request,
+                session)
+            .thenCombine(
+                collectNodeRows(nodeTable, session),
+                (tables, rows) -> {
+                  tables.put(
+                      nodeTable, encodeBatches(VirtualTables.createBatches(nodeTable, rows)));
+                  return tables;
+                });
+      }
     }
     if (Collections.disjoint(tableNames, List.of(QUERIES, TENANTS, ACTIVITY))) {
       // A failure is thrown, so that the planning scheduler can repeat a step that ran out of time.
@@ -98,28 +100,37 @@ record SystemTables(CoordinatorContext context, ClusterInspector inspector) {
     return batches.stream().map(ResultDefinition::encodeBatch).toList();
   }
 
-  private CompletableFuture<List<Map<String, Object>>> listFragments(SessionState session) {
+  /** Returns the rows of a table to which each node contributes its own. */
+  private CompletableFuture<List<Map<String, Object>>> collectNodeRows(
+      String tableName, SessionState session) {
     if (session.tenant() != null) {
       return CompletableFuture.completedFuture(List.of());
     }
-    return inspector
-        .listFragments()
-        .thenApply(replies -> {
-          List<Map<String, Object>> rows = new ArrayList<>();
-          replies.forEach((nodeId, reply) -> {
-            if (reply.isEmpty()) {
-              session
-                  .statement()
-                  .reportWarning("rows are missing: no answer from worker " + nodeId);
-              return;
-            }
-            for (FragmentUsage usage : reply.get()) {
-              rows.add(RecordRows.convertRecord(usage));
-              rows.getLast().put("node_id", nodeId);
-            }
-          });
-          return rows;
-        });
+    return tableName.equals(CONFIGURATION)
+        ? inspector
+            .listConfigStatuses()
+            .thenApply(replies -> convertReplies(replies, "node", session))
+        : inspector
+            .listFragments()
+            .thenApply(replies -> convertReplies(replies, "worker", session));
+  }
+
+  private static <R extends Record> List<Map<String, Object>> convertReplies(
+      Map<String, Optional<R[]>> replies, String roleName, SessionState session) {
+    List<Map<String, Object>> rows = new ArrayList<>();
+    replies.forEach((nodeId, reply) -> {
+      if (reply.isEmpty()) {
+        session
+            .statement()
+            .reportWarning("rows are missing: no answer from " + roleName + " " + nodeId);
+        return;
+      }
+      for (R record : reply.get()) {
+        rows.add(RecordRows.convertRecord(record));
+        rows.getLast().put("node_id", nodeId);
+      }
+    });
+    return rows;
   }
 
   /** Returns null for a table that describes the schema. */

@@ -3,6 +3,7 @@ package io.sluice.cluster.protocol;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.sluice.cluster.api.ConfigStatus;
 import io.sluice.cluster.api.CoordinatorReport;
 import io.sluice.cluster.api.Inspection;
 import io.sluice.execution.reuse.FragmentUsage;
@@ -43,6 +44,10 @@ public record Procedure<A, R>(String name, Codec<A> argumentCodec, Codec<R> resu
   public static final Procedure<Integer, FragmentUsage[]> LIST_FRAGMENTS =
       new Procedure<>(
           "list_fragments", createJsonCodec(Integer.class), createJsonCodec(FragmentUsage[].class));
+
+  /** Returns the state of each part of a node's configuration. The argument is ignored. */
+  public static final Procedure<Boolean, ConfigStatus[]> LIST_CONFIG_STATUSES =
+      new Procedure<>("list_config_statuses", BOOLEAN_CODEC, createJsonCodec(ConfigStatus[].class));
 
   /** Returns a coordinator's vended credential for a location, or no element. */
   public static final Procedure<String, VendedCredential[]> FIND_CREDENTIAL =

@@ -1,11 +1,13 @@
 package io.sluice.server.cli;
 
 import io.sluice.server.config.ConfigurationException;
+import io.sluice.server.config.LiveConfig;
 import io.sluice.server.config.OptionSources;
 import io.sluice.server.security.CertificateRotation;
 import io.sluice.server.security.SecurityDirectory;
 import io.sluice.server.security.SecurityEditor;
 import io.sluice.server.security.User;
+import io.sluice.storage.Storage;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -39,6 +41,25 @@ final class SecurityCommand {
     @Option(names = "--security-directory", required = true, paramLabel = "DIR")
     @Nullable Path directory;
 
+    @Option(
+        names = "--shared-config",
+        paramLabel = "DIR",
+        description = "Has users.json, instead of the security directory.")
+    @Nullable String sharedConfigLocation;
+
+    SecurityEditor createEditor() {
+      if (sharedConfigLocation == null) {
+        return new SecurityEditor(getFiles());
+      }
+      String location = Storage.normalizeLocation(sharedConfigLocation);
+      if (location.contains("://")) {
+        throw new ConfigurationException(
+            "--shared-config=%s is not a directory; edit a local copy, and upload its users.json"
+                .formatted(location));
+      }
+      return new SecurityEditor(getFiles(), Path.of(location, LiveConfig.USER_FILE_NAME));
+    }
+
     SecurityDirectory getFiles() {
       return new SecurityDirectory(Objects.requireNonNull(directory));
     }
@@ -58,7 +79,7 @@ final class SecurityCommand {
     SecurityDirectory files = options.getFiles();
     Set<String> hosts = new LinkedHashSet<>(List.of("localhost", "127.0.0.1", "::1"));
     hosts.addAll(extraHosts == null ? List.of() : extraHosts);
-    new SecurityEditor(files).initializeDirectory(hosts, generatePassword());
+    options.createEditor().initializeDirectory(hosts, generatePassword());
     printLine(
         "Created %s. The password of user %s is in %s; nodes do not need that file."
             .formatted(
@@ -107,7 +128,8 @@ final class SecurityCommand {
     if (tenant != null && tenant.isEmpty()) {
       throw new ConfigurationException("--tenant is empty");
     }
-    new SecurityEditor(options.getFiles())
+    options
+        .createEditor()
         .setUser(
             new User(name, tenant),
             password,
@@ -121,7 +143,7 @@ final class SecurityCommand {
 
   @Command(name = "remove-user", description = "Removes a user, whose sessions then fail.")
   void removeUser(@Mixin DirectoryOptions options, @Parameters(paramLabel = "NAME") String name) {
-    new SecurityEditor(options.getFiles()).removeUser(name);
+    options.createEditor().removeUser(name);
   }
 
   /** Returns the first line of a password file. */

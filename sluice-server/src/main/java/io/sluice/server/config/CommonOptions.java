@@ -78,6 +78,13 @@ public final class CommonOptions {
   public @Nullable Path viewDirectory;
 
   @Option(
+      names = "--shared-config",
+      paramLabel = "LOCATION",
+      description =
+          "A directory or s3://bucket/prefix with views/, users.json and tenant-limits.json.")
+  public @Nullable String sharedConfigLocation;
+
+  @Option(
       names = "--refresh-interval",
       paramLabel = "DURATION",
       description = "Interval between listings of the data files. Default: 5s.")
@@ -214,6 +221,9 @@ public final class CommonOptions {
   public void validateOptions() {
     limits.validateOptions();
     tokens.validateOptions(securityDirectory != null);
+    if (sharedConfigLocation != null) {
+      checkReplacedSources();
+    }
     ConfigurationException.checkRange("--rows-per-partition", rowsPerPartition, 1, Long.MAX_VALUE);
     for (String name : schemaLocations.keySet()) {
       if (!CatalogSettings.isValidSchemaName(name)) {
@@ -252,6 +262,24 @@ public final class CommonOptions {
   public void checkStateDirectory(Path stateDirectory) {
     mapDataDirectories()
         .forEach((flag, directory) -> checkOverlap(stateDirectory, flag, directory));
+  }
+
+  /**
+   * A file that nodes ignore would accept changes, such as the removal of a user, without effect.
+   */
+  private void checkReplacedSources() {
+    if (viewDirectory != null || limits.tenantLimitsFile != null) {
+      throw new ConfigurationException(
+          "--shared-config replaces --views and --tenant-limits; move their files to "
+              + sharedConfigLocation);
+    }
+    if (securityDirectory != null
+        && Files.exists(securityDirectory.resolve(LiveConfig.USER_FILE_NAME))) {
+      throw new ConfigurationException(
+          "--shared-config replaces %s; move that file to %s"
+              .formatted(
+                  securityDirectory.resolve(LiveConfig.USER_FILE_NAME), sharedConfigLocation));
+    }
   }
 
   /** Returns the locations that are directories, by the flag and value that name them. */

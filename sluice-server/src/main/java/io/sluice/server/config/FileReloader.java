@@ -9,6 +9,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -26,10 +27,14 @@ public final class FileReloader {
   private static final long MAX_POLL_AGE_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long OVERDUE_POLL_TIMEOUT_MILLIS = 250;
 
-  private final List<Path> files;
+  private final String description;
+  private final Supplier<String> versionReader;
   private final Executor executor;
   private final Runnable loadAction;
-  private String loadedVersion;
+
+  /** Null after a failure, so that a return to the loaded version is noticed too. */
+  private @Nullable String loadedVersion;
+
   private @Nullable String failedVersion;
 
   /** The start of the latest poll that has ended. */
@@ -38,11 +43,13 @@ public final class FileReloader {
   private final AtomicReference<@Nullable CompletableFuture<Boolean>> overduePoll =
       new AtomicReference<>();
 
-  private FileReloader(List<Path> files, Executor executor, Runnable loadAction) {
+  private FileReloader(
+      String description, Supplier<String> versionReader, Executor executor, Runnable loadAction) {
     this.executor = executor;
-    this.files = files;
+    this.description = description;
+    this.versionReader = versionReader;
     this.loadAction = loadAction;
-    this.loadedVersion = readVersion();
+    this.loadedVersion = versionReader.get();
   }
 
   /**
@@ -57,7 +64,20 @@ public final class FileReloader {
   /** The same, for a change of any of {@code files}. */
   public static FileReloader loadAndWatch(
       List<Path> files, ScheduledExecutorService executor, Runnable loadAction) {
-    FileReloader reloader = new FileReloader(files, executor, loadAction);
+    return loadAndWatch(
+        files.stream().map(Path::toString).collect(Collectors.joining(", ")),
+        () -> readFileVersions(files),
+        executor,
+        loadAction);
+  }
+
+  /** The same, for a change of the result of {@code versionReader}. */
+  static FileReloader loadAndWatch(
+      String description,
+      Supplier<String> versionReader,
+      ScheduledExecutorService executor,
+      Runnable loadAction) {
+    FileReloader reloader = new FileReloader(description, versionReader, executor, loadAction);
     loadAction.run();
     executor.scheduleWithFixedDelay(
         reloader::pollFile, POLL_INTERVAL_MILLIS, POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
@@ -92,33 +112,33 @@ public final class FileReloader {
   }
 
   private void reloadIfChanged() {
-    String version = readVersion();
+    String version = versionReader.get();
     if (version.equals(loadedVersion)) {
       return;
     }
     try {
       loadAction.run();
       loadedVersion = version;
-      LOGGER.atInfo().addKeyValue("file", describeFiles()).log("reloaded file");
+      failedVersion = null;
+      LOGGER.atInfo().addKeyValue("file", description).log("reloaded file");
     } catch (RuntimeException e) {
+      loadedVersion = null;
       if (version.equals(failedVersion)) {
         return;
       }
       failedVersion = version;
       LOGGER
           .atError()
-          .addKeyValue("file", describeFiles())
+          .addKeyValue("file", description)
           .addKeyValue("reason", e.getMessage())
           .log("keeping the previous version of the file");
     }
   }
 
-  private String describeFiles() {
-    return files.stream().map(Path::toString).collect(Collectors.joining(", "));
-  }
-
-  private String readVersion() {
-    return files.stream().map(FileReloader::readFileVersion).collect(Collectors.joining(","));
+  static String readFileVersions(List<Path> files) {
+    return files.stream()
+        .map(file -> file + readFileVersion(file))
+        .collect(Collectors.joining(","));
   }
 
   private static String readFileVersion(Path file) {

@@ -82,6 +82,12 @@ public final class LimitOptions {
 
   /** Returns the validated policy of the options and of the current {@code --tenant-limits}. */
   public TenantPolicy createTenantPolicy() {
+    return createTenantPolicy(
+        findLimitSource() instanceof ConfigSource source ? source.readFiles() : Map.of());
+  }
+
+  /** The same, with the content of each limit file by its location. */
+  public TenantPolicy createTenantPolicy(Map<String, String> files) {
     Map<String, Long> memoryLimits = new HashMap<>();
     tenantMemoryLimits.forEach((tenant, size) -> memoryLimits.put(tenant, size.bytes()));
     TenantPolicy policy =
@@ -89,11 +95,17 @@ public final class LimitOptions {
             Map.copyOf(tenantWeights),
             Map.copyOf(tenantConcurrencyLimits),
             Map.copyOf(memoryLimits));
-    if (tenantLimitsFile != null) {
-      policy = TenantLimitsFile.overridePolicy(policy, tenantLimitsFile);
+    for (Map.Entry<String, String> file : files.entrySet()) {
+      policy = TenantLimitsFile.overridePolicy(policy, file.getKey(), file.getValue());
     }
     validatePolicy(policy);
     return policy;
+  }
+
+  @Nullable ConfigSource findLimitSource() {
+    return tenantLimitsFile == null
+        ? null
+        : new LocalSource("--tenant-limits", tenantLimitsFile, null);
   }
 
   void validateOptions() {

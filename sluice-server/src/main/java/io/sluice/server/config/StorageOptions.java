@@ -94,11 +94,15 @@ public final class StorageOptions {
     return new StorageConfig(
         node.common.getDataLocation(),
         node.common.schemaLocations,
-        new S3Config(s3Endpoint, s3Region, usesInstanceRole, null, Set.copyOf(publicBuckets)),
+        createS3Config(),
         node.role.isWorker() ? directory : null,
         diskCacheBytes,
         readsDiskCacheDirectly,
         guessesIcebergVersion);
+  }
+
+  S3Config createS3Config() {
+    return new S3Config(s3Endpoint, s3Region, usesInstanceRole, null, Set.copyOf(publicBuckets));
   }
 
   /** The cache of an earlier process counts as free space, or each restart would shrink it. */

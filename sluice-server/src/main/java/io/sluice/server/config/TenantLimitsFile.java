@@ -1,9 +1,6 @@
 package io.sluice.server.config;
 
 import io.sluice.cluster.config.TenantPolicy;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +11,7 @@ import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.ObjectReader;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Reads the file of {@code --tenant-limits}: a JSON object with the limits of each tenant. */
+/** Parses a file of tenant limits: a JSON object with the limits of each tenant. */
 final class TenantLimitsFile {
   private static final ObjectReader READER =
       JsonMapper.builder()
@@ -29,13 +26,13 @@ final class TenantLimitsFile {
 
   private TenantLimitsFile() {}
 
-  /** Returns {@code base} with the values of {@code file}. */
-  static TenantPolicy overridePolicy(TenantPolicy base, Path file) {
+  /** Returns {@code base} with the values in {@code content}, which is that of {@code file}. */
+  static TenantPolicy overridePolicy(TenantPolicy base, String file, String content) {
     Map<String, Double> weights = new HashMap<>(base.weights());
     Map<String, Long> concurrencyLimits = new HashMap<>(base.concurrencyLimits());
     Map<String, Long> memoryLimits = new HashMap<>(base.memoryLimits());
     try {
-      readEntries(file)
+      parseEntries(content)
           .forEach((tenant, entry) -> {
             if (entry.weight() != null) {
               weights.put(tenant, entry.weight());
@@ -47,15 +44,15 @@ final class TenantLimitsFile {
               memoryLimits.put(tenant, ByteSize.parseSize(entry.memory()).bytes());
             }
           });
-    } catch (IOException | JacksonException | IllegalArgumentException e) {
-      throw new ConfigurationException("cannot read --tenant-limits=" + file, e);
+    } catch (JacksonException | IllegalArgumentException e) {
+      throw new ConfigurationException(file + " is not a valid --tenant-limits file", e);
     }
     return new TenantPolicy(
         Map.copyOf(weights), Map.copyOf(concurrencyLimits), Map.copyOf(memoryLimits));
   }
 
-  private static Map<String, Entry> readEntries(Path file) throws IOException {
-    Map<String, Entry> entries = READER.readValue(Files.readString(file));
+  private static Map<String, Entry> parseEntries(String content) {
+    Map<String, Entry> entries = READER.readValue(content);
     if (entries == null || entries.containsValue(null)) {
       throw new IllegalArgumentException("expected an object for each tenant, not null");
     }

@@ -2,13 +2,10 @@ package io.sluice.server.config;
 
 import io.sluice.runtime.error.QueryException;
 import io.sluice.sql.catalog.View;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.Collectors;
 
-/** Reads the directory of {@code --views}. */
+/** Parses the files that define views. */
 public final class ViewFiles {
   private static final String EXTENSION = ".sql";
 
@@ -17,23 +14,17 @@ public final class ViewFiles {
   /**
    * Returns the views by name, or throws a {@link ConfigurationException} for the first invalid
    * one.
+   *
+   * @param files the content of each file by its location
    */
-  public static Map<String, View> readViews(Path directory) {
-    Map<String, View> views = new HashMap<>();
-    try (var files = Files.newDirectoryStream(directory, "[!.]*" + EXTENSION)) {
-      for (Path file : files) {
-        View view = readView(file);
-        views.put(view.name(), view);
-      }
-    } catch (IOException e) {
-      throw new ConfigurationException("cannot read --views=" + directory, e);
-    }
-    return Map.copyOf(views);
+  public static Map<String, View> parseViews(Map<String, String> files) {
+    return files.entrySet().stream()
+        .map(file -> parseView(file.getKey(), file.getValue()))
+        .collect(Collectors.toUnmodifiableMap(View::name, view -> view));
   }
 
-  private static View readView(Path file) throws IOException {
-    String fileName = file.getFileName().toString();
-    String sql = Files.readString(file);
+  private static View parseView(String file, String sql) {
+    String fileName = file.substring(file.lastIndexOf('/') + 1);
     try {
       return View.parseView(fileName.substring(0, fileName.length() - EXTENSION.length()), sql);
     } catch (QueryException e) {

@@ -10,7 +10,7 @@ final class StorageEnvironment {
   private static final String REGION_VARIABLE = "AWS_REGION";
   private static final String REGION_FLAG = "--s3-region=";
   private static final Pattern REMOTE_STORAGE_FLAG =
-      Pattern.compile("--data=(?!file:).*://.*|--schemas=.*(?<!file)://.*|--s3-.*");
+      Pattern.compile("--(data|shared-config)=(?!file:).*://.*|--schemas=.*(?<!file)://.*|--s3-.*");
   private static final Pattern VARIABLE_NAME =
       Pattern.compile(
           "AWS_(ACCESS_KEY_ID|SECRET_ACCESS_KEY|SESSION_TOKEN|(DEFAULT_)?REGION|PROFILE|CONFIG_FILE"

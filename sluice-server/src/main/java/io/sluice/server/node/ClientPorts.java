@@ -21,6 +21,7 @@ import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.runtime.memory.MemoryPool;
 import io.sluice.runtime.transport.EventLoops;
+import io.sluice.server.config.ConfigPart;
 import io.sluice.server.config.ConfigurationException;
 import io.sluice.server.config.NodeOptions;
 import io.sluice.server.http.HttpConnection;
@@ -32,7 +33,6 @@ import io.sluice.server.net.Deadlines;
 import io.sluice.server.postgres.PostgresConnection;
 import io.sluice.server.security.ClusterSecurity;
 import io.sluice.server.security.NodeCertificates;
-import io.sluice.server.security.SecurityDirectory;
 import io.sluice.server.session.PinnedSnapshots;
 import io.sluice.server.session.QueryGateway;
 import io.sluice.server.session.QueryRateLimiter;
@@ -93,6 +93,7 @@ public final class ClientPorts implements AutoCloseable {
 
   private ClientPorts(
       NodeOptions options,
+      @Nullable ConfigPart users,
       @Nullable Supplier<NodeCertificates> certificates,
       EventLoops eventLoops,
       MemoryPool pool) {
@@ -105,7 +106,7 @@ public final class ClientPorts implements AutoCloseable {
         certificates == null
             ? null
             : ClusterSecurity.loadSecurity(
-                new SecurityDirectory(Objects.requireNonNull(options.common.securityDirectory)),
+                Objects.requireNonNull(users),
                 options.getTokenOptions(),
                 certificates,
                 (int) StreamSupport.stream(eventLoops.getGroup().spliterator(), false).count(),
@@ -116,12 +117,13 @@ public final class ClientPorts implements AutoCloseable {
   /** Starts listening. {@code service} is null on a worker, which opens only the HTTP port. */
   public static ClientPorts openPorts(
       NodeOptions options,
+      @Nullable ConfigPart users,
       @Nullable Supplier<NodeCertificates> certificates,
       EventLoops eventLoops,
       MemoryPool pool,
       NodeMonitor monitor,
       @Nullable QueryService service) {
-    ClientPorts ports = new ClientPorts(options, certificates, eventLoops, pool);
+    ClientPorts ports = new ClientPorts(options, users, certificates, eventLoops, pool);
     try {
       ports.bindPorts(options, pool, monitor, service);
       return ports;

@@ -10,7 +10,7 @@ import io.sluice.runtime.transport.TransportConfig;
 import io.sluice.server.config.CommonOptions;
 import io.sluice.server.config.ConfigurationException;
 import io.sluice.server.config.FileReloader;
-import io.sluice.server.config.LimitOptions;
+import io.sluice.server.config.LiveConfig;
 import io.sluice.server.config.MemoryLayout;
 import io.sluice.server.config.NodeOptions;
 import io.sluice.server.config.ViewFiles;
@@ -19,7 +19,6 @@ import io.sluice.server.security.ClusterSecurity;
 import io.sluice.server.security.NodeCertificates;
 import io.sluice.server.security.SecurityDirectory;
 import io.sluice.sql.catalog.CatalogSettings;
-import io.sluice.sql.catalog.View;
 import io.sluice.storage.catalog.PhysicalDesign;
 import io.sluice.storage.catalog.RefreshSchedule;
 import java.io.IOException;
@@ -30,7 +29,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -77,16 +76,19 @@ public final class SluiceNode implements AutoCloseable {
         options.common.securityDirectory instanceof Path directory
             ? NodeCertificates.watchCertificates(new SecurityDirectory(directory), reloadExecutor)
             : null;
-    cluster = ClusterNode.start(createClusterConfig(options, certificates));
+    LiveConfig liveConfig = new LiveConfig(options);
+    resources.push(liveConfig);
+    cluster = ClusterNode.start(createClusterConfig(options, liveConfig, certificates));
     resources.push(cluster);
     watchDataVolume(options.common.getDataLocation());
-    watchTenantLimits(options.common.limits, reloadExecutor);
+    followConfig(liveConfig);
     if (options.role.isCoordinator()) {
       watchUpgradeHalves(options.stateDirectory.resolve(UPGRADE_HALF_FILE_NAME), reloadExecutor);
     }
     ports =
         ClientPorts.openPorts(
             options,
+            liveConfig.users,
             certificates,
             cluster.getEventLoops(),
             cluster.getMemoryPool(),
@@ -120,14 +122,24 @@ public final class SluiceNode implements AutoCloseable {
     }
   }
 
-  /** Throws if {@link #startNode} would reject the views or security files. Opens no port. */
+  /**
+   * Throws if {@link #startNode} would reject the views, limits or security files. Opens no port.
+   */
   public static void checkConfigurationFiles(NodeOptions options) {
-    var _ = readViews(options);
-    if (options.common.securityDirectory != null) {
-      SecurityDirectory security = new SecurityDirectory(options.common.securityDirectory);
-      NodeCertificates certificates = NodeCertificates.loadCertificates(security);
-      ClusterSecurity.loadSecurity(security, options.getTokenOptions(), () -> certificates, 1, 1)
-          .close();
+    try (LiveConfig liveConfig = new LiveConfig(options)) {
+      var _ = readSettings(options, liveConfig);
+      if (options.common.securityDirectory != null) {
+        NodeCertificates certificates =
+            NodeCertificates.loadCertificates(
+                new SecurityDirectory(options.common.securityDirectory));
+        ClusterSecurity.loadSecurity(
+                Objects.requireNonNull(liveConfig.users),
+                options.getTokenOptions(),
+                () -> certificates,
+                1,
+                1)
+            .close();
+      }
     }
   }
 
@@ -202,12 +214,18 @@ public final class SluiceNode implements AutoCloseable {
         });
   }
 
-  private void watchTenantLimits(LimitOptions limits, ScheduledExecutorService executor) {
-    if (limits.tenantLimitsFile != null) {
-      FileReloader.loadAndWatch(
-          limits.tenantLimitsFile,
+  /** Has its own thread, so that a slow location delays no certificate. */
+  private void followConfig(LiveConfig config) {
+    ScheduledExecutorService executor = startScheduler("sluice-config");
+    cluster.reportConfigStatuses(config::listStatuses);
+    if (config.tenantLimits != null) {
+      config.tenantLimits.loadAndWatch(
           executor,
-          () -> cluster.setTenantPolicy(limits.createTenantPolicy()));
+          files -> cluster.setTenantPolicy(options.common.limits.createTenantPolicy(files)));
+    }
+    if (config.views != null) {
+      config.views.loadAndWatch(
+          executor, files -> cluster.replaceViews(ViewFiles.parseViews(files)));
     }
   }
 
@@ -237,27 +255,26 @@ public final class SluiceNode implements AutoCloseable {
     throw new ConfigurationException("another node uses --state-directory=" + directory);
   }
 
-  private static Map<String, View> readViews(NodeOptions options) {
-    Path directory = options.common.viewDirectory;
-    return directory != null && options.role.isCoordinator()
-        ? ViewFiles.readViews(directory)
-        : Map.of();
+  private static NodeSettings readSettings(NodeOptions options, LiveConfig liveConfig) {
+    CommonOptions common = options.common;
+    return new NodeSettings(
+        options.getNodeId(),
+        options.getFailureDomain(),
+        new CatalogSettings(
+            Set.copyOf(common.sharedTables),
+            ViewFiles.parseViews(LiveConfig.readFiles(liveConfig.views)),
+            Set.copyOf(common.schemaLocations.keySet())),
+        common.limits.createQueryLimits(),
+        common.limits.createTenantPolicy(LiveConfig.readFiles(liveConfig.tenantLimits)),
+        common.rowsPerPartition);
   }
 
   private static ClusterNodeConfig createClusterConfig(
-      NodeOptions options, @Nullable Supplier<NodeCertificates> certificates) throws IOException {
+      NodeOptions options, LiveConfig liveConfig, @Nullable Supplier<NodeCertificates> certificates)
+      throws IOException {
     CommonOptions common = options.common;
     return new ClusterNodeConfig(
-        new NodeSettings(
-            options.getNodeId(),
-            options.getFailureDomain(),
-            new CatalogSettings(
-                Set.copyOf(common.sharedTables),
-                readViews(options),
-                Set.copyOf(common.schemaLocations.keySet())),
-            common.limits.createQueryLimits(),
-            common.limits.createTenantPolicy(),
-            common.rowsPerPartition),
+        readSettings(options, liveConfig),
         options.role,
         common.storage.createStorageConfig(options),
         common.tenantColumn,

@@ -2,6 +2,7 @@ package io.sluice.server.security;
 
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.SslHandler;
+import io.sluice.server.config.ConfigPart;
 import io.sluice.server.config.TokenOptions;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -27,14 +28,14 @@ public record ClusterSecurity(
 
   /** Beyond {@code maxQueuedHandshakeCount}, a handshake runs on its network thread. */
   public static ClusterSecurity loadSecurity(
-      SecurityDirectory files,
+      ConfigPart users,
       TokenOptions tokenOptions,
       Supplier<NodeCertificates> certificates,
       int handshakeThreadCount,
       int maxQueuedHandshakeCount) {
     return new ClusterSecurity(
         certificates,
-        new UserDirectory(files.getUserFile(), () -> certificates.get().nodeKey()),
+        new UserDirectory(users, () -> certificates.get().nodeKey()),
         tokenOptions.keyLocation == null
             ? null
             : new TokenVerifier(tokenOptions.keyLocation, tokenOptions),

@@ -11,6 +11,7 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import io.sluice.server.config.ConfigurationException;
+import io.sluice.server.config.LiveConfig;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -52,7 +53,7 @@ public record SecurityDirectory(Path directory) {
   }
 
   public Path getUserFile() {
-    return directory.resolve("users.json");
+    return directory.resolve(LiveConfig.USER_FILE_NAME);
   }
 
   /** Returns the file from which {@code sluice query} reads the password of {@code userName}. */

@@ -14,9 +14,18 @@ import java.security.GeneralSecurityException;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
-/** The changes of a security directory. Each is on disk when its method returns. */
-public record SecurityEditor(SecurityDirectory files) {
+/**
+ * The changes of a security directory. Each is on disk when its method returns.
+ *
+ * @param userFile is in that directory, or in the one of {@code --shared-config}
+ */
+public record SecurityEditor(SecurityDirectory files, Path userFile) {
+  public SecurityEditor(SecurityDirectory files) {
+    this(files, files.getUserFile());
+  }
+
   /** Creates the certificates, and the service user with {@code password}. Overwrites no file. */
   public void initializeDirectory(Collection<String> hosts, String password)
       throws GeneralSecurityException, InterruptedException {
@@ -24,6 +33,7 @@ public record SecurityEditor(SecurityDirectory files) {
     CertificateGenerator.Certificates certificates;
     try {
       DurableFiles.createDirectories(files.directory());
+      DurableFiles.createDirectories(Objects.requireNonNull(userFile.toAbsolutePath().getParent()));
       certificates = CertificateGenerator.generateCertificates(files.directory(), hosts);
     } catch (IOException e) {
       throw createWriteError(e);
@@ -39,8 +49,7 @@ public record SecurityEditor(SecurityDirectory files) {
       DurableFiles.writeFile(files.getNodeKey(), certificates.nodeKey(), SECRET_PERMISSIONS);
       writeServicePassword(password);
       UserFile.writeAccounts(
-          files.getUserFile(),
-          Map.of(user.name(), new Account(user, ScramVerifier.createVerifier(password))));
+          userFile, Map.of(user.name(), new Account(user, ScramVerifier.createVerifier(password))));
       Files.delete(getInitializationMarker());
     });
   }
@@ -52,7 +61,7 @@ public record SecurityEditor(SecurityDirectory files) {
    */
   public void setUser(User user, String password, Runnable beforeWrite) {
     applyChange(() -> {
-      Map<String, Account> accounts = UserFile.readAccounts(files.getUserFile());
+      Map<String, Account> accounts = UserFile.readAccounts(userFile);
       Account previous = accounts.get(user.name());
       if (user.tenant() == null && previous != null && previous.user().tenant() != null) {
         throw new ConfigurationException(
@@ -66,7 +75,7 @@ public record SecurityEditor(SecurityDirectory files) {
           || !previous.verifier().matchesPassword(password)) {
         accounts.put(user.name(), new Account(user, ScramVerifier.createVerifier(password)));
       }
-      UserFile.writeAccounts(files.getUserFile(), accounts);
+      UserFile.writeAccounts(userFile, accounts);
       Path passwordFile = files.getPasswordFile(User.DEFAULT_NAME);
       if (user.name().equals(User.DEFAULT_NAME) && Files.exists(passwordFile)) {
         writeServicePassword(password);
@@ -76,12 +85,11 @@ public record SecurityEditor(SecurityDirectory files) {
 
   public void removeUser(String name) {
     applyChange(() -> {
-      Map<String, Account> accounts = UserFile.readAccounts(files.getUserFile());
+      Map<String, Account> accounts = UserFile.readAccounts(userFile);
       if (accounts.remove(name) == null) {
-        throw new ConfigurationException(
-            "user \"%s\" is not in %s".formatted(name, files.getUserFile()));
+        throw new ConfigurationException("user \"%s\" is not in %s".formatted(name, userFile));
       }
-      UserFile.writeAccounts(files.getUserFile(), accounts);
+      UserFile.writeAccounts(userFile, accounts);
     });
   }
 
@@ -97,12 +105,12 @@ public record SecurityEditor(SecurityDirectory files) {
 
   /** The files of an interrupted initialization may be replaced: no node starts without users. */
   private void checkUninitialized() {
-    if (Files.exists(getInitializationMarker()) && !Files.exists(files.getUserFile())) {
+    if (Files.exists(getInitializationMarker()) && !Files.exists(userFile)) {
       return;
     }
     for (Path file :
         List.of(
-            files.getUserFile(),
+            userFile,
             files.getNodeKey(),
             files.getNodeCertificate(),
             files.getAuthorityCertificate(),
@@ -117,7 +125,7 @@ public record SecurityEditor(SecurityDirectory files) {
 
   private void applyChange(DurableFiles.Change change) {
     try {
-      DurableFiles.applyExclusively(files.getUserFile(), change);
+      DurableFiles.applyExclusively(userFile, change);
     } catch (IOException e) {
       throw createWriteError(e);
     }

@@ -6,9 +6,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.ongres.scram.common.ScramFunctions;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
+import io.sluice.server.config.ConfigPart;
+import io.sluice.server.config.ConfigurationException;
 import io.sluice.server.config.FileReloader;
 import io.sluice.server.security.UserFile.Account;
-import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.List;
@@ -51,17 +52,21 @@ public final class UserDirectory implements AutoCloseable {
   /**
    * Creates a directory; {@code secret} returns a key that all nodes share and clients do not know.
    */
-  UserDirectory(Path file, Supplier<byte[]> secret) {
+  UserDirectory(ConfigPart users, Supplier<byte[]> secret) {
 
     this.secret = secret;
 
-    this.reloader = FileReloader.loadAndWatch(file, reloadExecutor, () -> loadAccounts(file));
+    this.reloader =
+        users.loadAndWatch(reloadExecutor, files -> loadAccounts(users.getLocation(), files));
     // All threads start with the node.
     checkExecutor.execute(() -> {});
   }
 
-  private void loadAccounts(Path file) {
-    Map<String, Account> loadedAccounts = UserFile.readAccounts(file);
+  private void loadAccounts(String file, Map<String, String> files) {
+    if (!(files.get(file) instanceof String content)) {
+      throw new ConfigurationException(file + " does not exist");
+    }
+    Map<String, Account> loadedAccounts = UserFile.parseAccounts(file, content);
     loadedAccounts.replaceAll((name, loaded) -> {
       Account previous = accounts.get(name);
       return previous != null

@@ -3,6 +3,7 @@ package io.sluice.server.security;
 import io.sluice.server.config.ConfigurationException;
 import io.sluice.server.config.DurableFiles;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.TreeMap;
@@ -14,6 +15,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** The format of {@code users.json}: an object that maps each name to a verifier and a tenant. */
 public final class UserFile {
+  private static final String BYTE_ORDER_MARK = "\uFEFF";
   private static final JsonMapper JSON =
       JsonMapper.builder().enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build();
 
@@ -24,9 +26,18 @@ public final class UserFile {
 
   /** Reads the accounts by name. An error never quotes the file's content. */
   public static Map<String, Account> readAccounts(Path file) {
+    try {
+      return parseAccounts(file.toString(), Files.readString(file));
+    } catch (IOException e) {
+      throw new ConfigurationException("cannot read " + file, e);
+    }
+  }
+
+  /** The same, for the {@code content} of {@code file}. */
+  static Map<String, Account> parseAccounts(String file, String content) {
     JsonNode root;
     try {
-      root = JSON.readTree(file);
+      root = JSON.readTree(content.startsWith(BYTE_ORDER_MARK) ? content.substring(1) : content);
     } catch (JacksonException e) {
       throw new ConfigurationException(
           "cannot read %s as JSON (%s)".formatted(file, e.getClass().getSimpleName()));

@@ -3,6 +3,7 @@ package io.sluice.server.node;
 import io.sluice.runtime.memory.MemoryPool;
 import io.sluice.runtime.transport.EventLoops;
 import io.sluice.server.config.ByteSize;
+import io.sluice.server.config.LiveConfig;
 import io.sluice.server.config.NodeOptions;
 import io.sluice.server.security.NodeCertificates;
 import io.sluice.server.security.SecurityDirectory;
@@ -33,6 +34,7 @@ public final class TestServer implements AutoCloseable {
     ports =
         ClientPorts.openPorts(
             options,
+            new LiveConfig(options).users,
             certificates == null ? null : () -> certificates,
             eventLoops,
             pool,

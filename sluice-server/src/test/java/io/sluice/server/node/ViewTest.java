@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sluice.server.config.ViewFiles;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -102,10 +101,8 @@ class ViewTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"SELECT 1,\n  FROM events", "SELECT\n$1"})
-  void namesFileAndLineOfInvalidDefinition(String sql, @TempDir Path viewDirectory)
-      throws IOException {
-    Files.writeString(viewDirectory.resolve("invalid.sql"), sql);
-    assertThatThrownBy(() -> ViewFiles.readViews(viewDirectory))
+  void namesFileAndLineOfInvalidDefinition(String sql) {
+    assertThatThrownBy(() -> ViewFiles.parseViews(Map.of("views/invalid.sql", sql)))
         .hasMessageContaining("invalid.sql:2: ");
   }
 }

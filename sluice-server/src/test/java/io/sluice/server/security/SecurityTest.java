@@ -9,6 +9,8 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.ssl.SslHandler;
 import io.sluice.server.cli.CommandResult;
+import io.sluice.server.config.LiveConfig;
+import io.sluice.server.config.NodeOptions;
 import io.sluice.server.config.TokenOptions;
 import io.sluice.server.node.TestServer;
 import java.io.IOException;
@@ -26,6 +28,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CountDownLatch;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
@@ -194,8 +197,15 @@ class SecurityTest {
   void runsHandshakeOnAnotherThread() throws Exception {
     SecurityDirectory files = new SecurityDirectory(directory);
     NodeCertificates certificates = NodeCertificates.loadCertificates(files);
+    NodeOptions options = new NodeOptions();
+    options.common.securityDirectory = files.directory();
     try (ClusterSecurity security =
-        ClusterSecurity.loadSecurity(files, new TokenOptions(), () -> certificates, 1, 1)) {
+        ClusterSecurity.loadSecurity(
+            Objects.requireNonNull(new LiveConfig(options).users),
+            new TokenOptions(),
+            () -> certificates,
+            1,
+            1)) {
       EmbeddedChannel client =
           new EmbeddedChannel(new SslHandler(createClientEngine(files.createTrustingContext())));
       EmbeddedChannel accepted =

@@ -142,8 +142,7 @@ public final class VisibleCatalog {
       boolean hasTable = findTableInSchema(schema, parts.getLast()) != null;
       if (view != null && hasTable) {
         throw new QueryException(
-            SqlState.CONFIG_FILE_ERROR,
-            "\"" + view.name() + "\" names both a table and a view of --views");
+            SqlState.CONFIG_FILE_ERROR, "\"" + view.name() + "\" names both a table and a view");
       } else if (view != null || hasTable) {
         return view;
       }

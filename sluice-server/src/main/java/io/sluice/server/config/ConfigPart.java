@@ -1,0 +1,74 @@
+package io.sluice.server.config;
+
+import com.dynatrace.hash4j.hashing.HashStream64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.sluice.cluster.api.ConfigStatus;
+import java.time.Instant;
+import java.util.HexFormat;
+import java.util.SortedMap;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Consumer;
+
+/**
+ * The views, the users or the tenant limits of a node. Each part changes on its own, so that an
+ * invalid view never delays the removal of a user.
+ */
+public final class ConfigPart {
+  private final String name;
+  private final ConfigSource source;
+  private volatile ConfigStatus status;
+
+  ConfigPart(String name, ConfigSource source) {
+    this.name = name;
+    this.source = source;
+    this.status = new ConfigStatus(name, source.getLocation(), null, null, null);
+  }
+
+  public String getLocation() {
+    return source.getLocation();
+  }
+
+  /** Returns the current content of each file by its location. */
+  public SortedMap<String, String> readFiles() {
+    return source.readFiles();
+  }
+
+  /**
+   * Passes the files to {@code applyAction} now, and on {@code executor} after each change. The
+   * action must change nothing if it throws. Only its first failure reaches the caller.
+   */
+  public FileReloader loadAndWatch(
+      ScheduledExecutorService executor, Consumer<SortedMap<String, String>> applyAction) {
+    return FileReloader.loadAndWatch(
+        getLocation(), source::readVersion, executor, () -> loadFiles(applyAction));
+  }
+
+  ConfigStatus getStatus() {
+    return status;
+  }
+
+  private void loadFiles(Consumer<SortedMap<String, String>> applyAction) {
+    ConfigStatus previous = status;
+    try {
+      SortedMap<String, String> files = readFiles();
+      String version = computeVersion(files);
+      if (version.equals(previous.version())) {
+        status = previous.withError(null);
+      } else {
+        applyAction.accept(files);
+        status = new ConfigStatus(name, getLocation(), version, Instant.now(), null);
+      }
+    } catch (RuntimeException e) {
+      status = previous.withError(String.valueOf(e.getMessage()));
+      throw e;
+    }
+  }
+
+  /** Returns a hash that is the same on all nodes with these files, wherever they are mounted. */
+  private String computeVersion(SortedMap<String, String> files) {
+    HashStream64 hash = Hashing.xxh3_64().hashStream();
+    files.forEach((location, content) ->
+        hash.putString(location.substring(location.lastIndexOf('/') + 1)).putString(content));
+    return HexFormat.of().toHexDigits(hash.getAsLong());
+  }
+}
