@@ -63,7 +63,7 @@ Five queries with few groups (`hourly_events`, `country_by_device`, `summary`, `
 
 ## Design for stored states
 
-Not built. Both causes above are removed by making states records of a placement unit.
+[Stored states](stored-states.md) has what was built of this. Both causes above are removed by making states records of a placement unit.
 
 1. **A record** is the state of one fragment over one span: `(fragment hash, parameters, chunk hashes of its columns, mask hash, rows)`. Chunk hashes include the dictionary checkpoint, so the key is valid on every owner and after a restart.
    The fragment hash is a cryptographic one of the encoded plan and of a version of the functions. The columns use the segment codec, which `CompactVector` already shares.

@@ -1,8 +1,5 @@
 # Stored and precomputed states
 
-The code is in the commit "Store aggregation states in the disk tier, and precompute them". A later commit reverts it, because it is on by default and these checks are missing: a complete pass of `first_refresh_scans_all_rows.py`,
-a test of the erasure of stored states, and the production benchmark with reuse on and off.
-
 ## Problem
 
 States were only in memory, and were computed only at a span's second request. After a restart, a failover, a rewrite or a jump of the window, a refresh scanned most of its rows.

@@ -21,7 +21,7 @@ SWEEP_TIMEOUT_SECONDS = 75
 
 def count_stored_values(state_directory: Path) -> int:
     value_count = 0
-    for path in state_directory.glob("*/cache/*"):
+    for path in state_directory.glob("*/cache/**/*.segment"):
         try:
             value_count += path.read_bytes().count(MARKER.encode())
         except FileNotFoundError:

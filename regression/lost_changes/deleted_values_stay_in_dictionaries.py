@@ -19,7 +19,7 @@ DELETION_TIMEOUT_SECONDS = 75 if IS_CONTROL else 35
 
 def count_stored_values(state_directory: Path) -> int:
     value_count = 0
-    for path in state_directory.glob("*/cache/*"):
+    for path in state_directory.glob("*/cache/**/*.segment"):
         with contextlib.suppress(FileNotFoundError):
             value_count += path.read_bytes().count(MARKER.encode())
     return value_count

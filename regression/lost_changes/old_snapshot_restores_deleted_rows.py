@@ -21,7 +21,7 @@ QUERY = "SELECT max(length(token)) FROM events WHERE tenant_id = 1"
 
 def is_stored(state_directory: Path) -> bool:
     with contextlib.suppress(FileNotFoundError):
-        return any(MARKER.encode() in path.read_bytes() for path in state_directory.glob("*/cache/*"))
+        return any(MARKER.encode() in path.read_bytes() for path in state_directory.glob("*/cache/**/*.segment"))
     return True
 
 

@@ -9,6 +9,7 @@ import io.sluice.cluster.balance.UpgradeHalves;
 import io.sluice.cluster.cache.CacheAdvisor;
 import io.sluice.cluster.cache.CacheAgent;
 import io.sluice.cluster.cache.ExtractService;
+import io.sluice.cluster.cache.FragmentAnnouncer;
 import io.sluice.cluster.cache.PublishedCatalog;
 import io.sluice.cluster.config.NodeRole;
 import io.sluice.cluster.config.NodeRuntime;
@@ -19,6 +20,7 @@ import io.sluice.cluster.coordinator.CoordinatorRuntime;
 import io.sluice.cluster.coordinator.PlanningScheduler;
 import io.sluice.cluster.coordinator.SpoolSpace;
 import io.sluice.execution.exchange.ExchangeService;
+import io.sluice.execution.reuse.Precomputer;
 import io.sluice.execution.reuse.StateCache;
 import io.sluice.execution.spill.SpillSpace;
 import io.sluice.runtime.io.Clock;
@@ -118,19 +120,22 @@ public final class ClusterNode implements AutoCloseable {
         config.role().isCoordinator()
             ? new PublishedCatalog(openCatalog(storage, eventLoop), Clock.SYSTEM)
             : null;
-    if (config.role().isWorker()) {
-      startCacheAgent(runtime, storage.getSegmentCache());
-    }
+
     DiskTemporaryStorage spillStorage =
         new DiskTemporaryStorage(config.stateDirectory().resolve("spill"));
     spillStorage.deleteAbandonedFiles();
     SpillSpace spillSpace = new SpillSpace(spillStorage, ioExecutor, config.spillLimitBytes());
+    WorkerRuntime workerRuntime =
+        config.role().isWorker() ? startWorkerRuntime(storage, spillSpace, eventLoop) : null;
+    if (workerRuntime != null) {
+      startCacheAgent(runtime, storage.getSegmentCache(), workerRuntime.precomputer());
+    }
     node =
         new Node(
             config.settings(),
             runtime,
             catalog == null ? null : startCoordinatorRuntime(catalog, spillSpace),
-            config.role().isWorker() ? startWorkerRuntime(storage, spillSpace, eventLoop) : null);
+            workerRuntime);
     closeActions.push(node::stopNode);
     if (storage.findCredentialRegistry() instanceof CredentialRegistry registry) {
       node.shareCredentials(registry);
@@ -306,7 +311,7 @@ public final class ClusterNode implements AutoCloseable {
     return catalog;
   }
 
-  private void startCacheAgent(NodeRuntime runtime, SegmentCache cache) {
+  private void startCacheAgent(NodeRuntime runtime, SegmentCache cache, Precomputer precomputer) {
     // The I/O threads give way to queries, but a snapshot waits for its arrivals. All threads of
     // both kinds may be waiting for extracts, so yet others have to supply those.
     cache.setArrivalExecutor(
@@ -331,6 +336,7 @@ public final class ClusterNode implements AutoCloseable {
 
     cache.startWarmUp(ManagementFactory.getCompilationMXBean()::getTotalCompilationTime);
     new CacheAgent(runtime, cache, extracts).registerHandlers();
+    FragmentAnnouncer.registerHandlers(runtime, precomputer, extracts::getPeers);
   }
 
   private CoordinatorRuntime startCoordinatorRuntime(Catalog catalog, SpillSpace spillSpace) {
@@ -348,6 +354,7 @@ public final class ClusterNode implements AutoCloseable {
         .getSegmentCache()
         .setQueryLoadProbe(() -> 2 * scheduler.countIdleThreads() < config.threadCount());
 
+    StateCache states = new StateCache(pool, Clock.SYSTEM, StateCache.DEFAULT_MIN_SPAN_ROW_COUNT);
     return new WorkerRuntime(
         scheduler,
         ioExecutor,
@@ -357,6 +364,8 @@ public final class ClusterNode implements AutoCloseable {
             spillSpace.getStorage(),
             startThreads(Thread.ofPlatform().name("sluice-disk-probe").daemon().factory(), 1)),
         storage.getSegmentCache(),
-        new StateCache(pool, Clock.SYSTEM, StateCache.DEFAULT_MIN_SPAN_ROW_COUNT));
+        states,
+        new Precomputer(
+            states, storage.getSegmentCache(), pool, scheduler::createGroup, ioExecutor, timer));
   }
 }

@@ -5,6 +5,7 @@ import io.sluice.runtime.io.IoExecutor;
 import io.sluice.runtime.io.Timer;
 import io.sluice.runtime.memory.MemoryPool;
 import io.sluice.storage.cache.SegmentCache;
+import io.sluice.storage.cache.StateStore;
 import io.sluice.storage.catalog.PhysicalDesign;
 import io.sluice.storage.catalog.RefreshingCatalog;
 import io.sluice.storage.disk.DiskTier;
@@ -29,6 +30,7 @@ public final class Storage implements AutoCloseable {
   private final RoutingObjectStore store;
   private final FooterCache footers;
   private final @Nullable DiskTier diskTier;
+  private final @Nullable DiskTier stateTier;
   private final SegmentCache segmentCache;
 
   /** Creates the storage. This lists the disk tier, and reads nothing from the data location. */
@@ -43,16 +45,11 @@ public final class Storage implements AutoCloseable {
     this.clock = clock;
     this.store = new RoutingObjectStore(locations.values(), config.s3());
     this.footers = new FooterCache(store, pool);
-    Path directory = config.diskCacheDirectory();
-    if (directory != null && config.diskCacheBytes() == 0) {
-      DiskTier.deleteFiles(directory);
-    }
-    this.diskTier =
-        directory == null || config.diskCacheBytes() == 0
-            ? null
-            : new DiskTier(
-                directory, config.diskCacheBytes(), pool, config.readsDiskCacheDirectly());
-    this.segmentCache = new SegmentCache(footers, diskTier, pool, clock, ioExecutor, timer);
+    long stateBytes = config.diskCacheBytes() / StateStore.SHARE_DIVISOR;
+    this.diskTier = openTier(config, "", config.diskCacheBytes() - stateBytes, pool);
+    this.stateTier = openTier(config, "states", stateBytes, pool);
+    this.segmentCache =
+        new SegmentCache(footers, diskTier, stateTier, pool, clock, ioExecutor, timer);
   }
 
   /** Lists all tables and reads their footers. Blocks. */
@@ -84,6 +81,23 @@ public final class Storage implements AutoCloseable {
     if (diskTier != null) {
       diskTier.close();
     }
+    if (stateTier != null) {
+      stateTier.close();
+    }
+  }
+
+  private static @Nullable DiskTier openTier(
+      StorageConfig config, String subdirectory, long capacityBytes, MemoryPool pool) {
+    Path root = config.diskCacheDirectory();
+    if (root == null) {
+      return null;
+    }
+    if (capacityBytes == 0) {
+      DiskTier.deleteFiles(root.resolve(subdirectory));
+      return null;
+    }
+    return new DiskTier(
+        root.resolve(subdirectory), capacityBytes, pool, config.readsDiskCacheDirectly());
   }
 
   /** Returns {@code location} in the form that an object store takes. */

@@ -3,6 +3,7 @@ package io.sluice.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.cluster.api.SessionState;
+import io.sluice.cluster.config.NodeRole;
 import io.sluice.execution.operator.FastPath;
 import io.sluice.runtime.memory.CacheMemory;
 import java.nio.file.Path;
@@ -101,13 +102,7 @@ class CachedResultsTest {
   void reusesStatesOfEvictedSegments(@TempDir Path directory) {
     Random random = new Random(4);
     ChangingCatalog tables = new ChangingCatalog(random);
-    SimulatedCluster cluster =
-        new SimulatedCluster(4)
-            .setCatalog(tables.getCatalog())
-            .setResources(44 << 20, 2, 64 << 10)
-            .setRowsPerPartition(100_000)
-            .setDiskTier(directory)
-            .startNodes(1, 0);
+    SimulatedCluster cluster = startStoringCluster(tables, directory);
     CacheMemory evictor = cluster.getProcess("c0").pool().registerCache((_, _) -> 0);
     String statement = "SELECT page, count(*) FROM e GROUP BY 1 ORDER BY 1";
     Runnable eviction = () -> evictSegments(cluster, evictor);
@@ -130,6 +125,66 @@ class CachedResultsTest {
     assertThat(readMetric(cluster, "sluice_reused_rows_total") - reusedRowCount)
         .isGreaterThan(5_000);
     cluster.assertReleasedWithin(Duration.ofSeconds(5));
+  }
+
+  @Test
+  void restoresStatesAfterRestart(@TempDir Path directory) {
+    Random random = new Random(5);
+    SimulatedCluster cluster = startStoringCluster(new ChangingCatalog(random), directory);
+    for (int step = 0; step < 5 * STATEMENTS.size(); step++) {
+      checkStatement(
+          cluster,
+          STATEMENTS.get(step / 5),
+          1,
+          random,
+          () -> cluster.getSimulation().runFor(Duration.ofSeconds(1)));
+    }
+    restartNode(cluster);
+
+    int restoringCount = 0;
+    for (String statement : STATEMENTS) {
+      long initialCount = FastPath.RESTORED_STATES.getUseCount();
+      checkStatement(cluster, statement, 1, random, () -> {});
+      restoringCount += FastPath.RESTORED_STATES.getUseCount() > initialCount ? 1 : 0;
+
+      checkStatement(cluster, statement, 0, random, () -> {});
+    }
+    assertThat(restoringCount).isGreaterThan(STATEMENTS.size() / 2);
+    cluster.assertReleasedWithin(Duration.ofSeconds(5));
+  }
+
+  @Test
+  void precomputesStatesOutsideTheWindow(@TempDir Path directory) {
+    Random random = new Random(6);
+    SimulatedCluster cluster = startStoringCluster(new ChangingCatalog(random), directory);
+    String statement = "SELECT kind, count(*), sum(weight) FROM e GROUP BY 1 ORDER BY 1";
+    String window = "event_time >= '1970-01-01T00:00' AND event_time < '1970-01-01T05:00'";
+    for (int step = 0; step < 100; step++) {
+      cluster.runQuery(TABLES.formatted("tenant_id = 1", window, "") + statement, 0);
+      cluster.getSimulation().runFor(Duration.ofSeconds(1));
+    }
+    assertThat(readMetric(cluster, "sluice_precomputed_rows_total")).isEqualTo(12_000);
+    restartNode(cluster);
+
+    checkStatement(cluster, statement, 1, random, () -> {});
+
+    assertThat(readMetric(cluster, "sluice_reused_rows_total")).isGreaterThan(10_000);
+    cluster.assertReleasedWithin(Duration.ofSeconds(5));
+  }
+
+  private static SimulatedCluster startStoringCluster(ChangingCatalog tables, Path directory) {
+    return new SimulatedCluster(4)
+        .setCatalog(tables.getCatalog())
+        .setResources(44 << 20, 2, 64 << 10)
+        .setRowsPerPartition(100_000)
+        .setDiskTier(directory)
+        .startNodes(1, 0);
+  }
+
+  private static void restartNode(SimulatedCluster cluster) {
+    cluster.getProcess("c0").host().crash();
+    cluster.startNode("c0", NodeRole.BOTH);
+    cluster.getSimulation().runFor(Duration.ofSeconds(5));
   }
 
   private static void evictSegments(SimulatedCluster cluster, CacheMemory evictor) {

@@ -21,6 +21,7 @@ import io.sluice.columnar.DataType;
 import io.sluice.columnar.Value;
 import io.sluice.execution.exchange.ExchangeService;
 import io.sluice.execution.result.ResultFormat;
+import io.sluice.execution.reuse.Precomputer;
 import io.sluice.execution.reuse.StateCache;
 import io.sluice.execution.spill.SpillSpace;
 import io.sluice.runtime.io.DiskProbe;
@@ -33,6 +34,7 @@ import io.sluice.simulation.Simulation;
 import io.sluice.sql.catalog.CatalogSettings;
 import io.sluice.storage.Storage;
 import io.sluice.storage.StorageConfig;
+import io.sluice.storage.cache.SegmentCache;
 import io.sluice.storage.catalog.Catalog;
 import io.sluice.storage.catalog.MemoryCatalog;
 import java.nio.file.Path;
@@ -276,6 +278,9 @@ public final class SimulatedCluster {
       SimulatedNode host, MemoryPool pool, SpillSpace spillSpace) {
     IoExecutor ioExecutor = host.getIoExecutor();
 
+    SegmentCache segments =
+        new Storage(storageConfig, pool, simulation, ioExecutor, host).getSegmentCache();
+    StateCache states = new StateCache(pool, simulation, MIN_SPAN_ROW_COUNT);
     return new WorkerRuntime(
         host.getScheduler(),
         ioExecutor,
@@ -286,8 +291,10 @@ public final class SimulatedCluster {
             exchangeBufferBytes),
         spillSpace,
         new DiskProbe(host.getDisk(), action -> ioExecutor.execute(null, action)),
-        new Storage(storageConfig, pool, simulation, ioExecutor, host).getSegmentCache(),
-        new StateCache(pool, simulation, MIN_SPAN_ROW_COUNT));
+        segments,
+        states,
+        new Precomputer(
+            states, segments, pool, host.getScheduler()::createGroup, ioExecutor, host));
   }
 
   /**

@@ -109,6 +109,10 @@ public final class ExtractService implements AutoCloseable {
     setPeers(PeerDirectory.EMPTY);
   }
 
+  public PeerDirectory getPeers() {
+    return peers;
+  }
+
   void setPeers(PeerDirectory directory) {
     List<NodeAddress> current = directory.workers();
     if (!current.isEmpty() && !current.containsAll(peers.workers())) {

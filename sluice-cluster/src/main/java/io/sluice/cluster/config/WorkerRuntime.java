@@ -1,6 +1,7 @@
 package io.sluice.cluster.config;
 
 import io.sluice.execution.exchange.ExchangeService;
+import io.sluice.execution.reuse.Precomputer;
 import io.sluice.execution.reuse.StateCache;
 import io.sluice.execution.spill.SpillSpace;
 import io.sluice.runtime.io.DiskProbe;
@@ -16,4 +17,5 @@ public record WorkerRuntime(
     SpillSpace spillSpace,
     DiskProbe diskProbe,
     SegmentCache segmentCache,
-    StateCache stateCache) {}
+    StateCache stateCache,
+    Precomputer precomputer) {}

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.sluice.columnar.Value;
+import io.sluice.execution.reuse.RecurringFragment;
 import io.sluice.plan.Distribution;
 import io.sluice.plan.Expression;
 import io.sluice.plan.PlanNode;
@@ -49,5 +50,13 @@ final class PlanCodec {
 
   static QueryPlan decodePlan(byte[] encodedPlan) {
     return MAPPER.readValue(encodedPlan, QueryPlan.class);
+  }
+
+  static byte[] encodeFragment(RecurringFragment fragment) {
+    return MAPPER.writeValueAsBytes(fragment);
+  }
+
+  static RecurringFragment decodeFragment(byte[] encodedFragment) {
+    return MAPPER.readValue(encodedFragment, RecurringFragment.class);
   }
 }

@@ -163,6 +163,14 @@ public final class Worker {
             "Bytes of cached partial results and join tables.",
             (double) services.stateCache().getReservedBytes()),
         new NodeMonitor.Metric(
+            "sluice_stored_state_bytes",
+            "Bytes of partial results in the disk tier.",
+            (double) services.segmentCache().getStoredStateBytes()),
+        new NodeMonitor.Metric(
+            "sluice_precomputed_rows_total",
+            "Rows that were aggregated in the background for recurring queries.",
+            (double) services.precomputer().getAggregatedRowCount()),
+        new NodeMonitor.Metric(
             "sluice_spill_bytes",
             "Bytes in spill files.",
             (double) services.spillSpace().getUsedBytes()));

@@ -22,6 +22,7 @@ import io.sluice.execution.operator.QueryContext;
 import io.sluice.execution.operator.VirtualTableRows;
 import io.sluice.execution.reuse.JoinTableLookup;
 import io.sluice.execution.reuse.MappingLookup;
+import io.sluice.execution.reuse.Precomputer;
 import io.sluice.execution.reuse.StateCache;
 import io.sluice.execution.scan.ScanInputs;
 import io.sluice.execution.spill.SpillContext;
@@ -362,6 +363,7 @@ final class WorkerAttempt implements InstanceListener {
         JoinTableLookup.class, new JoinTableLookup(services.stateCache(), taskGroup.getTenant()));
     if (attempt.reusesPartialResults()) {
       query.registerService(StateCache.class, services.stateCache());
+      query.registerService(Precomputer.class, services.precomputer());
     }
     long maxSpillBytes = worker.getSettings().limits().maxSpillBytes();
     query.registerService(

@@ -234,6 +234,11 @@ public final class AggregationPlan implements MergingAggregation.Factory {
     return new AggregationPlan(listPositions(types.size()), types, List.of(), true, false, false);
   }
 
+  /** Returns the columns of a {@link StateBatch} with {@code distinctIndex}. */
+  public List<DataType> getStateTypes(int distinctIndex) {
+    return distinctIndex == StateBatch.CALL_STATES ? stateRowTypes : getPairTypes(distinctIndex);
+  }
+
   /** Returns the types of the keys followed by those of a DISTINCT input. */
   List<DataType> getPairTypes(int inputIndex) {
     return Stream.concat(keyTypes.stream(), distinctInputs[inputIndex].types().stream()).toList();

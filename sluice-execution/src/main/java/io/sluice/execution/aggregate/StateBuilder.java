@@ -107,9 +107,7 @@ public final class StateBuilder implements MergingAggregation {
   }
 
   public List<DataType> getOutputTypes() {
-    return distinctIndex == StateBatch.CALL_STATES
-        ? plan.stateRowTypes
-        : plan.getPairTypes(distinctIndex);
+    return plan.getStateTypes(distinctIndex);
   }
 
   @Override

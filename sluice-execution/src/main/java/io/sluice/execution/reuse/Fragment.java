@@ -3,6 +3,7 @@ package io.sluice.execution.reuse;
 import static java.util.Objects.requireNonNull;
 
 import io.sluice.columnar.Value;
+import io.sluice.columnar.text.FormatSettings;
 import io.sluice.execution.aggregate.AggregationPlan;
 import io.sluice.execution.aggregate.MergingAggregation;
 import io.sluice.execution.operator.BatchListSource;
@@ -19,6 +20,7 @@ import io.sluice.expression.ExpressionCompiler;
 import io.sluice.function.aggregate.AggregateCatalog;
 import io.sluice.plan.PlanNode;
 import io.sluice.plan.PlanNode.AggregateStep;
+import io.sluice.plan.ScanPredicate;
 import io.sluice.storage.catalog.Split;
 import io.sluice.storage.scan.TableScan;
 import java.util.ArrayList;
@@ -141,6 +143,16 @@ public final class Fragment implements MergingAggregation.Factory {
     return definition.getBenefit();
   }
 
+  /** Returns whether states have replaced most rows of recent executions. */
+  boolean coversMostRows() {
+    return getCoverageBalance() >= 0;
+  }
+
+  private long getCoverageBalance() {
+    return getBenefit().getCoverageBalance()
+        + (lowerFragment == null ? 0 : lowerFragment.getCoverageBalance());
+  }
+
   PlanNode.Aggregate getNode() {
     return node;
   }
@@ -157,6 +169,19 @@ public final class Fragment implements MergingAggregation.Factory {
   /** Returns the scan from which the plan's own operators read the facts. */
   TableScan getFactScan(QueryContext query) {
     return getScanFactory(factScan).getTableScan(query, false);
+  }
+
+  PlanNode.Scan getFactNode() {
+    return factScan;
+  }
+
+  List<Split> getFactSplits(QueryContext query) {
+    return getSplits(query, factScan);
+  }
+
+  /** Returns the fragment below all joins whose inputs can be aggregated first. */
+  Fragment getLowestFragment() {
+    return lowerFragment == null ? this : lowerFragment.getLowestFragment();
   }
 
   /** Returns the rows of other tables that the computation of each state reads. */
@@ -180,12 +205,18 @@ public final class Fragment implements MergingAggregation.Factory {
         : lowerFragment.chooseStateFragment(query, timePosition, cache);
   }
 
-  /** Records an execution, and returns whether a recent one had its parameters. */
+  /**
+   * Records an execution, and returns whether a recent one had its parameters, or one has stored
+   * states.
+   */
   boolean isRecurring(QueryContext query, int timePosition, StateCache cache) {
     if (lowerFragment != null) {
       return lowerFragment.isRecurring(query, timePosition, cache);
     }
-    return cache.countRequest(~createKey(query, timePosition).hashCode()) > 1;
+    FragmentKey key = createKey(query, timePosition);
+    return cache.countRequest(~key.hashCode()) > 1
+        || (estimateRowCount(query, factScan) >= cache.getMinStoredRowCount()
+            && new StoredStates(cache, key, query).hasStates());
   }
 
   /** Turns the {@code states} of a result of {@link #chooseStateFragment} into this fragment's. */
@@ -199,17 +230,40 @@ public final class Fragment implements MergingAggregation.Factory {
   }
 
   FragmentKey createKey(QueryContext query, int timePosition) {
-    List<Value> parameters = new ArrayList<>();
-    for (int index :
-        keyParametersByTimePosition.computeIfAbsent(timePosition, this::listKeyParameters)) {
-      parameters.add(query.getParameters().get(index));
-    }
     List<List<Split.Version>> versions = new ArrayList<>(joinedScans.size());
     for (PlanNode.Scan scan : joinedScans) {
       versions.add(listVersions(query, scan));
     }
-    return new FragmentKey(
-        definition, timePosition, parameters, query.getFormatSettings(), versions);
+    return createKey(query.getParameters(), query.getFormatSettings(), timePosition, versions);
+  }
+
+  FragmentKey createKey(
+      List<Value> allParameters,
+      FormatSettings settings,
+      int timePosition,
+      List<List<Split.Version>> joinedVersions) {
+    List<Value> parameters = new ArrayList<>();
+    for (int index :
+        keyParametersByTimePosition.computeIfAbsent(timePosition, this::listKeyParameters)) {
+      parameters.add(allParameters.get(index));
+    }
+    return new FragmentKey(definition, timePosition, parameters, settings, joinedVersions);
+  }
+
+  /** Creates a scan of the facts of all times. */
+  TableScan createScanWithoutWindow(QueryContext query, int timePosition) {
+    List<ScanPredicate> predicates = new ArrayList<>(factScan.predicates());
+    predicates.removeAll(listWindowPredicates(timePosition));
+    var scan =
+        new PlanNode.Scan(
+            factScan.scanId(),
+            factScan.tableName(),
+            factScan.columns(),
+            factScan.outputColumnCount(),
+            predicates,
+            null,
+            List.of());
+    return new ScanOperatorFactory(scan).createTableScan(query, false);
   }
 
   /** Creates a source of the aggregation's input for the fact rows that {@code facts} returns. */
@@ -246,10 +300,13 @@ public final class Fragment implements MergingAggregation.Factory {
   }
 
   private int[] listKeyParameters(int timePosition) {
-    return definition.listParametersOutside(
-        FragmentShapes.listRangePredicates(factScan).stream()
-            .filter(predicate -> predicate.columnIndex() == timePosition)
-            .toList());
+    return definition.listParametersOutside(listWindowPredicates(timePosition));
+  }
+
+  private List<ScanPredicate> listWindowPredicates(int timePosition) {
+    return FragmentShapes.listRangePredicates(factScan).stream()
+        .filter(predicate -> predicate.columnIndex() == timePosition)
+        .toList();
   }
 
   private ScanOperatorFactory getScanFactory(PlanNode.Scan scan) {

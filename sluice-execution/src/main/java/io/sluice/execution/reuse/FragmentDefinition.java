@@ -9,7 +9,6 @@ import io.sluice.plan.Expression;
 import io.sluice.plan.Expressions;
 import io.sluice.plan.PlanNode;
 import io.sluice.plan.TableScope;
-import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
@@ -28,14 +27,6 @@ final class FragmentDefinition {
   /** Each cached result retains its definition. */
   private static final long MAX_RETAINED_BYTES = 64 << 10;
 
-  private static final ClassValue<RecordComponent[]> COMPONENTS =
-      new ClassValue<>() {
-        @Override
-        protected RecordComponent[] computeValue(Class<?> recordClass) {
-          return recordClass.getRecordComponents();
-        }
-      };
-
   /** Stands for all expressions of {@link MappingLookup}, whose keys tell them apart. */
   static final FragmentDefinition MAPPINGS =
       new FragmentDefinition(new PlanNode.ValuesList(List.of(), List.of()), List.of());
@@ -43,6 +34,9 @@ final class FragmentDefinition {
   private final PlanNode root;
   private final List<Object> parts;
   private final int hashCode;
+
+  /** Null until it is needed. Threads that race compute the same value. */
+  private volatile byte @Nullable [] digest;
 
   /** One element for each use of a parameter. */
   private final List<Integer> parameterUses = new ArrayList<>();
@@ -56,6 +50,7 @@ final class FragmentDefinition {
     this.root = root;
     this.parts = parts;
     hashCode = parts.hashCode();
+
     visitComponents(parts, this::recordComponent);
   }
 
@@ -79,6 +74,15 @@ final class FragmentDefinition {
             TableScope.INSTANCE,
             node.runtimeFilters());
     return INTERNER.intern(new FragmentDefinition(root, List.of(root)));
+  }
+
+  byte[] getDigest() {
+    byte[] known = digest;
+    if (known == null) {
+      known = Digests.computeDigest(List.of(Digests.BUILD_DIGEST, parts));
+      digest = known;
+    }
+    return known;
   }
 
   ReuseBenefit getBenefit() {
@@ -145,19 +149,12 @@ final class FragmentDefinition {
     }
   }
 
-  /** Uses reflection, so that no key can omit a parameter in a component that a node gains. */
   private static void visitComponents(@Nullable Object value, Consumer<Object> visitor) {
     if (value instanceof Iterable<?> elements) {
       elements.forEach(element -> visitComponents(element, visitor));
-    } else if (value instanceof Record) {
+    } else if (value instanceof Record record) {
       visitor.accept(value);
-      try {
-        for (RecordComponent component : COMPONENTS.get(value.getClass())) {
-          visitComponents(component.getAccessor().invoke(value), visitor);
-        }
-      } catch (ReflectiveOperationException exception) {
-        throw new LinkageError("cannot read a component of " + value.getClass(), exception);
-      }
+      RecordComponents.listValues(record).forEach(component -> visitComponents(component, visitor));
     }
   }
 }

@@ -20,6 +20,20 @@ record FragmentKey(
     List<List<Split.Version>> joinedVersions) {
   private static final int BYTES_PER_OBJECT = 64;
 
+  /**
+   * Returns whether the states may go to disk. A record is deleted with its facts only, so it must
+   * have no values of other tables.
+   */
+  boolean isStorable() {
+    return joinedVersions.isEmpty();
+  }
+
+  /** Returns the name of a storable key on disk. */
+  byte[] computeDigest() {
+    return Digests.computeDigest(
+        List.of(definition.getDigest(), timePosition, parameters, settings));
+  }
+
   long estimateRetainedBytes() {
     long byteCount = definition.estimateRetainedBytes();
     for (Value parameter : parameters) {

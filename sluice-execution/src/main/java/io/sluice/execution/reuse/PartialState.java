@@ -8,6 +8,9 @@ final class PartialState implements CachedResult {
   /** The stored form of a {@link io.sluice.execution.aggregate.StateBatch}. */
   record Part(int distinctIndex, int rowCount, List<CompactVector> columns) {}
 
+  private static final int MIN_SMALL_ROWS_PER_BYTE = 4;
+  private static final int ALWAYS_SMALL_BYTES = 4 << 10;
+
   private final List<Part> parts;
   private final long rowCount;
   private final long sourceRowCount;
@@ -48,6 +51,11 @@ final class PartialState implements CachedResult {
 
   long getRowCount() {
     return rowCount;
+  }
+
+  /** Returns whether such states for all levels of spans take far less space than their rows. */
+  boolean isSmall() {
+    return retainedBytes <= Math.max(ALWAYS_SMALL_BYTES, sourceRowCount / MIN_SMALL_ROWS_PER_BYTE);
   }
 
   List<Part> getParts() {

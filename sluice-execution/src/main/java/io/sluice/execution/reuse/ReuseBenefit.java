@@ -11,6 +11,7 @@ final class ReuseBenefit {
    */
   private static final int REUSES_PER_COMPUTATION = 3;
 
+  private static final int COVERAGE_DECAY_DIVISOR = 16;
   private static final int MIN_REQUEST_COUNT = 2;
   private static final int MAX_REQUEST_COUNT = 10;
   private static final int DEFICIT_PER_REQUEST = 256;
@@ -19,6 +20,17 @@ final class ReuseBenefit {
 
   /** The reuses that are missing to repay the computations. */
   private int deficit;
+
+  /** A decaying sum of the rows that had a state, minus those that were scanned. */
+  private long coverageBalance;
+
+  long getCoverageBalance() {
+    return coverageBalance;
+  }
+
+  void recordCoverage(long coveredRowCount, long scannedRowCount) {
+    coverageBalance += coveredRowCount - scannedRowCount - coverageBalance / COVERAGE_DECAY_DIVISOR;
+  }
 
   /** Returns the number of recent requests for a span from which its state is computed. */
   int getMinRequestCount() {

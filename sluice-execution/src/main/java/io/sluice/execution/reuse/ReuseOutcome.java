@@ -21,7 +21,8 @@ public enum ReuseOutcome {
   UNSUPPORTED_INPUT,
   VOLATILE_OR_LARGE_PLAN,
   OFF,
-  SWAPPED_INPUTS;
+  SWAPPED_INPUTS,
+  RESTORED;
 
   /** Adds this outcome to the profile of the operator that is being created or advanced. */
   public void recordOutcome(OperatorContext context) {

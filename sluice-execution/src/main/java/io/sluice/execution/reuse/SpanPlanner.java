@@ -6,197 +6,230 @@ import io.sluice.execution.operator.QueryContext;
 import io.sluice.execution.reuse.StateTask.Cached;
 import io.sluice.execution.reuse.StateTask.FromRows;
 import io.sluice.execution.reuse.StateTask.FromStates;
+import io.sluice.runtime.memory.MemoryAccount;
+import io.sluice.storage.cache.StateRecords;
 import io.sluice.storage.scan.RowRun;
 import io.sluice.storage.scan.TableScan;
+import io.sluice.storage.segment.Interval;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Divides the cached rows of one execution's scan into spans, and decides for each whether its
  * state is reused, computed, or not worth having.
  */
 final class SpanPlanner {
-  /** The size of each level of spans over that of the level below. */
-  private static final int LEVEL_RATIO = 4;
-
   /** Spans with less than this fraction of a window's rows are not part of its core. */
   private static final int CORE_SHARE_DIVISOR = 32;
 
   /** Each computation builds the join tables, so a span has this fraction of their rows or more. */
   private static final int JOINED_SHARE_DIVISOR = 4;
 
-  private record Span(RowRun run, StateKey.Rows rows) {
-    int getRowCount() {
-      return rows.endRow() - rows.startRow();
-    }
-  }
+  /** A span, and what the cache had under its key. */
+  private record Lookup(Span span, StateKey key, @Nullable PartialState state) {}
 
-  private final OperatorContext context;
+  private final Fragment fragment;
   private final StateCache cache;
-  private final TableScan scan;
+  private final QueryContext query;
+  private final List<RowRun> runs;
   private final FragmentKey fragmentKey;
   private final int fragmentHashCode;
   private final int minRequestCount;
+  private final StoredStates storedStates;
+  private final StateRestoration restoration;
+  private final List<Span> spans = new ArrayList<>();
+  private final List<Lookup> coreLookups = new ArrayList<>();
+  private final List<Lookup> edgeLookups = new ArrayList<>();
   private final List<StateTask> tasks = new ArrayList<>();
-  private final Set<Span> scannedSpans = Collections.newSetFromMap(new IdentityHashMap<>());
 
-  private SpanPlanner(
-      OperatorContext context, StateCache cache, TableScan scan, FragmentKey fragmentKey) {
-    this.context = context;
+  /** By run, the rows that have a task. */
+  private final IdentityHashMap<RowRun, List<Interval>> coveredRows = new IdentityHashMap<>(4);
+
+  /** Set if the core has several spans, and no entry in the cache. */
+  private @Nullable StateKey missingCoreKey;
+
+  /**
+   * Creates the planner for the taken {@code runs}. {@code memory} holds the states that it reads.
+   */
+  SpanPlanner(
+      Fragment fragment,
+      QueryContext query,
+      StateCache cache,
+      List<RowRun> runs,
+      int timePosition,
+      MemoryAccount memory) {
+    this.fragment = fragment;
+    this.query = query;
     this.cache = cache;
-    this.scan = scan;
-    this.fragmentKey = fragmentKey;
-    this.minRequestCount = fragmentKey.definition().getBenefit().getMinRequestCount();
+    this.runs = runs;
+    this.fragmentKey = fragment.createKey(query, timePosition);
+    this.minRequestCount = fragment.getBenefit().getMinRequestCount();
     this.fragmentHashCode = fragmentKey.hashCode();
+    this.storedStates = new StoredStates(cache, fragmentKey, query);
+    this.restoration = new StateRestoration(memory);
+  }
+
+  /** Finds the states that are in memory, and returns the end of the reads of those on disk. */
+  CompletableFuture<?> findStates() {
+    long minRowCount = cache.getMinSpanRowCount();
+    while (minRowCount < fragment.estimateJoinedRowCount(query) / JOINED_SHARE_DIVISOR) {
+      minRowCount *= Span.LEVEL_RATIO;
+    }
+    for (RowRun run : runs) {
+      Span.divideRun(run, fragmentKey.timePosition(), minRowCount, spans);
+    }
+    long rowCount = 0;
+    for (Span span : spans) {
+      rowCount += span.getRowCount();
+    }
+    List<Span> core = new ArrayList<>();
+    for (Span span : spans) {
+      if (span.getRowCount() >= Long.highestOneBit(rowCount) / CORE_SHARE_DIVISOR) {
+        core.add(span);
+      } else {
+        findState(span, edgeLookups);
+      }
+    }
+    findCoreStates(core);
+    return restoration.startReads(query, fragment.getAggregation(), cache);
   }
 
   /**
-   * Returns tasks for some rows of the {@code runs} taken from {@code scan}, which gets the rest.
+   * After the reads, returns tasks for some rows of the runs, and gives the rest back to {@code
+   * scan}.
    */
-  static List<StateTask> planTasks(
-      Fragment fragment,
-      OperatorContext context,
-      StateCache cache,
-      TableScan scan,
-      List<RowRun> runs,
-      int timePosition) {
-    QueryContext query = context.getQuery();
-    SpanPlanner planner =
-        new SpanPlanner(context, cache, scan, fragment.createKey(query, timePosition));
-    long minRowCount = cache.getMinSpanRowCount();
-    while (minRowCount < fragment.estimateJoinedRowCount(query) / JOINED_SHARE_DIVISOR) {
-      minRowCount *= LEVEL_RATIO;
-    }
-    List<Span> spans = new ArrayList<>();
-    for (RowRun run : runs) {
-      planner.divideRun(run, minRowCount, spans);
-    }
+  List<StateTask> planTasks(OperatorContext context, TableScan scan) {
     if (spans.isEmpty()) {
       (runs.isEmpty() ? ReuseOutcome.ROWS_NOT_CACHED : ReuseOutcome.TOO_FEW_ROWS)
           .recordOutcome(context);
     }
-    planner.planSpans(spans);
-    planner.returnOtherRows(runs, spans);
-    return planner.tasks;
+    coreLookups.forEach(lookup -> planSpan(lookup, context));
+    if (missingCoreKey != null
+        && cache.countRequest(missingCoreKey.hashCode()) > minRequestCount
+        && !cache.isMemoryShort()
+        && tasks.size() == coreLookups.size()
+        && tasks.stream().allMatch(Cached.class::isInstance)) {
+      List<PartialState> parts = tasks.stream().map(task -> ((Cached) task).state()).toList();
+      tasks.clear();
+      tasks.add(new FromStates(missingCoreKey, parts));
+    }
+    edgeLookups.forEach(lookup -> planSpan(lookup, context));
+    long rowCount = 0;
+    long returnedRowCount = 0;
+    for (RowRun run : runs) {
+      rowCount += run.getRowCount();
+      returnedRowCount += returnOtherRows(run, scan);
+    }
+    fragment.getBenefit().recordCoverage(rowCount - returnedRowCount, returnedRowCount);
+    creditSmallStates();
+    return tasks;
+  }
+
+  private void creditSmallStates() {
+    long rowCount = 0;
+    for (StateTask task : tasks) {
+      rowCount +=
+          task instanceof Cached(PartialState state) && state.isSmall()
+              ? state.getSourceRowCount()
+              : 0;
+    }
+    if (rowCount >= (long) Span.LEVEL_RATIO * cache.getMinStoredRowCount()) {
+      query
+          .getService(Precomputer.class)
+          .recordReuse(fragment.getLowestFragment(), query, fragmentKey.timePosition(), rowCount);
+    }
   }
 
   /**
-   * Adds the largest spans within {@code run}. A span starts at a multiple of its level's size, and
-   * has that size unless the segment ends first.
+   * Returns the rows without a task in maximal ranges, each of which may be one read, and counts
+   * them.
    */
-  private void divideRun(RowRun run, long minRowCount, List<Span> spans) {
-    int endRow = run.getInnerRows().end();
-    Object identity =
-        run.getRowCount() < minRowCount / 2
-                || run.getSortColumnPosition() != fragmentKey.timePosition()
-            ? null
-            : run.getIdentity();
-    int row = run.getInnerRows().start();
-    if (identity != null) {
-      long lastEndRow = endRow == run.getSegmentRowCount() ? Long.MAX_VALUE : endRow;
-      long startRow = Math.ceilDiv(row, minRowCount) * minRowCount;
-      while (startRow + minRowCount <= lastEndRow && startRow + minRowCount / 2 <= endRow) {
-        long size = minRowCount;
-        while (startRow + size < endRow
-            && startRow % (size * LEVEL_RATIO) == 0
-            && startRow + size * LEVEL_RATIO <= lastEndRow) {
-          size *= LEVEL_RATIO;
-        }
-
-        row = (int) Math.min(startRow + size, endRow);
-        spans.add(
-            new Span(run, new StateKey.Rows(identity, run.hashDomains(), (int) startRow, row)));
-        startRow = row;
+  private int returnOtherRows(RowRun run, TableScan scan) {
+    List<Interval> covered = coveredRows.computeIfAbsent(run, _ -> new ArrayList<>(0));
+    covered.sort(Comparator.comparingInt(Interval::start));
+    int row = run.getStartRow();
+    int rowCount = run.getRowCount();
+    for (Interval rows : covered) {
+      scan.returnRows(run, row, rows.start());
+      row = rows.end();
+      rowCount -= rows.getLength();
+      if (run.isLocated()) {
+        FastPath.STORED_SPANS.recordUse();
       }
     }
-  }
-
-  /** Returns the rows without a task in maximal ranges, each of which may be one read. */
-  private void returnOtherRows(List<RowRun> runs, List<Span> spans) {
-    int spanIndex = 0;
-    for (RowRun run : runs) {
-      int row = run.getStartRow();
-      for (; spanIndex < spans.size() && spans.get(spanIndex).run() == run; spanIndex++) {
-        Span span = spans.get(spanIndex);
-        if (!scannedSpans.contains(span)) {
-          scan.returnRows(run, row, span.rows().startRow());
-          row = span.rows().endRow();
-          if (run.isLocated()) {
-            FastPath.STORED_SPANS.recordUse();
-          }
-        }
-      }
-      scan.returnRows(run, row, run.getEndRow());
-    }
+    scan.returnRows(run, row, run.getEndRow());
+    return rowCount;
   }
 
   /**
    * The <em>core</em> of a window is its large spans, which stay the same while it slides by a few
    * percent. Their common state has each group once, and not once for each span.
    */
-  private void planSpans(List<Span> spans) {
-    long rowCount = 0;
-    for (Span span : spans) {
-      rowCount += span.getRowCount();
-    }
-    List<Span> core = new ArrayList<>();
-    List<Span> edges = new ArrayList<>();
-    for (Span span : spans) {
-      (span.getRowCount() >= Long.highestOneBit(rowCount) / CORE_SHARE_DIVISOR ? core : edges)
-          .add(span);
-    }
+  private void findCoreStates(List<Span> core) {
     if (core.size() > 1) {
-      planCore(core);
-    } else {
-      core.forEach(this::planSpan);
+      // The order of the runs depends on which of them are in memory.
+      StateKey key =
+          createKey(
+              core.stream()
+                  .map(Span::rows)
+                  .sorted(Comparator.comparingInt(Object::hashCode))
+                  .toList());
+      PartialState state = cache.findState(key);
+      if (state != null && !state.isRejected()) {
+        tasks.add(new Cached(state));
+        core.forEach(this::coverSpan);
+        return;
+      }
+      missingCoreKey = state == null ? key : null;
     }
-    edges.forEach(this::planSpan);
+    core.forEach(span -> findState(span, coreLookups));
   }
 
-  private void planCore(List<Span> core) {
-    // The order of the runs depends on which of them are in memory.
-    StateKey key =
-        createKey(
-            core.stream()
-                .map(Span::rows)
-                .sorted(Comparator.comparingInt(Object::hashCode))
-                .toList());
+  private void findState(Span span, List<Lookup> lookups) {
+    StateKey key = createKey(List.of(span.rows()));
     PartialState state = cache.findState(key);
-    if (state != null && !state.isRejected()) {
-      tasks.add(new Cached(state));
-      return;
+    if (state == null && storedStates.findRecords(span) instanceof StateRecords records) {
+      restoration.requestState(key, records, span.getInterval());
     }
-    core.forEach(this::planSpan);
-    if (state == null
-        && cache.countRequest(key.hashCode()) > minRequestCount
-        && tasks.size() == core.size()
-        && tasks.stream().allMatch(Cached.class::isInstance)) {
-      List<PartialState> parts = tasks.stream().map(task -> ((Cached) task).state()).toList();
-      tasks.clear();
-      tasks.add(new FromStates(key, parts));
-    }
-  }
-
-  private void planSpan(Span span) {
-    StateKey.Rows rows = span.rows();
-    StateKey key = createKey(List.of(rows));
-    PartialState state = cache.findState(key);
-    if (state != null && !state.isRejected()) {
-      tasks.add(new Cached(state));
-    } else if (state == null && cache.countRequest(key.hashCode()) >= minRequestCount) {
-      tasks.add(new FromRows(key, span.run(), rows.startRow(), rows.endRow()));
+    if (state != null
+        && state.isRejected()
+        && span.getRowCount() > cache.getMinSpanRowCount()
+        && StateComputation.isLimitedByPool(span.getRowCount(), cache)) {
+      span.listChildren(cache.getMinSpanRowCount()).forEach(child -> findState(child, lookups));
     } else {
-      (state == null ? ReuseOutcome.TOO_FEW_REQUESTS : ReuseOutcome.STATE_TOO_LARGE)
-          .recordOutcome(context);
-      scannedSpans.add(span);
+      lookups.add(new Lookup(span, key, state));
     }
   }
 
-  private StateKey createKey(List<StateKey.Rows> spans) {
-    return new StateKey(fragmentKey, fragmentHashCode, spans);
+  private void planSpan(Lookup lookup, OperatorContext context) {
+    PartialState state = lookup.state();
+    if (restoration.findState(lookup.key()) instanceof PartialState restored) {
+      ReuseOutcome.RESTORED.recordOutcome(context);
+      state = restored;
+    }
+    if (state != null && state.isRejected()) {
+      ReuseOutcome.STATE_TOO_LARGE.recordOutcome(context);
+    } else if (state == null
+        && cache.isMemoryShort()
+        && storedStates.findRecords(lookup.span()) == null) {
+      ReuseOutcome.MEMORY_SHORTAGE.recordOutcome(context);
+    } else if (state == null && cache.countRequest(lookup.key().hashCode()) < minRequestCount) {
+      ReuseOutcome.TOO_FEW_REQUESTS.recordOutcome(context);
+    } else {
+      tasks.add(state == null ? new FromRows(lookup.key(), lookup.span()) : new Cached(state));
+      coverSpan(lookup.span());
+    }
+  }
+
+  private void coverSpan(Span span) {
+    coveredRows.computeIfAbsent(span.run(), _ -> new ArrayList<>()).add(span.getInterval());
+  }
+
+  private StateKey createKey(List<StateKey.Rows> rows) {
+    return new StateKey(fragmentKey, fragmentHashCode, rows);
   }
 }

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +67,7 @@ public final class StateCache {
   private final Map<StateKey, PendingState> pendingStates = new ConcurrentHashMap<>();
   private final RequestCounter requests = new RequestCounter();
   private final LongAdder reusedRowCount = new LongAdder();
+  private final AtomicLong pendingWriteBytes = new AtomicLong();
 
   @GuardedBy("this")
   private final TreeSet<Entry> evictionQueue =
@@ -125,6 +127,23 @@ public final class StateCache {
 
   int getMinSpanRowCount() {
     return minSpanRowCount;
+  }
+
+  /** Returns the size of the smallest span whose state is read from disk faster than its rows. */
+  int getMinStoredRowCount() {
+    return Span.LEVEL_RATIO * minSpanRowCount;
+  }
+
+  /**
+   * Counts a state that waits for its write, and that may be evicted meanwhile. Returns the action
+   * that ends this, or null if too many are waiting.
+   */
+  @Nullable Runnable tryReserveWrite(long bytes) {
+    if (pendingWriteBytes.get() > getMaxStateBytes()) {
+      return null;
+    }
+    pendingWriteBytes.addAndGet(bytes);
+    return () -> pendingWriteBytes.addAndGet(-bytes);
   }
 
   long getMaxStateBytes() {

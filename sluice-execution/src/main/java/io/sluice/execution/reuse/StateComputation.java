@@ -33,7 +33,7 @@ final class StateComputation {
   private static final int MIN_BYTE_LIMIT = 16 << 10;
 
   private final Clock clock;
-  private final StateTask.Missing task;
+
   private final StateBuilder builder;
   private final StateReader inputStates;
   private final Operator inputRows;
@@ -61,20 +61,28 @@ final class StateComputation {
       StateReader inputStates,
       Operator inputRows,
       Map<Long, DictionaryDomain> domains,
-      StateTask.Missing task,
+      long sourceRowCount,
       StateCache cache) {
     this.clock = cache.getClock();
-    this.task = task;
+    this.computeNanos = inputStates.getSourceNanos();
     this.builder = new StateBuilder(aggregation, context);
     this.inputStates = inputStates;
     this.inputRows = inputRows;
     this.domains = domains;
-    this.sourceRowCount = task.getSourceRowCount();
+    this.sourceRowCount = sourceRowCount;
     this.maxBytes =
         Math.min(
             cache.getMaxStateBytes(),
             Math.max(MIN_BYTE_LIMIT, MAX_BYTES_PER_SOURCE_ROW * sourceRowCount));
     this.memory = context.createMemoryAccount();
+  }
+
+  /**
+   * Returns whether a state of {@code rowCount} rows may be rejected although those of its parts
+   * are not.
+   */
+  static boolean isLimitedByPool(long rowCount, StateCache cache) {
+    return MAX_BYTES_PER_SOURCE_ROW * rowCount > cache.getMaxStateBytes();
   }
 
   /** Returns IN_PROGRESS, BLOCKED or FINISHED. */
@@ -98,9 +106,7 @@ final class StateComputation {
         : new PartialState(
             Stream.concat(distinctParts.stream(), callParts.stream()).toList(),
             sourceRowCount,
-            task instanceof StateTask.FromStates core
-                ? core.parts().stream().mapToLong(PartialState::getSourceNanos).sum()
-                : computeNanos,
+            computeNanos,
             memory.getReservedBytes(),
             builder.isCounted());
   }

@@ -19,6 +19,10 @@ final class StateKey {
     this.hashCode = 31 * fragmentHashCode + spans.hashCode();
   }
 
+  FragmentKey getFragmentKey() {
+    return fragment;
+  }
+
   FragmentDefinition getDefinition() {
     return fragment.definition();
   }

@@ -28,6 +28,7 @@ final class StateReader {
   private final Deque<Iterator<PartialState.Part>> states = new ArrayDeque<>();
   private final List<ColumnBuffer> buffers = new ArrayList<>();
   private final RowSelection allRows = new RowSelection();
+  private long sourceNanos;
 
   StateReader(Map<Long, DictionaryDomain> domains, DictionaryVersions versions) {
     this.domains = domains;
@@ -36,6 +37,12 @@ final class StateReader {
 
   void addState(PartialState state) {
     states.add(state.getParts().iterator());
+    sourceNanos += state.getSourceNanos();
+  }
+
+  /** Returns the time that aggregating the rows of all added states took. */
+  long getSourceNanos() {
+    return sourceNanos;
   }
 
   /** Returns the shared dictionary whose codes all parts of one kind have in a column, or null. */

@@ -1,6 +1,5 @@
 package io.sluice.execution.reuse;
 
-import io.sluice.storage.scan.RowRun;
 import java.util.List;
 
 /** Rows that were taken out of a scan, with the way to their state. */
@@ -14,11 +13,11 @@ sealed interface StateTask {
     long getSourceRowCount();
   }
 
-  /** A state to compute from the rows {@code [startRow, endRow)} of {@code run}. */
-  record FromRows(StateKey key, RowRun run, int startRow, int endRow) implements Missing {
+  /** A state to compute from the rows of {@code span}. */
+  record FromRows(StateKey key, Span span) implements Missing {
     @Override
     public long getSourceRowCount() {
-      return (long) endRow - startRow;
+      return span.getRowCount();
     }
   }
 

@@ -4,7 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.execution.operator.OperatorContext;
+import io.sluice.execution.operator.QueryContext;
 import io.sluice.execution.reuse.StateTask.FromRows;
+import io.sluice.execution.scan.ScanInputs;
+import io.sluice.runtime.memory.MemoryAccount;
 import io.sluice.storage.scan.MorselCursor;
 import io.sluice.storage.scan.RowRun;
 import io.sluice.storage.scan.TableScan;
@@ -12,17 +15,21 @@ import io.sluice.storage.segment.DictionaryDomain;
 import io.sluice.storage.segment.EncodedColumn;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The tasks of one execution of a fragment, which its instances on a worker share. */
 final class TaskQueue {
   /** A shorter window is read from the disk tier faster than it is located and divided. */
   private static final int MIN_LOCATED_SPAN_COUNT = 4;
+
+  private record Planning(SpanPlanner planner, List<RowRun> runs, CompletableFuture<?> reads) {}
 
   @GuardedBy("this")
   private final Deque<FromRows> sharedTasks = new ArrayDeque<>();
@@ -32,6 +39,10 @@ final class TaskQueue {
 
   @GuardedBy("this")
   private @Nullable Fragment stateFragment;
+
+  /** Set while stored states are read. */
+  @GuardedBy("this")
+  private @Nullable Planning planning;
 
   /** Whether the runs include those of the disk tier. */
   @GuardedBy("this")
@@ -54,40 +65,26 @@ final class TaskQueue {
     if (domains != null) {
       return List.of();
     }
-    if (!isLocating) {
-      if (cache.isMemoryShort()
-          || !fragment.isRecurring(context.getQuery(), scan.getTimePosition(), cache)) {
-        (cache.isMemoryShort() ? ReuseOutcome.MEMORY_SHORTAGE : ReuseOutcome.TOO_FEW_REQUESTS)
-            .recordOutcome(context);
-        domains = Map.of();
-        stateFragment = fragment;
-        return List.of();
-      }
-      isLocating =
-          scan.getEstimatedRowCount() >= (long) MIN_LOCATED_SPAN_COUNT * cache.getMinSpanRowCount();
+    Planning current =
+        planning != null
+            ? planning
+            : startPlanning(fragment, context, cache, scan, cursor, unpinActions);
+    if (current == null) {
+      return domains == null ? null : List.of();
     }
-    List<RowRun> runs =
-        isLocating
-            ? scan.takeCachedAndStoredRuns(cursor, cache.getMinSpanRowCount())
-            : scan.takeCachedRuns();
-    if (runs == null) {
+    if (!current.reads().isDone()) {
+      planning = current;
+      var _ = current.reads().whenComplete((_, _) -> context.getWaker().wake());
       return null;
     }
+    planning = null;
     domains = new HashMap<>();
-    int timePosition =
-        runs.stream()
-            .max(Comparator.comparingInt(RowRun::getRowCount))
-            .map(RowRun::getSortColumnPosition)
-            .filter(scan.getConditions()::narrowsAllInequalities)
-            .orElse(-1);
-    stateFragment = fragment.chooseStateFragment(context.getQuery(), timePosition, cache);
-    List<StateTask> tasks =
-        SpanPlanner.planTasks(stateFragment, context, cache, scan, runs, timePosition);
+    List<StateTask> tasks = current.planner().planTasks(context, scan);
     if (tasks.isEmpty()) {
       scan.releaseTakenRuns();
       return tasks;
     }
-    for (RowRun run : runs) {
+    for (RowRun run : current.runs()) {
       domains.putAll(collectDomains(run));
     }
     List<StateTask> ownTasks = new ArrayList<>();
@@ -100,14 +97,68 @@ final class TaskQueue {
     }
     if (sharedTasks.isEmpty()) {
       // Cached states need only the dictionaries of their runs.
-      for (DictionaryDomain domain : domains.values()) {
-        if (domain.getDictionary().tryPin() instanceof Runnable unpinAction) {
-          unpinActions.add(unpinAction);
-        }
-      }
+      unpinActions.addAll(pinDictionaries(domains.values()));
       scan.releaseTakenRuns();
     }
     return ownTasks;
+  }
+
+  /**
+   * Returns null while runs are being located, or after setting {@link #domains} if there are no
+   * tasks.
+   */
+  @GuardedBy("this")
+  private @Nullable Planning startPlanning(
+      Fragment fragment,
+      OperatorContext context,
+      StateCache cache,
+      TableScan scan,
+      MorselCursor cursor,
+      List<Runnable> unpinActions) {
+    QueryContext query = context.getQuery();
+    if (!isLocating) {
+      boolean lacksSpace =
+          cache.isMemoryShort() && !query.getService(ScanInputs.class).getCache().hasDiskTier();
+      if (lacksSpace || !fragment.isRecurring(query, scan.getTimePosition(), cache)) {
+        (lacksSpace ? ReuseOutcome.MEMORY_SHORTAGE : ReuseOutcome.TOO_FEW_REQUESTS)
+            .recordOutcome(context);
+        domains = Map.of();
+        stateFragment = fragment;
+        return null;
+      }
+      isLocating =
+          scan.getEstimatedRowCount() >= (long) MIN_LOCATED_SPAN_COUNT * cache.getMinSpanRowCount();
+    }
+    List<RowRun> runs =
+        isLocating
+            ? scan.takeCachedAndStoredRuns(
+                cursor, cache.getMinSpanRowCount(), !fragment.coversMostRows())
+            : scan.takeCachedRuns();
+    if (runs == null) {
+      return null;
+    }
+    int timePosition =
+        runs.stream()
+            .max(Comparator.comparingInt(RowRun::getRowCount))
+            .map(RowRun::getSortColumnPosition)
+            .filter(scan.getConditions()::narrowsAllInequalities)
+            .orElse(-1);
+    stateFragment = fragment.chooseStateFragment(query, timePosition, cache);
+    MemoryAccount memory = context.createMemoryAccount();
+    unpinActions.add(memory::releaseAll);
+    SpanPlanner planner = new SpanPlanner(stateFragment, query, cache, runs, timePosition, memory);
+    return new Planning(planner, runs, planner.findStates());
+  }
+
+  /** Pins those dictionaries that are still cached, and returns the actions that unpin them. */
+  static List<Runnable> pinDictionaries(Collection<DictionaryDomain> pinnedDomains) {
+    List<Runnable> unpinActions = new ArrayList<>();
+    for (DictionaryDomain domain : pinnedDomains) {
+      if (domain.getDictionary().tryPin() instanceof Runnable unpinAction) {
+        unpinActions.add(unpinAction);
+      }
+    }
+    return unpinActions;
   }
 
   /** Returns the dictionaries of the columns of {@code run}, by id. */

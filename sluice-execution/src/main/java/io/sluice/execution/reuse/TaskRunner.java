@@ -54,7 +54,7 @@ final class TaskRunner {
   private final TableScan scan;
   private final TaskQueue queue;
   private final List<Runnable> unpinActions = new ArrayList<>(0);
-  private final @Nullable StateFilter filter;
+  private @Nullable StateFilter filter;
   private final Deque<Missing> deferredTasks = new ArrayDeque<>(0);
 
   /** Keeps the scan open, and with it the rows of the tasks. */
@@ -183,6 +183,8 @@ final class TaskRunner {
             instanceof BaseState base) {
       aggregation =
           new BaseStateAggregation(fragment.getAggregation(), aggregation, base, arena, query);
+      // The operator filters the results instead, of which a top-N drops most first.
+      filter = null;
     } else {
       getReader().addState(state);
     }
@@ -239,8 +241,10 @@ final class TaskRunner {
         parts,
         rows,
         // Merged states have no codes but those of their own runs. Joined rows may have any.
-        task instanceof FromRows span ? TaskQueue.collectDomains(span.run()) : queue.getDomains(),
-        task,
+        task instanceof FromRows(var _, Span span)
+            ? TaskQueue.collectDomains(span.run())
+            : queue.getDomains(),
+        task.getSourceRowCount(),
         cache);
   }
 
@@ -254,6 +258,9 @@ final class TaskRunner {
     // If the state is evicted, it must be requested as often again.
     cache.resetRequests(current.task().key().hashCode());
     cache.addResult(current.task().key(), state, query.getTaskGroup().getTenant());
+    if (current.task() instanceof FromRows(StateKey key, Span span)) {
+      var _ = new StoredStates(cache, key.getFragmentKey(), query).startWrite(span, state);
+    }
     (state.isRejected() ? ReuseOutcome.STATE_TOO_LARGE : ReuseOutcome.COMPUTED)
         .recordOutcome(context);
     endRunningTask();
@@ -275,8 +282,9 @@ final class TaskRunner {
     }
   }
 
-  private TableScan createRangeScan(FromRows span) {
-    return scan.createRangeScan(span.run(), span.startRow(), span.endRow());
+  private TableScan createRangeScan(FromRows task) {
+    Span span = task.span();
+    return scan.createRangeScan(span.run(), span.rows().startRow(), span.rows().endRow());
   }
 
   private OperatorStatus passRows(Operator source) {

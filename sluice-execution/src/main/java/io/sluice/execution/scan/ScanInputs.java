@@ -63,7 +63,7 @@ public final class ScanInputs {
     return !getSplits(scanId).isEmpty();
   }
 
-  SegmentCache getCache() {
+  public SegmentCache getCache() {
     return cache;
   }
 

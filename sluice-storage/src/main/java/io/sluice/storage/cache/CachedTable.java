@@ -249,6 +249,15 @@ public final class CachedTable {
     return null;
   }
 
+  boolean hasCover(long manifestKey) {
+    return covers.containsKey(manifestKey);
+  }
+
+  /** Returns the current covers that scans and loads have needed. */
+  Stream<Cover> streamCovers() {
+    return covers.values().stream().map(List::getFirst).filter(Cover::isCurrent);
+  }
+
   /** Returns the tenant column and then the time column, as far as the layout has them. */
   List<CachedColumn> listOrderColumns() {
     TableLayout layout = definition.getLayout();

@@ -30,6 +30,10 @@ final class DictionaryPins implements Dictionary.Owner {
     this.queue = queue;
   }
 
+  SharedDictionary getItem() {
+    return item;
+  }
+
   static long measureArrays(Dictionary version) {
     return version.getValues().getRetainedBytes();
   }

@@ -66,6 +66,7 @@ public final class SegmentCache {
   public SegmentCache(
       FooterCache footers,
       @Nullable DiskTier diskTier,
+      @Nullable DiskTier stateTier,
       MemoryPool pool,
       Clock clock,
       IoExecutor ioExecutor,
@@ -75,7 +76,12 @@ public final class SegmentCache {
     EvictionQueue queue = new EvictionQueue(pool, clock);
     this.resources =
         new CacheResources(
-            queue, diskTier, new StoredGroups(diskTier, queue), footers, clock, blockingTimer);
+            queue,
+            diskTier,
+            new StoredGroups(diskTier, stateTier, queue),
+            footers,
+            clock,
+            blockingTimer);
 
     this.ownership = new Ownership(queue);
     this.extractServer = new ExtractServer(this, resources);
@@ -240,14 +246,20 @@ public final class SegmentCache {
 
   /** Starts loading {@code columns} of all owned tenants of a manifest into free memory. */
   public void addHotColumns(GroupView view, List<CachedColumn> columns) {
+    Manifest manifest = view.getManifest().selectShard(null);
+    preloader.addHotColumns(manifest, reportHotColumns(manifest, columns));
+  }
+
+  /** Tells the coordinators that {@code columns} are hot, and returns their indexes. */
+  BitSet reportHotColumns(Manifest manifest, List<CachedColumn> columns) {
     BitSet columnIndexes = new BitSet();
     // Other nodes do not know the indexes of derived columns.
     columns.stream()
         .filter(column -> !column.isDerived())
         .forEach(column -> columnIndexes.set(column.getIndex()));
-    Manifest manifest = view.getManifest().selectShard(null);
-    preloader.addHotColumns(manifest, columnIndexes);
+
     hotColumnListener.accept(manifest.table(), columnIndexes);
+    return columnIndexes;
   }
 
   /** Notes that a tenant's query has read from disk. After a restart, that shows what is hot. */
@@ -293,7 +305,15 @@ public final class SegmentCache {
 
   public long getDiskBytes() {
     DiskTier diskTier = resources.diskTier();
-    return diskTier == null ? 0 : diskTier.getUsedBytes();
+    return diskTier == null ? 0 : diskTier.getUsedBytes() + getStoredStateBytes();
+  }
+
+  public long getStoredStateBytes() {
+    return findStateStore() instanceof StateStore store ? store.getUsedBytes() : 0;
+  }
+
+  public @Nullable StateStore findStateStore() {
+    return resources.storedGroups().findStateStore();
   }
 
   public long getDiskReadNanos() {

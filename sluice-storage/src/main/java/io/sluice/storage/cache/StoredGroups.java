@@ -31,6 +31,7 @@ final class StoredGroups {
   private static final int BYTES_PER_GROUP = 160;
 
   private final @Nullable DiskTier diskTier;
+  private final @Nullable StateStore stateStore;
   private final long limitBytes;
 
   @GuardedBy("this")
@@ -44,7 +45,8 @@ final class StoredGroups {
   private final Map<Long, long[]> partIdsByFirstPart = new HashMap<>();
 
   /** Reads the groups of earlier processes. Blocks. */
-  StoredGroups(@Nullable DiskTier diskTier, EvictionQueue queue) {
+  StoredGroups(@Nullable DiskTier diskTier, @Nullable DiskTier stateTier, EvictionQueue queue) {
+    this.stateStore = stateTier == null ? null : new StateStore(stateTier);
     this.diskTier = diskTier;
     this.limitBytes = queue.getCapacityBytes() / POOL_DIVISOR;
     if (diskTier == null) {
@@ -65,6 +67,11 @@ final class StoredGroups {
     if (!refusedIds.isEmpty()) {
       diskTier.deleteGroups(refusedIds::contains);
     }
+    deleteOrphanedStates();
+  }
+
+  @Nullable StateStore findStateStore() {
+    return stateStore;
   }
 
   /** Records {@code group}, and returns whether its segments may be stored. Blocks. */
@@ -117,11 +124,18 @@ final class StoredGroups {
   void deleteGroups(Set<Long> groupIds) {
     if (diskTier != null && groupIds.stream().filter(this::removeGroup).count() > 0) {
       diskTier.deleteGroups(groupIds::contains);
+      deleteOrphanedStates();
     }
   }
 
   synchronized boolean hasGroup(long groupId) {
     return partIdsByGroup.containsKey(groupId);
+  }
+
+  private void deleteOrphanedStates() {
+    if (stateStore != null) {
+      stateStore.deleteGroups(groupId -> !hasGroup(groupId));
+    }
   }
 
   private synchronized boolean isFull() {
@@ -134,6 +148,7 @@ final class StoredGroups {
       Set<Long> displacedIds = new HashSet<>(partIdsByGroup.keySet());
       displacedIds.removeAll(tier.listGroupIds());
       displacedIds.forEach(this::removeGroup);
+      deleteOrphanedStates();
     }
     return !isFull();
   }

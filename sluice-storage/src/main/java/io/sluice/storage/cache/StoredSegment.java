@@ -33,6 +33,8 @@ public final class StoredSegment extends CacheItem {
   /** Which columns enter the cache. */
   public enum Admission {
     BY_VALUE,
+    /** No column, but dictionaries by their value. */
+    DICTIONARIES,
     INTO_FREE_MEMORY,
     NONE
   }
@@ -230,7 +232,7 @@ public final class StoredSegment extends CacheItem {
   }
 
   private void holdDictionary(SharedDictionary dictionary) {
-    if (admission == Admission.BY_VALUE) {
+    if (admission == Admission.BY_VALUE || admission == Admission.DICTIONARIES) {
       dictionary.recordMiss();
     }
     dictionaries.add(dictionary);
@@ -287,6 +289,7 @@ public final class StoredSegment extends CacheItem {
 
   private List<CachedColumn> listAdmittedColumns() {
     if (admission == Admission.NONE
+        || admission == Admission.DICTIONARIES
         || (admission == Admission.INTO_FREE_MEMORY && !queue.hasFreeBytes(storedBytes))) {
       return List.of();
     }

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.sluice.columnar.VectorHasher;
+import io.sluice.storage.segment.Interval;
 import io.sluice.storage.segment.SegmentKey;
 import java.util.function.Consumer;
 
@@ -21,7 +22,9 @@ public record RecordKey(long groupId, byte[] name) {
     DIRECTORY,
     SOURCE_ROWS,
     COLUMN,
-    DICTIONARY
+    DICTIONARY,
+    FRAGMENT,
+    STATE
   }
 
   public static RecordKey forParts(long groupId) {
@@ -49,6 +52,25 @@ public record RecordKey(long groupId, byte[] name) {
         Kind.DICTIONARY,
         output ->
             key.encode(output.writeLong(familyId).writeInt(generation).writeLong(checkpoint)));
+  }
+
+  /** Identifies the marker of a fragment that has stored states. */
+  public static RecordKey forFragment(byte[] fragmentDigest) {
+    return createKey(NO_GROUP, Kind.FRAGMENT, output -> output.writeBytes(fragmentDigest));
+  }
+
+  public static RecordKey forState(
+      long groupId, SegmentKey key, long columnsHash, byte[] fragmentDigest, Interval rows) {
+    return createKey(
+        groupId,
+        Kind.STATE,
+        output ->
+            key.encode(
+                output
+                    .writeLong(columnsHash)
+                    .writeBytes(fragmentDigest)
+                    .writeInt(rows.start())
+                    .writeInt(rows.end())));
   }
 
   public long computeHash() {

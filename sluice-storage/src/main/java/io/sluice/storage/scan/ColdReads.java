@@ -2,6 +2,7 @@ package io.sluice.storage.scan;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.storage.cache.FileGroup;
+import io.sluice.storage.cache.StoredSegment;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -66,13 +67,18 @@ final class ColdReads {
   }
 
   /** Queues a {@link StoredRunLocator}. The runs that nobody takes from it end with the scan. */
-  StoredRunLocator queueLocator(List<GroupMiss> misses, int minRowCount, long maxPinnedBytes) {
+  StoredRunLocator queueLocator(
+      List<GroupMiss> misses,
+      int minRowCount,
+      long maxPinnedBytes,
+      StoredSegment.Admission admission) {
     for (GroupMiss miss : misses) {
       if (StoredRunLocator.canLocate(miss)) {
         scheduler.addEndAction(miss.view().getGroup().retainRecords());
       }
     }
-    StoredRunLocator locator = new StoredRunLocator(context, misses, minRowCount, maxPinnedBytes);
+    StoredRunLocator locator =
+        new StoredRunLocator(context, misses, minRowCount, maxPinnedBytes, admission);
     scheduler.addEndAction(() -> locator.takeRuns().forEach(RowRun::release));
     scheduler.queueTask(locator);
     return locator;

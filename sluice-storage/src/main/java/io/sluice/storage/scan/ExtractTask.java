@@ -153,7 +153,7 @@ final class ExtractTask implements ColdTask {
             new ColumnConstraint(tenantColumn, ScanPredicate.Comparison.EQUAL, List.of(tenant));
         output.addRun(
             new RowRun(
-                new RowRun.Rows(columns, mask, constraint, null, -1),
+                new RowRun.Rows(columns, mask, constraint, null, null, -1),
                 slice.rows().getRowCount(),
                 releaseAction));
       }

@@ -4,6 +4,7 @@ import io.sluice.columnar.Dictionary;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.VectorHasher;
 import io.sluice.storage.cache.Segment;
+import io.sluice.storage.cache.StateRecords;
 import io.sluice.storage.segment.DictionaryDomain;
 import io.sluice.storage.segment.EncodedColumn;
 import io.sluice.storage.segment.Interval;
@@ -30,6 +31,7 @@ public final class RowRun {
       @Nullable RowMask mask,
       @Nullable ColumnConstraint tenantConstraint,
       Segment.@Nullable Identity segment,
+      StateRecords.@Nullable Source source,
       int timePosition) {}
 
   private record Identity(Segment.Identity segment, long maskHash, @Nullable Value tenant) {}
@@ -86,6 +88,16 @@ public final class RowRun {
             segment,
             mask == null ? 0 : mask.getHash(),
             tenant == null ? null : tenant.getOperands().getValue(0));
+  }
+
+  /**
+   * Returns the stored states of a fragment over the run's segment, or null if it can have none.
+   */
+  public @Nullable StateRecords findStateRecords(byte[] fragmentDigest) {
+    RowMask mask = rows.mask();
+    return rows.source() instanceof StateRecords.Source source && rows.tenantConstraint() == null
+        ? source.findRecords(fragmentDigest, mask == null ? 0 : mask.getHash(), getColumns())
+        : null;
   }
 
   /** Returns the scan column that holds the rows' ascending times without a NULL, or -1. */

@@ -8,6 +8,7 @@ import io.sluice.storage.cache.CachedTable;
 import io.sluice.storage.cache.FileGroup;
 import io.sluice.storage.cache.GroupView;
 import io.sluice.storage.cache.Segment;
+import io.sluice.storage.cache.StateRecords;
 import io.sluice.storage.segment.BucketDirectory;
 import io.sluice.storage.segment.EncodedColumn;
 import io.sluice.storage.segment.Interval;
@@ -105,7 +106,13 @@ record RunPinner(
                 ScanPredicate.Comparison.EQUAL,
                 List.of(tenant))
             : null;
-    return new RowRun.Rows(encoded, mask, constraint, segment, findTimePosition());
+    return new RowRun.Rows(
+        encoded,
+        mask,
+        constraint,
+        segment,
+        new StateRecords.Source(view.getGroup(), segment.key(), columns),
+        findTimePosition());
   }
 
   int findTimePosition() {

@@ -34,6 +34,7 @@ final class StoredRunLocator implements ColdTask {
   private final ScanContext context;
   private final List<GroupMiss> misses;
   private final int minRowCount;
+  private final StoredSegment.Admission admission;
   private final Set<DictionaryDomain> pinnedDomains = new HashSet<>();
   private long remainingPinBytes;
 
@@ -42,7 +43,12 @@ final class StoredRunLocator implements ColdTask {
 
   /** Locates runs of at least {@code minRowCount} rows until they pin {@code maxPinnedBytes}. */
   StoredRunLocator(
-      ScanContext context, List<GroupMiss> misses, int minRowCount, long maxPinnedBytes) {
+      ScanContext context,
+      List<GroupMiss> misses,
+      int minRowCount,
+      long maxPinnedBytes,
+      StoredSegment.Admission admission) {
+    this.admission = admission;
     this.context = context;
     this.misses = misses;
     this.minRowCount = minRowCount;
@@ -107,11 +113,7 @@ final class StoredRunLocator implements ColdTask {
     RunPinner pinner = read.miss().pinner();
     StoredSegment segment =
         StoredSegment.openSegment(
-            read.miss().view(),
-            read.entry(),
-            pinner.columns(),
-            StoredSegment.Admission.BY_VALUE,
-            grant);
+            read.miss().view(), read.entry(), pinner.columns(), admission, grant);
     if (segment == null) {
       return false;
     }

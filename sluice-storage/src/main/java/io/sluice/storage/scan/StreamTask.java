@@ -107,7 +107,7 @@ final class StreamTask implements ColdTask {
       stream.consumeChunk(chunk);
       output.addRun(
           new RowRun(
-              new RowRun.Rows(chunk.columns(), chunk.mask(), null, null, -1),
+              new RowRun.Rows(chunk.columns(), chunk.mask(), null, null, null, -1),
               chunk.rowCount(),
               releaseAction));
     }

@@ -9,6 +9,7 @@ import io.sluice.runtime.scheduler.Waker;
 import io.sluice.storage.cache.CachedTable;
 import io.sluice.storage.cache.Cover;
 import io.sluice.storage.cache.SegmentCache;
+import io.sluice.storage.cache.StoredSegment;
 import io.sluice.storage.catalog.Split;
 import io.sluice.storage.segment.Interval;
 import io.sluice.storage.source.Manifest;
@@ -39,6 +40,7 @@ public final class TableScan {
   // Bounds on the work of taking runs, and on the fraction of the cache that they pin.
   private static final int MAX_TAKEN_RUN_COUNT = 1024;
   private static final int TAKEN_SHARE_DIVISOR = 8;
+  private static final int SKIPPED_SHARE_DIVISOR = 2;
 
   private static final int MIN_COLD_TASK_LIMIT = 4;
 
@@ -210,7 +212,7 @@ public final class TableScan {
    * morsel yet. They stay valid until {@link #releaseTakenRuns} or the scan's end.
    */
   public synchronized List<RowRun> takeCachedRuns() {
-    takeResidentRuns();
+    takeResidentRuns(TAKEN_SHARE_DIVISOR);
     return translateTakenRuns();
   }
 
@@ -218,22 +220,33 @@ public final class TableScan {
    * Like {@link #takeCachedRuns}, and includes the segments of the disk tier that have {@code
    * minStoredRowCount} rows. Of those, only returned rows and those of range scans are read.
    *
+   * @param readsFewRows whether the caller expects to skip most rows. Their columns then do not
+   *     enter the cache, and more runs are taken, because they are soon released
    * @return null until they are located, which wakes {@code cursor}
    */
   public @Nullable List<RowRun> takeCachedAndStoredRuns(
-      MorselCursor cursor, int minStoredRowCount) {
+      MorselCursor cursor, int minStoredRowCount, boolean readsFewRows) {
     ReadScheduler scheduler;
     synchronized (this) {
       if (locator == null) {
         List<GroupMiss> misses = new ArrayList<>(0);
         deferredMisses = misses;
-        long remainingPinBytes = takeResidentRuns();
+        long remainingPinBytes =
+            takeResidentRuns(readsFewRows ? SKIPPED_SHARE_DIVISOR : TAKEN_SHARE_DIVISOR);
         deferredMisses = null;
         if (misses.stream().noneMatch(StoredRunLocator::canLocate)) {
           queueMisses(misses);
           return translateTakenRuns();
         }
-        locator = openColdReads().queueLocator(misses, minStoredRowCount, remainingPinBytes);
+        locator =
+            openColdReads()
+                .queueLocator(
+                    misses,
+                    minStoredRowCount,
+                    remainingPinBytes,
+                    readsFewRows
+                        ? StoredSegment.Admission.DICTIONARIES
+                        : StoredSegment.Admission.BY_VALUE);
       }
       scheduler = openColdReads().getScheduler();
       cursor.isWaiting = scheduler.hasPendingTasks();
@@ -265,12 +278,12 @@ public final class TableScan {
 
   /** Returns how many more bytes taken runs may pin. */
   @GuardedBy("this")
-  private long takeResidentRuns() {
+  private long takeResidentRuns(int shareDivisor) {
     Deque<RowRun> runs = new ArrayDeque<>();
     long pinnedBytes = 0;
     while (!isClosed
         && takenRuns.size() < MAX_TAKEN_RUN_COUNT
-        && pinnedBytes < cache.getCapacityBytes() / TAKEN_SHARE_DIVISOR) {
+        && pinnedBytes < cache.getCapacityBytes() / shareDivisor) {
       runs.clear();
       finder.findNextRuns(runs);
       if (runs.isEmpty()) {
@@ -282,7 +295,7 @@ public final class TableScan {
         pinnedBytes += run.getRetainedBytes();
       }
     }
-    return cache.getCapacityBytes() / TAKEN_SHARE_DIVISOR - pinnedBytes;
+    return cache.getCapacityBytes() / shareDivisor - pinnedBytes;
   }
 
   /** Lets the cursors read the rows {@code [startRow, endRow)} of a taken run. */

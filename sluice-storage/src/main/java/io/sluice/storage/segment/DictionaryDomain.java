@@ -95,6 +95,10 @@ public final class DictionaryDomain {
     return id;
   }
 
+  public Dictionary.Owner getOwner() {
+    return owner;
+  }
+
   /** Returns the latest version. */
   public Dictionary getDictionary() {
     return dictionary;

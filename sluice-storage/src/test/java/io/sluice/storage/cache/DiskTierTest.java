@@ -338,8 +338,8 @@ class DiskTierTest {
   }
 
   private List<Path> listCacheFiles() throws IOException {
-    try (Stream<Path> paths = Files.list(directory.resolve("cache"))) {
-      return paths.sorted().toList();
+    try (Stream<Path> paths = Files.walk(directory.resolve("cache"))) {
+      return paths.filter(Files::isRegularFile).sorted().toList();
     }
   }
 }

@@ -133,9 +133,9 @@ class StoredReadTest {
     ScanReader reader = new ScanReader(tenant);
     // The first scan of a table opens its cover, and locates nothing.
     finishScans(List.of(new ScanReader(0)));
-    assertThat(reader.scan.takeCachedAndStoredRuns(reader.cursor, 1)).isNull();
+    assertThat(reader.scan.takeCachedAndStoredRuns(reader.cursor, 1, false)).isNull();
     worker.runOperations();
-    RowRun run = reader.scan.takeCachedAndStoredRuns(reader.cursor, 1).getFirst();
+    RowRun run = reader.scan.takeCachedAndStoredRuns(reader.cursor, 1, false).getFirst();
     assertThat(run.isLocated()).isTrue();
     // A range scan that gets no cursor must hold nothing.
     reader.scan.createRangeScan(run, 0, 100);

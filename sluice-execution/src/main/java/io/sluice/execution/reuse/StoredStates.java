@@ -1,0 +1,80 @@
+package io.sluice.execution.reuse;
+
+import io.sluice.execution.operator.QueryContext;
+import io.sluice.execution.scan.ScanInputs;
+import io.sluice.storage.cache.StateRecords;
+import io.sluice.storage.cache.StateStore;
+import io.sluice.storage.segment.DictionaryDomain;
+import io.sluice.storage.segment.Interval;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One execution's access to the stored states of a fragment. One thread at a time uses it. */
+final class StoredStates {
+  private final StateCache cache;
+  private final FragmentKey key;
+  private final QueryContext query;
+  private byte @Nullable [] digest;
+
+  StoredStates(StateCache cache, FragmentKey key, QueryContext query) {
+    this.cache = cache;
+    this.key = key;
+    this.query = query;
+  }
+
+  /** Returns whether this process or an earlier one has stored a state of the fragment. */
+  boolean hasStates() {
+    return findStore() instanceof StateStore store
+        && store.getUsedBytes() > 0
+        && store.hasFragment(getDigest());
+  }
+
+  /**
+   * Returns the records among which that of {@code span} would be, or null if it is never stored.
+   */
+  @Nullable StateRecords findRecords(Span span) {
+    return span.getRowCount() >= cache.getMinStoredRowCount() && findStore() != null
+        ? span.run().findStateRecords(getDigest())
+        : null;
+  }
+
+  /**
+   * Starts storing the {@code state} of a span whose run is taken, unless too many writes are
+   * pending. The future completes whatever the outcome.
+   */
+  CompletableFuture<?> startWrite(Span span, PartialState state) {
+    StateRecords records = state.isRejected() ? null : findRecords(span);
+    long maxBytes = StateCodec.countMaxBytes(state);
+    Runnable releaseAction = records == null ? null : cache.tryReserveWrite(maxBytes);
+    if (records == null || releaseAction == null) {
+      return CompletableFuture.allOf();
+    }
+    List<DictionaryDomain> domains = records.getDomains();
+    List<Runnable> unpinActions = TaskQueue.pinDictionaries(domains);
+    Interval rows = span.getInterval();
+    return CompletableFuture.runAsync(
+            () -> {
+              if (unpinActions.size() == domains.size()) {
+                records.writeState(
+                    rows, maxBytes, output -> StateCodec.encodeState(state, domains, output));
+              }
+            },
+            write -> query.getIoExecutor().execute(null, write))
+        .whenComplete((_, _) -> {
+          unpinActions.forEach(Runnable::run);
+          releaseAction.run();
+        });
+  }
+
+  private @Nullable StateStore findStore() {
+    return key.isStorable() ? query.getService(ScanInputs.class).getCache().findStateStore() : null;
+  }
+
+  private byte[] getDigest() {
+    if (digest == null) {
+      digest = key.computeDigest();
+    }
+    return digest;
+  }
+}
