@@ -7,14 +7,15 @@ ROW_COUNT and MEMORY set the tenant's rows and the workers' memory.
 import os
 import re
 import signal
-import time
+import urllib.request
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 import psycopg
 import pyarrow as pa
 import pyarrow.parquet as pq
-from harness import Cluster, create_temp_directory, run_check
+from harness import Cluster, create_temp_directory, run_check, wait_until
 
 ROW_COUNT = int(os.environ.get("ROW_COUNT", "4000000"))
 MEMORY = os.environ.get("MEMORY", "1GB")
@@ -43,17 +44,26 @@ def create_query(hour: int) -> str:
     return QUERY.format(np.datetime64(hour * 60, "m"), np.datetime64((hour + 90 * 24) * 60, "m"))
 
 
-def wait_for_states(cluster: Cluster) -> None:
-    """Refreshes the query until both workers have states, and have stored no more for 6 s."""
-    sizes, change_time, deadline = [], time.monotonic(), time.monotonic() + 30 + ROW_COUNT / 400_000
+def count_precomputed_rows(worker: dict[str, Any]) -> int:
+    with urllib.request.urlopen(f"http://127.0.0.1:{worker['http_port']}/metrics", timeout=60) as response:
+        match = re.search(r"^sluice_precomputed_rows_total\S* (\S+)", response.read().decode(), re.MULTILINE)
+    return int(float(match[1])) if match else 0
+
+
+def wait_for_states(cluster: Cluster) -> list[str]:
+    """Refreshes the query until each worker has precomputed the states of nine tenths of the rows."""
+    workers = cluster.list_nodes("worker")
+    expected = [count_precomputed_rows(worker) + 0.9 * ROW_COUNT for worker in workers]
     with cluster.connect() as connection:
-        while time.monotonic() < deadline and (not all(sizes) or time.monotonic() - change_time < 6):
-            connection.execute(create_query(0))
-            time.sleep(0.02)
-            current = [sum(path.stat().st_size for path in directory.iterdir())
-                       for directory in sorted(cluster.state_directory.glob("worker*/cache/states"))]
-            if current != sizes:
-                sizes, change_time = current, time.monotonic()
+
+        def has_states() -> bool:
+            for _ in range(10):
+                connection.execute(create_query(0))
+            return all(count_precomputed_rows(worker) >= count for worker, count in zip(workers, expected, strict=True))
+
+        if wait_until(has_states, 240 + ROW_COUNT / 100_000):
+            return []
+    return [f"precomputed rows: expected>={expected}, actual={[count_precomputed_rows(worker) for worker in workers]}"]
 
 
 def check_refresh(cluster: Cluster, event: str, hour: int) -> list[str]:
@@ -80,13 +90,13 @@ def find_violations() -> list[str]:
     with create_temp_directory() as data:
         write_files(data / "events", "old")
         with Cluster(data, "--memory", MEMORY, "--refresh-interval", "500ms") as cluster:
-            wait_for_states(cluster)
-            violations = check_refresh(cluster, "a jump of the window", 31)
+            violations = wait_for_states(cluster)
+            violations += check_refresh(cluster, "a jump of the window", 31)
 
             write_files(data / "events", "new")
             for path in data.glob("events/old-*"):
                 path.unlink()
-            wait_for_states(cluster)
+            violations += wait_for_states(cluster)
             violations += check_refresh(cluster, "a rewrite", 67)
 
             for index, worker in enumerate(cluster.list_nodes("worker")):

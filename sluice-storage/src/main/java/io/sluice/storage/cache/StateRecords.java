@@ -11,7 +11,6 @@ import io.sluice.storage.segment.DictionaryDomain;
 import io.sluice.storage.segment.EncodedColumn;
 import io.sluice.storage.segment.Interval;
 import io.sluice.storage.segment.SegmentCodec;
-import io.sluice.storage.segment.SegmentKey;
 import io.sluice.storage.store.ScratchBudget;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -27,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StateRecords {
   /** The segment from which a scan reads {@code columns}. */
-  public record Source(FileGroup group, SegmentKey key, List<CachedColumn> columns) {
+  public record Source(FileGroup group, Segment.Identity segment, List<CachedColumn> columns) {
     /**
      * Returns the records of a fragment, or null if the segment is not in the disk tier.
      *
@@ -134,7 +133,7 @@ public final class StateRecords {
 
   private RecordKey createKey(Interval rows) {
     return RecordKey.forState(
-        source.group().getId(), source.key(), columnsHash, fragmentDigest, rows);
+        source.group().getId(), source.segment().key(), source.segment().membershipHash(), columnsHash, fragmentDigest, rows);
   }
 
   private static DictionaryChain getChain(DictionaryDomain domain) {

@@ -60,13 +60,14 @@ public record RecordKey(long groupId, byte[] name) {
   }
 
   public static RecordKey forState(
-      long groupId, SegmentKey key, long columnsHash, byte[] fragmentDigest, Interval rows) {
+      long groupId, SegmentKey key, long membershipHash, long columnsHash, byte[] fragmentDigest, Interval rows) {
     return createKey(
         groupId,
         Kind.STATE,
         output ->
             key.encode(
                 output
+                    .writeLong(membershipHash)
                     .writeLong(columnsHash)
                     .writeBytes(fragmentDigest)
                     .writeInt(rows.start())

@@ -145,6 +145,11 @@ final class CachedRunFinder {
     task.visits.forEach(this::recordMissingSegment);
   }
 
+  /** Returns whether the next runs wait for a call of {@link #addCover}. */
+  boolean hasPendingCovers() {
+    return pendingCoverCount > 0;
+  }
+
   void addCover(Cover cover) {
     coversByManifest.put(cover.manifest().id(), cover);
     pendingCoverCount--;

@@ -111,7 +111,7 @@ record RunPinner(
         mask,
         constraint,
         segment,
-        new StateRecords.Source(view.getGroup(), segment.key(), columns),
+        new StateRecords.Source(view.getGroup(), segment, columns),
         findTimePosition());
   }
 

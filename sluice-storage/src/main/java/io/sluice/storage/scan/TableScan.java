@@ -222,7 +222,7 @@ public final class TableScan {
    *
    * @param readsFewRows whether the caller expects to skip most rows. Their columns then do not
    *     enter the cache, and more runs are taken, because they are soon released
-   * @return null until they are located, which wakes {@code cursor}
+   * @return null until the covers are open and the runs are located, which wakes {@code cursor}
    */
   public @Nullable List<RowRun> takeCachedAndStoredRuns(
       MorselCursor cursor, int minStoredRowCount, boolean readsFewRows) {
@@ -234,24 +234,25 @@ public final class TableScan {
         long remainingPinBytes =
             takeResidentRuns(readsFewRows ? SKIPPED_SHARE_DIVISOR : TAKEN_SHARE_DIVISOR);
         deferredMisses = null;
-        if (misses.stream().noneMatch(StoredRunLocator::canLocate)) {
+        if (misses.stream().anyMatch(StoredRunLocator::canLocate)) {
+          locator =
+              openColdReads()
+                  .queueLocator(
+                      misses,
+                      minStoredRowCount,
+                      remainingPinBytes,
+                      readsFewRows
+                          ? StoredSegment.Admission.DICTIONARIES
+                          : StoredSegment.Admission.BY_VALUE);
+        } else if (!finder.hasPendingCovers()) {
           queueMisses(misses);
           return translateTakenRuns();
         }
-        locator =
-            openColdReads()
-                .queueLocator(
-                    misses,
-                    minStoredRowCount,
-                    remainingPinBytes,
-                    readsFewRows
-                        ? StoredSegment.Admission.DICTIONARIES
-                        : StoredSegment.Admission.BY_VALUE);
       }
       scheduler = openColdReads().getScheduler();
-      cursor.isWaiting = scheduler.hasPendingTasks();
+      cursor.isWaiting = locator == null || scheduler.hasPendingTasks();
       checkFailure();
-      if (!cursor.isWaiting) {
+      if (locator != null && !cursor.isWaiting) {
         takenRuns.addAll(locator.takeRuns());
         queueMisses(locator.listRemainingMisses());
         return translateTakenRuns();
@@ -281,6 +282,9 @@ public final class TableScan {
   private long takeResidentRuns(int shareDivisor) {
     Deque<RowRun> runs = new ArrayDeque<>();
     long pinnedBytes = 0;
+    for (RowRun run : takenRuns) {
+      pinnedBytes += run.getRetainedBytes();
+    }
     while (!isClosed
         && takenRuns.size() < MAX_TAKEN_RUN_COUNT
         && pinnedBytes < cache.getCapacityBytes() / shareDivisor) {

@@ -131,11 +131,11 @@ class StoredReadTest {
   /** Reads only the last rows of a stored segment, and returns the dictionary of its pages. */
   private DictionaryDomain readEndOfLocatedRun(int tenant) {
     ScanReader reader = new ScanReader(tenant);
-    // The first scan of a table opens its cover, and locates nothing.
-    finishScans(List.of(new ScanReader(0)));
-    assertThat(reader.scan.takeCachedAndStoredRuns(reader.cursor, 1, false)).isNull();
-    worker.runOperations();
-    RowRun run = reader.scan.takeCachedAndStoredRuns(reader.cursor, 1, false).getFirst();
+    List<RowRun> runs = reader.scan.takeCachedAndStoredRuns(reader.cursor, 1, false);
+    for (; runs == null; runs = reader.scan.takeCachedAndStoredRuns(reader.cursor, 1, false)) {
+      assertThat(worker.runOperations()).isPositive();
+    }
+    RowRun run = runs.getFirst();
     assertThat(run.isLocated()).isTrue();
     // A range scan that gets no cursor must hold nothing.
     reader.scan.createRangeScan(run, 0, 100);
