@@ -1,4 +1,4 @@
-"""Checks that the first refresh of a recurring query uses stored states after a rewrite of its files, a failover
+"""Checks that the first refresh of a recurring query uses stored states after a rewrite of its file, a failover
 and a restart. Prints the cost of each first refresh.
 
 ROW_COUNT and MEMORY set the tenant's rows and the workers' memory.
@@ -19,25 +19,28 @@ from harness import Cluster, create_temp_directory, run_check, wait_until
 
 ROW_COUNT = int(os.environ.get("ROW_COUNT", "4000000"))
 MEMORY = os.environ.get("MEMORY", "1GB")
-FILE_ROW_COUNT = 2_000_000
+GROUP_ROW_COUNT = 125_000
 DAY_COUNT = 100
 MAX_SCANNED_ROW_COUNT = 1_000_000
 QUERY = """SELECT kind, count(*), sum(amount), count(DISTINCT country) FROM events WHERE tenant_id = 1
            AND time >= TIMESTAMP '{0}' AND time < TIMESTAMP '{1}' GROUP BY 1 ORDER BY 1"""
 
 
-def write_files(directory: Path, prefix: str) -> None:
+def write_file(directory: Path) -> None:
+    """Replaces the table's only file, so that no snapshot has both versions and no merge follows the load."""
     directory.mkdir(exist_ok=True)
     generator = np.random.default_rng(1)
-    for start in range(0, ROW_COUNT, FILE_ROW_COUNT):
-        micros = np.arange(start, start + FILE_ROW_COUNT) * (DAY_COUNT * 86_400_000_000 // ROW_COUNT)
-        names = pa.array([f"name-{index}" for index in range(30)])
-        table = pa.table({"tenant_id": np.ones(FILE_ROW_COUNT, np.int64), "time": micros.astype("datetime64[us]"),
-                          "kind": names.take(generator.integers(0, 8, FILE_ROW_COUNT)),
-                          "country": names.take(generator.integers(0, 30, FILE_ROW_COUNT)),
-                          "amount": generator.integers(0, 1 << 50, FILE_ROW_COUNT)})
-        pq.write_table(table, directory / ".new", compression="zstd", row_group_size=125_000)
-        os.rename(directory / ".new", directory / f"{prefix}-{start:012}.parquet")
+    names = pa.array([f"name-{index}" for index in range(30)])
+    schema = pa.schema({"tenant_id": pa.int64(), "time": pa.timestamp("us"), "kind": pa.string(),
+                        "country": pa.string(), "amount": pa.int64()})
+    with pq.ParquetWriter(directory / ".new", schema, compression="zstd") as writer:
+        for start in range(0, ROW_COUNT, GROUP_ROW_COUNT):
+            micros = np.arange(start, start + GROUP_ROW_COUNT) * (DAY_COUNT * 86_400_000_000 // ROW_COUNT)
+            writer.write_table(pa.table([np.ones(GROUP_ROW_COUNT, np.int64), micros.astype("datetime64[us]"),
+                                         names.take(generator.integers(0, 8, GROUP_ROW_COUNT)),
+                                         names.take(generator.integers(0, 30, GROUP_ROW_COUNT)),
+                                         generator.integers(0, 1 << 50, GROUP_ROW_COUNT)], schema=schema))
+    os.rename(directory / ".new", directory / "events.parquet")
 
 
 def create_query(hour: int) -> str:
@@ -88,14 +91,12 @@ def compute_expected(connection: psycopg.Connection, sql: str) -> list[tuple]:
 
 def find_violations() -> list[str]:
     with create_temp_directory() as data:
-        write_files(data / "events", "old")
+        write_file(data / "events")
         with Cluster(data, "--memory", MEMORY, "--refresh-interval", "500ms") as cluster:
             violations = wait_for_states(cluster)
             violations += check_refresh(cluster, "a jump of the window", 31)
 
-            write_files(data / "events", "new")
-            for path in data.glob("events/old-*"):
-                path.unlink()
+            write_file(data / "events")
             violations += wait_for_states(cluster)
             violations += check_refresh(cluster, "a rewrite", 67)
 

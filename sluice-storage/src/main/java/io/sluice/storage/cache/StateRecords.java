@@ -133,7 +133,12 @@ public final class StateRecords {
 
   private RecordKey createKey(Interval rows) {
     return RecordKey.forState(
-        source.group().getId(), source.segment().key(), source.segment().membershipHash(), columnsHash, fragmentDigest, rows);
+        source.group().getId(),
+        source.segment().key(),
+        source.segment().membershipHash(),
+        columnsHash,
+        fragmentDigest,
+        rows);
   }
 
   private static DictionaryChain getChain(DictionaryDomain domain) {

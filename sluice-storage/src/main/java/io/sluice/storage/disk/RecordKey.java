@@ -60,7 +60,12 @@ public record RecordKey(long groupId, byte[] name) {
   }
 
   public static RecordKey forState(
-      long groupId, SegmentKey key, long membershipHash, long columnsHash, byte[] fragmentDigest, Interval rows) {
+      long groupId,
+      SegmentKey key,
+      long membershipHash,
+      long columnsHash,
+      byte[] fragmentDigest,
+      Interval rows) {
     return createKey(
         groupId,
         Kind.STATE,
