@@ -6,10 +6,9 @@ records until the log wrapped.
 **Cause.** Deleting a group only counted its bytes as obsolete, and only a finished rewrite deleted the old group.
 
 **Fix.** The records of a deleted group are overwritten with zeros, which writes a merged group's inputs once more. A rewrite that finds its group gone deletes
-the records. The values of deleted rows still stay in dictionaries that other rows use: removing them would change the codes of all of a tenant's segments.
+the records. The values of deleted rows in dictionaries that other rows use were [erased later](../dictionary-erasure.md).
 
 **Test.** `DiskTierTest.erasesDeletedRowsFromFileThatOtherRecordsKeep` and `deletesGroupThatIsEvictedWhileItsRewriteWaits`.
-`regression/lost_changes/deleted_values_stay_in_dictionaries.py` is expected to fail.
 
 A dictionary is now [erased with its last column](unused-dictionary-stays-on-disk.md). For values in one that stays, these designs were examined, and none was built:
 

@@ -128,6 +128,7 @@ public final class CacheAgent {
       scheduleSweep(coordinator, advice.partIds());
     } else if (advice.partIds().length > 0) {
       cache.deleteParts(partId -> containsId(advice.partIds(), partId));
+      cache.getEraser().requestPass();
     }
     if (advice.hasArrivals()) {
       var _ =
@@ -184,7 +185,16 @@ public final class CacheAgent {
   private synchronized void scheduleSweep(NodeAddress coordinator, long[] livePartIds) {
     if (livePartLists.isEmpty()) {
       long[] cachedPartIds = cache.listPartIds();
-      timer.scheduleAction(SWEEP_DELAY.toNanos(), () -> sweepCache(cachedPartIds));
+      boolean hasDictionaries = cache.getEraser().mayHaveDictionaries();
+      timer.scheduleAction(
+          SWEEP_DELAY.toNanos(),
+          () -> {
+            sweepCache(cachedPartIds);
+            // Rows that were only in memory leave no trace but their dictionary entries.
+            if (hasDictionaries) {
+              cache.getEraser().requestPass();
+            }
+          });
     }
     livePartLists.put(coordinator, livePartIds);
   }

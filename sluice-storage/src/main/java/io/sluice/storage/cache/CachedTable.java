@@ -345,6 +345,7 @@ public final class CachedTable {
   }
 
   private void recordLoss(FileGroup group) {
+    group.hasLostParts = true;
     if (group.hasLargeParts()) {
       churnEndNanos = resources.clock().getNanos() + CHURN_NANOS;
     }
@@ -366,6 +367,10 @@ public final class CachedTable {
 
   void recordLargeGroup() {
     hasLargeGroups = true;
+  }
+
+  boolean hasObsoleteParts() {
+    return !obsoletePartIds.isEmpty();
   }
 
   boolean isObsolete(FilePart part) {

@@ -1,14 +1,15 @@
 package io.sluice.storage.cache;
 
-import io.sluice.columnar.Column;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.VectorHasher;
+import io.sluice.storage.disk.RecordKey;
 import io.sluice.storage.segment.DictionaryDomain;
 import io.sluice.storage.segment.EncodedColumn;
 import io.sluice.storage.segment.SegmentKey;
 import io.sluice.storage.source.TableDefinition;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -34,6 +35,7 @@ final class ColumnFamily {
   private static final int RESTORE_LOCK_COUNT = 17;
   private static final Duration SWEEP_INTERVAL = Duration.ofSeconds(30);
 
+  private final RecordKey.Family name;
   private final DataType type;
   private final long id;
   private final CacheResources resources;
@@ -52,10 +54,11 @@ final class ColumnFamily {
   /** The first table in which the column was found to repeat. */
   private volatile @Nullable TableDefinition referencingTable;
 
-  /** Creates the family of {@code column} among the rows that {@code scopeId} identifies. */
-  ColumnFamily(Column column, long scopeId, CacheResources resources) {
-    this.type = column.type();
-    this.id = scopeId ^ VectorHasher.hashValue(Value.fromText(column.type() + " " + column.name()));
+  ColumnFamily(RecordKey.Family name, CacheResources resources) {
+    this.name = name;
+    this.type = name.type();
+    this.id =
+        name.scopeId() ^ VectorHasher.hashValue(Value.fromText(type + " " + name.columnName()));
     this.resources = resources;
     this.maxDictionaryBytes =
         Math.min(
@@ -87,6 +90,20 @@ final class ColumnFamily {
     return referencing != null
         && table.getLayout().tenantColumnIndex() >= 0
         && !referencing.isSameTable(table);
+  }
+
+  RecordKey createRecordKey(SharedDictionary.Key key, long checkpoint) {
+    return RecordKey.forDictionary(
+        new RecordKey.Dictionary(name, key.segmentKey(), key.generation()), checkpoint);
+  }
+
+  /** Returns the positive number by which records refer to a dictionary. It need not be unique. */
+  int computeDictionaryId(SharedDictionary.Key key) {
+    return 1 + Math.floorMod(createRecordKey(key, 0).computeHash(), Integer.MAX_VALUE);
+  }
+
+  List<SharedDictionary.Key> listResidentKeys() {
+    return List.copyOf(dictionaries.keySet());
   }
 
   boolean hasDictionaries() {
@@ -230,8 +247,15 @@ final class ColumnFamily {
     }
   }
 
-  private void retireDictionary(SharedDictionary.Key key) {
-    generations.merge(key.segmentKey(), key.generation() + 1, Math::max);
+  void retireDictionary(SharedDictionary.Key key) {
+    advanceGeneration(new SharedDictionary.Key(key.segmentKey(), key.generation() + 1));
+  }
+
+  /** Makes {@code key} the current generation, unless a later one is. */
+  void advanceGeneration(SharedDictionary.Key key) {
+    if (key.generation() > 0) {
+      generations.merge(key.segmentKey(), key.generation(), Math::max);
+    }
   }
 
   private void scheduleSweep() {

@@ -10,6 +10,7 @@ import io.sluice.storage.segment.DictionaryDomain;
 import io.sluice.storage.segment.EncodedColumn;
 import io.sluice.storage.segment.Interval;
 import io.sluice.storage.segment.SegmentCodec;
+import io.sluice.storage.store.MemoryBudget;
 import io.sluice.storage.store.ScopedBudget;
 import io.sluice.storage.store.ScratchBudget;
 import java.nio.ByteBuffer;
@@ -89,23 +90,36 @@ final class ColumnRecord {
     if (record != null) {
       return;
     }
+    EncodedColumn encoded = segment.getColumn(column);
+    DictionaryDomain domain = encoded.getDomain();
     try (ScratchBudget scratch = new ScratchBudget(budget)) {
-      EncodedColumn encoded = segment.getColumn(column);
-      ByteBuffer content = SegmentCodec.allocateBuffer(encoded.getRetainedBytes(), scratch);
-      DictionaryDomain domain = encoded.getDomain();
-      int dictionaryId = DiskTier.NO_DICTIONARY;
-      if (domain == null) {
-        content.putInt(NO_GENERATION).putLong(0);
-      } else {
-        SharedDictionary dictionary = segment.getDictionary(domain);
-        content
-            .putInt(dictionary.getKey().generation())
-            .putLong(dictionary.getChain().saveEntries(domain, diskTier, scratch));
-        dictionaryId = dictionary.getChain().computeDictionaryId();
-      }
-      SegmentCodec.encodeColumn(encoded, content);
-      diskTier.writeRecord(key, dictionaryId, content.flip());
+      writeRecord(
+          diskTier, key, encoded, domain == null ? null : segment.getDictionary(domain), scratch);
     }
+  }
+
+  /** Writes {@code encoded} after the entries of its pinned {@code dictionary}, unless sealed. */
+  static void writeRecord(
+      DiskTier diskTier,
+      RecordKey key,
+      EncodedColumn encoded,
+      @Nullable SharedDictionary dictionary,
+      MemoryBudget scratch) {
+    if (dictionary != null && dictionary.isSealed()) {
+      return;
+    }
+    ByteBuffer content = SegmentCodec.allocateBuffer(encoded.getRetainedBytes(), scratch);
+    int dictionaryId = DiskTier.NO_DICTIONARY;
+    if (dictionary == null) {
+      content.putInt(NO_GENERATION).putLong(0);
+    } else {
+      content
+          .putInt(dictionary.getKey().generation())
+          .putLong(dictionary.getChain().saveEntries(dictionary.getDomain(), diskTier, scratch));
+      dictionaryId = dictionary.getChain().computeDictionaryId();
+    }
+    SegmentCodec.encodeColumn(encoded, content);
+    diskTier.writeRecord(key, dictionaryId, content.flip());
   }
 
   /**

@@ -37,6 +37,10 @@ final class DictionaryChain {
   /** The end of a record, as an index into the checkpoints and a number of entries. */
   private record Boundary(int checkpointIndex, int entryCount) {}
 
+  /** No chain has this checkpoint. */
+  private static final long SEALED_CHECKPOINT = -1;
+
+  private volatile boolean isSealed;
   private final ColumnFamily family;
   private final SharedDictionary.Key key;
 
@@ -55,7 +59,7 @@ final class DictionaryChain {
    * Returns the positive number by which records refer to the dictionary. It need not be unique.
    */
   int computeDictionaryId() {
-    return 1 + Math.floorMod(createRecordKey(new Boundary(0, 0)).computeHash(), Integer.MAX_VALUE);
+    return family.computeDictionaryId(key);
   }
 
   /** Reads the entries that {@code diskTier} has, if any. This is the first call. */
@@ -72,8 +76,23 @@ final class DictionaryChain {
     return SegmentCodec.decodeVectors(vectors, family.getType(), SLACK_DIVISOR, scratch);
   }
 
-  /** Stores what the disk tier lacks or has lost of {@code domain}, and returns its checkpoint. */
+  boolean isSealed() {
+    return isSealed;
+  }
+
+  /** Ends all writes, so that the records can be erased. */
+  synchronized void markSealed() {
+    isSealed = true;
+  }
+
+  /**
+   * Stores what the disk tier lacks or has lost of {@code domain}, and returns its checkpoint. That
+   * of a sealed chain is never valid.
+   */
   synchronized long saveEntries(DictionaryDomain domain, DiskTier diskTier, MemoryBudget scratch) {
+    if (isSealed) {
+      return SEALED_CHECKPOINT;
+    }
     FlatVector entries = domain.getDictionary().getValues();
     int intactCount = 0;
     while (intactCount < boundaries.size() - 1
@@ -167,7 +186,6 @@ final class DictionaryChain {
   }
 
   private RecordKey createRecordKey(Boundary start) {
-    return RecordKey.forDictionary(
-        family.getId(), key.segmentKey(), key.generation(), checkpoints[start.checkpointIndex()]);
+    return family.createRecordKey(key, checkpoints[start.checkpointIndex()]);
   }
 }

@@ -11,10 +11,11 @@ final class DictionaryLease extends CacheItem {
   }
 
   /** Offers the pinned {@code dictionary} for admission, apart from the segments that use it. */
-  static void offerDictionary(SharedDictionary dictionary, EvictionQueue queue) {
+  static DictionaryLease offerDictionary(SharedDictionary dictionary, EvictionQueue queue) {
     DictionaryLease lease = new DictionaryLease(dictionary);
     queue.addCandidate(lease);
     lease.releasePin();
+    return lease;
   }
 
   @Override

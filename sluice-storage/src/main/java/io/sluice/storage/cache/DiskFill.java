@@ -127,6 +127,12 @@ public final class DiskFill {
         .anyMatch(target -> target.listUnstoredBuckets(stage).get(bucket));
   }
 
+  synchronized boolean hasRunningBatch() {
+    return targets.values().stream()
+        .flatMap(target -> Arrays.stream(target.runningBuckets))
+        .anyMatch(buckets -> !buckets.isEmpty());
+  }
+
   /** Sets the version of a target that batches store from now on. */
   synchronized void updateTarget(Manifest manifest, BitSet hotColumns, long rowCount) {
     if (resources.diskTier() != null) {

@@ -3,7 +3,6 @@ package io.sluice.storage.cache;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import io.sluice.columnar.Value;
 import io.sluice.columnar.VectorHasher;
 import io.sluice.storage.disk.DiskTier;
 import io.sluice.storage.disk.RecordKey;
@@ -96,6 +95,9 @@ public final class FileGroup extends CacheItem {
 
   /** Whether the group has got its segments from other groups. */
   volatile boolean isMerged;
+
+  /** Whether a part has left the table. */
+  volatile boolean hasLostParts;
 
   /** Whether decoding a chunk has taken too much memory. */
   volatile boolean hasOversizedChunk;
@@ -402,16 +404,9 @@ public final class FileGroup extends CacheItem {
 
   /** Returns a hash of what decides, besides {@code key}, which tenants its segment holds. */
   long hashMembership(SegmentKey key) {
-    long hash = 0;
-    if (key instanceof SegmentKey.Remainder(int bucket)) {
-      for (BucketDirectory.Entry entry : requireNonNull(findDirectory(bucket)).entries()) {
-        hash =
-            entry.key() instanceof SegmentKey.Tenant(Value tenant)
-                ? VectorHasher.hashWords(hash + 1, VectorHasher.hashValue(tenant))
-                : hash;
-      }
-    }
-    return hash;
+    return key instanceof SegmentKey.Remainder(int bucket)
+        ? requireNonNull(findDirectory(bucket)).hashMembership(key)
+        : 0;
   }
 
   /** Returns the key of a column of a segment, or of its source rows if {@code column} is null. */

@@ -107,6 +107,9 @@ final class GroupReplacer {
                   groups.stream()
                       .map(FileGroup::getId)
                       .collect(Collectors.toCollection(HashSet::new)));
+              if (groups.stream().anyMatch(group -> group.hasLostParts)) {
+                cache.getEraser().requestPass();
+              }
             });
   }
 }

@@ -217,7 +217,7 @@ final class GroupWriter implements AutoCloseable {
     segments.forEach(Segment::releasePin);
   }
 
-  private static BucketDirectory decodeDirectory(ByteBuffer input) {
+  static BucketDirectory decodeDirectory(ByteBuffer input) {
     return BucketDirectory.decode(Unpooled.wrappedBuffer(input.order(ByteOrder.BIG_ENDIAN)));
   }
 

@@ -1,6 +1,7 @@
 package io.sluice.storage.cache;
 
 import io.sluice.columnar.FlatVector;
+import io.sluice.storage.cache.ColumnFamilies.DictionaryReference;
 import io.sluice.storage.disk.DiskTier;
 import io.sluice.storage.disk.RecordKey;
 import io.sluice.storage.segment.DictionaryRequest;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Answers the requests of a {@link RecordImporter} from the disk tier. Calls block. */
@@ -50,22 +52,37 @@ final class RecordExporter {
   static byte[] exportDictionaries(
       SegmentCache cache, DictionaryRequest request, LoadBudget budget) {
     CachedTable table = cache.getTable(request.table());
+    Predicate<SharedDictionary> isExportable =
+        cache
+            .getEraser()
+            .createExportFilter(
+                request.references().stream()
+                    .map(reference -> resolveReference(table, reference))
+                    .toList());
     return encodeReply(
-        request.references(), reference -> encodeDictionary(table, reference, budget), budget);
+        request.references(),
+        reference ->
+            encodeDictionary(
+                resolveReference(table, reference), reference.checkpoint(), isExportable, budget),
+        budget);
   }
 
-  /** A dictionary of an earlier generation may have values of deleted rows, so it is not sent. */
+  private static DictionaryReference resolveReference(
+      CachedTable table, DictionaryRequest.Reference reference) {
+    return new DictionaryReference(
+        table.getColumn(reference.columnIndex()).getFamily(),
+        new SharedDictionary.Key(reference.key(), reference.generation()));
+  }
+
   private static byte @Nullable [] encodeDictionary(
-      CachedTable table, DictionaryRequest.Reference reference, LoadBudget budget) {
-    ColumnFamily family = table.getColumn(reference.columnIndex()).getFamily();
-    if (reference.generation() < family.getCurrentKey(reference.key()).generation()) {
-      return null;
-    }
-    SharedDictionary dictionary =
-        family.pinDictionary(
-            new SharedDictionary.Key(reference.key(), reference.generation()), budget);
+      DictionaryReference reference,
+      long checkpoint,
+      Predicate<SharedDictionary> isExportable,
+      LoadBudget budget) {
+    ColumnFamily family = reference.family();
+    SharedDictionary dictionary = family.pinDictionary(reference.key(), budget);
     try (ScratchBudget scratch = new ScratchBudget(budget)) {
-      if (!dictionary.getChain().hasCheckpoint(reference.checkpoint())) {
+      if (!dictionary.getChain().hasCheckpoint(checkpoint) || !isExportable.test(dictionary)) {
         return null;
       }
       // The entries are read last, so they include those of every checkpoint.
@@ -79,7 +96,7 @@ final class RecordExporter {
       SegmentCodec.encodeVector(entries, content);
       return ExtractCodec.createBlock(content.flip(), budget);
     } finally {
-      table.getResources().queue().release(dictionary.releaseAndEvict());
+      family.getResources().queue().release(dictionary.releaseAndEvict());
     }
   }
 

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The cached rows of one segment key. Columns are added as scans need them. Thread-safe. */
@@ -127,6 +128,15 @@ public final class Segment extends CacheItem {
       return getRowCount() == 0;
     }
     return !provisionalColumns.contains(column) || !column.isReferencedKey();
+  }
+
+  /** Returns the columns that the pinned segment has. */
+  List<CachedColumn> listColumns() {
+    @Nullable EncodedColumn[] loaded = columns;
+    return IntStream.range(0, loaded.length)
+        .filter(index -> loaded[index] != null)
+        .mapToObj(group.getTable()::getColumn)
+        .toList();
   }
 
   FileGroup getGroup() {

@@ -1,6 +1,5 @@
 package io.sluice.storage.cache;
 
-import io.sluice.columnar.Column;
 import io.sluice.runtime.io.Clock;
 import io.sluice.runtime.io.IoExecutor;
 import io.sluice.runtime.io.Timer;
@@ -9,16 +8,13 @@ import io.sluice.storage.disk.DiskTier;
 import io.sluice.storage.source.FilePart;
 import io.sluice.storage.source.FooterCache;
 import io.sluice.storage.source.Manifest;
-import io.sluice.storage.source.Shard;
 import io.sluice.storage.source.ShardFilter;
 import io.sluice.storage.source.TableDefinition;
-import io.sluice.storage.source.TableLayout;
 import io.sluice.storage.store.StallMonitor;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -53,13 +49,8 @@ public final class SegmentCache {
   private final AtomicInteger coldScanCount = new AtomicInteger();
   private final Map<Long, CachedTable> tables = new ConcurrentHashMap<>();
 
-  /**
-   * Each range of keys has dictionaries of its own, and all other rows share those of the empty
-   * key.
-   */
-  private final Map<Optional<Shard>, Map<Column, ColumnFamily>> families =
-      new ConcurrentHashMap<>();
-
+  private final ColumnFamilies families;
+  private final DictionaryEraser eraser;
   private volatile BiConsumer<TableDefinition, BitSet> hotColumnListener = (_, _) -> {};
 
   /** Creates a cache whose background work runs on {@code ioExecutor}. */
@@ -83,6 +74,8 @@ public final class SegmentCache {
             clock,
             blockingTimer);
 
+    this.families = new ColumnFamilies(resources);
+    this.eraser = new DictionaryEraser(this, resources, families);
     this.ownership = new Ownership(queue);
     this.extractServer = new ExtractServer(this, resources);
 
@@ -141,6 +134,10 @@ public final class SegmentCache {
     return diskFill;
   }
 
+  public DictionaryEraser getEraser() {
+    return eraser;
+  }
+
   public Preloader getPreloader() {
     return preloader;
   }
@@ -169,7 +166,7 @@ public final class SegmentCache {
                 new CachedTable(
                     definition,
                     resources,
-                    column -> getFamily(definition.getLayout(), column),
+                    column -> families.getFamily(definition.getLayout(), column),
                     this));
   }
 
@@ -405,19 +402,5 @@ public final class SegmentCache {
 
   Stream<CachedTable> streamTables() {
     return tables.values().stream();
-  }
-
-  private ColumnFamily getFamily(TableLayout layout, Column column) {
-    long scopeId = findKeyRange(layout).map(Shard::getPlacementKey).orElse(0L);
-    return getFamilies(layout)
-        .computeIfAbsent(column, _ -> new ColumnFamily(column, scopeId, resources));
-  }
-
-  private Map<Column, ColumnFamily> getFamilies(TableLayout layout) {
-    return families.computeIfAbsent(findKeyRange(layout), _ -> new ConcurrentHashMap<>());
-  }
-
-  private static Optional<Shard> findKeyRange(TableLayout layout) {
-    return Optional.ofNullable(layout.findShard()).filter(Shard.KeyRange.class::isInstance);
   }
 }

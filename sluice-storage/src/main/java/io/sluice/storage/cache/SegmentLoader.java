@@ -22,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -339,6 +340,11 @@ public final class SegmentLoader {
           }
           return new LoadOutcome.Loaded(segments);
         });
+  }
+
+  /** Runs {@code action} unless a load of the same segments is running. */
+  LoadOutcome runClaimed(SegmentLoad load, Supplier<LoadOutcome> action) {
+    return claims.runClaimed(load, 0, action);
   }
 
   boolean exceedsLimit(SegmentLoad load) {

@@ -35,11 +35,14 @@ final class SharedDictionary extends CacheItem {
    */
   private static final double RESTORE_COST_FACTOR = 2;
 
-  /** A tenant's dictionary is replaced by that of the next generation when it is full. */
+  /** A tenant's dictionary is replaced by the next generation when it is full or sealed. */
   record Key(SegmentKey segmentKey, int generation) {}
 
   /** Whether a {@link DictionaryLease} holds the dictionary. */
   final AtomicBoolean isLeased = new AtomicBoolean();
+
+  /** The latest lease, which may have been evicted. */
+  private volatile @Nullable DictionaryLease lease;
 
   private final ColumnFamily family;
   private final Key key;
@@ -194,8 +197,19 @@ final class SharedDictionary extends CacheItem {
         && resources.queue().hasEvictedProtected()
         && resources.queue().admitsValue(estimateValue())
         && isLeased.compareAndSet(false, true)) {
-      DictionaryLease.offerDictionary(this, resources.queue());
+      lease = DictionaryLease.offerDictionary(this, resources.queue());
     }
+  }
+
+  void evictLease() {
+    if (lease instanceof DictionaryLease latest) {
+      family.getResources().queue().evictItem(latest);
+    }
+  }
+
+  /** Returns whether the dictionary may have deleted values; see {@link DictionaryEraser}. */
+  boolean isSealed() {
+    return chain.isSealed();
   }
 
   /** Releases a pin, and returns the bytes to release if it was the last. */

@@ -12,6 +12,7 @@ import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -239,6 +240,41 @@ public final class DiskTier implements AutoCloseable {
     return null;
   }
 
+  /**
+   * Returns the records whose tags pass {@code dictionaryTags}. A column has the id of its
+   * dictionary, and the dictionary's own records have the negated id.
+   */
+  public RecordSelection selectRecords(IntPredicate dictionaryTags) {
+    RecordSelection selection = new RecordSelection(this::readKey);
+    index.visitRecords((extent, _) -> {
+      if (dictionaryTags.test(extent.dictionaryTag())) {
+        selection.addExtent(extent);
+      }
+    });
+    return selection;
+  }
+
+  private @Nullable RecordKey readKey(RecordIndex.Extent extent) {
+    try {
+      return findFile(extent) instanceof LogFile file ? file.readKey(extent) : null;
+    } catch (IOException failure) {
+      LOGGER.debug("cannot read the key of a cache record: " + failure);
+      return null;
+    }
+  }
+
+  /**
+   * In a nearly full tier, rewrites the file with the most obsolete bytes if that frees an eighth.
+   */
+  public synchronized void reclaimSpace() {
+    if (!hasFreeSpace()) {
+      files.values().stream()
+          .filter(file -> file.countLiveBytes() < file.getSize() / 8 * 7)
+          .max(Comparator.comparingLong(file -> file.getSize() - file.countLiveBytes()))
+          .ifPresent(file -> replaceFile(file, file.listGroupIds()::contains));
+    }
+  }
+
   void recordRead(int byteCount, long elapsedNanos) {
     readBytes.add(byteCount);
     readNanos.add(elapsedNanos);
@@ -341,8 +377,10 @@ public final class DiskTier implements AutoCloseable {
     return usedIds;
   }
 
-  /** Also erases their records that later ones have replaced. */
-  private void deleteDictionaries(IntPredicate dictionaryIds) {
+  /**
+   * Overwrites the records of dictionaries with zeros, also those that later ones have replaced.
+   */
+  public synchronized void deleteDictionaries(IntPredicate dictionaryIds) {
     RoaringBitmap deletedIds = new RoaringBitmap();
     index.visitRecords((extent, hash) -> {
       if (extent.dictionaryTag() < 0 && dictionaryIds.test(-extent.dictionaryTag())) {

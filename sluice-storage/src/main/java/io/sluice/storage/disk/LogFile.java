@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One file of the disk tier's log. See {@link RecordFormat}. Nothing is synced, because a torn or
@@ -34,6 +35,8 @@ final class LogFile {
   interface RecordVisitor {
     void visitRecord(RecordKey key, RecordIndex.Extent extent) throws IOException;
   }
+
+  private record Header(RecordKey key, RecordIndex.Extent extent) {}
 
   private final Path path;
   private final FileChannel channel;
@@ -100,35 +103,54 @@ final class LogFile {
 
   /** Visits the records up to the first whose header is torn or damaged. */
   void visitRecords(RecordVisitor visitor) throws IOException {
-    ByteBuffer header = ByteBuffer.allocate(TYPICAL_HEADER_BYTES);
-    for (long offset = 0, end = getSize(); end - offset >= RecordFormat.FIXED_BYTES; ) {
-      readFully(offset, header.clear().limit((int) Math.min(header.capacity(), end - offset)));
-      int length = header.position(RecordFormat.LENGTH_OFFSET).getInt();
-      long groupId = header.getLong();
-      int dictionaryTag = header.getInt();
-      int nameLength = header.getInt();
-      if (length > end - offset || Integer.compareUnsigned(nameLength, MAX_NAME_BYTES) > 0) {
-        return;
-      }
-      int headerBytes = RecordFormat.computeHeaderBytes(length, nameLength);
-      if (headerBytes > length) {
-        return;
-      }
-      ByteBuffer whole = header;
-      if (headerBytes > header.limit()) {
-        whole = ByteBuffer.allocate(headerBytes);
-        readFully(offset, whole);
-      }
-      if (whole.getInt(0) != RecordFormat.computeHeaderChecksum(whole, headerBytes)) {
-        return;
-      }
-      byte[] name = new byte[nameLength];
-      whole.get(RecordFormat.FIXED_BYTES, name);
-      visitor.visitRecord(
-          new RecordKey(groupId, name),
-          new RecordIndex.Extent(startPosition + offset, length, dictionaryTag));
-      offset += length;
+    ByteBuffer buffer = ByteBuffer.allocate(TYPICAL_HEADER_BYTES);
+    long offset = 0;
+    long end = getSize();
+    while (readHeader(offset, end, buffer) instanceof Header header) {
+      visitor.visitRecord(header.key(), header.extent());
+      offset += header.extent().length();
     }
+  }
+
+  /** Returns null if the header of the record is damaged. */
+  @Nullable RecordKey readKey(RecordIndex.Extent extent) throws IOException {
+    Header header =
+        readHeader(
+            extent.position() - startPosition,
+            getSize(),
+            ByteBuffer.allocate(TYPICAL_HEADER_BYTES));
+    return header == null ? null : header.key();
+  }
+
+  private @Nullable Header readHeader(long offset, long end, ByteBuffer buffer) throws IOException {
+    if (end - offset < RecordFormat.FIXED_BYTES) {
+      return null;
+    }
+    readFully(offset, buffer.clear().limit((int) Math.min(buffer.capacity(), end - offset)));
+    int length = buffer.position(RecordFormat.LENGTH_OFFSET).getInt();
+    long groupId = buffer.getLong();
+    int dictionaryTag = buffer.getInt();
+    int nameLength = buffer.getInt();
+    if (length > end - offset || Integer.compareUnsigned(nameLength, MAX_NAME_BYTES) > 0) {
+      return null;
+    }
+    int headerBytes = RecordFormat.computeHeaderBytes(length, nameLength);
+    if (headerBytes > length) {
+      return null;
+    }
+    ByteBuffer whole = buffer;
+    if (headerBytes > buffer.limit()) {
+      whole = ByteBuffer.allocate(headerBytes);
+      readFully(offset, whole);
+    }
+    if (whole.getInt(0) != RecordFormat.computeHeaderChecksum(whole, headerBytes)) {
+      return null;
+    }
+    byte[] name = new byte[nameLength];
+    whole.get(RecordFormat.FIXED_BYTES, name);
+    return new Header(
+        new RecordKey(groupId, name),
+        new RecordIndex.Extent(startPosition + offset, length, dictionaryTag));
   }
 
   RecordIndex.Extent appendRecord(

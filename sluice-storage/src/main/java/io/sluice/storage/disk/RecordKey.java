@@ -3,9 +3,13 @@ package io.sluice.storage.disk;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.sluice.columnar.DataType;
 import io.sluice.columnar.VectorHasher;
+import io.sluice.columnar.wire.WirePrimitives;
 import io.sluice.storage.segment.Interval;
 import io.sluice.storage.segment.SegmentKey;
+import io.sluice.storage.source.TableLayout;
+import java.util.Arrays;
 import java.util.function.Consumer;
 
 /**
@@ -16,6 +20,12 @@ import java.util.function.Consumer;
  */
 public record RecordKey(long groupId, byte[] name) {
   public static final long NO_GROUP = 0;
+
+  /** The columns of one name and type, among the rows that {@code scopeId} identifies. */
+  public record Family(long scopeId, String columnName, DataType type) {}
+
+  /** A shared dictionary. Its records can be read without knowing any table. */
+  public record Dictionary(Family family, SegmentKey segmentKey, int generation) {}
 
   private enum Kind {
     PARTS,
@@ -45,13 +55,34 @@ public record RecordKey(long groupId, byte[] name) {
   }
 
   /** Identifies the entries that follow {@code checkpoint} in a shared dictionary. */
-  public static RecordKey forDictionary(
-      long familyId, SegmentKey key, int generation, long checkpoint) {
+  public static RecordKey forDictionary(Dictionary dictionary, long checkpoint) {
     return createKey(
         NO_GROUP,
         Kind.DICTIONARY,
-        output ->
-            key.encode(output.writeLong(familyId).writeInt(generation).writeLong(checkpoint)));
+        output -> {
+          Family family = dictionary.family();
+          WirePrimitives.writeText(output.writeLong(family.scopeId()), family.columnName());
+          TableLayout.encodeType(output, family.type());
+          dictionary.segmentKey().encode(output);
+          output.writeInt(dictionary.generation()).writeLong(checkpoint);
+        });
+  }
+
+  /** Reads a key that {@link #forDictionary} has created. */
+  public Dictionary decodeDictionary() {
+    ByteBuf input = Unpooled.wrappedBuffer(name).skipBytes(1);
+    return new Dictionary(
+        new Family(input.readLong(), WirePrimitives.readText(input), TableLayout.decodeType(input)),
+        SegmentKey.decode(input),
+        input.readInt());
+  }
+
+  /** Returns whether this is the key of any column of a segment. */
+  public boolean isColumnOf(SegmentKey key, long membershipHash) {
+    byte[] expected = forColumn(groupId, key, membershipHash, 0).name;
+    int prefixLength = expected.length - Long.BYTES;
+    return name.length == expected.length
+        && Arrays.equals(name, 0, prefixLength, expected, 0, prefixLength);
   }
 
   /** Identifies the marker of a fragment that has stored states. */

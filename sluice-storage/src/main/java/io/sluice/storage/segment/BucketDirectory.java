@@ -3,6 +3,8 @@ package io.sluice.storage.segment;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.sluice.columnar.Value;
+import io.sluice.columnar.VectorHasher;
 import io.sluice.columnar.wire.WirePrimitives;
 import java.util.ArrayList;
 import java.util.List;
@@ -74,6 +76,19 @@ public record BucketDirectory(List<Entry> entries) {
       }
     }
     return null;
+  }
+
+  /** Returns a hash of what decides, besides {@code key}, which tenants its segment holds. */
+  public long hashMembership(SegmentKey key) {
+    long hash = 0;
+    if (key instanceof SegmentKey.Remainder) {
+      for (Entry entry : entries) {
+        if (entry.key() instanceof SegmentKey.Tenant(Value tenant)) {
+          hash = VectorHasher.hashWords(hash + 1, VectorHasher.hashValue(tenant));
+        }
+      }
+    }
+    return hash;
   }
 
   public long estimateRetainedBytes() {

@@ -8,7 +8,9 @@ public enum DictionaryEvent {
   INDEXED_ENTRIES,
   SEARCHED_ENTRIES,
   TRANSLATED_ROWS,
-  REUSED_TRANSLATIONS;
+  REUSED_TRANSLATIONS,
+  VERIFIED_ENTRIES,
+  RECODED_ROWS;
 
   @SuppressWarnings("ImmutableEnumChecker")
   private final LongAdder count = new LongAdder();

@@ -2,7 +2,6 @@ package io.sluice.storage.segment;
 
 import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.DataType;
-import io.sluice.columnar.Dictionary;
 import io.sluice.columnar.FlatVector;
 import io.sluice.storage.source.TableLayout;
 import io.sluice.storage.store.MemoryBudget;
@@ -102,7 +101,7 @@ public final class SegmentMerger {
     DataType type = layout.getType(columnIndex);
     try (ScratchBudget scratch = new ScratchBudget(budget)) {
       if (input instanceof DictionaryColumn encoded) {
-        return exportEntries(type, encoded, scratch);
+        return UsedEntries.copyEntries(type, encoded, inputRowCount, order, scratch);
       }
       StagedColumn staged =
           StagedColumn.reorderValues(
@@ -115,32 +114,6 @@ public final class SegmentMerger {
       return new ColumnEncoder(type, staged, order.length, scratch)
           .encodeForCache(0, order.length, false);
     }
-  }
-
-  /** Copies the entries that the merged rows use. They are distinct already, so none is hashed. */
-  private EncodedColumn exportEntries(DataType type, DictionaryColumn input, MemoryBudget scratch) {
-    int[] inputCodes = scratch.allocateInts(inputRowCount);
-    input.getCodes().copyCodes(inputRowCount, 0, inputCodes, 0);
-    int codeCount = input.getCodes().getMaxCode() + 1;
-    int[] newCodes = scratch.allocateInts(codeCount);
-    Arrays.fill(newCodes, 0, codeCount, -1);
-    int[] usedEntries = scratch.allocateInts(Math.min(codeCount, order.length));
-    int[] codes = scratch.allocateInts(order.length);
-    int usedCount = 0;
-    for (int row = 0; row < order.length; row++) {
-      int code = inputCodes[order[row]];
-      if (newCodes[code] < 0) {
-        usedEntries[usedCount] = input.getFirstCode() + code;
-        newCodes[code] = usedCount++;
-      }
-      codes[row] = newCodes[code];
-    }
-    scratch.reserve(2L * Long.BYTES * usedCount);
-    FlatVector entries = scratch.createGrowingVector(type.getLayout());
-    entries.appendRows(input.getEntries(), usedEntries, 0, usedCount);
-    return new DictionaryColumn(
-        new CodeArray(codes, order.length, usedCount - 1),
-        new Dictionary(entries, type.hasBitwiseEquality()));
   }
 
   private EncodedColumn mergeCodes(

@@ -155,14 +155,14 @@ public record TableLayout(
         : baseIndex;
   }
 
-  private static void encodeType(ByteBuf output, DataType type) {
+  public static void encodeType(ByteBuf output, DataType type) {
     output.writeByte(type.kind().ordinal()).writeByte(type.precision()).writeByte(type.scale());
     if (type.kind() == TypeKind.ARRAY) {
       encodeType(output, type.getElementType());
     }
   }
 
-  private static DataType decodeType(ByteBuf input) {
+  public static DataType decodeType(ByteBuf input) {
     TypeKind kind = TypeKind.values()[input.readByte()];
     return new DataType(
         kind,
