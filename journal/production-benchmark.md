@@ -46,3 +46,8 @@ That code had been tuned on one worker without arrivals, which predicted none of
 With those and the [fill by unit](disk-fill.md), commit 6eeb98dc gave 798, 844 and 974 (seed 82), alternately with 24, 58 and 45 of commit 0d8e8795. The changes were not timed apart at this scale.
 All 8 cores are busy, and the disk tiers supply 1.0 to 1.2 GB/s. Light queries alone read 0.8 MB and take 6 to 7 ms of CPU time each, so they alone already miss 10 times DuckDB's rate.
 Half the scale gave 1,031 on half the cores, because its tenants have half the rows: its rates do not carry over.
+
+## The check of heavy answers
+
+At full scale the check ended with "Invalid Input Error: Invalid result set" in two of three runs, whenever its sample held `heavy_page_reach`. DuckDB's driver reports every failure of a streamed result that way.
+Without streaming, the message names the limit of its spill files: with 24 threads and 8 GB, 16 GB of them do not suffice. With 30 GB the query ends in 48 s. The check now has a third of the machine's memory.

@@ -1,5 +1,6 @@
 package io.sluice.bench.command;
 
+import com.sun.management.OperatingSystemMXBean;
 import io.sluice.bench.duckdb.DuckDb;
 import io.sluice.bench.live.DirectoryTables;
 import io.sluice.bench.process.FileTrees;
@@ -9,6 +10,7 @@ import io.sluice.bench.production.PhaseRunner;
 import io.sluice.bench.production.ReleaseCluster;
 import io.sluice.bench.production.ResourceUsage;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -134,6 +136,12 @@ final class ProductionCommand implements Callable<Integer> {
   @Option(names = "--heavy-check-limit", description = "Checked answers of phase HEAVY.")
   int heavyCheckLimit = 2;
 
+  @Option(
+      names = "--check-memory-mb",
+      description = "Memory of the DuckDB that checks answers. Default: a third of the machine's.")
+  long checkMegabytes =
+      (ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() / 3) >> 20;
+
   private final Map<Phase, PhaseResult> results = new EnumMap<>(Phase.class);
   private final List<String> reportLines = new ArrayList<>();
 
@@ -224,11 +232,13 @@ final class ProductionCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     String url = "--url=" + cluster.getJdbcUrl();
     String reuse = "--set=sluice.reuse_partial_results=" + (reusesResults ? "on" : "off");
+    String checkMemory = "--duckdb-memory=%dMiB".formatted(checkMegabytes);
     PhaseRunner lightRunner =
         createRunner(
             runDirectory,
             url,
             reuse,
+            checkMemory,
             "--clients=" + clientCount,
             "--record-share=" + recordedShare,
             "--check-limit=" + checkLimit);
@@ -238,7 +248,7 @@ final class ProductionCommand implements Callable<Integer> {
     runPhase(Phase.LIGHT, lightRunner, cluster, "run", "--warmup=" + warmupSeconds, shortDuration);
     runPhase(
         Phase.HEAVY,
-        createRunner(runDirectory, url, reuse, "--clients=0", "--check-limit=" + heavyCheckLimit),
+        createRunner(runDirectory, url, reuse, checkMemory, "--clients=0", "--check-limit=" + heavyCheckLimit),
         cluster,
         "run",
         "--heavy-clients=" + heavyClientCount,

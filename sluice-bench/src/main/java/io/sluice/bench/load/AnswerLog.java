@@ -147,9 +147,18 @@ public final class AnswerLog implements AutoCloseable {
                 .submit(() -> checker.findDifference(readAnswer(answer))));
       }
       for (int index = 0; index < sampleSize; index++) {
-        String difference = checks.get(index).get();
+        Request request = shuffled.get(index).summary().request();
+        String difference;
+        try {
+          difference = checks.get(index).get();
+        } catch (ExecutionException failure) {
+          // A streamed result of DuckDB does not say why it failed.
+          throw new ExecutionException(
+              "DuckDB did not compute the expected result of %s; it may need more --duckdb-memory or --duckdb-temp-size"
+                  .formatted(request.query().name()),
+              failure.getCause());
+        }
         if (difference != null && ++wrongCount <= MAX_PRINTED_MISMATCHES) {
-          Request request = shuffled.get(index).summary().request();
           IO.println(
               "MISMATCH %s %s: %s"
                   .formatted(request.query().name(), request.binding(), difference));
