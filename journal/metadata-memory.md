@@ -15,6 +15,8 @@ each stream opened its own: one worker held 14 copies.
 - **Shared by column.** Among files that are opened together, equal columns have one projection (`SharedBindings`), unless it depends on a read of values.
 - **One copy in use.** Weak maps give all streams the open files that any of them holds, and all shards their row groups. The key is a hash of the encoded columns,
   because `NestedType.equals` ignores the order of members, on which the bytes of a struct depend. Only `FileGroup` and `FooterCache` retain footers; both reserve them and can be evicted.
+- **Streams lease the footers.** A group gave up its reservation after 15 s, also while a stream still held the footers. The reservation now ends with its last user, and a stream of a group that has none
+  reserves them itself. Always reserving them in the stream would have been simpler, but counts one shared copy once for each query.
 
 ## Results
 
@@ -39,6 +41,5 @@ each file had one column of its own.
 
 ## Open
 
-- Open files that a stream still holds after their eviction, or after a refused reservation, are shared but not reserved. The next step is a lease that counts toward the stream's query.
 - `NestedTypeMerger.mergeStructs` copies the merged struct for each distinct schema, which takes quadratic time.
 - Reading all 1,000 members of a struct at once fails with 53200 on a node of 128 MB.

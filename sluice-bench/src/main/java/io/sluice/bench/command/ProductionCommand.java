@@ -140,7 +140,8 @@ final class ProductionCommand implements Callable<Integer> {
       names = "--check-memory-mb",
       description = "Memory of the DuckDB that checks answers. Default: a third of the machine's.")
   long checkMegabytes =
-      (ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() / 3) >> 20;
+      (ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() / 3)
+          >> 20;
 
   private final Map<Phase, PhaseResult> results = new EnumMap<>(Phase.class);
   private final List<String> reportLines = new ArrayList<>();
@@ -248,7 +249,13 @@ final class ProductionCommand implements Callable<Integer> {
     runPhase(Phase.LIGHT, lightRunner, cluster, "run", "--warmup=" + warmupSeconds, shortDuration);
     runPhase(
         Phase.HEAVY,
-        createRunner(runDirectory, url, reuse, checkMemory, "--clients=0", "--check-limit=" + heavyCheckLimit),
+        createRunner(
+            runDirectory,
+            url,
+            reuse,
+            checkMemory,
+            "--clients=0",
+            "--check-limit=" + heavyCheckLimit),
         cluster,
         "run",
         "--heavy-clients=" + heavyClientCount,

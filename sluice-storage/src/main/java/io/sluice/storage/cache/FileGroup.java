@@ -109,6 +109,10 @@ public final class FileGroup extends CacheItem {
   private final AtomicLong vanishedEndNanos;
 
   private volatile @Nullable SourceData data;
+
+  /** Set while {@link #data} is reserved. */
+  private volatile @Nullable FooterReservation footerReservation;
+
   private volatile boolean isRetired;
 
   // What loads have covered. Eviction does not reduce these.
@@ -244,13 +248,33 @@ public final class FileGroup extends CacheItem {
         long bytes = opened.estimateRetainedBytes();
         if (tryReserveBytes(bytes)) {
           data = opened;
-          getResources().timer().scheduleAction(OPEN_TIME.toNanos(), () -> closeData(bytes));
+          FooterReservation reservation = new FooterReservation(() -> closeData(bytes));
+          footerReservation = reservation;
+          getResources().timer().scheduleAction(OPEN_TIME.toNanos(), reservation::releaseReference);
         } else if (isRetired) {
           data = opened;
         }
       }
       return opened;
     }
+  }
+
+  /**
+   * Keeps the footers of {@code opened} reserved until the returned action has run once. Returns
+   * null if the group does not reserve them.
+   */
+  public @Nullable Runnable tryLeaseData(SourceData opened) {
+    FooterReservation reservation = footerReservation;
+    if (reservation == null || data != opened || !tryPin()) {
+      return null;
+    } else if (!reservation.tryAddReference()) {
+      releasePin();
+      return null;
+    }
+    return () -> {
+      reservation.releaseReference();
+      releasePin();
+    };
   }
 
   /** Describes the rows of {@code buckets} for requests to other workers. Blocks. */
@@ -474,12 +498,14 @@ public final class FileGroup extends CacheItem {
   @Override
   long detachItem() {
     markRetired();
+    footerReservation = null;
     data = null;
     return 0;
   }
 
   private void closeData(long bytes) {
     if (tryPin()) {
+      footerReservation = null;
       data = null;
       addReservedBytes(-bytes);
       releasePin();

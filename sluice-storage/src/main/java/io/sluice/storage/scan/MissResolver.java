@@ -390,7 +390,6 @@ final class MissResolver {
   }
 
   private List<ColdTask> planStreams(GroupMiss miss, GroupView.OpenFiles files, BitSet rowGroups) {
-    RowGroupIndex index = files.data().getIndex();
     Predicate<Value> tenantFilter = miss.createTenantFilter();
     Queue<BitSet> queue = new ConcurrentLinkedQueue<>();
     int batchSize = files.data().isRemote() ? REMOTE_ROW_GROUPS_PER_BATCH : 1;
@@ -402,8 +401,6 @@ final class MissResolver {
       queue.add(batch);
     }
     int taskCount = Math.min(context.taskLimit(), queue.size());
-    // The streams retain the footers, which the group has not reserved if the cache is full.
-    long footerBytes = group.findIndex() == index ? 0 : files.data().estimateRetainedBytes();
     List<ColdTask> tasks = new ArrayList<>();
     while (tasks.size() < taskCount) {
       StreamBudget budget = new StreamBudget(reads.getStreamGate());
@@ -415,8 +412,13 @@ final class MissResolver {
               files.deletedRows(),
               budget,
               context.memory().getMaxBytes());
-      stream.reserveBytes(footerBytes / taskCount);
-      tasks.add(new StreamTask(stream, queue, budget, reads.getStreamGate(), context));
+      // The streams retain the footers, which the group has not reserved if the cache is full.
+      Runnable leaseRelease = group.tryLeaseData(files.data());
+      if (leaseRelease == null) {
+        stream.reserveBytes(files.data().estimateRetainedBytes() / taskCount);
+      }
+      tasks.add(
+          new StreamTask(stream, queue, budget, leaseRelease, reads.getStreamGate(), context));
     }
     return tasks;
   }

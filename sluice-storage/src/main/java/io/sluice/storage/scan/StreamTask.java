@@ -8,6 +8,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Streams row groups from a queue that it shares with other tasks, one chunk in each run. If memory
@@ -21,6 +22,7 @@ final class StreamTask implements ColdTask {
   private final StreamBudget budget;
   private final StreamGate gate;
   private final ScanContext context;
+  private @Nullable Runnable leaseRelease;
   private boolean isOpen;
   private boolean hasBuffers;
 
@@ -28,17 +30,20 @@ final class StreamTask implements ColdTask {
    * Creates a task that takes batches from the thread-safe, ascending {@code rowGroups}.
    *
    * @param budget the budget of {@code stream}
+   * @param leaseRelease ends the lease of the files' footers, if the stream has one
    */
   StreamTask(
       RowGroupStream stream,
       Queue<BitSet> rowGroups,
       StreamBudget budget,
+      @Nullable Runnable leaseRelease,
       StreamGate gate,
       ScanContext context) {
     this.context = context;
     this.stream = stream;
     this.rowGroups = rowGroups;
     this.budget = budget;
+    this.leaseRelease = leaseRelease;
     this.gate = gate;
   }
 
@@ -119,6 +124,10 @@ final class StreamTask implements ColdTask {
     } finally {
       budget.close();
       leaveGate();
+      if (leaseRelease != null) {
+        leaseRelease.run();
+        leaseRelease = null;
+      }
     }
   }
 
