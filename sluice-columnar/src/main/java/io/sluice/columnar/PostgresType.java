@@ -40,7 +40,10 @@ public enum PostgresType {
   REGTYPE(2206, 2211, 4, 'N', DataType.createScalar(TypeKind.REGTYPE)),
   REGNAMESPACE(4089, 4090, 4, 'N', DataType.createScalar(TypeKind.REGNAMESPACE));
 
-  /** The bytes of a variable-length header, which a type modifier includes. */
+  /** The names other than the internal and SQL ones. */
+public static final Map<String, PostgresType> ALIASES = Map.of("int", INT4, "float", FLOAT8, "decimal", NUMERIC, "dec", NUMERIC);
+
+/** The bytes of a variable-length header, which a type modifier includes. */
   private static final int HEADER_LENGTH = 4;
 
   /** The types of casts and parameters. */
@@ -118,19 +121,10 @@ public enum PostgresType {
 
   /** Returns the type with the internal name, SQL name or alias {@code name}, or null. */
   public static @Nullable PostgresType findByName(String name) {
-    String internalName =
-        switch (name) {
-          case "int" -> "int4";
-          case "float" -> "float8";
-          case "decimal", "dec" -> "numeric";
-          default -> name;
-        };
     for (PostgresType type : TYPES) {
-      if (type.getTypeName().equals(internalName) || type.sqlName.equals(name)) {
-        return type;
-      }
-    }
-    return null;
+if (type.getTypeName().equals(name) || type.sqlName.equals(name)) { return type; }
+}
+return ALIASES.get(name);
   }
 
   /** Returns the internal name, {@code pg_type.typname}. */

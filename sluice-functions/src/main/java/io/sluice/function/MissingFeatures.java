@@ -12,7 +12,8 @@ public final class MissingFeatures {
       Pattern.compile(
           RANGES
               + "|bit|bit varying|varbit|cidr|inet|macaddr8?|money|timetz|xml|jsonpath|tsquery|tsvector"
-              + "|box|circle|line|lseg|path|point|polygon|pg_lsn|record");
+              + "|box|circle|line|lseg|path|point|polygon|pg_lsn|record"
+ + "|cardinal_number|time_stamp|yes_or_no");
 
   private static final Pattern FUNCTIONS =
       Pattern.compile(

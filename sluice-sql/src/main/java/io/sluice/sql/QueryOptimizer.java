@@ -77,7 +77,7 @@ public final class QueryOptimizer {
       previous = previous != null && previous.equals(plan) ? previous : plan;
       plans.put(topology, previous);
     }
-    return new OptimizedQuery(plans);
+    return new OptimizedQuery(plans, estimator.estimateRowCount(root));
   }
 
   private static boolean readsShardKey(QueryPlan plan, CatalogMetadata catalog) {

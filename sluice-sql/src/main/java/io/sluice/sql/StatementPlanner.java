@@ -8,7 +8,7 @@ import io.sluice.columnar.text.ParsingMemory;
 import io.sluice.plan.catalog.CatalogMetadata;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
-import io.sluice.sql.ast.ExplainMode;
+import io.sluice.sql.ast.ExplainOptions;
 import io.sluice.sql.ast.ParsedQuery;
 import io.sluice.sql.binder.BoundStatement;
 import io.sluice.sql.binder.ExecutionInputs;
@@ -62,7 +62,7 @@ public final class StatementPlanner<P> {
   private record CachedPlan<P>(
       P plan,
       long planBytes,
-      ExplainMode explainMode,
+      @Nullable ExplainOptions explain,
       @Nullable SignalStatement signal,
       List<ParameterSource> parameterSources) {}
 
@@ -210,7 +210,7 @@ public final class StatementPlanner<P> {
           SqlState.UNDEFINED_PARAMETER,
           "there is no parameter $" + bound.placeholderTypes().size());
     }
-    if (parsed.explainMode() != ExplainMode.NONE
+    if (parsed.explain() != null
         && bound.parameterSources().stream()
             .anyMatch(ParameterSource.SettingChange.class::isInstance)) {
       // Evaluating the parameters would change the setting, which may be the tenant.
@@ -232,8 +232,8 @@ public final class StatementPlanner<P> {
         new CachedPlan<>(
             planCompiler.apply(optimized),
             planBytes,
-            parsed.explainMode(),
-            parsed.explainMode() == ExplainMode.NONE ? bound.signal() : null,
+            parsed.explain(),
+            parsed.explain() == null ? bound.signal() : null,
             bound.parameterSources());
     return new ShapeCache.Variant<>(
         plan,
@@ -251,9 +251,7 @@ public final class StatementPlanner<P> {
         BoundStatement.bindQuery(parsed.query(), shape.literals(), declaredTypes, catalog);
     BoundQuery query = bound.query();
     List<Column> columns =
-        parsed.explainMode() != ExplainMode.NONE
-            ? PlannedStatement.EXPLAIN_COLUMNS
-            : CatalogTypes.describeOutputs(query);
+        PlannedStatement.listResultColumns(CatalogTypes.describeOutputs(query), parsed.explain(), bound.signal() != null);
     return new ShapeCache.Variant<>(
         new StatementTypes(bound.placeholderTypes(), columns),
         bound.pinnedLiterals().get(),
@@ -280,7 +278,7 @@ public final class StatementPlanner<P> {
     return new PlannedStatement<>(
         plan.plan(),
         parameters,
-        plan.explainMode(),
+        plan.explain(),
         plan.signal() == null ? null : plan.signal().evaluateSignal(parameters));
   }
 

@@ -238,15 +238,14 @@ class StatementPlannerTest {
   @Test
   void extractsBackendSignals() {
     assertThat(planStatement("SELECT pg_cancel_backend(pg_backend_pid())", UNRESTRICTED).signal())
-        .isEqualTo(new BackendSignal(42, false));
+        .isEqualTo(new BackendSignal(Value.fromLong(42), false, false));
     assertThat(
             planStatement(
                     "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE pid='7'",
                     UNRESTRICTED)
                 .signal())
-        .isEqualTo(new BackendSignal(7, true));
-    assertThat(catchFailure("SELECT pg_terminate_backend(pid) FROM pg_stat_activity").getSqlState())
-        .isEqualTo(SqlState.FEATURE_NOT_SUPPORTED);
+        .isEqualTo(new BackendSignal(Value.fromLong(7), true, true));
+    assertThat(planStatement("SELECT pg_terminate_backend(pid) FROM pg_stat_activity", UNRESTRICTED).signal()).isEqualTo(new BackendSignal(null, true, false));
   }
 
   @Test

@@ -1,5 +1,13 @@
 package io.sluice.cluster.coordinator;
 
+import io.sluice.sql.ast.ExplainOptions;
+import io.sluice.sql.explain.JsonPlanBuilder;
+import io.sluice.plan.QueryPlan;
+import java.util.Map;
+import java.util.LinkedHashMap;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.core.json.JsonFactory;
+import tools.jackson.core.StreamWriteConstraints;
 import io.sluice.cluster.api.QuerySnapshot;
 import io.sluice.cluster.api.SessionState;
 import io.sluice.cluster.membership.ClusterView;
@@ -20,40 +28,38 @@ import java.util.stream.Collectors;
 final class ExplainReport implements PlanPrinter.Annotations {
   private static final int MAX_LISTED_WORKER_COUNT = 8;
 
-  private final Placement placement;
-  private final List<StageProfile> profiles;
-  private final boolean showsReuse;
+  /** The parser bounds the depth of a plan. */
+private static final JsonMapper MAPPER = new JsonMapper(JsonFactory.builder().streamWriteConstraints(StreamWriteConstraints.builder().maxNestingDepth(Integer.MAX_VALUE).build()).build());
 
-  private ExplainReport(Placement placement, List<StageProfile> profiles, boolean showsReuse) {
-    this.showsReuse = showsReuse;
-    this.placement = placement;
-    this.profiles = profiles;
-  }
+private final PreparedQuery query;
+private final ExplainOptions options;
+private final Placement placement;
+private final List<StageProfile> profiles;
+
+private ExplainReport(PreparedQuery query, ExplainOptions options, Placement placement, List<StageProfile> profiles) {
+this.query = query; this.options = options; this.placement = placement; this.profiles = profiles; }
 
   /** Describes how {@code query} would run now. */
-  static List<String> describePlan(CoordinatorContext context, PreparedQuery query) {
+  static List<String> describePlan(CoordinatorContext context, PreparedQuery query, ExplainOptions options) {
     ClusterView view = context.membership().getView();
     if (view.workers().getWorkerCount() == 0) {
       throw new QueryException(SqlState.CANNOT_CONNECT_NOW, "no worker is available");
     }
     SessionState session = query.request().session();
-    return new ExplainReport(
-            context.placer().placeQuery(query.pruned(), session.partitionCount(), view, 0),
-            List.of(),
-            false)
-        .listLines(session);
+    ExplainReport report = new ExplainReport(query, options, context.placer().placeQuery(query.pruned(), session.partitionCount(), view, 0), List.of());
+return options.isJson() ? report.formatJson(Map.of()) : report.listLines();
   }
 
   /** Describes the attempt that produced a result with {@code totals}. */
-  static List<String> describeExecution(
-      Placement placement, QueryRecord record, ResultTotals totals) {
+  static List<String> describeExecution(PreparedQuery query, ExplainOptions options, Placement placement, QueryRecord record, ResultTotals totals) {
 
     QuerySnapshot snapshot = record.takeSnapshot();
+ExplainReport report = new ExplainReport(query, options, placement, record.getProfiles());
+if (options.isJson()) { return report.formatJson(Map.of("Execution Time", snapshot.elapsedMillis())); }
     // A scan counts the rows of other tenants in shared segments too.
     boolean showsScans = !record.getSession().tenantBound();
     List<String> lines =
-        new ExplainReport(placement, record.getProfiles(), showsScans)
-            .listLines(record.getSession());
+        report.listLines();
     lines.add(
         String.format(
             Locale.ROOT,
@@ -90,7 +96,7 @@ final class ExplainReport implements PlanPrinter.Annotations {
       return "";
     }
     StageProfile profile = profiles.get(stage.id());
-    long flags = showsReuse ? profile.operatorFlags()[position] : 0;
+    long flags = query.request().session().tenantBound() ? 0 : profile.operatorFlags()[position];
     return "rows="
         + profile.outputRowCounts()[position]
         + " cpu="
@@ -98,11 +104,33 @@ final class ExplainReport implements PlanPrinter.Annotations {
         + (flags == 0 ? "" : " reuse=" + ReuseOutcome.describeFlags(flags));
   }
 
-  private List<String> listLines(SessionState session) {
-    List<String> lines =
-        new ArrayList<>(PlanPrinter.printPlan(placement.form().plan().getPlan(), this));
+  private List<String> formatJson(Map<String, Object> totals) {
+QueryPlan plan = placement.form().plan().getPlan();
+Map<String, Object> root = new LinkedHashMap<>(Map.of("Node Type", "Result"));
+if (options.showsCosts()) { ResultEstimate.estimateResult(query).addProperties(root); }
+root.putAll(measureOperator(plan.getFinalStage(), 1));
+root.put("Plans", List.of(JsonPlanBuilder.buildStage(plan, plan.getFinalStage(), this::measureOperator)));
+Map<String, Object> document = new LinkedHashMap<>(Map.of("Plan", root));
+document.putAll(totals);
+return List.of(MAPPER.writeValueAsString(List.of(document)));
+}
+
+private Map<String, Object> measureOperator(Stage stage, int position) {
+Map<String, Object> properties = new LinkedHashMap<>();
+if (!profiles.isEmpty()) {
+StageProfile profile = profiles.get(stage.id());
+properties.put("Actual Rows", profile.outputRowCounts()[position]);
+properties.put("Actual Loops", 1);
+properties.put("CPU Time", profile.operatorNanos()[position] / 1e6);
+}
+return properties;
+}
+
+private List<String> listLines() {
+List<String> lines = new ArrayList<>(PlanPrinter.printPlan(placement.form().plan().getPlan(), this));
+if (options.showsCosts() && !options.isAnalyzed()) { lines.addFirst(ResultEstimate.estimateResult(query).formatLine()); }
     // Estimates come from the statistics of files, which cover other tenants' rows too.
-    if (!session.tenantBound()) {
+    if (!query.request().session().tenantBound()) {
       lines.add(describePlacement());
     }
     return lines;

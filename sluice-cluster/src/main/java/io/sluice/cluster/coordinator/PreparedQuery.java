@@ -1,5 +1,6 @@
 package io.sluice.cluster.coordinator;
 
+import io.sluice.execution.result.ResultFormat;
 import io.sluice.cluster.api.QueryRequest;
 import io.sluice.cluster.placement.PrunedQuery;
 import io.sluice.cluster.protocol.ResultDefinition;
@@ -22,10 +23,9 @@ record PreparedQuery(
     String tenant,
     Map<String, List<byte[]>> virtualRows,
     boolean isAnalyzed) {
-  /** Returns this {@code pg_cancel_backend} statement with its result, the last parameter. */
-  PreparedQuery withSignalOutcome(boolean wasApplied) {
-    List<Value> values = new ArrayList<>(parameters);
-    values.set(values.size() - 1, Value.fromBoolean(wasApplied));
-    return new PreparedQuery(request, pruned, values, tenant, virtualRows, isAnalyzed);
-  }
+  /** Returns this query with rows in {@code format}, for the coordinator's own use. */
+PreparedQuery withFormat(ResultFormat format) {
+QueryRequest changed = new QueryRequest(request.session(), request.sql(), request.parameterTypes(), request.parameters(), format, request.resultMemory());
+return new PreparedQuery(changed, pruned, parameters, tenant, virtualRows, isAnalyzed);
+}
 }

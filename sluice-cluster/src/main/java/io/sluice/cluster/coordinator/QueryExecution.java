@@ -1,5 +1,7 @@
 package io.sluice.cluster.coordinator;
 
+import java.util.function.BiFunction;
+import io.sluice.cluster.placement.Placement;
 import io.sluice.cluster.api.QueryHandle;
 import io.sluice.cluster.api.QueryListener;
 import io.sluice.cluster.api.QueryRequest;
@@ -22,7 +24,7 @@ import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.sql.PlanRequest;
 import io.sluice.sql.PlannedStatement;
-import io.sluice.sql.ast.ExplainMode;
+import io.sluice.sql.ast.ExplainOptions;
 import io.sluice.sql.session.BackendSignal;
 import io.sluice.storage.catalog.CatalogSnapshot;
 import io.sluice.storage.catalog.PartInventory;
@@ -100,7 +102,14 @@ final class QueryExecution implements QueryHandle {
   private @Nullable AttemptSupervisor supervisor;
   private List<List<Split>> splits = List.of();
   private long demand = INITIAL_DEMAND;
-  private boolean isAnalyzed;
+  
+/** Builds the result of EXPLAIN ANALYZE, whose query's rows are discarded. */
+private @Nullable BiFunction<Placement, ResultTotals, List<Value>> analysisReport;
+
+/** Receives the rows of a statement that signals the backends that it selects. */
+private @Nullable SignalTargets signalTargets;
+
+
   private volatile boolean avoidsShards;
 
   QueryExecution(
@@ -199,7 +208,7 @@ final class QueryExecution implements QueryHandle {
   }
 
   boolean hasDemand() {
-    return isAnalyzed || demand > 0;
+    return analysisReport != null || signalTargets != null || demand > 0;
   }
 
   /** Returns whether the listener has no chunk that it has not begun to send. */
@@ -208,20 +217,21 @@ final class QueryExecution implements QueryHandle {
   }
 
   void deliverChunk(ResultChunk chunk) {
-    if (!isAnalyzed) {
-      demand--;
+    if (signalTargets != null) { signalTargets.addRows(chunk); } else if (analysisReport == null) { demand--;
       listener.onChunk(chunk);
     }
   }
 
   void completeQuery(Attempt attempt, EndMessage.Completed completion) {
     ResultTotals totals = completion.totals();
-    if (isAnalyzed) {
-      attempt.setSettlementAction(() ->
-          completeWithLines(
-              ExplainReport.describeExecution(attempt.getPlacement(), record, totals)));
-      Objects.requireNonNull(supervisor).stopAttempts();
-    } else if (endQuery(null)) {
+    if (analysisReport instanceof BiFunction<Placement, ResultTotals, List<Value>> report) {
+attempt.setSettlementAction(() -> completeWithValues(report.apply(attempt.getPlacement(), totals)));
+Objects.requireNonNull(supervisor).stopAttempts();
+} else if (signalTargets != null) {
+signalTargets.addRows(completion.lastChunk());
+stopSupervisor();
+sendSignals(signalTargets);
+} else if (endQuery(null)) {
       listener.onEnd(completion.lastChunk(), totals.rowCount(), totals.checksum());
     }
   }
@@ -390,7 +400,7 @@ final class QueryExecution implements QueryHandle {
         statement.parameters(),
         tenant != null ? tenant : session.user(),
         virtualRows,
-        statement.explainMode() == ExplainMode.ANALYZE);
+        statement.explain() != null && statement.explain().isAnalyzed());
   }
 
   private void reportSkippedFiles(CachedQuery plan, Map<String, SkipWarning> warnings) {
@@ -413,10 +423,7 @@ final class QueryExecution implements QueryHandle {
 
     context.queries().retainSplits(this, query, context.catalog().peekSnapshot());
     splits = query.pruned().splits();
-    isAnalyzed = query.isAnalyzed();
-    boolean returnsRows = statement.explainMode() == ExplainMode.NONE;
-    List<Column> columns =
-        returnsRows ? query.pruned().statement().getColumns() : PlannedStatement.EXPLAIN_COLUMNS;
+    List<Column> columns = statement.listResultColumns(query.pruned().statement().getColumns());
     if (resultColumns == null) {
       context.queries().chargeTenant(record, query);
       resultColumns = columns;
@@ -427,27 +434,26 @@ final class QueryExecution implements QueryHandle {
           "a file was replaced during the query, and the result columns have changed");
     }
     BackendSignal signal = statement.signal();
-    if (signal != null) {
-      sendSignal(signal, query);
-    } else if (returnsRows || isAnalyzed) {
-      acquireTenantSlot(query);
-    } else {
-      completeWithLines(ExplainReport.describePlan(context, query));
-    }
-  }
+    ExplainOptions explain = statement.explain();
+if (signal != null) {
+// The statement takes no tenant slot, which the query that it cancels may hold.
+signalTargets = new SignalTargets(signal);
+if (signal.processId() == null) { startAttempts(query.withFormat(SignalTargets.ROW_FORMAT)); } else { sendSignals(signalTargets); }
+} else if (explain == null) {
+acquireTenantSlot(query);
+} else if (explain.isAnalyzed()) {
+analysisReport = (placement, totals) -> convertLines(ExplainReport.describeExecution(query, explain, placement, record, totals));
+acquireTenantSlot(query);
+} else {
+completeWithValues(convertLines(ExplainReport.describePlan(context, query, explain)));
+}
+}
 
-  /** The statement takes no tenant slot, which the query that it cancels may hold. */
-  private void sendSignal(BackendSignal signal, PreparedQuery query) {
-    Signal.Kind kind =
-        signal.terminate() ? Signal.Kind.TERMINATE_BACKEND : Signal.Kind.CANCEL_BACKEND;
-    failOnException(
-        signals
-            .routeSignal(new Signal(kind, signal.processId(), request.session().getScope(), null))
-            .thenAccept(wasApplied ->
-                submitUnlessEnded(() -> startAttempts(query.withSignalOutcome(wasApplied)))));
-  }
+private void sendSignals(SignalTargets targets) {
+failOnException(targets.sendSignals(signals, request.session().getScope()).thenAccept(outcomes -> submitUnlessEnded(() -> completeWithValues(outcomes))));
+}
 
-  private void acquireTenantSlot(PreparedQuery query) {
+private void acquireTenantSlot(PreparedQuery query) {
     if (tenantSlot != null || !context.tenantSlots().isLimited(query.tenant())) {
       startAttempts(query);
       return;
@@ -485,10 +491,13 @@ final class QueryExecution implements QueryHandle {
     }
   }
 
-  private void completeWithLines(List<String> lines) {
-    List<DataType> types = List.of(DataType.TEXT);
+  private static List<Value> convertLines(List<String> lines) { return lines.stream().<Value>map(Value::fromText).toList(); }
+
+/** Ends a statement whose only column the coordinator computes. */
+private void completeWithValues(List<Value> values) {
+List<DataType> types = List.of(Objects.requireNonNull(resultColumns).getFirst().type());
     BatchBuilder rows = new BatchBuilder(types);
-    lines.forEach(line -> rows.appendValues(List.of(Value.fromText(line))));
+    values.forEach(value -> rows.appendValues(List.of(value)));
     ResultChunk chunk =
         new ResultEncoder(types, request.format(), request.session().formatSettings())
             .encodeBatch(rows.viewBatch());

@@ -35,6 +35,7 @@ public final class CachedQuery {
   private final List<Column> columns;
   private final List<TableScan> scans;
   private final List<String> virtualTableNames;
+private final double estimatedRowCount;
 
   public CachedQuery(OptimizedQuery query) {
     IdentityHashMap<QueryPlan, PlanForm> formsByPlan = new IdentityHashMap<>();
@@ -44,6 +45,7 @@ public final class CachedQuery {
             forms.put(topology, formsByPlan.computeIfAbsent(plan, PlanForm::analyzePlan)));
     QueryPlan plan = query.selectPlan(Topology.SINGLE_INSTANCE);
     columns = plan.columns();
+estimatedRowCount = query.estimatedRowCount();
     scans =
         plan.listScans().stream()
             .map(scan ->
@@ -80,7 +82,10 @@ public final class CachedQuery {
     return columns;
   }
 
-  public List<String> listTableNames() {
+  /** Returns the estimated rows of the result. */
+public double getEstimatedRowCount() { return estimatedRowCount; }
+
+public List<String> listTableNames() {
     return scans.stream().map(TableScan::tableName).distinct().toList();
   }
 

@@ -1,4 +1,6 @@
 package io.sluice.sql.ast;
 
-/** A query with its EXPLAIN prefix. */
-public record ParsedQuery(QueryNode query, ExplainMode explainMode) {}
+import org.jspecify.annotations.Nullable;
+
+/** A query with the options of its EXPLAIN prefix, if it has one. */
+public record ParsedQuery(QueryNode query, @Nullable ExplainOptions explain) {}

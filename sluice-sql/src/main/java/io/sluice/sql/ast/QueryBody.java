@@ -28,7 +28,11 @@ public sealed interface QueryBody
       Map<String, WindowNode> windows,
       int position)
       implements QueryBody {
-    /** Creates {@code SELECT * FROM tables}. */
+    public Select withItems(List<SelectItem> newItems) {
+return new Select(distinct, distinctOn, newItems, from, where, groupingSets, distinctSets, having, windows, position);
+}
+
+/** Creates {@code SELECT * FROM tables}. */
     public static Select createSelectAll(List<TableNode> tables, int position) {
       List<SelectItem> items =
           List.of(new SelectItem(new ExpressionNode.Star(List.of(), position), null));

@@ -19,7 +19,11 @@ public record QueryNode(
     return new QueryNode(List.of(), select, List.of(), null, null, false, select.position());
   }
 
-  /**
+  public QueryNode withBody(QueryBody newBody) {
+return new QueryNode(namedQueries, newBody, orderBy, limit, offset, withTies, position);
+}
+
+/**
    * One item of a WITH clause.
    *
    * @param recursive whether the clause says RECURSIVE

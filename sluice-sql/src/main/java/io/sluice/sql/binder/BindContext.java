@@ -1,5 +1,7 @@
 package io.sluice.sql.binder;
 
+import java.util.Set;
+import java.util.Collections;
 import io.sluice.columnar.DataType;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.Call;
@@ -33,7 +35,8 @@ final class BindContext {
   private final ColumnAllocator allocator = new ColumnAllocator();
   private final IdentityHashMap<NamedQuery, Integer> withQueryIds = new IdentityHashMap<>();
   private final Map<ColumnReference, Expression> mergedColumns = new HashMap<>();
-  private int volatileCallCount;
+  private final Set<NamedQuery> activeWithQueries = Collections.newSetFromMap(new IdentityHashMap<>());
+private int volatileCallCount;
   private int relationCount;
   private int expressionCount;
 
@@ -107,7 +110,11 @@ final class BindContext {
   /** Runs {@code binder} for one reference to {@code definition}, whose copies must all agree. */
   Relation bindWithReference(NamedQuery definition, Supplier<Relation> binder) {
     int earlierCount = volatileCallCount;
-    Relation relation = binder.get();
+    if (!activeWithQueries.add(definition)) {
+throw QueryException.createUnsupported("mutual recursion between WITH queries").withPosition(definition.position());
+}
+Relation relation = binder.get();
+activeWithQueries.remove(definition);
 
     int queryId = withQueryIds.computeIfAbsent(definition, _ -> withQueryIds.size());
     return new Relation(

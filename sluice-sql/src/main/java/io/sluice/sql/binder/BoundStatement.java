@@ -45,10 +45,8 @@ public record BoundStatement(
     Environment environment = new Environment(context, null, null);
     SignalStatement signal = SignalStatement.bindSignal(query, environment);
     Relation relation =
-        signal != null
-            ? SignalStatement.createResult(query, context)
-            : formatColumns(new QueryBinder(environment).bindQuery(query), context);
-    SessionFunctions.checkSettingChanges(
+        formatColumns(new QueryBinder(environment).bindQuery(signal != null ? signal.targets() : SettingChanges.resolveSettingName(query)), context);
+    SettingChanges.checkCalls(
         query, relation.plan(), parameters.getSettingChangeCount());
     SelectList.checkColumnCount(relation.columns().size());
     return new BoundStatement(

@@ -1,5 +1,6 @@
 package io.sluice.sql.binder;
 
+import io.sluice.sql.catalog.CatalogRows;
 import io.sluice.columnar.ArrayCodec;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Value;
@@ -62,7 +63,7 @@ public record ExecutionInputs(
           Value.fromLong(getTransactionStartMicros());
       case ParameterSource.SessionValue.USER -> Value.fromText(session.user());
       case ParameterSource.SessionValue.PROCESS_ID -> Value.fromLong(session.processId());
-      case ParameterSource.SessionValue.SIGNAL_OUTCOME -> Values.NULL;
+      
       case ParameterSource.SessionValue.SETTING_NAMES -> encodeTexts(session.settings().keySet());
       case ParameterSource.SessionValue.SETTING_VALUES -> encodeTexts(session.settings().values());
       case ParameterSource.Setting(Expression name, boolean optional, _) ->
@@ -84,7 +85,8 @@ public record ExecutionInputs(
       ParameterSource.SettingChange change,
       List<Value> earlierValues,
       Map<String, String> changedSettings) {
-    Value name = evaluateExpression(change.name(), earlierValues);
+    if (change.requiredName() != null && !hasSettingRow(evaluateExpression(change.requiredName(), earlierValues))) { return Values.NULL; }
+Value name = evaluateExpression(change.name(), earlierValues);
     if (name.isNull()) {
       throw new QueryException(SqlState.NULL_VALUE_NOT_ALLOWED, "SET requires parameter name");
     }
@@ -97,7 +99,11 @@ public record ExecutionInputs(
     return Value.fromText(newValue);
   }
 
-  private Value parseLiteral(Literal literal, DataType type) {
+  private boolean hasSettingRow(Value name) {
+return !name.isNull() && session.settings().keySet().stream().map(CatalogRows::formatSettingName).anyMatch(name.toText()::equals);
+}
+
+private Value parseLiteral(Literal literal, DataType type) {
     // Charges add up, and planning parses each literal twice, one time after the other.
     PlanningBudget.chargeMemory(ParsingMemory.estimateBytes(type, literal.text()) / 2);
     try {

@@ -162,8 +162,8 @@ final class FromBinder {
                 definition,
                 () ->
                     definition.recursive()
-                        ? new RecursionBinder(definition, item.environment()).bindDefinition()
-                        : new QueryBinder(item.environment()).bindQuery(definition.query()));
+                        ? new RecursionBinder(definition, item.definitionScope().get()).bindDefinition()
+                        : new QueryBinder(item.definitionScope().get()).bindQuery(definition.query()));
     List<String> names =
         renameColumns(definition.name(), relation.names(), definition.columnNames());
     // Predicate push-down moves no conjunct that can fail below a filter on TRUE.

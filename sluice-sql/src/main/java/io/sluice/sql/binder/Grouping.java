@@ -1,5 +1,7 @@
 package io.sluice.sql.binder;
 
+import io.sluice.sql.ast.ExpressionNode;
+import io.sluice.sql.ast.SyntaxEquality;
 import static io.sluice.sql.binder.BindErrors.createError;
 
 import io.sluice.columnar.DataType;
@@ -63,7 +65,8 @@ final class Grouping {
 
   private final Map<ColumnReference, ColumnName> firstUses = new HashMap<>();
   private final Map<Expression, Expression> maskKeys = new HashMap<>();
-  private final GroupingKeyMatcher keyMatcher;
+  private final List<Map.Entry<ExpressionNode, Expression>> writtenKeys = new ArrayList<>();
+private final GroupingKeyMatcher keyMatcher;
 
   /** The keys that have one value for all rows. Only a whole item can match them. */
   private final Set<Expression> fixedKeys = new HashSet<>();
@@ -114,7 +117,19 @@ final class Grouping {
             .noneMatch(column -> builder.hasColumn(column) || builder.isDeferred(column));
   }
 
-  /** Makes {@code argument} of GROUPING denote {@code key}. */
+  /** Notes that the statement writes {@code key} as {@code node}. */
+void recordKeySyntax(ExpressionNode node, Expression key) { writtenKeys.add(Map.entry(node, key)); }
+
+/**
+ * Returns the key that {@code node} repeats if its {@code binding} is no key, because each binding
+ * of a subquery has its own column. Otherwise returns {@code binding}.
+ */
+Expression findWrittenKey(ExpressionNode node, Expression binding) {
+return keyColumns.containsKey(keyMatcher.findKey(binding)) ? binding
+ : writtenKeys.stream().filter(key -> SyntaxEquality.isEquivalent(key.getKey(), node)).map(Map.Entry::getValue).findFirst().orElse(binding);
+}
+
+/** Makes {@code argument} of GROUPING denote {@code key}. */
   void defineMaskKey(Expression argument, Expression key) {
     maskKeys.put(argument, key);
   }

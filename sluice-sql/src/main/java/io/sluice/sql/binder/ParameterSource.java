@@ -1,5 +1,6 @@
 package io.sluice.sql.binder;
 
+import org.jspecify.annotations.Nullable;
 import io.sluice.columnar.DataType;
 import io.sluice.plan.Expression;
 import io.sluice.sql.ast.ExpressionNode;
@@ -27,8 +28,12 @@ public sealed interface ParameterSource {
    */
   record Setting(Expression name, boolean optional, int changeCount) implements ParameterSource {}
 
-  /** The statement's call of {@code set_config} at {@code index}, over earlier parameters. */
-  record SettingChange(int index, Expression name, Expression value, Expression local)
+  /**
+ * The statement's call of {@code set_config} at {@code index}, over earlier parameters.
+ *
+ * @param requiredName if not null, the call runs only if {@code pg_settings} has a row with this name
+ */
+record SettingChange(int index, Expression name, Expression value, Expression local, @Nullable Expression requiredName)
       implements ParameterSource {}
 
   enum SessionValue implements ParameterSource {
@@ -39,9 +44,6 @@ public sealed interface ParameterSource {
     /** The array of the names of all settings. */
     SETTING_NAMES,
     /** The array of their values, in the same order. */
-    SETTING_VALUES,
-
-    /** NULL until the coordinator knows whether the target of a {@link SignalStatement} exists. */
-    SIGNAL_OUTCOME
+    SETTING_VALUES
   }
 }

@@ -1,5 +1,6 @@
 package io.sluice.sql.binder;
 
+import io.sluice.columnar.ArrayCodec;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.Value;
@@ -228,7 +229,13 @@ final class ParameterTable {
     }
   }
 
-  /** Returns whether two parameters are literals of one value in all sessions, and pins them. */
+  /** Returns the elements of {@code array} if {@link #readConstant} has its value, otherwise null. */
+@Nullable List<Expression> readElements(Expression array) {
+return array.type().element() instanceof DataType type && readConstant(array) instanceof Value.Bytes value
+ ? ArrayCodec.decodeArray(type, value).stream().<Expression>map(element -> new Constant(element, type)).toList() : null;
+}
+
+/** Returns whether two parameters are literals of one value in all sessions, and pins them. */
   boolean areEqualLiterals(Parameter left, Parameter right) {
     DataType type = left.type();
     if (!type.equals(right.type())
@@ -247,15 +254,14 @@ final class ParameterTable {
     }
   }
 
-  Parameter addSettingChange(Expression name, Expression value, Expression local) {
-    if (!Stream.of(name, value, local)
+  Parameter addSettingChange(Expression name, Expression value, Expression local, @Nullable Expression requiredName) { if (!Stream.concat(Stream.of(name, value, local), Stream.ofNullable(requiredName))
         .allMatch(
             operand -> Expressions.isRowIndependent(operand) && ConstantCost.isBounded(operand))) {
       throw QueryException.createUnsupported(
           "set_config of a value that is not a simple constant expression");
     }
     return addParameter(
-        new ParameterSource.SettingChange(settingChangeCount++, name, value, local), DataType.TEXT);
+        new ParameterSource.SettingChange(settingChangeCount++, name, value, local, requiredName), DataType.TEXT);
   }
 
   int getSettingChangeCount() {

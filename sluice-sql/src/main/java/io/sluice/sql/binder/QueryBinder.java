@@ -48,7 +48,6 @@ final class QueryBinder {
 
   /** Returns the environment of the body of {@code query}. */
   Environment addWithItems(QueryNode query) {
-    Environment inner = environment;
     Set<String> names = new HashSet<>();
     for (NamedQuery named : query.namedQueries()) {
       if (!names.add(named.name())) {
@@ -58,9 +57,7 @@ final class QueryBinder {
             "WITH query name \"%s\" specified more than once",
             named.name());
       }
-      inner = inner.addWithItem(named, null);
-    }
-    return inner;
+      } return environment.addWithClause(query.namedQueries());
   }
 
   Relation bindBody(QueryBody body) {

@@ -41,7 +41,7 @@ final class RecursionBinder {
 
   RecursionBinder(NamedQuery definition, Environment outer) {
     this.definition = definition;
-    this.environment = outer.addWithItem(definition, this);
+    this.environment = outer.addRecursion(definition, this);
     this.context = outer.context();
   }
 

@@ -79,51 +79,18 @@ final class SessionFunctions {
               Values.TRUE.equals(
                   parameters.readConstant(
                       types.requireType(arguments.getLast(), DataType.BOOLEAN, name))));
-      case "set_config/3" ->
-          parameters.addSettingChange(
-              types.requireType(arguments.get(0), DataType.TEXT, name),
-              types.requireType(arguments.get(1), DataType.TEXT, name),
-              types.requireType(arguments.get(2), DataType.BOOLEAN, name));
+      case "set_config/3", SettingChanges.FILTERED_FUNCTION + "/4" -> parameters.addSettingChange(
+types.requireType(arguments.get(0), DataType.TEXT, "set_config"),
+types.requireType(arguments.get(1), DataType.TEXT, "set_config"),
+types.requireType(arguments.get(2), DataType.BOOLEAN, "set_config"),
+arguments.size() == 3 ? null : types.requireType(arguments.get(3), DataType.TEXT, "set_config"));
       // Connection pools call it. No session can hold a lock, and a void result prints as "".
       case "pg_advisory_unlock_all/0" -> TypeResolver.createText("");
       default -> null;
     };
   }
 
-  /**
-   * Requires that the {@code changeCount} calls of {@code set_config} in {@code query} are
-   * evaluated exactly once, and that {@code plan} reads no table, which it would do with the old
-   * tenant.
-   */
-  static void checkSettingChanges(QueryNode query, LogicalPlan plan, int changeCount) {
-    if (changeCount > 0 && (countUnconditionalChanges(query) != changeCount || readsTable(plan))) {
-      throw new QueryException(
-          SqlState.FEATURE_NOT_SUPPORTED,
-          "set_config is supported only as an item of a SELECT that reads no table");
-    }
-  }
-
-  private static long countUnconditionalChanges(QueryNode query) {
-    if (!(query.body() instanceof QueryBody.Select select
-        && query.limit() == null
-        && query.offset() == null
-        && select.from().isEmpty()
-        && select.where() == null
-        && select.having() == null)) {
-      return 0;
-    }
-    return select.items().stream()
-        .filter(item ->
-            item.expression() instanceof ExpressionNode.FunctionCall call
-                && call.name().equals("set_config"))
-        .count();
-  }
-
-  private static boolean readsTable(LogicalPlan plan) {
-    return plan instanceof LogicalPlan.Scan
-        || plan instanceof LogicalPlan.VirtualScan
-        || plan.getInputs().stream().anyMatch(SessionFunctions::readsTable);
-  }
+  
 
   private Expression displayWithOffset(Expression time) {
     Expression offset =

@@ -1,5 +1,7 @@
 package io.sluice.sql.binder;
 
+import io.sluice.sql.ast.QueryBody.SelectItem;
+import io.sluice.sql.ast.TypeName;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.text.FormatSettings;
@@ -22,68 +24,52 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A statement that calls {@code pg_cancel_backend} or {@code pg_terminate_backend}. Workers cannot
- * reach client connections, so the process id must be known before the statement runs: it is either
- * the argument, or the constant in {@code FROM pg_stat_activity WHERE pid = constant}.
+ * reach client connections, so its plan returns the process ids, and the coordinator sends the signals.
+ * A constant argument, or the constant in {@code FROM pg_stat_activity WHERE pid = constant}, needs no worker.
  *
- * @param processId a row-independent integer
+ * @param processId a row-independent integer, or null if the plan must run
+ * @param targets the query of the process ids
  */
-public record SignalStatement(Expression processId, boolean terminate) {
-  private static final String TERMINATE_FUNCTION = "pg_terminate_backend";
+public record SignalStatement(@Nullable Expression processId, boolean terminate, boolean omitsMissing, QueryNode targets) {
+private static final String TERMINATE_FUNCTION = "pg_terminate_backend";
 
-  /** Returns the signal of one execution, or null if its process id is NULL. */
-  public @Nullable BackendSignal evaluateSignal(List<Value> parameters) {
-    Value value = ConstantEvaluator.evaluate(processId, parameters, FormatSettings.DEFAULT);
-    return value.isNull() ? null : new BackendSignal((int) value.toLong(), terminate);
-  }
+  /** Returns the signal of one execution. */
+public BackendSignal evaluateSignal(List<Value> parameters) {
+return new BackendSignal(processId == null ? null : ConstantEvaluator.evaluate(processId, parameters, FormatSettings.DEFAULT), terminate, omitsMissing);
+}
 
   static boolean isSignalFunction(String name) {
     return name.equals(TERMINATE_FUNCTION) || name.equals("pg_cancel_backend");
   }
 
-  /** Binds {@code query} if it has one of the two forms, and otherwise returns null. */
+  /** Binds {@code query} if its only item is a signal function, and otherwise returns null. */
   static @Nullable SignalStatement bindSignal(QueryNode query, Environment environment) {
     if (!(query.body() instanceof Select select
-        && query.limit() == null
-        && query.offset() == null
-        && select.having() == null
+        && query.orderBy().isEmpty() && query.offset() == null && !select.distinct() && select.distinctOn().isEmpty() && select.groupingSets().isEmpty() && select.having() == null
         && select.items().size() == 1
         && select.items().getFirst().expression() instanceof FunctionCall call
         && isSignalFunction(call.name())
-        && call.arguments().size() == 1)) {
+        && call.modifiers().equals(ExpressionNode.CallModifiers.NONE) && call.arguments().size() == 1)) {
       return null;
     }
-    ExpressionNode node = findProcessId(select, call.arguments().getFirst());
-    if (node == null) {
-      return null;
-    }
-    Expression processId =
-        QueryBlock.createWithoutInput(environment)
-            .createBinder(Clause.WHERE)
-            .bindAsType(node, DataType.INTEGER, call.name());
-    return Expressions.isRowIndependent(processId) && ConstantCost.isBounded(processId)
-        ? new SignalStatement(processId, call.name().equals(TERMINATE_FUNCTION))
-        : null;
-  }
+    ExpressionNode argument = call.arguments().getFirst();
+ExpressionNode node = query.limit() == null ? findProcessId(select, argument) : null;
+Expression processId = node != null && isSimple(node) ? QueryBlock.createWithoutInput(environment).createBinder(Clause.WHERE).bindAsType(node, DataType.INTEGER, call.name()) : null;
+SelectItem item = new SelectItem(new ExpressionNode.Cast(argument, new TypeName("int4", List.of(), false, call.position()), call.position()), ColumnNames.deriveName(select.items().getFirst()));
+return new SignalStatement(processId, call.name().equals(TERMINATE_FUNCTION), processId != null && !select.from().isEmpty(), query.withBody(select.withItems(List.of(item))));
+}
 
-  /**
-   * Creates the result of the statement {@code query}. The outcome is the plan's last parameter.
-   */
-  static Relation createResult(QueryNode query, BindContext context) {
-    Select select = (Select) query.body();
-    Expression outcome =
-        context
-            .getParameters()
-            .addParameter(ParameterSource.SessionValue.SIGNAL_OUTCOME, DataType.BOOLEAN);
-    PlanBuilder builder = new PlanBuilder(context, PlanBuilder.SINGLE_ROW);
-    if (!select.from().isEmpty()) {
-      builder.addFilter(outcome);
-    }
-    List<ColumnReference> columns = List.of(builder.projectExpression(outcome));
-    return new Relation(
-        builder.buildPlan(), columns, List.of(ColumnNames.deriveName(select.items().getFirst())));
-  }
+/** Returns whether {@code node} has a value that the coordinator knows without running a plan. */
+private static boolean isSimple(ExpressionNode node) {
+return switch (node) {
+case ExpressionNode.Literal _, ExpressionNode.Placeholder _ -> true;
+case ExpressionNode.Cast cast -> isSimple(cast.operand());
+case FunctionCall call -> call.name().equals("pg_backend_pid");
+default -> false;
+};
+}
 
-  private static @Nullable ExpressionNode findProcessId(Select select, ExpressionNode argument) {
+private static @Nullable ExpressionNode findProcessId(Select select, ExpressionNode argument) {
     if (select.from().isEmpty()) {
       return select.where() == null ? argument : null;
     }

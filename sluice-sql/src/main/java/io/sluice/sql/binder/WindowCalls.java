@@ -1,5 +1,6 @@
 package io.sluice.sql.binder;
 
+import java.util.Set;
 import static io.sluice.sql.binder.BindErrors.createError;
 
 import io.sluice.columnar.DataType;
@@ -302,6 +303,10 @@ final class WindowCalls {
     }
     Expression offset = binder.bindExpression(node);
     if (!Expressions.isRowIndependent(offset)) {
+Set<ColumnReference> inputs = builder.collectInputColumns(offset);
+if (binder.getBlock().scope().fields().stream().noneMatch(field -> inputs.contains(field.column()))) {
+throw BindErrors.createUnsupported("a frame offset with a subquery, an outer column or a volatile function", node.position());
+}
       throw createError(
           SqlState.INVALID_COLUMN_REFERENCE,
           node.position(),

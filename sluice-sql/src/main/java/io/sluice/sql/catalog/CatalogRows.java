@@ -123,10 +123,7 @@ public final class CatalogRows {
                           cursor.isHoldable())));
       case "pg_get_keywords" ->
           SqlParsing.listKeywords().forEach(word -> rows.add(Map.of("word", word)));
-      case "pg_settings" ->
-          session
-              .settings()
-              .forEach((name, value) -> rows.add(Map.of("name", name, "setting", value)));
+      case "pg_settings", "pg_show_all_settings" -> session.settings().forEach((key, value) -> rows.add(Map.of("name", formatSettingName(key), "setting", value)));
       case "pg_timezone_names" ->
           ZoneId.getAvailableZoneIds().forEach(name -> rows.add(describeZone(name)));
       default -> {}
@@ -134,7 +131,12 @@ public final class CatalogRows {
     return rows;
   }
 
-  private Map<String, Object> describeTable(long oid, CatalogTable table) {
+  /** Returns the name in {@code pg_settings} of the setting with the lowercase {@code key}. */
+public static String formatSettingName(String key) {
+return switch (key) { case "datestyle" -> "DateStyle"; case "intervalstyle" -> "IntervalStyle"; case "timezone" -> "TimeZone"; default -> key; };
+}
+
+private Map<String, Object> describeTable(long oid, CatalogTable table) {
     Map<String, Object> row = new HashMap<>();
     putAll(row, oid, "oid", "relid", "attrelid");
     putAll(row, table.name(), "relname", "tablename", "viewname", "table_name");

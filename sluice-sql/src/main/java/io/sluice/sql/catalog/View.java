@@ -2,7 +2,7 @@ package io.sluice.sql.catalog;
 
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
-import io.sluice.sql.ast.ExplainMode;
+
 import io.sluice.sql.ast.ParsedQuery;
 import io.sluice.sql.ast.QueryNode;
 import io.sluice.sql.parser.SqlParsing;
@@ -13,7 +13,7 @@ public record View(String name, String sql, QueryNode query) {
   /** Parses a definition. The position of an error counts the UTF-16 code units of {@code sql}. */
   public static View parseView(String name, String sql) {
     ParsedQuery parsed = SqlParsing.parseQuery(sql);
-    if (parsed.explainMode() != ExplainMode.NONE) {
+    if (parsed.explain() != null) {
       throw new QueryException(SqlState.SYNTAX_ERROR, "a view cannot be an EXPLAIN");
     }
     SqlScanner scanner = new SqlScanner(sql);

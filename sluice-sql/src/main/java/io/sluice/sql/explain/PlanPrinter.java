@@ -49,9 +49,7 @@ public final class PlanPrinter {
   }
 
   private void printStage(Stage stage) {
-    addLine(
-        "Stage %d -> %s".formatted(stage.id(), describeOutput(stage.output())),
-        annotations.describeStage(stage));
+    addLine(describeHeading(stage), annotations.describeStage(stage));
     operatorPosition = 0;
     printNode(stage, stage.root(), 1);
   }
@@ -67,7 +65,11 @@ public final class PlanPrinter {
     lines.add(annotation.isEmpty() ? text : text + "  (" + annotation + ")");
   }
 
-  private static String describeOutput(Distribution output) {
+  static String describeHeading(Stage stage) {
+return "Stage %d -> %s".formatted(stage.id(), describeOutput(stage.output()));
+}
+
+private static String describeOutput(Distribution output) {
     String scope = output.isLocal() ? "local " : "";
     return switch (output) {
       case Distribution.Hash hash ->

@@ -474,6 +474,7 @@ final class ExpressionBuilder extends SqlBaseVisitor<ExpressionNode> {
       throw createUnsupported("an SQL/JSON constructor", context.getStart());
     }
     ExpressionNode value = visit(context.expression(0));
+if (context.VARIADIC() != null) { return new ExpressionNode.VariadicArgument(value, findPosition(context)); }
     return context.identifier() == null
         ? value
         : new NamedArgument(context.identifier().getText(), value, findPosition(context));

@@ -87,7 +87,7 @@ public final class SqlParsing {
     SqlParser.SingleQueryContext context = ParserRunner.parseRule(sql, SqlParser::singleQuery);
     return new ParsedQuery(
         new QueryBuilder().buildQuery(context.query()),
-        StatementBuilder.buildExplainMode(context.explain()));
+        StatementBuilder.buildExplainOptions(context.explain()));
   }
 
   /**

@@ -4,7 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
-import io.sluice.sql.ast.ExplainMode;
+import io.sluice.sql.ast.ExplainOptions;
 import io.sluice.sql.ast.Statement;
 import io.sluice.sql.ast.Statement.QueryText;
 import io.sluice.sql.ast.Statement.TransactionModes;
@@ -25,7 +25,7 @@ final class StatementBuilder extends SqlBaseVisitor<Statement> {
           "\\G(?:isolation level (serializable|repeatable read|read committed|read uncommitted)"
               + "|read (only|write)|(?:not )?deferrable|,) ");
   private static final Set<String> IGNORED_EXPLAIN_OPTIONS =
-      Set.of("verbose", "costs", "buffers", "timing", "summary", "settings");
+      Set.of("verbose", "buffers", "timing", "summary", "settings");
 
   private final QueryText source;
 
@@ -33,25 +33,25 @@ final class StatementBuilder extends SqlBaseVisitor<Statement> {
     this.source = source;
   }
 
-  static ExplainMode buildExplainMode(@Nullable ExplainContext context) {
-    if (context == null) {
-      return ExplainMode.NONE;
-    }
-    boolean analyze = context.ANALYZE() != null;
+  static @Nullable ExplainOptions buildExplainOptions(@Nullable ExplainContext context) {
+if (context == null) { return null; }
+boolean isAnalyzed = context.ANALYZE() != null;
+boolean isJson = false;
+boolean showsCosts = true;
     if (context.IDENTIFIER() != null && !context.IDENTIFIER().getText().equals("verbose")) {
       throw createSyntaxError("EXPLAIN option", context.IDENTIFIER().getText(), context);
     }
     for (ExplainOptionContext option : context.explainOption()) {
       String name = option.label().getText();
       String value = option.settingValue() == null ? "true" : option.settingValue().getText();
-      if (name.equals("analyze")) {
-        analyze = !Set.of("false", "off", "0").contains(value);
-      } else if (!IGNORED_EXPLAIN_OPTIONS.contains(name)
-          && !(name.equals("format") && value.equals("text"))) {
-        throw QueryException.createUnsupported("EXPLAIN option " + name + " " + value);
-      }
-    }
-    return analyze ? ExplainMode.ANALYZE : ExplainMode.PLAN;
+      boolean isEnabled = !Set.of("false", "off", "0").contains(value);
+if (name.equals("analyze")) { isAnalyzed = isEnabled; }
+else if (name.equals("costs")) { showsCosts = isEnabled; }
+else if (name.equals("format") && Set.of("text", "json").contains(value)) { isJson = value.equals("json"); }
+else if (!IGNORED_EXPLAIN_OPTIONS.contains(name)) {
+throw QueryException.createUnsupported("EXPLAIN option " + name + " " + value);
+} }
+return new ExplainOptions(isAnalyzed, isJson, showsCosts);
   }
 
   @Override

@@ -1,7 +1,13 @@
 package io.sluice.sql.session;
 
+import io.sluice.columnar.Value;
+import org.jspecify.annotations.Nullable;
+
 /**
- * A request to cancel the running statement of a client connection, or with {@code terminate} to
- * close that connection. The coordinator checks that the session may do so.
+ * A request to cancel the running statements of client connections, or with {@code terminate} to
+ * close those connections. The coordinator checks that the session may do so.
+ *
+ * @param processId null if the rows of the plan are the process ids
+ * @param omitsMissing whether a process id without a connection gives no row, instead of FALSE
  */
-public record BackendSignal(int processId, boolean terminate) {}
+public record BackendSignal(@Nullable Value processId, boolean terminate, boolean omitsMissing) {}

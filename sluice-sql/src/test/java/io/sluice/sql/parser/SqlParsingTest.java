@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
-import io.sluice.sql.ast.ExplainMode;
+import io.sluice.sql.ast.ExplainOptions;
 import io.sluice.sql.ast.ExpressionNode;
 import io.sluice.sql.ast.QueryBody;
 import io.sluice.sql.ast.Statement;
@@ -78,8 +78,7 @@ class SqlParsingTest {
             new Statement.Deallocate(null),
             new Statement.Discard("ALL"),
             new Statement.RollbackToSavepoint("s"));
-    assertThat(SqlParsing.parseQuery("EXPLAIN (ANALYZE, COSTS off) SELECT 1").explainMode())
-        .isEqualTo(ExplainMode.ANALYZE);
+    assertThat(SqlParsing.parseQuery("EXPLAIN (ANALYZE, COSTS off) SELECT 1").explain()).isEqualTo(new ExplainOptions(true, false, false));
   }
 
   @Test
