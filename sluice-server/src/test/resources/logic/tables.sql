@@ -42,6 +42,10 @@ SELECT CAST(n AS INTEGER) AS n, CAST(n % 7 AS INTEGER) AS remainder,
        CASE WHEN n % 5 > 0 THEN 'label ' || CAST(n % 3 AS TEXT) END AS label
 FROM generate_series(1, 10000) AS series (n);
 
+CREATE TABLE documents (id INTEGER, body JSON);
+INSERT INTO documents VALUES (1, '{"plan": 1,"limits":{"seats":1e2,"b":[1,2]}}'), (2, '{"limits": {"b": [1, 2], "seats": 100}, "plan": 1}'),
+  (3, '{"plan": 1, "plan": 2}'), (4, NULL);
+
 CREATE TABLE validities (end_date DATE, end_time TIMESTAMP);
 INSERT INTO validities VALUES
   ('infinity', 'infinity'), ('-infinity', '-infinity'), ('2026-01-01', '2026-01-01'), (NULL, NULL);

@@ -60,7 +60,7 @@ import java.util.function.Supplier;
 /** A {@link Node} with its threads, sockets and directories. All threads start with it. */
 public final class ClusterNode implements AutoCloseable {
 
-  private static final long PLANNER_STACK_BYTES = 8 << 20;
+  
 
   /** The time for the coordinators to learn of a drain, and for the last messages to leave. */
   private static final Duration DRAIN_QUIET_PERIOD = Duration.ofMillis(100);
@@ -265,7 +265,7 @@ public final class ClusterNode implements AutoCloseable {
     ThreadFactory factory =
         Thread.ofPlatform()
             .name("sluice-planner-", 0)
-            .stackSize(PLANNER_STACK_BYTES)
+            
             .daemon()
             .factory();
     return startThreads(

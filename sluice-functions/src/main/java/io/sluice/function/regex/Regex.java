@@ -35,7 +35,7 @@ public final class Regex {
     growthMeter.accept((long) NODE_BYTES * pattern.length());
     RegexParser parser = new RegexParser(pattern, flags);
     RegexNode root = parser.parsePattern();
-    RegexProgram program = new RegexProgram(root);
+    RegexProgram program = new RegexProgram(root, pattern.length());
     workMeter.accept(50L * program.getInstructionCount());
     groupCount = parser.getGroupCount();
     hasRepeatedGroup = GroupResolver.hasRepeatedGroup(root);

@@ -7,7 +7,10 @@ import java.util.function.IntPredicate;
 
 /** A regular expression as a graph of instructions. */
 final class RegexProgram {
-  private static final int MAX_INSTRUCTION_COUNT = 20_000;
+  /** The most nodes that counted repetitions may add to those that the pattern writes out. */
+private static final int MAX_REPEATED_NODE_COUNT = 20_000;
+
+private static final int MAX_NODE_COUNT = 500_000;
 
   enum Operation {
     /** Consumes one character of a set. */
@@ -50,9 +53,11 @@ final class RegexProgram {
   private final List<Instruction> instructions = new ArrayList<>();
   private final Instruction start;
   private int splitCount;
-  private int nodeCount;
+  private final int maxNodeCount;
+private int nodeCount;
 
-  RegexProgram(RegexNode root) {
+RegexProgram(RegexNode root, int patternLength) {
+maxNodeCount = Math.min(MAX_NODE_COUNT, MAX_REPEATED_NODE_COUNT + 2 * patternLength);
     start = compileNode(root, addInstruction(Operation.MATCH));
   }
 
@@ -79,9 +84,9 @@ final class RegexProgram {
 
   /** Returns the first instruction of {@code node}, which continues at {@code next}. */
   private Instruction compileNode(RegexNode node, Instruction next) {
-    if (++nodeCount > MAX_INSTRUCTION_COUNT) {
+    if (++nodeCount > maxNodeCount) {
       throw RegexParser.createSyntaxError(
-          "its expansion exceeds max_size=" + MAX_INSTRUCTION_COUNT);
+          "its expansion exceeds max_size=" + maxNodeCount);
     }
     return switch (node) {
       case RegexNode.Characters characters -> addCharacters(characters.members(), next);

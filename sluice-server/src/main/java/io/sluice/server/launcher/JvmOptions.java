@@ -61,7 +61,9 @@ public final class JvmOptions {
         "--sun-misc-unsafe-memory-access=allow",
         "-Xmx" + layout.heapBytes() / ByteSize.MEBIBYTE + "m",
         "-XX:MaxDirectMemorySize=" + layout.directBytes(),
-        "-XX:+UseCompactObjectHeaders",
+        // Plans are processed recursively, up to the depth of NestingLimit. Only used pages are resident.
+"-Xss16m",
+"-XX:+UseCompactObjectHeaders",
         "-XX:+ExitOnOutOfMemoryError",
         "-XX:-UsePerfData",
         "-D" + KernelScheduling.IDLE_PRIORITY_PROPERTY + "=true",

@@ -24,7 +24,7 @@ import java.util.function.Supplier;
  */
 final class BindContext {
   private static final int MAX_RELATION_COUNT = 2_500;
-  private static final int MAX_EXPRESSION_COUNT = 400_000;
+  private static final int MAX_EXPRESSION_COUNT = 1_000_000;
 
   private final VisibleCatalog catalog;
   private final ParameterTable parameters;

@@ -53,7 +53,8 @@ public record ExecutionInputs(
     return switch (source) {
       case ParameterSource.LiteralToken(int index, DataType type) ->
           parseLiteral(literals.get(index), type);
-      case ParameterSource.ViewLiteral(Literal literal, DataType type) ->
+      case ParameterSource.LiteralArray array -> parseArray(array);
+case ParameterSource.ViewLiteral(Literal literal, DataType type) ->
           parseLiteral(literal, type);
       case ParameterSource.PlaceholderValue(int index, _) -> placeholders.get(index);
       case ParameterSource.Tenant(DataType type) ->
@@ -101,6 +102,15 @@ Value name = evaluateExpression(change.name(), earlierValues);
 
   private boolean hasSettingRow(Value name) {
 return !name.isNull() && session.settings().keySet().stream().map(CatalogRows::formatSettingName).anyMatch(name.toText()::equals);
+}
+
+private Value parseArray(ParameterSource.LiteralArray array) {
+List<Value> elements = new ArrayList<>(array.count());
+for (int index = 0; index < array.count(); index++) {
+Value element = parseLiteral(literals.get(array.firstIndex() + index), array.elementType());
+elements.add(array.negatedIndexes().get(index) ? Value.fromLong(-element.toLong()) : element);
+}
+return ArrayCodec.encodeArray(array.elementType(), elements);
 }
 
 private Value parseLiteral(Literal literal, DataType type) {

@@ -1,5 +1,6 @@
 package io.sluice.sql.binder;
 
+import io.sluice.sql.parser.NestingLimit;
 import static io.sluice.sql.binder.BindErrors.runAtPosition;
 
 import io.sluice.columnar.Column;
@@ -50,7 +51,7 @@ final class FromBinder {
     if (tables.isEmpty()) {
       return FromItem.SINGLE_ROW;
     }
-    SqlParsing.checkDepth(tables.size(), tables.getLast().position());
+    NestingLimit.QUERIES.checkDepth(tables.size(), tables.getLast().position());
     FromItem result = bindTable(tables.getFirst());
     for (TableNode table : tables.subList(1, tables.size())) {
       JoinBinder join = bindRightSide(JoinKind.INNER, result, table);
@@ -140,8 +141,14 @@ final class FromBinder {
           new LogicalPlan.Filter(
               plan, Expressions.createPredicate(FunctionNames.EQUAL, column, tenant));
     }
-    return nameRelation(
-        new Relation(plan, columns, table.columns().stream().map(Column::name).toList()),
+    PlanBuilder builder = new PlanBuilder(context, plan);
+List<ColumnReference> outputs = new ArrayList<>(columns);
+for (int index = 0; index < columns.size(); index++) {
+if (!table.getSqlType(index).equals(columns.get(index).type())) {
+outputs.set(index, builder.projectExpression(Expressions.convertType(columns.get(index), table.getSqlType(index))));
+}
+}
+return nameRelation(new Relation(builder.buildPlan(), outputs, table.columns().stream().map(Column::name).toList()),
         table.schemaName(),
         named);
   }

@@ -1,5 +1,6 @@
 package io.sluice.sql.binder;
 
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 import io.sluice.columnar.DataType;
 import io.sluice.plan.Expression;
@@ -10,7 +11,10 @@ public sealed interface ParameterSource {
   /** The statement's literal at {@code index}, parsed as {@code type}. */
   record LiteralToken(int index, DataType type) implements ParameterSource {}
 
-  /** A literal in the definition of a view, parsed as {@code type}. */
+  /** The array of {@code count} of the statement's literals, from {@code firstIndex} on. */
+record LiteralArray(int firstIndex, int count, BitSet negatedIndexes, DataType elementType) implements ParameterSource {}
+
+/** A literal in the definition of a view, parsed as {@code type}. */
   record ViewLiteral(ExpressionNode.Literal literal, DataType type) implements ParameterSource {}
 
   /** The client's value for the placeholder at the zero-based {@code index}. */

@@ -96,7 +96,14 @@ final class ParameterTable {
     return addParameter(new LiteralToken(index, type), type);
   }
 
-  private int addViewLiteral(Literal literal) {
+  /** Returns null in a view, whose literals are not those of the statement. */
+@Nullable Expression bindLiteralArray(ParameterSource.LiteralArray source) {
+if (isInView) { return null; }
+boundLiterals.set(source.firstIndex(), source.firstIndex() + source.count());
+return addParameter(source, DataType.createArray(source.elementType()));
+}
+
+private int addViewLiteral(Literal literal) {
     return viewLiteralIndexes.computeIfAbsent(
         new LiteralKey(literal.text(), literal.numeric()),
         _ -> {

@@ -1,5 +1,6 @@
 package io.sluice.sql.binder;
 
+import io.sluice.sql.parser.NestingLimit;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.TypeKind;
 import io.sluice.plan.Expression;
@@ -126,6 +127,10 @@ final class PredicateBinder {
   Expression bindInList(InList in) {
     List<Expression> fields = bindFields(in.operand());
     if (!(in.operand() instanceof Row)) {
+Expression operand = fields.getFirst();
+if (LongLists.bindArray(context, operand, in.values(), operand.type()) instanceof Expression array) {
+return types.resolveCall("any =", operand, array);
+}
       return combineComparisons(
           fields.getFirst(), FunctionNames.EQUAL, false, binder.bindAll(in.values()));
     }
@@ -149,7 +154,7 @@ final class PredicateBinder {
               quantified.position()));
     }
     Expression left = binder.bindShared(quantified.left());
-    Expression array = binder.bindExpression(quantified.array());
+    Expression array = quantified.array() instanceof ExpressionNode.ArrayConstructor list && LongLists.bindArray(context, left, list.elements(), DataType.TEXT) instanceof Expression parameter ? parameter : binder.bindExpression(quantified.array());
     if (TypeResolver.isUntyped(array)) {
       array =
           types.convertType(
@@ -194,7 +199,7 @@ final class PredicateBinder {
     if (!symbol.matches("[<>]=?")) {
       throw QueryException.createUnsupported("the row operator " + symbol);
     }
-    SqlParsing.checkDepth(2 * left.size(), 0);
+    NestingLimit.EXPRESSIONS.checkDepth(2 * left.size(), 0);
     List<Expression> strict = compareFields(symbol.substring(0, 1), left, right);
     List<Expression> equal = compareFields(FunctionNames.EQUAL, left, right);
     Expression result = compareFields(symbol, left, right).getLast();

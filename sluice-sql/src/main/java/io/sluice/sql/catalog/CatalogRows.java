@@ -27,12 +27,11 @@ import java.util.stream.IntStream;
  * session's user appears as the only role and owns everything.
  */
 public final class CatalogRows {
-  /** The rows of {@code pg_proc}: the functions by which drivers recognize an array type. */
-  static final Map<String, Long> FUNCTION_OIDS =
-      Collections.unmodifiableMap(
-          new TreeMap<>(
-              Map.of(
-                  "array_in", 750L, "array_out", 751L, "array_recv", 2400L, "array_send", 2401L)));
+  /** The rows of {@code pg_proc}: the I/O functions, by which drivers recognize a type. */
+static final Map<String, Long> FUNCTION_OIDS = assignFunctionOids();
+
+/** Clients know only the OIDs of the array functions, so the others need not be PostgreSQL's. */
+private static final long FIRST_FUNCTION_OID = 9_000;
 
   private final VisibleCatalog catalog;
   private final SessionContext session;
@@ -155,7 +154,7 @@ private Map<String, Object> describeTable(long oid, CatalogTable table) {
 
   private Map<String, Object> describeColumn(long tableOid, CatalogTable table, int index) {
     Map<String, Object> row = describeTable(tableOid, table);
-    DataType type = table.columns().get(index).type();
+    DataType type = table.getSqlType(index);
     PostgresType scalarType = PostgresType.findBaseType(type);
     boolean array = type.kind() == TypeKind.ARRAY;
     putAll(row, table.columns().get(index).name(), "attname", "column_name");
@@ -205,13 +204,22 @@ private Map<String, Object> describeTable(long oid, CatalogTable table) {
         ZoneDatabase.isDaylightSavingTime(zone, now));
   }
 
-  private static Map<String, Object> describeType(PostgresType type) {
-    String prefix =
-        switch (type) {
-          case JSON, JSONB, DATE, TIME, TIMESTAMP, TIMESTAMPTZ, INTERVAL, NUMERIC, UUID ->
-              type.getTypeName() + "_";
-          default -> type.getTypeName();
-        };
+  private static Map<String, Long> assignFunctionOids() {
+Map<String, Long> oids = new TreeMap<>(Map.of("array_in", 750L, "array_out", 751L, "array_recv", 2400L, "array_send", 2401L));
+for (PostgresType type : PostgresType.values()) {
+for (String suffix : List.of("in", "out", "recv", "send")) { oids.put(getFunctionPrefix(type) + suffix, FIRST_FUNCTION_OID + oids.size()); }
+}
+return Collections.unmodifiableMap(oids);
+}
+
+private static String getFunctionPrefix(PostgresType type) {
+return switch (type) {
+case JSON, JSONB, DATE, TIME, TIMETZ, TIMESTAMP, TIMESTAMPTZ, INTERVAL, NUMERIC, UUID -> type.getTypeName() + "_";
+default -> type.getTypeName(); };
+}
+
+private static Map<String, Object> describeType(PostgresType type) {
+String prefix = getFunctionPrefix(type);
     return Map.of(
         "oid",
         type.getOid(),

@@ -1,5 +1,6 @@
 package io.sluice.sql.catalog;
 
+import io.sluice.columnar.DataType;
 import io.sluice.columnar.Column;
 import java.util.List;
 
@@ -16,7 +17,16 @@ public record CatalogTable(
         && VisibleCatalog.BUILT_IN_SCHEMA_OIDS.containsKey(schemaName);
   }
 
-  public String getQualifiedName() {
+  /**
+ * Returns the type that SQL gives the column at {@code index}. A column of JSON documents is stored
+ * as written, and is {@code jsonb}, the only type that ORMs map.
+ */
+public DataType getSqlType(int index) {
+Column column = columns.get(index);
+return column.type().equals(DataType.JSON) && column.nestedType() == null ? DataType.JSONB : column.type();
+}
+
+public String getQualifiedName() {
     return schemaName + "." + name;
   }
 

@@ -114,10 +114,10 @@ final class ExpressionSimplifier {
     if (disjuncts.size() < 2 || isVolatile(disjunction)) {
       return combineDisjuncts(disjuncts);
     }
-    // A conjunct that can fail may depend on the conjuncts before it.
     Set<Expression> common = new LinkedHashSet<>(splitConjuncts(disjuncts.getFirst()));
-    common.removeIf(conjunct -> !Predicates.cannotFail(conjunct));
-    disjuncts.forEach(disjunct -> common.retainAll(new HashSet<>(splitConjuncts(disjunct))));
+disjuncts.forEach(disjunct -> common.retainAll(new HashSet<>(splitConjuncts(disjunct))));
+// A conjunct that can fail may depend on the conjuncts before it.
+common.removeIf(conjunct -> !Predicates.cannotFail(conjunct));
     List<Expression> remainders = new ArrayList<>();
     for (Expression disjunct : disjuncts) {
       List<Expression> remainder = splitConjuncts(disjunct);

@@ -58,6 +58,7 @@ final class ExpressionBuilder extends SqlBaseVisitor<ExpressionNode> {
       Set.of("default", "C", "POSIX", "ucs_basic");
 
   private final QueryBuilder queries;
+private int depth;
 
   ExpressionBuilder(QueryBuilder queries) {
     this.queries = queries;
@@ -73,17 +74,34 @@ final class ExpressionBuilder extends SqlBaseVisitor<ExpressionNode> {
 
   @Override
   public ExpressionNode visit(ParseTree tree) {
-    return tree.getChildCount() == 1
-        ? tree.accept(this)
-        : queries.buildNested((ParserRuleContext) tree, () -> tree.accept(this));
-  }
+    ParserRuleContext context = skipParentheses((ParserRuleContext) tree);
+if (context.getChildCount() == 1) { return context.accept(this); }
+NestingLimit.EXPRESSIONS.checkDepth(++depth, findPosition(context));
+ExpressionNode node = context.accept(this);
+depth--;
+return node;
+}
+
+/** Returns the content of the parentheses that only enclose an expression, or else {@code context}. */
+private static ParserRuleContext skipParentheses(ParserRuleContext context) {
+ParserRuleContext current = context;
+while (true) {
+switch (current) {
+case PredicatedContext predicated when predicated.predicate() == null -> current = predicated.operand();
+case PrimaryOperandContext operand -> current = operand.primary();
+case ParenthesizedContext group when group.label().isEmpty() && group.expressionList().getChildCount() == 1 -> current = group.expressionList().expression(0);
+default -> { return current; }
+}
+}
+}
 
   @Nullable ExpressionNode buildOptional(@Nullable ExpressionContext context) {
     return context == null ? null : visit(context);
   }
 
   List<ExpressionNode> buildList(@Nullable ExpressionListContext context) {
-    return context == null ? List.of() : visitAll(context.expression());
+    if (context == null) { return List.of(); }
+return context.getChild(0).getPayload() instanceof ScannedToken list ? list.getElements() : visitAll(context.expression());
   }
 
   List<SortItem> buildSortItems(@Nullable OrderByContext context) {
@@ -130,11 +148,7 @@ final class ExpressionBuilder extends SqlBaseVisitor<ExpressionNode> {
 
   @Override
   public ExpressionNode visitPredicated(PredicatedContext context) {
-    ExpressionNode left = visit(context.operand());
-    PredicateContext predicate = context.predicate();
-    if (predicate == null) {
-      return left;
-    }
+    ExpressionNode left = visit(context.operand()); PredicateContext predicate = context.predicate();
     int position = findPosition(predicate);
     boolean negated = predicate.getStart().getType() == SqlParser.NOT;
     if (predicate instanceof QuantifiedOperatorContext quantified) {
@@ -221,21 +235,17 @@ final class ExpressionBuilder extends SqlBaseVisitor<ExpressionNode> {
 
   @Override
   public ExpressionNode visitLogical(LogicalContext context) {
-    List<ExpressionContext> operands = new ArrayList<>();
-    ExpressionContext current = context;
+    List<ParserRuleContext> operands = new ArrayList<>(); ParserRuleContext current = context;
     while (current instanceof LogicalContext logical
         && logical.operator.getType() == context.operator.getType()) {
       operands.add(logical.expression(1));
-      current = logical.expression(0);
+      current = skipParentheses(logical.expression(0));
     }
     operands.add(current);
     return new Logical(context.AND() != null, visitAll(operands.reversed()), findPosition(context));
   }
 
-  @Override
-  public ExpressionNode visitPrimaryOperand(PrimaryOperandContext context) {
-    return visit(context.primary());
-  }
+  
 
   @Override
   public ExpressionNode visitUnaryOperator(UnaryOperatorContext context) {
@@ -381,7 +391,7 @@ final class ExpressionBuilder extends SqlBaseVisitor<ExpressionNode> {
     List<ExpressionNode> fields = buildList(context.expressionList());
     ExpressionNode result =
         fields.size() == 1 ? fields.getFirst() : new Row(fields, findPosition(context));
-    SqlParsing.checkDepth(context.label().size(), findPosition(context));
+    NestingLimit.EXPRESSIONS.checkDepth(context.label().size(), findPosition(context));
     for (LabelContext label : context.label()) {
       result = new FieldAccess(result, label.getText(), findPosition(label));
     }

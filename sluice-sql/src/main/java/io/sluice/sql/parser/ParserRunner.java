@@ -28,8 +28,8 @@ final class ParserRunner {
   private static final int MAX_PREDICTION_STATE_COUNT = 8_000;
   private static final int MAX_QUOTED_TOKEN_LENGTH = 64;
 
-  /** The token itself, and its nodes in the parse tree and in the syntax tree. */
-  private static final int NODES_PER_TOKEN = 3;
+  /** A token's nodes in the parse tree and in the syntax tree. */
+private static final int NODES_PER_TOKEN = 2;
 
   private static final Pattern JSON_FUNCTIONS =
       Pattern.compile("json(_(object|array)(agg)?|_exists|_query|_value|_table|_serialize)?");
@@ -56,8 +56,7 @@ final class ParserRunner {
     } catch (StackOverflowError e) {
       throw new QueryException(
           SqlState.STATEMENT_TOO_COMPLEX,
-          "statement is nested deeper than the limit of %d levels"
-              .formatted(SqlParsing.MAX_NESTING_DEPTH),
+          "stack depth limit exceeded",
           e);
     } finally {
       if (memo.countStates() > MAX_PREDICTION_STATE_COUNT) {

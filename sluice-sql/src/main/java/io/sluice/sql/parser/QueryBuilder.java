@@ -61,8 +61,8 @@ final class QueryBuilder {
   }
 
   /** Runs {@code builder} one nesting level deeper. */
-  <T> T buildNested(ParserRuleContext context, Supplier<T> builder) {
-    SqlParsing.checkDepth(++depth, findPosition(context));
+  private <T> T buildNested(ParserRuleContext context, Supplier<T> builder) {
+    NestingLimit.QUERIES.checkDepth(++depth, findPosition(context));
     T result = builder.get();
     depth--;
     return result;

@@ -14,11 +14,8 @@ import java.util.Set;
 
 /** The entry points of the parser. Thread-safe. */
 public final class SqlParsing {
-  /** The deepest nesting of parentheses, expressions, joins and queries. */
-  public static final int MAX_NESTING_DEPTH = 200;
-
-  /** The most tokens in one statement. */
-  public static final int MAX_TOKEN_COUNT = 200_000;
+  /** The most tokens in one statement, where a list of literals is one. */
+public static final int MAX_TOKEN_COUNT = 1_000_000;
 
   private static final Set<String> WRITE_COMMANDS =
       Set.of(
@@ -105,15 +102,7 @@ public final class SqlParsing {
     return ScannedToken.listKeywords();
   }
 
-  /** Fails if a construct at {@code position} is nested more than the limit allows. */
-  public static void checkDepth(int depth, int position) {
-    if (depth > MAX_NESTING_DEPTH) {
-      throw new QueryException(
-              SqlState.STATEMENT_TOO_COMPLEX,
-              "statement is nested deeper than the limit of %d levels".formatted(MAX_NESTING_DEPTH))
-          .withPosition(position);
-    }
-  }
+  
 
   /** Returns whether the query {@code sql} is an EXPLAIN. */
   public static boolean isExplain(String sql) {

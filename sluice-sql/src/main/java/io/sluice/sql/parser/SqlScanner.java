@@ -9,7 +9,9 @@ import io.sluice.runtime.error.SqlState;
  */
 public final class SqlScanner {
   /** The longest statement text, in UTF-16 code units. */
-  public static final int MAX_TEXT_LENGTH = 1 << 20;
+  public static final int MAX_TEXT_LENGTH = 16 << 20;
+
+private static final int MAX_OPERATOR_LENGTH = 200;
 
   /** The lexical classes. A WORD is a keyword or an unquoted identifier. */
   public enum TokenKind {
@@ -110,7 +112,10 @@ public final class SqlScanner {
     return end;
   }
 
-  /** Returns the current token as written. */
+  /** Makes the next token the one that follows the index {@code tokenEnd}. */
+void resumeAfter(int tokenEnd) { end = tokenEnd; }
+
+/** Returns the current token as written. */
   public String getTokenText() {
     return text.substring(start, end);
   }
@@ -247,7 +252,7 @@ public final class SqlScanner {
     int classes = 0;
     do {
       classes |= classifyCharacter(text.charAt(index++));
-      if (index - start > SqlParsing.MAX_NESTING_DEPTH) {
+      if (index - start > MAX_OPERATOR_LENGTH) {
         throw createSyntaxError("operator too long");
       }
     } while (classifyCharacter(readCharacter(index)) >= SQL_OPERATOR && !startsComment(index));

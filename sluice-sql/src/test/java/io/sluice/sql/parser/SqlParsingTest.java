@@ -102,7 +102,7 @@ class SqlParsingTest {
   void rejectsDeepNestingAndAcceptsLongChains() {
     for (String sql :
         List.of(
-            "SELECT " + "(".repeat(5000) + "1" + ")".repeat(5000),
+            "SELECT " + "(".repeat(5001) + "1" + ")".repeat(5001),
             "SELECT 1" + " + 1".repeat(5000),
             "SELECT " + "NOT ".repeat(50_000) + "true")) {
       assertThat(

@@ -4,7 +4,8 @@
 grammar Sql;
 
 tokens {
-  IDENTIFIER, QUOTED_IDENTIFIER, STRING, NUMBER, PLACEHOLDER, OPERATOR_SYMBOL, UNKNOWN_SYMBOL,
+  IDENTIFIER, QUOTED_IDENTIFIER, STRING, NUMBER, PLACEHOLDER, LITERAL_LIST, OPERATOR_SYMBOL,
+  UNKNOWN_SYMBOL,
 
   // Every token from here on is a keyword with the token's name.
   ABORT, ALL, ANALYZE, AND, ANY, ARRAY, AS, ASC, AT, BEGIN, BETWEEN, BOTH, BY, CASE, CAST,
@@ -238,7 +239,8 @@ argument: VARIADIC? (identifier '=>')? expression (':' jsonValue=expression)?;
 
 arrayElements: '[' (expressionList | arrayElements (',' arrayElements)*)? ']';
 
-expressionList: expression (',' expression)*;
+// A LITERAL_LIST occurs only as the whole list of IN or ARRAY.
+expressionList: LITERAL_LIST | expression (',' expression)*;
 
 dataType: (INTERVAL intervalFields | baseType) (brackets+='[' NUMBER? ']')* ARRAY?;
 
