@@ -60,8 +60,6 @@ import java.util.function.Supplier;
 /** A {@link Node} with its threads, sockets and directories. All threads start with it. */
 public final class ClusterNode implements AutoCloseable {
 
-  
-
   /** The time for the coordinators to learn of a drain, and for the last messages to leave. */
   private static final Duration DRAIN_QUIET_PERIOD = Duration.ofMillis(100);
 
@@ -262,12 +260,8 @@ public final class ClusterNode implements AutoCloseable {
   }
 
   private Executor startPlanners(Runnable initializer) {
-    ThreadFactory factory =
-        Thread.ofPlatform()
-            .name("sluice-planner-", 0)
-            
-            .daemon()
-            .factory();
+    ThreadFactory factory = Thread.ofPlatform().name("sluice-planner-", 0).daemon().factory();
+
     return startThreads(
         work ->
             factory.newThread(() -> {

@@ -41,9 +41,10 @@ public enum PostgresType {
   REGNAMESPACE(4089, 4090, 4, 'N', DataType.createScalar(TypeKind.REGNAMESPACE));
 
   /** The names other than the internal and SQL ones. */
-public static final Map<String, PostgresType> ALIASES = Map.of("int", INT4, "float", FLOAT8, "decimal", NUMERIC, "dec", NUMERIC);
+  public static final Map<String, PostgresType> ALIASES =
+      Map.of("int", INT4, "float", FLOAT8, "decimal", NUMERIC, "dec", NUMERIC);
 
-/** The bytes of a variable-length header, which a type modifier includes. */
+  /** The bytes of a variable-length header, which a type modifier includes. */
   private static final int HEADER_LENGTH = 4;
 
   /** The types of casts and parameters. */
@@ -122,9 +123,11 @@ public static final Map<String, PostgresType> ALIASES = Map.of("int", INT4, "flo
   /** Returns the type with the internal name, SQL name or alias {@code name}, or null. */
   public static @Nullable PostgresType findByName(String name) {
     for (PostgresType type : TYPES) {
-if (type.getTypeName().equals(name) || type.sqlName.equals(name)) { return type; }
-}
-return ALIASES.get(name);
+      if (type.getTypeName().equals(name) || type.sqlName.equals(name)) {
+        return type;
+      }
+    }
+    return ALIASES.get(name);
   }
 
   /** Returns the internal name, {@code pg_type.typname}. */

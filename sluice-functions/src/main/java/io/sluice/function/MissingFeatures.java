@@ -13,7 +13,7 @@ public final class MissingFeatures {
           RANGES
               + "|bit|bit varying|varbit|cidr|inet|macaddr8?|money|timetz|xml|jsonpath|tsquery|tsvector"
               + "|box|circle|line|lseg|path|point|polygon|pg_lsn|record"
- + "|cardinal_number|time_stamp|yes_or_no");
+              + "|cardinal_number|time_stamp|yes_or_no");
 
   private static final Pattern FUNCTIONS =
       Pattern.compile(

@@ -118,9 +118,15 @@ public final class Expressions {
 
   /** Returns whether {@code expression} has one value for a whole execution. */
   public static boolean isRowIndependent(Expression expression) {
-    if (!(expression instanceof Call call)) { return !(expression instanceof ColumnReference); }
-for (Expression argument : call.arguments()) { if (!isRowIndependent(argument)) { return false; } }
-return !isVolatileFunction(call.name());
+    if (!(expression instanceof Call call)) {
+      return !(expression instanceof ColumnReference);
+    }
+    for (Expression argument : call.arguments()) {
+      if (!isRowIndependent(argument)) {
+        return false;
+      }
+    }
+    return !isVolatileFunction(call.name());
   }
 
   /** Returns the number of calls, columns, parameters and constants in {@code expression}. */

@@ -16,16 +16,22 @@ import org.jspecify.annotations.Nullable;
  * @param signal what the coordinator sends instead of returning the rows of the plan
  */
 public record PlannedStatement<P>(
-    P plan, List<Value> parameters, @Nullable ExplainOptions explain, @Nullable BackendSignal signal) {
-/** Returns the columns that the client receives, given the {@code planColumns}. */
-public List<Column> listResultColumns(List<Column> planColumns) {
-return listResultColumns(planColumns, explain, signal != null);
-}
+    P plan,
+    List<Value> parameters,
+    @Nullable ExplainOptions explain,
+    @Nullable BackendSignal signal) {
+  /** Returns the columns that the client receives, given the {@code planColumns}. */
+  public List<Column> listResultColumns(List<Column> planColumns) {
+    return listResultColumns(planColumns, explain, signal != null);
+  }
 
-static List<Column> listResultColumns(List<Column> planColumns, @Nullable ExplainOptions explain, boolean sendsSignals) {
-if (explain != null) {
-return List.of(new Column("QUERY PLAN", explain.isJson() ? DataType.JSON : DataType.TEXT));
-}
-return sendsSignals ? List.of(new Column(planColumns.getFirst().name(), DataType.BOOLEAN)) : planColumns;
-}
+  static List<Column> listResultColumns(
+      List<Column> planColumns, @Nullable ExplainOptions explain, boolean sendsSignals) {
+    if (explain != null) {
+      return List.of(new Column("QUERY PLAN", explain.isJson() ? DataType.JSON : DataType.TEXT));
+    }
+    return sendsSignals
+        ? List.of(new Column(planColumns.getFirst().name(), DataType.BOOLEAN))
+        : planColumns;
+  }
 }

@@ -251,7 +251,8 @@ public final class StatementPlanner<P> {
         BoundStatement.bindQuery(parsed.query(), shape.literals(), declaredTypes, catalog);
     BoundQuery query = bound.query();
     List<Column> columns =
-        PlannedStatement.listResultColumns(CatalogTypes.describeOutputs(query), parsed.explain(), bound.signal() != null);
+        PlannedStatement.listResultColumns(
+            CatalogTypes.describeOutputs(query), parsed.explain(), bound.signal() != null);
     return new ShapeCache.Variant<>(
         new StatementTypes(bound.placeholderTypes(), columns),
         bound.pinnedLiterals().get(),

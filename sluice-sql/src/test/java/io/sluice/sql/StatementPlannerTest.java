@@ -245,7 +245,10 @@ class StatementPlannerTest {
                     UNRESTRICTED)
                 .signal())
         .isEqualTo(new BackendSignal(Value.fromLong(7), true, true));
-    assertThat(planStatement("SELECT pg_terminate_backend(pid) FROM pg_stat_activity", UNRESTRICTED).signal()).isEqualTo(new BackendSignal(null, true, false));
+    assertThat(
+            planStatement("SELECT pg_terminate_backend(pid) FROM pg_stat_activity", UNRESTRICTED)
+                .signal())
+        .isEqualTo(new BackendSignal(null, true, false));
   }
 
   @Test

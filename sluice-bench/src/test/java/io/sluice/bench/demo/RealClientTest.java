@@ -114,7 +114,13 @@ class RealClientTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"check_asyncpg.py", "check_django.py", "check_adbc.py", "check_npgsql_statements.py"})
+  @ValueSource(
+      strings = {
+        "check_asyncpg.py",
+        "check_django.py",
+        "check_adbc.py",
+        "check_npgsql_statements.py"
+      })
   void servesPythonClient(String script) throws Exception {
     requireClient(Files.isExecutable(CONDA_PYTHON), CONDA_PYTHON.toString());
     runClient(cluster, CONDA_PYTHON.toString(), script);
@@ -146,13 +152,13 @@ class RealClientTest {
   }
 
   @Test
-void servesSuperset() throws Exception {
-Path python = Path.of(System.getProperty("sluice.home"), ".sluice/superset/bin/python");
-requireClient(Files.isExecutable(python), python.toString());
-runClient(cluster, python.toString(), "check_superset.py");
-}
+  void servesSuperset() throws Exception {
+    Path python = Path.of(System.getProperty("sluice.home"), ".sluice/superset/bin/python");
+    requireClient(Files.isExecutable(python), python.toString());
+    runClient(cluster, python.toString(), "check_superset.py");
+  }
 
-@Test
+  @Test
   void servesOdbc() throws Exception {
     requirePythonModules("pyodbc");
     runClient(cluster, PYTHON, "check_odbc.py");

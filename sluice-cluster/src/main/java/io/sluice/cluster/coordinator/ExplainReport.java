@@ -1,13 +1,5 @@
 package io.sluice.cluster.coordinator;
 
-import io.sluice.sql.ast.ExplainOptions;
-import io.sluice.sql.explain.JsonPlanBuilder;
-import io.sluice.plan.QueryPlan;
-import java.util.Map;
-import java.util.LinkedHashMap;
-import tools.jackson.databind.json.JsonMapper;
-import tools.jackson.core.json.JsonFactory;
-import tools.jackson.core.StreamWriteConstraints;
 import io.sluice.cluster.api.QuerySnapshot;
 import io.sluice.cluster.api.SessionState;
 import io.sluice.cluster.membership.ClusterView;
@@ -15,51 +7,84 @@ import io.sluice.cluster.placement.Placement;
 import io.sluice.cluster.protocol.ResultTotals;
 import io.sluice.cluster.protocol.StageProfile;
 import io.sluice.execution.reuse.ReuseOutcome;
+import io.sluice.plan.QueryPlan;
 import io.sluice.plan.Stage;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
+import io.sluice.sql.ast.ExplainOptions;
+import io.sluice.sql.explain.JsonPlanBuilder;
 import io.sluice.sql.explain.PlanPrinter;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.stream.Collectors;
+import tools.jackson.core.StreamWriteConstraints;
+import tools.jackson.core.json.JsonFactory;
+import tools.jackson.databind.json.JsonMapper;
 
 /** Writes the results of EXPLAIN and EXPLAIN ANALYZE. */
 final class ExplainReport implements PlanPrinter.Annotations {
   private static final int MAX_LISTED_WORKER_COUNT = 8;
 
   /** The parser bounds the depth of a plan. */
-private static final JsonMapper MAPPER = new JsonMapper(JsonFactory.builder().streamWriteConstraints(StreamWriteConstraints.builder().maxNestingDepth(Integer.MAX_VALUE).build()).build());
+  private static final JsonMapper MAPPER =
+      new JsonMapper(
+          JsonFactory.builder()
+              .streamWriteConstraints(
+                  StreamWriteConstraints.builder().maxNestingDepth(Integer.MAX_VALUE).build())
+              .build());
 
-private final PreparedQuery query;
-private final ExplainOptions options;
-private final Placement placement;
-private final List<StageProfile> profiles;
+  private final PreparedQuery query;
+  private final ExplainOptions options;
+  private final Placement placement;
+  private final List<StageProfile> profiles;
 
-private ExplainReport(PreparedQuery query, ExplainOptions options, Placement placement, List<StageProfile> profiles) {
-this.query = query; this.options = options; this.placement = placement; this.profiles = profiles; }
+  private ExplainReport(
+      PreparedQuery query,
+      ExplainOptions options,
+      Placement placement,
+      List<StageProfile> profiles) {
+    this.query = query;
+    this.options = options;
+    this.placement = placement;
+    this.profiles = profiles;
+  }
 
   /** Describes how {@code query} would run now. */
-  static List<String> describePlan(CoordinatorContext context, PreparedQuery query, ExplainOptions options) {
+  static List<String> describePlan(
+      CoordinatorContext context, PreparedQuery query, ExplainOptions options) {
     ClusterView view = context.membership().getView();
     if (view.workers().getWorkerCount() == 0) {
       throw new QueryException(SqlState.CANNOT_CONNECT_NOW, "no worker is available");
     }
     SessionState session = query.request().session();
-    ExplainReport report = new ExplainReport(query, options, context.placer().placeQuery(query.pruned(), session.partitionCount(), view, 0), List.of());
-return options.isJson() ? report.formatJson(Map.of()) : report.listLines();
+    ExplainReport report =
+        new ExplainReport(
+            query,
+            options,
+            context.placer().placeQuery(query.pruned(), session.partitionCount(), view, 0),
+            List.of());
+    return options.isJson() ? report.formatJson(Map.of()) : report.listLines();
   }
 
   /** Describes the attempt that produced a result with {@code totals}. */
-  static List<String> describeExecution(PreparedQuery query, ExplainOptions options, Placement placement, QueryRecord record, ResultTotals totals) {
+  static List<String> describeExecution(
+      PreparedQuery query,
+      ExplainOptions options,
+      Placement placement,
+      QueryRecord record,
+      ResultTotals totals) {
 
     QuerySnapshot snapshot = record.takeSnapshot();
-ExplainReport report = new ExplainReport(query, options, placement, record.getProfiles());
-if (options.isJson()) { return report.formatJson(Map.of("Execution Time", snapshot.elapsedMillis())); }
+    ExplainReport report = new ExplainReport(query, options, placement, record.getProfiles());
+    if (options.isJson()) {
+      return report.formatJson(Map.of("Execution Time", snapshot.elapsedMillis()));
+    }
     // A scan counts the rows of other tenants in shared segments too.
     boolean showsScans = !record.getSession().tenantBound();
-    List<String> lines =
-        report.listLines();
+    List<String> lines = report.listLines();
     lines.add(
         String.format(
             Locale.ROOT,
@@ -105,30 +130,37 @@ if (options.isJson()) { return report.formatJson(Map.of("Execution Time", snapsh
   }
 
   private List<String> formatJson(Map<String, Object> totals) {
-QueryPlan plan = placement.form().plan().getPlan();
-Map<String, Object> root = new LinkedHashMap<>(Map.of("Node Type", "Result"));
-if (options.showsCosts()) { ResultEstimate.estimateResult(query).addProperties(root); }
-root.putAll(measureOperator(plan.getFinalStage(), 1));
-root.put("Plans", List.of(JsonPlanBuilder.buildStage(plan, plan.getFinalStage(), this::measureOperator)));
-Map<String, Object> document = new LinkedHashMap<>(Map.of("Plan", root));
-document.putAll(totals);
-return List.of(MAPPER.writeValueAsString(List.of(document)));
-}
+    QueryPlan plan = placement.form().plan().getPlan();
+    Map<String, Object> root = new LinkedHashMap<>(Map.of("Node Type", "Result"));
+    if (options.showsCosts()) {
+      ResultEstimate.estimateResult(query).addProperties(root);
+    }
+    root.putAll(measureOperator(plan.getFinalStage(), 1));
+    root.put(
+        "Plans",
+        List.of(JsonPlanBuilder.buildStage(plan, plan.getFinalStage(), this::measureOperator)));
+    Map<String, Object> document = new LinkedHashMap<>(Map.of("Plan", root));
+    document.putAll(totals);
+    return List.of(MAPPER.writeValueAsString(List.of(document)));
+  }
 
-private Map<String, Object> measureOperator(Stage stage, int position) {
-Map<String, Object> properties = new LinkedHashMap<>();
-if (!profiles.isEmpty()) {
-StageProfile profile = profiles.get(stage.id());
-properties.put("Actual Rows", profile.outputRowCounts()[position]);
-properties.put("Actual Loops", 1);
-properties.put("CPU Time", profile.operatorNanos()[position] / 1e6);
-}
-return properties;
-}
+  private Map<String, Object> measureOperator(Stage stage, int position) {
+    Map<String, Object> properties = new LinkedHashMap<>();
+    if (!profiles.isEmpty()) {
+      StageProfile profile = profiles.get(stage.id());
+      properties.put("Actual Rows", profile.outputRowCounts()[position]);
+      properties.put("Actual Loops", 1);
+      properties.put("CPU Time", profile.operatorNanos()[position] / 1e6);
+    }
+    return properties;
+  }
 
-private List<String> listLines() {
-List<String> lines = new ArrayList<>(PlanPrinter.printPlan(placement.form().plan().getPlan(), this));
-if (options.showsCosts() && !options.isAnalyzed()) { lines.addFirst(ResultEstimate.estimateResult(query).formatLine()); }
+  private List<String> listLines() {
+    List<String> lines =
+        new ArrayList<>(PlanPrinter.printPlan(placement.form().plan().getPlan(), this));
+    if (options.showsCosts() && !options.isAnalyzed()) {
+      lines.addFirst(ResultEstimate.estimateResult(query).formatLine());
+    }
     // Estimates come from the statistics of files, which cover other tenants' rows too.
     if (!query.request().session().tenantBound()) {
       lines.add(describePlacement());

@@ -1,11 +1,10 @@
 package io.sluice.cluster.coordinator;
 
-import io.sluice.execution.result.ResultFormat;
 import io.sluice.cluster.api.QueryRequest;
 import io.sluice.cluster.placement.PrunedQuery;
 import io.sluice.cluster.protocol.ResultDefinition;
 import io.sluice.columnar.Value;
-import java.util.ArrayList;
+import io.sluice.execution.result.ResultFormat;
 import java.util.List;
 import java.util.Map;
 
@@ -24,8 +23,15 @@ record PreparedQuery(
     Map<String, List<byte[]>> virtualRows,
     boolean isAnalyzed) {
   /** Returns this query with rows in {@code format}, for the coordinator's own use. */
-PreparedQuery withFormat(ResultFormat format) {
-QueryRequest changed = new QueryRequest(request.session(), request.sql(), request.parameterTypes(), request.parameters(), format, request.resultMemory());
-return new PreparedQuery(changed, pruned, parameters, tenant, virtualRows, isAnalyzed);
-}
+  PreparedQuery withFormat(ResultFormat format) {
+    QueryRequest changed =
+        new QueryRequest(
+            request.session(),
+            request.sql(),
+            request.parameterTypes(),
+            request.parameters(),
+            format,
+            request.resultMemory());
+    return new PreparedQuery(changed, pruned, parameters, tenant, virtualRows, isAnalyzed);
+  }
 }

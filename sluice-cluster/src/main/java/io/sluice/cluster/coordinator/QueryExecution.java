@@ -1,7 +1,5 @@
 package io.sluice.cluster.coordinator;
 
-import java.util.function.BiFunction;
-import io.sluice.cluster.placement.Placement;
 import io.sluice.cluster.api.QueryHandle;
 import io.sluice.cluster.api.QueryListener;
 import io.sluice.cluster.api.QueryRequest;
@@ -9,11 +7,11 @@ import io.sluice.cluster.api.QuerySnapshot;
 import io.sluice.cluster.api.QueryTimeouts;
 import io.sluice.cluster.api.SessionState;
 import io.sluice.cluster.placement.CachedQuery;
+import io.sluice.cluster.placement.Placement;
 import io.sluice.cluster.placement.PrunedQuery;
 import io.sluice.cluster.protocol.EndMessage;
 import io.sluice.cluster.protocol.PlacementMap;
 import io.sluice.cluster.protocol.ResultTotals;
-import io.sluice.cluster.protocol.Signal;
 import io.sluice.columnar.BatchBuilder;
 import io.sluice.columnar.Column;
 import io.sluice.columnar.DataType;
@@ -37,6 +35,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -102,13 +101,12 @@ final class QueryExecution implements QueryHandle {
   private @Nullable AttemptSupervisor supervisor;
   private List<List<Split>> splits = List.of();
   private long demand = INITIAL_DEMAND;
-  
-/** Builds the result of EXPLAIN ANALYZE, whose query's rows are discarded. */
-private @Nullable BiFunction<Placement, ResultTotals, List<Value>> analysisReport;
 
-/** Receives the rows of a statement that signals the backends that it selects. */
-private @Nullable SignalTargets signalTargets;
+  /** Builds the result of EXPLAIN ANALYZE, whose query's rows are discarded. */
+  private @Nullable BiFunction<Placement, ResultTotals, List<Value>> analysisReport;
 
+  /** Receives the rows of a statement that signals the backends that it selects. */
+  private @Nullable SignalTargets signalTargets;
 
   private volatile boolean avoidsShards;
 
@@ -217,7 +215,10 @@ private @Nullable SignalTargets signalTargets;
   }
 
   void deliverChunk(ResultChunk chunk) {
-    if (signalTargets != null) { signalTargets.addRows(chunk); } else if (analysisReport == null) { demand--;
+    if (signalTargets != null) {
+      signalTargets.addRows(chunk);
+    } else if (analysisReport == null) {
+      demand--;
       listener.onChunk(chunk);
     }
   }
@@ -225,13 +226,14 @@ private @Nullable SignalTargets signalTargets;
   void completeQuery(Attempt attempt, EndMessage.Completed completion) {
     ResultTotals totals = completion.totals();
     if (analysisReport instanceof BiFunction<Placement, ResultTotals, List<Value>> report) {
-attempt.setSettlementAction(() -> completeWithValues(report.apply(attempt.getPlacement(), totals)));
-Objects.requireNonNull(supervisor).stopAttempts();
-} else if (signalTargets != null) {
-signalTargets.addRows(completion.lastChunk());
-stopSupervisor();
-sendSignals(signalTargets);
-} else if (endQuery(null)) {
+      attempt.setSettlementAction(
+          () -> completeWithValues(report.apply(attempt.getPlacement(), totals)));
+      Objects.requireNonNull(supervisor).stopAttempts();
+    } else if (signalTargets != null) {
+      signalTargets.addRows(completion.lastChunk());
+      stopSupervisor();
+      sendSignals(signalTargets);
+    } else if (endQuery(null)) {
       listener.onEnd(completion.lastChunk(), totals.rowCount(), totals.checksum());
     }
   }
@@ -435,25 +437,35 @@ sendSignals(signalTargets);
     }
     BackendSignal signal = statement.signal();
     ExplainOptions explain = statement.explain();
-if (signal != null) {
-// The statement takes no tenant slot, which the query that it cancels may hold.
-signalTargets = new SignalTargets(signal);
-if (signal.processId() == null) { startAttempts(query.withFormat(SignalTargets.ROW_FORMAT)); } else { sendSignals(signalTargets); }
-} else if (explain == null) {
-acquireTenantSlot(query);
-} else if (explain.isAnalyzed()) {
-analysisReport = (placement, totals) -> convertLines(ExplainReport.describeExecution(query, explain, placement, record, totals));
-acquireTenantSlot(query);
-} else {
-completeWithValues(convertLines(ExplainReport.describePlan(context, query, explain)));
-}
-}
+    if (signal != null) {
+      // The statement takes no tenant slot, which the query that it cancels may hold.
+      signalTargets = new SignalTargets(signal);
+      if (signal.processId() == null) {
+        startAttempts(query.withFormat(SignalTargets.ROW_FORMAT));
+      } else {
+        sendSignals(signalTargets);
+      }
+    } else if (explain == null) {
+      acquireTenantSlot(query);
+    } else if (explain.isAnalyzed()) {
+      analysisReport =
+          (placement, totals) ->
+              convertLines(
+                  ExplainReport.describeExecution(query, explain, placement, record, totals));
+      acquireTenantSlot(query);
+    } else {
+      completeWithValues(convertLines(ExplainReport.describePlan(context, query, explain)));
+    }
+  }
 
-private void sendSignals(SignalTargets targets) {
-failOnException(targets.sendSignals(signals, request.session().getScope()).thenAccept(outcomes -> submitUnlessEnded(() -> completeWithValues(outcomes))));
-}
+  private void sendSignals(SignalTargets targets) {
+    failOnException(
+        targets
+            .sendSignals(signals, request.session().getScope())
+            .thenAccept(outcomes -> submitUnlessEnded(() -> completeWithValues(outcomes))));
+  }
 
-private void acquireTenantSlot(PreparedQuery query) {
+  private void acquireTenantSlot(PreparedQuery query) {
     if (tenantSlot != null || !context.tenantSlots().isLimited(query.tenant())) {
       startAttempts(query);
       return;
@@ -491,11 +503,13 @@ private void acquireTenantSlot(PreparedQuery query) {
     }
   }
 
-  private static List<Value> convertLines(List<String> lines) { return lines.stream().<Value>map(Value::fromText).toList(); }
+  private static List<Value> convertLines(List<String> lines) {
+    return lines.stream().<Value>map(Value::fromText).toList();
+  }
 
-/** Ends a statement whose only column the coordinator computes. */
-private void completeWithValues(List<Value> values) {
-List<DataType> types = List.of(Objects.requireNonNull(resultColumns).getFirst().type());
+  /** Ends a statement whose only column the coordinator computes. */
+  private void completeWithValues(List<Value> values) {
+    List<DataType> types = List.of(Objects.requireNonNull(resultColumns).getFirst().type());
     BatchBuilder rows = new BatchBuilder(types);
     values.forEach(value -> rows.appendValues(List.of(value)));
     ResultChunk chunk =

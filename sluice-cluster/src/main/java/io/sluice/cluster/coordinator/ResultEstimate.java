@@ -19,20 +19,25 @@ record ResultEstimate(double totalCost, long rowCount, int rowWidth) {
 
   static ResultEstimate estimateResult(PreparedQuery query) {
     CachedQuery statement = query.pruned().statement();
-    int rowWidth = statement.getColumns().stream()
-        .mapToInt(column -> PostgresType.findLength(column.type()))
-        .map(length -> length > 0 ? length : VARIABLE_VALUE_WIDTH)
-        .sum();
+    int rowWidth =
+        statement.getColumns().stream()
+            .mapToInt(column -> PostgresType.findLength(column.type()))
+            .map(length -> length > 0 ? length : VARIABLE_VALUE_WIDTH)
+            .sum();
     // Estimates come from the statistics of files, which cover other tenants' rows too.
     if (query.request().session().tenantBound()) {
       return new ResultEstimate(COST_PER_ROW * DEFAULT_ROW_COUNT, DEFAULT_ROW_COUNT, rowWidth);
     }
     long rowCount = Math.round(statement.getEstimatedRowCount());
-    return new ResultEstimate(COST_PER_ROW * ((double) query.pruned().estimatedRowCount() + rowCount), rowCount, rowWidth);
+    return new ResultEstimate(
+        COST_PER_ROW * ((double) query.pruned().estimatedRowCount() + rowCount),
+        rowCount,
+        rowWidth);
   }
 
   String formatLine() {
-    return String.format(Locale.ROOT, "Result  (cost=0.00..%.2f rows=%d width=%d)", totalCost, rowCount, rowWidth);
+    return String.format(
+        Locale.ROOT, "Result  (cost=0.00..%.2f rows=%d width=%d)", totalCost, rowCount, rowWidth);
   }
 
   void addProperties(Map<String, Object> node) {

@@ -33,27 +33,37 @@ final class SignalTargets {
 
   void addRows(ResultChunk chunk) {
     if (processIds.size() + chunk.rowCount() > MAX_TARGET_COUNT) {
-      throw new QueryException(SqlState.PROGRAM_LIMIT_EXCEEDED, "the statement signals more process ids than max_count=" + MAX_TARGET_COUNT);
+      throw new QueryException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "the statement signals more process ids than max_count=" + MAX_TARGET_COUNT);
     }
     new String(chunk.data(), 0, chunk.length(), StandardCharsets.US_ASCII)
         .replace(',', '\n')
         .lines()
         .map(row -> row.substring(1, row.length() - 1))
-        .forEach(text -> processIds.add(text.equals("null") ? Values.NULL : Value.fromLong(Long.parseLong(text))));
+        .forEach(text ->
+            processIds.add(
+                text.equals("null") ? Values.NULL : Value.fromLong(Long.parseLong(text))));
   }
 
   /** Sends the signals, and returns the value of each row of the result. */
   CompletableFuture<List<Value>> sendSignals(SignalRouter router, AccessScope requester) {
-    Signal.Kind kind = signal.terminate() ? Signal.Kind.TERMINATE_BACKEND : Signal.Kind.CANCEL_BACKEND;
-    List<CompletableFuture<Value>> outcomes = processIds.stream()
-        .map(processId -> processId.isNull()
-            ? CompletableFuture.completedFuture(processId)
-            : router.routeSignal(new Signal(kind, processId.toLong(), requester, null)).<Value>thenApply(Value::fromBoolean))
-        .toList();
+    Signal.Kind kind =
+        signal.terminate() ? Signal.Kind.TERMINATE_BACKEND : Signal.Kind.CANCEL_BACKEND;
+    List<CompletableFuture<Value>> outcomes =
+        processIds.stream()
+            .map(processId ->
+                processId.isNull()
+                    ? CompletableFuture.completedFuture(processId)
+                    : router
+                        .routeSignal(new Signal(kind, processId.toLong(), requester, null))
+                        .<Value>thenApply(Value::fromBoolean))
+            .toList();
     return CompletableFuture.allOf(outcomes.toArray(CompletableFuture<?>[]::new))
-        .thenApply(_ -> outcomes.stream()
-            .map(CompletableFuture::resultNow)
-            .filter(outcome -> !signal.omitsMissing() || outcome.equals(Values.TRUE))
-            .toList());
+        .thenApply(_ ->
+            outcomes.stream()
+                .map(CompletableFuture::resultNow)
+                .filter(outcome -> !signal.omitsMissing() || outcome.equals(Values.TRUE))
+                .toList());
   }
 }

@@ -35,7 +35,7 @@ public final class CachedQuery {
   private final List<Column> columns;
   private final List<TableScan> scans;
   private final List<String> virtualTableNames;
-private final double estimatedRowCount;
+  private final double estimatedRowCount;
 
   public CachedQuery(OptimizedQuery query) {
     IdentityHashMap<QueryPlan, PlanForm> formsByPlan = new IdentityHashMap<>();
@@ -45,7 +45,7 @@ private final double estimatedRowCount;
             forms.put(topology, formsByPlan.computeIfAbsent(plan, PlanForm::analyzePlan)));
     QueryPlan plan = query.selectPlan(Topology.SINGLE_INSTANCE);
     columns = plan.columns();
-estimatedRowCount = query.estimatedRowCount();
+    estimatedRowCount = query.estimatedRowCount();
     scans =
         plan.listScans().stream()
             .map(scan ->
@@ -83,9 +83,11 @@ estimatedRowCount = query.estimatedRowCount();
   }
 
   /** Returns the estimated rows of the result. */
-public double getEstimatedRowCount() { return estimatedRowCount; }
+  public double getEstimatedRowCount() {
+    return estimatedRowCount;
+  }
 
-public List<String> listTableNames() {
+  public List<String> listTableNames() {
     return scans.stream().map(TableScan::tableName).distinct().toList();
   }
 

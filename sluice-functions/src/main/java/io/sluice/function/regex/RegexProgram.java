@@ -8,9 +8,9 @@ import java.util.function.IntPredicate;
 /** A regular expression as a graph of instructions. */
 final class RegexProgram {
   /** The most nodes that counted repetitions may add to those that the pattern writes out. */
-private static final int MAX_REPEATED_NODE_COUNT = 20_000;
+  private static final int MAX_REPEATED_NODE_COUNT = 20_000;
 
-private static final int MAX_NODE_COUNT = 500_000;
+  private static final int MAX_NODE_COUNT = 500_000;
 
   enum Operation {
     /** Consumes one character of a set. */
@@ -54,10 +54,10 @@ private static final int MAX_NODE_COUNT = 500_000;
   private final Instruction start;
   private int splitCount;
   private final int maxNodeCount;
-private int nodeCount;
+  private int nodeCount;
 
-RegexProgram(RegexNode root, int patternLength) {
-maxNodeCount = Math.min(MAX_NODE_COUNT, MAX_REPEATED_NODE_COUNT + 2 * patternLength);
+  RegexProgram(RegexNode root, int patternLength) {
+    maxNodeCount = Math.min(MAX_NODE_COUNT, MAX_REPEATED_NODE_COUNT + 2 * patternLength);
     start = compileNode(root, addInstruction(Operation.MATCH));
   }
 
@@ -85,8 +85,7 @@ maxNodeCount = Math.min(MAX_NODE_COUNT, MAX_REPEATED_NODE_COUNT + 2 * patternLen
   /** Returns the first instruction of {@code node}, which continues at {@code next}. */
   private Instruction compileNode(RegexNode node, Instruction next) {
     if (++nodeCount > maxNodeCount) {
-      throw RegexParser.createSyntaxError(
-          "its expansion exceeds max_size=" + maxNodeCount);
+      throw RegexParser.createSyntaxError("its expansion exceeds max_size=" + maxNodeCount);
     }
     return switch (node) {
       case RegexNode.Characters characters -> addCharacters(characters.members(), next);

@@ -61,9 +61,10 @@ public final class JvmOptions {
         "--sun-misc-unsafe-memory-access=allow",
         "-Xmx" + layout.heapBytes() / ByteSize.MEBIBYTE + "m",
         "-XX:MaxDirectMemorySize=" + layout.directBytes(),
-        // Plans are processed recursively, up to the depth of NestingLimit. Only used pages are resident.
-"-Xss16m",
-"-XX:+UseCompactObjectHeaders",
+        // Plans are processed recursively, up to the depth of NestingLimit. Only used pages are
+        // resident.
+        "-Xss16m",
+        "-XX:+UseCompactObjectHeaders",
         "-XX:+ExitOnOutOfMemoryError",
         "-XX:-UsePerfData",
         "-D" + KernelScheduling.IDLE_PRIORITY_PROPERTY + "=true",

@@ -119,9 +119,9 @@ public sealed interface ExpressionNode {
   record NamedArgument(String name, ExpressionNode value, int position) implements ExpressionNode {}
 
   /** {@code VARIADIC array} in a function's arguments. */
-record VariadicArgument(ExpressionNode array, int position) implements ExpressionNode {}
+  record VariadicArgument(ExpressionNode array, int position) implements ExpressionNode {}
 
-record ArrayConstructor(List<ExpressionNode> elements, int position) implements ExpressionNode {}
+  record ArrayConstructor(List<ExpressionNode> elements, int position) implements ExpressionNode {}
 
   record Row(List<ExpressionNode> fields, int position) implements ExpressionNode {
     /** Returns the fields of {@code node} if it is a row, and otherwise the node itself. */

@@ -29,10 +29,20 @@ public sealed interface QueryBody
       int position)
       implements QueryBody {
     public Select withItems(List<SelectItem> newItems) {
-return new Select(distinct, distinctOn, newItems, from, where, groupingSets, distinctSets, having, windows, position);
-}
+      return new Select(
+          distinct,
+          distinctOn,
+          newItems,
+          from,
+          where,
+          groupingSets,
+          distinctSets,
+          having,
+          windows,
+          position);
+    }
 
-/** Creates {@code SELECT * FROM tables}. */
+    /** Creates {@code SELECT * FROM tables}. */
     public static Select createSelectAll(List<TableNode> tables, int position) {
       List<SelectItem> items =
           List.of(new SelectItem(new ExpressionNode.Star(List.of(), position), null));

@@ -20,10 +20,10 @@ public record QueryNode(
   }
 
   public QueryNode withBody(QueryBody newBody) {
-return new QueryNode(namedQueries, newBody, orderBy, limit, offset, withTies, position);
-}
+    return new QueryNode(namedQueries, newBody, orderBy, limit, offset, withTies, position);
+  }
 
-/**
+  /**
    * One item of a WITH clause.
    *
    * @param recursive whether the clause says RECURSIVE

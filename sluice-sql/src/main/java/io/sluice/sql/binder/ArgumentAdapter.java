@@ -53,9 +53,11 @@ final class ArgumentAdapter {
   private static final Set<String> JSONB_OPERATORS = Set.of("@>", "<@", "?", "?|", "?&");
 
   /** The functions of a first argument of one JSON type. They accept the other type too. */
-private static final Pattern DOCUMENT_FUNCTIONS = Pattern.compile("jsonb?_(array_(elements|length)|each|extract_path|object_keys|typeof)[\\w.]*");
+  private static final Pattern DOCUMENT_FUNCTIONS =
+      Pattern.compile(
+          "jsonb?_(array_(elements|length)|each|extract_path|object_keys|typeof)[\\w.]*");
 
-/** The functions other than {@link #INEQUALITIES} that order their arguments or elements. */
+  /** The functions other than {@link #INEQUALITIES} that order their arguments or elements. */
   private static final Set<String> ORDERING_FUNCTIONS =
       Set.of("greatest", "least", "array_sort", "width_bucket");
 
@@ -126,12 +128,12 @@ private static final Pattern DOCUMENT_FUNCTIONS = Pattern.compile("jsonb?_(array
           0, TypeResolver.isUntyped(number) ? types.convertType(number, DataType.NUMERIC) : number);
     }
     if (DOCUMENT_FUNCTIONS.matcher(name).matches() && !arguments.isEmpty()) {
-DataType expectedType = name.startsWith("jsonb") ? DataType.JSONB : DataType.JSON;
-if (Set.of(DataType.JSON, DataType.JSONB).contains(arguments.getFirst().type())) {
-adapted.set(0, types.convertType(arguments.getFirst(), expectedType));
-}
-}
-boolean meetsJsonb =
+      DataType expectedType = name.startsWith("jsonb") ? DataType.JSONB : DataType.JSON;
+      if (Set.of(DataType.JSON, DataType.JSONB).contains(arguments.getFirst().type())) {
+        adapted.set(0, types.convertType(arguments.getFirst(), expectedType));
+      }
+    }
+    boolean meetsJsonb =
         (COMPARISONS.contains(operator) || ELEMENT_FUNCTIONS.contains(name))
             && arguments.stream()
                 .anyMatch(value -> value.type().getScalarType().kind() == TypeKind.JSONB);

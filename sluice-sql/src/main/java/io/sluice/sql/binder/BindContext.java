@@ -1,7 +1,5 @@
 package io.sluice.sql.binder;
 
-import java.util.Set;
-import java.util.Collections;
 import io.sluice.columnar.DataType;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.Call;
@@ -13,9 +11,11 @@ import io.sluice.sql.budget.PlanningBudget;
 import io.sluice.sql.catalog.VisibleCatalog;
 import io.sluice.sql.logical.ColumnAllocator;
 import io.sluice.sql.logical.LogicalPlan;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 
 /**
@@ -35,8 +35,9 @@ final class BindContext {
   private final ColumnAllocator allocator = new ColumnAllocator();
   private final IdentityHashMap<NamedQuery, Integer> withQueryIds = new IdentityHashMap<>();
   private final Map<ColumnReference, Expression> mergedColumns = new HashMap<>();
-  private final Set<NamedQuery> activeWithQueries = Collections.newSetFromMap(new IdentityHashMap<>());
-private int volatileCallCount;
+  private final Set<NamedQuery> activeWithQueries =
+      Collections.newSetFromMap(new IdentityHashMap<>());
+  private int volatileCallCount;
   private int relationCount;
   private int expressionCount;
 
@@ -111,10 +112,11 @@ private int volatileCallCount;
   Relation bindWithReference(NamedQuery definition, Supplier<Relation> binder) {
     int earlierCount = volatileCallCount;
     if (!activeWithQueries.add(definition)) {
-throw QueryException.createUnsupported("mutual recursion between WITH queries").withPosition(definition.position());
-}
-Relation relation = binder.get();
-activeWithQueries.remove(definition);
+      throw QueryException.createUnsupported("mutual recursion between WITH queries")
+          .withPosition(definition.position());
+    }
+    Relation relation = binder.get();
+    activeWithQueries.remove(definition);
 
     int queryId = withQueryIds.computeIfAbsent(definition, _ -> withQueryIds.size());
     return new Relation(

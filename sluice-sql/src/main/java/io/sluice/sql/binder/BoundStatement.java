@@ -45,9 +45,12 @@ public record BoundStatement(
     Environment environment = new Environment(context, null, null);
     SignalStatement signal = SignalStatement.bindSignal(query, environment);
     Relation relation =
-        formatColumns(new QueryBinder(environment).bindQuery(signal != null ? signal.targets() : SettingChanges.resolveSettingName(query)), context);
-    SettingChanges.checkCalls(
-        query, relation.plan(), parameters.getSettingChangeCount());
+        formatColumns(
+            new QueryBinder(environment)
+                .bindQuery(
+                    signal != null ? signal.targets() : SettingChanges.resolveSettingName(query)),
+            context);
+    SettingChanges.checkCalls(query, relation.plan(), parameters.getSettingChangeCount());
     SelectList.checkColumnCount(relation.columns().size());
     return new BoundStatement(
         new BoundQuery(

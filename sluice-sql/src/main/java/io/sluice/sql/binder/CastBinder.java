@@ -1,6 +1,5 @@
 package io.sluice.sql.binder;
 
-import org.jspecify.annotations.Nullable;
 import static io.sluice.sql.binder.BindErrors.createError;
 
 import io.sluice.columnar.ArrayCodec;
@@ -26,6 +25,7 @@ import io.sluice.sql.ast.TypeName;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Binds explicit casts. Type modifiers other than a decimal's apply to the value, not the type. */
 final class CastBinder {
@@ -59,9 +59,12 @@ final class CastBinder {
 
   Expression bindCast(Cast cast) {
     TypeName name = resolveDomain(cast.type());
-if (CatalogFunctions.isObjectIdentifierType(name.name())) {
-return name.array() ? bindIdentifierArray(cast.operand(), name) : new CatalogFunctions(binder.getContext()).castObjectIdentifier(binder.bindTyped(cast.operand()), name.name());
-}
+    if (CatalogFunctions.isObjectIdentifierType(name.name())) {
+      return name.array()
+          ? bindIdentifierArray(cast.operand(), name)
+          : new CatalogFunctions(binder.getContext())
+              .castObjectIdentifier(binder.bindTyped(cast.operand()), name.name());
+    }
     PostgresType baseType = PostgresType.findByName(name.name());
     if (baseType == null && MissingFeatures.isType(name.name())) {
       throw BindErrors.createUnsupported("type " + name.name(), name.position());
@@ -146,29 +149,46 @@ return name.array() ? bindIdentifierArray(cast.operand(), name) : new CatalogFun
   }
 
   /** Replaces a domain of {@code information_schema} that has no constraint with its base type. */
-private static TypeName resolveDomain(TypeName name) {
-return switch (name.name()) {
-case "sql_identifier" -> new TypeName("name", name.modifiers(), name.array(), name.position());
-case "character_data" -> new TypeName("varchar", name.modifiers(), name.array(), name.position());
-default -> name;
-};
-}
+  private static TypeName resolveDomain(TypeName name) {
+    return switch (name.name()) {
+      case "sql_identifier" ->
+          new TypeName("name", name.modifiers(), name.array(), name.position());
+      case "character_data" ->
+          new TypeName("varchar", name.modifiers(), name.array(), name.position());
+      default -> name;
+    };
+  }
 
-/** Binds a cast to an array of object identifiers, such as {@code regtype[]}. */
-private Expression bindIdentifierArray(ExpressionNode operand, TypeName name) {
-List<Expression> elements = operand instanceof ArrayConstructor array ? binder.bindAll(array.elements()) : listConstantElements(binder.bindExpression(operand));
-if (elements == null || elements.isEmpty()) {
-throw BindErrors.createUnsupported("a cast of an empty or non-constant array to " + name.name() + "[]", name.position());
-}
-CatalogFunctions functions = new CatalogFunctions(binder.getContext());
-return types.resolveCall("array", elements.stream().map(element -> functions.castObjectIdentifier(types.resolveUntyped(element), name.name())).toList());
-}
+  /** Binds a cast to an array of object identifiers, such as {@code regtype[]}. */
+  private Expression bindIdentifierArray(ExpressionNode operand, TypeName name) {
+    List<Expression> elements =
+        operand instanceof ArrayConstructor array
+            ? binder.bindAll(array.elements())
+            : listConstantElements(binder.bindExpression(operand));
+    if (elements == null || elements.isEmpty()) {
+      throw BindErrors.createUnsupported(
+          "a cast of an empty or non-constant array to " + name.name() + "[]", name.position());
+    }
+    CatalogFunctions functions = new CatalogFunctions(binder.getContext());
+    return types.resolveCall(
+        "array",
+        elements.stream()
+            .map(element ->
+                functions.castObjectIdentifier(types.resolveUntyped(element), name.name()))
+            .toList());
+  }
 
-private @Nullable List<Expression> listConstantElements(Expression array) {
-return binder.getContext().getParameters().readElements(TypeResolver.isUntyped(array) ? types.convertType(array, DataType.createArray(DataType.TEXT)) : array);
-}
+  private @Nullable List<Expression> listConstantElements(Expression array) {
+    return binder
+        .getContext()
+        .getParameters()
+        .readElements(
+            TypeResolver.isUntyped(array)
+                ? types.convertType(array, DataType.createArray(DataType.TEXT))
+                : array);
+  }
 
-/** Returns whether {@code name} is a {@code bit(n)} whose bits fit in {@code integerType}. */
+  /** Returns whether {@code name} is a {@code bit(n)} whose bits fit in {@code integerType}. */
   private static boolean fitsInteger(TypeName name, PostgresType integerType) {
     return name.name().equals("bit")
         && !name.array()

@@ -1,6 +1,5 @@
 package io.sluice.sql.binder;
 
-import io.sluice.sql.catalog.CatalogRows;
 import io.sluice.columnar.ArrayCodec;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Value;
@@ -16,6 +15,7 @@ import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.sql.ast.ExpressionNode.Literal;
 import io.sluice.sql.budget.PlanningBudget;
+import io.sluice.sql.catalog.CatalogRows;
 import io.sluice.sql.catalog.TenantValues;
 import io.sluice.sql.session.SessionContext;
 import java.time.LocalDate;
@@ -54,7 +54,7 @@ public record ExecutionInputs(
       case ParameterSource.LiteralToken(int index, DataType type) ->
           parseLiteral(literals.get(index), type);
       case ParameterSource.LiteralArray array -> parseArray(array);
-case ParameterSource.ViewLiteral(Literal literal, DataType type) ->
+      case ParameterSource.ViewLiteral(Literal literal, DataType type) ->
           parseLiteral(literal, type);
       case ParameterSource.PlaceholderValue(int index, _) -> placeholders.get(index);
       case ParameterSource.Tenant(DataType type) ->
@@ -64,7 +64,7 @@ case ParameterSource.ViewLiteral(Literal literal, DataType type) ->
           Value.fromLong(getTransactionStartMicros());
       case ParameterSource.SessionValue.USER -> Value.fromText(session.user());
       case ParameterSource.SessionValue.PROCESS_ID -> Value.fromLong(session.processId());
-      
+
       case ParameterSource.SessionValue.SETTING_NAMES -> encodeTexts(session.settings().keySet());
       case ParameterSource.SessionValue.SETTING_VALUES -> encodeTexts(session.settings().values());
       case ParameterSource.Setting(Expression name, boolean optional, _) ->
@@ -86,8 +86,11 @@ case ParameterSource.ViewLiteral(Literal literal, DataType type) ->
       ParameterSource.SettingChange change,
       List<Value> earlierValues,
       Map<String, String> changedSettings) {
-    if (change.requiredName() != null && !hasSettingRow(evaluateExpression(change.requiredName(), earlierValues))) { return Values.NULL; }
-Value name = evaluateExpression(change.name(), earlierValues);
+    if (change.requiredName() != null
+        && !hasSettingRow(evaluateExpression(change.requiredName(), earlierValues))) {
+      return Values.NULL;
+    }
+    Value name = evaluateExpression(change.name(), earlierValues);
     if (name.isNull()) {
       throw new QueryException(SqlState.NULL_VALUE_NOT_ALLOWED, "SET requires parameter name");
     }
@@ -101,19 +104,22 @@ Value name = evaluateExpression(change.name(), earlierValues);
   }
 
   private boolean hasSettingRow(Value name) {
-return !name.isNull() && session.settings().keySet().stream().map(CatalogRows::formatSettingName).anyMatch(name.toText()::equals);
-}
+    return !name.isNull()
+        && session.settings().keySet().stream()
+            .map(CatalogRows::formatSettingName)
+            .anyMatch(name.toText()::equals);
+  }
 
-private Value parseArray(ParameterSource.LiteralArray array) {
-List<Value> elements = new ArrayList<>(array.count());
-for (int index = 0; index < array.count(); index++) {
-Value element = parseLiteral(literals.get(array.firstIndex() + index), array.elementType());
-elements.add(array.negatedIndexes().get(index) ? Value.fromLong(-element.toLong()) : element);
-}
-return ArrayCodec.encodeArray(array.elementType(), elements);
-}
+  private Value parseArray(ParameterSource.LiteralArray array) {
+    List<Value> elements = new ArrayList<>(array.count());
+    for (int index = 0; index < array.count(); index++) {
+      Value element = parseLiteral(literals.get(array.firstIndex() + index), array.elementType());
+      elements.add(array.negatedIndexes().get(index) ? Value.fromLong(-element.toLong()) : element);
+    }
+    return ArrayCodec.encodeArray(array.elementType(), elements);
+  }
 
-private Value parseLiteral(Literal literal, DataType type) {
+  private Value parseLiteral(Literal literal, DataType type) {
     // Charges add up, and planning parses each literal twice, one time after the other.
     PlanningBudget.chargeMemory(ParsingMemory.estimateBytes(type, literal.text()) / 2);
     try {

@@ -222,8 +222,9 @@ final class ExpressionBinder {
       case FieldAccess access -> new ColumnResolver(this).resolveField(access);
       case Star _ -> throw QueryException.createUnsupported("a whole-row reference");
       case Row _ -> throw QueryException.createUnsupported("a row value outside a comparison");
-      case ExpressionNode.VariadicArgument _ -> throw QueryException.createUnsupported("VARIADIC in this position");
-case NamedArgument _ -> throw QueryException.createUnsupported("a named argument");
+      case ExpressionNode.VariadicArgument _ ->
+          throw QueryException.createUnsupported("VARIADIC in this position");
+      case NamedArgument _ -> throw QueryException.createUnsupported("a named argument");
     };
   }
 

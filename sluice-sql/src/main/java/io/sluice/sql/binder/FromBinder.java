@@ -1,6 +1,5 @@
 package io.sluice.sql.binder;
 
-import io.sluice.sql.parser.NestingLimit;
 import static io.sluice.sql.binder.BindErrors.runAtPosition;
 
 import io.sluice.columnar.Column;
@@ -26,7 +25,7 @@ import io.sluice.sql.catalog.View;
 import io.sluice.sql.catalog.VisibleCatalog;
 import io.sluice.sql.logical.Assignment;
 import io.sluice.sql.logical.LogicalPlan;
-import io.sluice.sql.parser.SqlParsing;
+import io.sluice.sql.parser.NestingLimit;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -142,13 +141,18 @@ final class FromBinder {
               plan, Expressions.createPredicate(FunctionNames.EQUAL, column, tenant));
     }
     PlanBuilder builder = new PlanBuilder(context, plan);
-List<ColumnReference> outputs = new ArrayList<>(columns);
-for (int index = 0; index < columns.size(); index++) {
-if (!table.getSqlType(index).equals(columns.get(index).type())) {
-outputs.set(index, builder.projectExpression(Expressions.convertType(columns.get(index), table.getSqlType(index))));
-}
-}
-return nameRelation(new Relation(builder.buildPlan(), outputs, table.columns().stream().map(Column::name).toList()),
+    List<ColumnReference> outputs = new ArrayList<>(columns);
+    for (int index = 0; index < columns.size(); index++) {
+      if (!table.getSqlType(index).equals(columns.get(index).type())) {
+        outputs.set(
+            index,
+            builder.projectExpression(
+                Expressions.convertType(columns.get(index), table.getSqlType(index))));
+      }
+    }
+    return nameRelation(
+        new Relation(
+            builder.buildPlan(), outputs, table.columns().stream().map(Column::name).toList()),
         table.schemaName(),
         named);
   }
@@ -169,8 +173,10 @@ return nameRelation(new Relation(builder.buildPlan(), outputs, table.columns().s
                 definition,
                 () ->
                     definition.recursive()
-                        ? new RecursionBinder(definition, item.definitionScope().get()).bindDefinition()
-                        : new QueryBinder(item.definitionScope().get()).bindQuery(definition.query()));
+                        ? new RecursionBinder(definition, item.definitionScope().get())
+                            .bindDefinition()
+                        : new QueryBinder(item.definitionScope().get())
+                            .bindQuery(definition.query()));
     List<String> names =
         renameColumns(definition.name(), relation.names(), definition.columnNames());
     // Predicate push-down moves no conjunct that can fail below a filter on TRUE.

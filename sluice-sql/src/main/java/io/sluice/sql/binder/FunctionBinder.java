@@ -83,12 +83,19 @@ final class FunctionBinder {
           "aggregate function " + name + " does not exist");
     }
     if (SignalStatement.isSignalFunction(name)) {
-      throw QueryException.createUnsupported(name + ", other than as the only item of a statement without grouping, DISTINCT, ORDER BY and OFFSET,");
+      throw QueryException.createUnsupported(
+          name
+              + ", other than as the only item of a statement without grouping, DISTINCT, ORDER BY and OFFSET,");
     }
-    if (!call.arguments().isEmpty() && call.arguments().getLast() instanceof ExpressionNode.VariadicArgument variadic) {
-return new VariadicCalls(context).bindCall(name, binder.bindAll(call.arguments().subList(0, call.arguments().size() - 1)), binder.bindShared(variadic.array()));
-}
-if (name.equals("grouping")) {
+    if (!call.arguments().isEmpty()
+        && call.arguments().getLast() instanceof ExpressionNode.VariadicArgument variadic) {
+      return new VariadicCalls(context)
+          .bindCall(
+              name,
+              binder.bindAll(call.arguments().subList(0, call.arguments().size() - 1)),
+              binder.bindShared(variadic.array()));
+    }
+    if (name.equals("grouping")) {
       return bindGroupingMask(call);
     }
     if (call.arguments().size() == 1
@@ -156,7 +163,10 @@ if (name.equals("grouping")) {
   private Expression bindGroupingMask(FunctionCall call) {
     OuterScope outerScope = block.environment().outerScope();
     OuterScope.Checkpoint checkpoint = outerScope == null ? null : outerScope.createCheckpoint();
-    List<Expression> keys = call.arguments().stream().map(node -> block.grouping().findWrittenKey(node, binder.bindTyped(node))).toList();
+    List<Expression> keys =
+        call.arguments().stream()
+            .map(node -> block.grouping().findWrittenKey(node, binder.bindTyped(node)))
+            .toList();
     if (checkpoint != null
         && checkpoint.hasNewCaptures()
         && !readsLocalColumns(keys, List.of(), null)) {

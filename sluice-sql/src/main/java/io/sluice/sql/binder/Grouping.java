@@ -1,7 +1,5 @@
 package io.sluice.sql.binder;
 
-import io.sluice.sql.ast.ExpressionNode;
-import io.sluice.sql.ast.SyntaxEquality;
 import static io.sluice.sql.binder.BindErrors.createError;
 
 import io.sluice.columnar.DataType;
@@ -15,7 +13,9 @@ import io.sluice.plan.FunctionNames;
 import io.sluice.plan.JoinType;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
+import io.sluice.sql.ast.ExpressionNode;
 import io.sluice.sql.ast.ExpressionNode.ColumnName;
+import io.sluice.sql.ast.SyntaxEquality;
 import io.sluice.sql.logical.Assignment;
 import io.sluice.sql.logical.LogicalPlan;
 import java.util.ArrayList;
@@ -66,7 +66,7 @@ final class Grouping {
   private final Map<ColumnReference, ColumnName> firstUses = new HashMap<>();
   private final Map<Expression, Expression> maskKeys = new HashMap<>();
   private final List<Map.Entry<ExpressionNode, Expression>> writtenKeys = new ArrayList<>();
-private final GroupingKeyMatcher keyMatcher;
+  private final GroupingKeyMatcher keyMatcher;
 
   /** The keys that have one value for all rows. Only a whole item can match them. */
   private final Set<Expression> fixedKeys = new HashSet<>();
@@ -118,18 +118,25 @@ private final GroupingKeyMatcher keyMatcher;
   }
 
   /** Notes that the statement writes {@code key} as {@code node}. */
-void recordKeySyntax(ExpressionNode node, Expression key) { writtenKeys.add(Map.entry(node, key)); }
+  void recordKeySyntax(ExpressionNode node, Expression key) {
+    writtenKeys.add(Map.entry(node, key));
+  }
 
-/**
- * Returns the key that {@code node} repeats if its {@code binding} is no key, because each binding
- * of a subquery has its own column. Otherwise returns {@code binding}.
- */
-Expression findWrittenKey(ExpressionNode node, Expression binding) {
-return keyColumns.containsKey(keyMatcher.findKey(binding)) ? binding
- : writtenKeys.stream().filter(key -> SyntaxEquality.isEquivalent(key.getKey(), node)).map(Map.Entry::getValue).findFirst().orElse(binding);
-}
+  /**
+   * Returns the key that {@code node} repeats if its {@code binding} is no key, because each
+   * binding of a subquery has its own column. Otherwise returns {@code binding}.
+   */
+  Expression findWrittenKey(ExpressionNode node, Expression binding) {
+    return keyColumns.containsKey(keyMatcher.findKey(binding))
+        ? binding
+        : writtenKeys.stream()
+            .filter(key -> SyntaxEquality.isEquivalent(key.getKey(), node))
+            .map(Map.Entry::getValue)
+            .findFirst()
+            .orElse(binding);
+  }
 
-/** Makes {@code argument} of GROUPING denote {@code key}. */
+  /** Makes {@code argument} of GROUPING denote {@code key}. */
   void defineMaskKey(Expression argument, Expression key) {
     maskKeys.put(argument, key);
   }

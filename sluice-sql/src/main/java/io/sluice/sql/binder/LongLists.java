@@ -10,7 +10,9 @@ import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Binds a very long list of literals as one array parameter, so that the plan's size is constant. */
+/**
+ * Binds a very long list of literals as one array parameter, so that the plan's size is constant.
+ */
 final class LongLists {
   /** A shorter list has a parameter for each literal, with which scans also prune. */
   private static final int MIN_LITERAL_COUNT = 10_000;
@@ -18,14 +20,19 @@ final class LongLists {
   private LongLists() {}
 
   /**
-   * Returns the array of {@code nodes} if they are many literals whose comparison with {@code operand}
-   * needs no rule of its own, such as those of decimals and of padding. Otherwise returns null.
+   * Returns the array of {@code nodes} if they are many literals whose comparison with {@code
+   * operand} needs no rule of its own, such as those of decimals and of padding. Otherwise returns
+   * null.
    *
    * @param stringType the type that the context gives a string literal
    */
-  static @Nullable Expression bindArray(BindContext context, Expression operand, List<ExpressionNode> nodes, DataType stringType) {
+  static @Nullable Expression bindArray(
+      BindContext context, Expression operand, List<ExpressionNode> nodes, DataType stringType) {
     TypeResolver types = context.getTypes();
-    if (nodes.size() < MIN_LITERAL_COUNT || !isPlain(operand.type()) || types.getDisplayForms().hasForm(operand) || types.getNameValues().isName(operand)) {
+    if (nodes.size() < MIN_LITERAL_COUNT
+        || !isPlain(operand.type())
+        || types.getDisplayForms().hasForm(operand)
+        || types.getNameValues().isName(operand)) {
       return null;
     }
     BitSet negatedIndexes = new BitSet();
@@ -37,7 +44,9 @@ final class LongLists {
         return null;
       }
       DataType type = literal.numeric() ? NumericLiterals.inferType(literal.text()) : stringType;
-      if (literal.numeric() ? !type.isInteger() || !operand.type().isInteger() : !type.equals(operand.type())) {
+      if (literal.numeric()
+          ? !type.isInteger() || !operand.type().isInteger()
+          : !type.equals(operand.type())) {
         return null;
       }
       if (literal.numeric() && type.kind().compareTo(elementType.kind()) > 0) {
@@ -45,17 +54,29 @@ final class LongLists {
       }
       negatedIndexes.set(index, nodes.get(index) instanceof OperatorCall);
     }
-    return context.getParameters().bindLiteralArray(new ParameterSource.LiteralArray(firstIndex, nodes.size(), negatedIndexes, elementType));
+    return context
+        .getParameters()
+        .bindLiteralArray(
+            new ParameterSource.LiteralArray(
+                firstIndex, nodes.size(), negatedIndexes, elementType));
   }
 
   private static boolean isPlain(DataType type) {
-    return type.isInteger() || type.isDateOrTimestamp() || type.equals(DataType.TEXT) || type.kind() == TypeKind.UUID;
+    return type.isInteger()
+        || type.isDateOrTimestamp()
+        || type.equals(DataType.TEXT)
+        || type.kind() == TypeKind.UUID;
   }
 
   private static @Nullable Literal findLiteral(ExpressionNode node) {
     return switch (node) {
       case Literal literal -> literal;
-      case OperatorCall(String symbol, List<ExpressionNode> operands, _) when symbol.equals("-") && operands.size() == 1 && operands.getFirst() instanceof Literal literal && literal.numeric() -> literal;
+      case OperatorCall(String symbol, List<ExpressionNode> operands, _)
+          when symbol.equals("-")
+              && operands.size() == 1
+              && operands.getFirst() instanceof Literal literal
+              && literal.numeric() ->
+          literal;
       default -> null;
     };
   }

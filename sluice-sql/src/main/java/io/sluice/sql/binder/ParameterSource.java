@@ -1,10 +1,10 @@
 package io.sluice.sql.binder;
 
-import java.util.BitSet;
-import org.jspecify.annotations.Nullable;
 import io.sluice.columnar.DataType;
 import io.sluice.plan.Expression;
 import io.sluice.sql.ast.ExpressionNode;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /** Where each execution gets the value of one of a plan's parameters. */
 public sealed interface ParameterSource {
@@ -12,9 +12,10 @@ public sealed interface ParameterSource {
   record LiteralToken(int index, DataType type) implements ParameterSource {}
 
   /** The array of {@code count} of the statement's literals, from {@code firstIndex} on. */
-record LiteralArray(int firstIndex, int count, BitSet negatedIndexes, DataType elementType) implements ParameterSource {}
+  record LiteralArray(int firstIndex, int count, BitSet negatedIndexes, DataType elementType)
+      implements ParameterSource {}
 
-/** A literal in the definition of a view, parsed as {@code type}. */
+  /** A literal in the definition of a view, parsed as {@code type}. */
   record ViewLiteral(ExpressionNode.Literal literal, DataType type) implements ParameterSource {}
 
   /** The client's value for the placeholder at the zero-based {@code index}. */
@@ -33,11 +34,17 @@ record LiteralArray(int firstIndex, int count, BitSet negatedIndexes, DataType e
   record Setting(Expression name, boolean optional, int changeCount) implements ParameterSource {}
 
   /**
- * The statement's call of {@code set_config} at {@code index}, over earlier parameters.
- *
- * @param requiredName if not null, the call runs only if {@code pg_settings} has a row with this name
- */
-record SettingChange(int index, Expression name, Expression value, Expression local, @Nullable Expression requiredName)
+   * The statement's call of {@code set_config} at {@code index}, over earlier parameters.
+   *
+   * @param requiredName if not null, the call runs only if {@code pg_settings} has a row with this
+   *     name
+   */
+  record SettingChange(
+      int index,
+      Expression name,
+      Expression value,
+      Expression local,
+      @Nullable Expression requiredName)
       implements ParameterSource {}
 
   enum SessionValue implements ParameterSource {

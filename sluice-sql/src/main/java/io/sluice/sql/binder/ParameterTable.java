@@ -97,13 +97,15 @@ final class ParameterTable {
   }
 
   /** Returns null in a view, whose literals are not those of the statement. */
-@Nullable Expression bindLiteralArray(ParameterSource.LiteralArray source) {
-if (isInView) { return null; }
-boundLiterals.set(source.firstIndex(), source.firstIndex() + source.count());
-return addParameter(source, DataType.createArray(source.elementType()));
-}
+  @Nullable Expression bindLiteralArray(ParameterSource.LiteralArray source) {
+    if (isInView) {
+      return null;
+    }
+    boundLiterals.set(source.firstIndex(), source.firstIndex() + source.count());
+    return addParameter(source, DataType.createArray(source.elementType()));
+  }
 
-private int addViewLiteral(Literal literal) {
+  private int addViewLiteral(Literal literal) {
     return viewLiteralIndexes.computeIfAbsent(
         new LiteralKey(literal.text(), literal.numeric()),
         _ -> {
@@ -236,13 +238,19 @@ private int addViewLiteral(Literal literal) {
     }
   }
 
-  /** Returns the elements of {@code array} if {@link #readConstant} has its value, otherwise null. */
-@Nullable List<Expression> readElements(Expression array) {
-return array.type().element() instanceof DataType type && readConstant(array) instanceof Value.Bytes value
- ? ArrayCodec.decodeArray(type, value).stream().<Expression>map(element -> new Constant(element, type)).toList() : null;
-}
+  /**
+   * Returns the elements of {@code array} if {@link #readConstant} has its value, otherwise null.
+   */
+  @Nullable List<Expression> readElements(Expression array) {
+    return array.type().element() instanceof DataType type
+            && readConstant(array) instanceof Value.Bytes value
+        ? ArrayCodec.decodeArray(type, value).stream()
+            .<Expression>map(element -> new Constant(element, type))
+            .toList()
+        : null;
+  }
 
-/** Returns whether two parameters are literals of one value in all sessions, and pins them. */
+  /** Returns whether two parameters are literals of one value in all sessions, and pins them. */
   boolean areEqualLiterals(Parameter left, Parameter right) {
     DataType type = left.type();
     if (!type.equals(right.type())
@@ -261,14 +269,17 @@ return array.type().element() instanceof DataType type && readConstant(array) in
     }
   }
 
-  Parameter addSettingChange(Expression name, Expression value, Expression local, @Nullable Expression requiredName) { if (!Stream.concat(Stream.of(name, value, local), Stream.ofNullable(requiredName))
+  Parameter addSettingChange(
+      Expression name, Expression value, Expression local, @Nullable Expression requiredName) {
+    if (!Stream.concat(Stream.of(name, value, local), Stream.ofNullable(requiredName))
         .allMatch(
             operand -> Expressions.isRowIndependent(operand) && ConstantCost.isBounded(operand))) {
       throw QueryException.createUnsupported(
           "set_config of a value that is not a simple constant expression");
     }
     return addParameter(
-        new ParameterSource.SettingChange(settingChangeCount++, name, value, local, requiredName), DataType.TEXT);
+        new ParameterSource.SettingChange(settingChangeCount++, name, value, local, requiredName),
+        DataType.TEXT);
   }
 
   int getSettingChangeCount() {

@@ -1,6 +1,5 @@
 package io.sluice.sql.binder;
 
-import io.sluice.sql.parser.NestingLimit;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.TypeKind;
 import io.sluice.plan.Expression;
@@ -19,7 +18,7 @@ import io.sluice.sql.ast.ExpressionNode.OperatorCall;
 import io.sluice.sql.ast.ExpressionNode.QuantifiedArray;
 import io.sluice.sql.ast.ExpressionNode.Row;
 import io.sluice.sql.ast.ExpressionNode.Subquery;
-import io.sluice.sql.parser.SqlParsing;
+import io.sluice.sql.parser.NestingLimit;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -127,10 +126,11 @@ final class PredicateBinder {
   Expression bindInList(InList in) {
     List<Expression> fields = bindFields(in.operand());
     if (!(in.operand() instanceof Row)) {
-Expression operand = fields.getFirst();
-if (LongLists.bindArray(context, operand, in.values(), operand.type()) instanceof Expression array) {
-return types.resolveCall("any =", operand, array);
-}
+      Expression operand = fields.getFirst();
+      if (LongLists.bindArray(context, operand, in.values(), operand.type())
+          instanceof Expression array) {
+        return types.resolveCall("any =", operand, array);
+      }
       return combineComparisons(
           fields.getFirst(), FunctionNames.EQUAL, false, binder.bindAll(in.values()));
     }
@@ -154,7 +154,12 @@ return types.resolveCall("any =", operand, array);
               quantified.position()));
     }
     Expression left = binder.bindShared(quantified.left());
-    Expression array = quantified.array() instanceof ExpressionNode.ArrayConstructor list && LongLists.bindArray(context, left, list.elements(), DataType.TEXT) instanceof Expression parameter ? parameter : binder.bindExpression(quantified.array());
+    Expression array =
+        quantified.array() instanceof ExpressionNode.ArrayConstructor list
+                && LongLists.bindArray(context, left, list.elements(), DataType.TEXT)
+                    instanceof Expression parameter
+            ? parameter
+            : binder.bindExpression(quantified.array());
     if (TypeResolver.isUntyped(array)) {
       array =
           types.convertType(

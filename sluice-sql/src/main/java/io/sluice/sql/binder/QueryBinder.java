@@ -57,7 +57,8 @@ final class QueryBinder {
             "WITH query name \"%s\" specified more than once",
             named.name());
       }
-      } return environment.addWithClause(query.namedQueries());
+    }
+    return environment.addWithClause(query.namedQueries());
   }
 
   Relation bindBody(QueryBody body) {

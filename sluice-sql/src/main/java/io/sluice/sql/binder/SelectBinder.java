@@ -207,7 +207,7 @@ final class SelectBinder {
                       .addKey(node, selectList.resolveAlias(node), key)
                   : key);
           keyNodes.add(node);
-block.grouping().recordKeySyntax(selectList.resolveItem(node), key);
+          block.grouping().recordKeySyntax(selectList.resolveItem(node), key);
         }
       }
     }

@@ -95,11 +95,13 @@ final class SelectList {
   }
 
   /** Like {@link #resolveAlias}, and also resolves an ordinal. */
-ExpressionNode resolveItem(ExpressionNode node) {
-return node instanceof Literal ordinal ? nodes.get(readOrdinal(ordinal, "GROUP BY") - 1) : resolveAlias(node);
-}
+  ExpressionNode resolveItem(ExpressionNode node) {
+    return node instanceof Literal ordinal
+        ? nodes.get(readOrdinal(ordinal, "GROUP BY") - 1)
+        : resolveAlias(node);
+  }
 
-private boolean isInputName(ExpressionNode node) {
+  private boolean isInputName(ExpressionNode node) {
     return node instanceof ColumnName name
         && (name.parts().size() > 1
             || block.scope().findField(null, name.parts().getFirst(), false) != null);

@@ -9,13 +9,9 @@ import io.sluice.plan.Expressions;
 import io.sluice.plan.FunctionNames;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
-import io.sluice.sql.ast.ExpressionNode;
-import io.sluice.sql.ast.QueryBody;
-import io.sluice.sql.ast.QueryNode;
 import io.sluice.sql.binder.ParameterSource.SessionValue;
 import io.sluice.sql.budget.ConstantCost;
 import io.sluice.sql.catalog.VisibleCatalog;
-import io.sluice.sql.logical.LogicalPlan;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -79,18 +75,19 @@ final class SessionFunctions {
               Values.TRUE.equals(
                   parameters.readConstant(
                       types.requireType(arguments.getLast(), DataType.BOOLEAN, name))));
-      case "set_config/3", SettingChanges.FILTERED_FUNCTION + "/4" -> parameters.addSettingChange(
-types.requireType(arguments.get(0), DataType.TEXT, "set_config"),
-types.requireType(arguments.get(1), DataType.TEXT, "set_config"),
-types.requireType(arguments.get(2), DataType.BOOLEAN, "set_config"),
-arguments.size() == 3 ? null : types.requireType(arguments.get(3), DataType.TEXT, "set_config"));
+      case "set_config/3", SettingChanges.FILTERED_FUNCTION + "/4" ->
+          parameters.addSettingChange(
+              types.requireType(arguments.get(0), DataType.TEXT, "set_config"),
+              types.requireType(arguments.get(1), DataType.TEXT, "set_config"),
+              types.requireType(arguments.get(2), DataType.BOOLEAN, "set_config"),
+              arguments.size() == 3
+                  ? null
+                  : types.requireType(arguments.get(3), DataType.TEXT, "set_config"));
       // Connection pools call it. No session can hold a lock, and a void result prints as "".
       case "pg_advisory_unlock_all/0" -> TypeResolver.createText("");
       default -> null;
     };
   }
-
-  
 
   private Expression displayWithOffset(Expression time) {
     Expression offset =

@@ -19,9 +19,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The statements that may call {@code set_config}. The coordinator evaluates the calls, so the query
- * has either no FROM clause, or {@code FROM pg_settings WHERE name = constant}, with which clients
- * skip a setting that the server lacks.
+ * The statements that may call {@code set_config}. The coordinator evaluates the calls, so the
+ * query has either no FROM clause, or {@code FROM pg_settings WHERE name = constant}, with which
+ * clients skip a setting that the server lacks.
  */
 final class SettingChanges {
   /** {@code set_config} with the constant of that condition as a fourth argument. */
@@ -33,15 +33,17 @@ final class SettingChanges {
 
   /** Returns {@code query} with calls that do not read the row of {@code pg_settings}. */
   static QueryNode resolveSettingName(QueryNode query) {
-    if (!(query.body() instanceof Select select && findSettingName(query, select) instanceof ExpressionNode name)) {
+    if (!(query.body() instanceof Select select
+        && findSettingName(query, select) instanceof ExpressionNode name)) {
       return query;
     }
-    return query.withBody(select.withItems(select.items().stream().map(item -> resolveItem(item, name)).toList()));
+    return query.withBody(
+        select.withItems(select.items().stream().map(item -> resolveItem(item, name)).toList()));
   }
 
   /**
-   * Requires that the {@code changeCount} calls in {@code query} are evaluated for its only row, and
-   * that {@code plan} reads no other table, which it would do with the old tenant.
+   * Requires that the {@code changeCount} calls in {@code query} are evaluated for its only row,
+   * and that {@code plan} reads no other table, which it would do with the old tenant.
    */
   static void checkCalls(QueryNode query, LogicalPlan plan, int changeCount) {
     if (changeCount > 0
@@ -49,10 +51,12 @@ final class SettingChanges {
             && query.limit() == null
             && query.offset() == null
             && select.having() == null
-            && ((select.from().isEmpty() && select.where() == null) || findSettingName(query, select) != null)
+            && ((select.from().isEmpty() && select.where() == null)
+                || findSettingName(query, select) != null)
             && select.items().stream().filter(item -> findCall(item) != null).count() == changeCount
             && countScans(plan) == select.from().size())) {
-      throw new QueryException(SqlState.FEATURE_NOT_SUPPORTED,
+      throw new QueryException(
+          SqlState.FEATURE_NOT_SUPPORTED,
           "set_config is supported only as an item of a SELECT that reads no table, or pg_settings WHERE name = constant");
     }
   }
@@ -62,19 +66,30 @@ final class SettingChanges {
     if (call == null) {
       return item;
     }
-    List<ExpressionNode> arguments = Stream.concat(call.arguments().stream().map(argument -> isNameColumn(argument) ? name : argument), Stream.of(name)).toList();
-    return new SelectItem(new FunctionCall(FILTERED_FUNCTION, arguments, call.modifiers(), call.position()), ColumnNames.deriveName(item));
+    List<ExpressionNode> arguments =
+        Stream.concat(
+                call.arguments().stream().map(argument -> isNameColumn(argument) ? name : argument),
+                Stream.of(name))
+            .toList();
+    return new SelectItem(
+        new FunctionCall(FILTERED_FUNCTION, arguments, call.modifiers(), call.position()),
+        ColumnNames.deriveName(item));
   }
 
   private static @Nullable FunctionCall findCall(SelectItem item) {
-    return item.expression() instanceof FunctionCall call && call.name().equals("set_config") && call.arguments().size() == 3 ? call : null;
+    return item.expression() instanceof FunctionCall call
+            && call.name().equals("set_config")
+            && call.arguments().size() == 3
+        ? call
+        : null;
   }
 
   private static @Nullable ExpressionNode findSettingName(QueryNode query, Select select) {
     return query.namedQueries().isEmpty()
             && select.from().size() == 1
             && isSettingTable(select.from().getFirst())
-            && select.where() instanceof OperatorCall(String symbol, List<ExpressionNode> operands, _)
+            && select.where()
+                instanceof OperatorCall(String symbol, List<ExpressionNode> operands, _)
             && symbol.equals(FunctionNames.EQUAL)
             && isNameColumn(operands.getFirst())
         ? operands.getLast()
@@ -83,8 +98,10 @@ final class SettingChanges {
 
   private static boolean isSettingTable(TableNode table) {
     return switch (table) {
-      case TableNode.NamedTable named -> SETTING_TABLES.contains(named.parts().getLast())
-          && (named.parts().size() == 1 || named.parts().getFirst().equals(VisibleCatalog.SYSTEM_SCHEMA));
+      case TableNode.NamedTable named ->
+          SETTING_TABLES.contains(named.parts().getLast())
+              && (named.parts().size() == 1
+                  || named.parts().getFirst().equals(VisibleCatalog.SYSTEM_SCHEMA));
       case TableNode.TableFunction function -> SETTING_TABLES.contains(function.call().name());
       default -> false;
     };

@@ -13,7 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Binds calls whose last argument is {@code VARIADIC array}. */
 final class VariadicCalls {
-  private static final Pattern VARIADIC_FUNCTIONS = Pattern.compile("concat(_ws)?|format|num_(non)?nulls|jsonb?_(build_(array|object)|extract_path(_text)?)");
+  private static final Pattern VARIADIC_FUNCTIONS =
+      Pattern.compile(
+          "concat(_ws)?|format|num_(non)?nulls|jsonb?_(build_(array|object)|extract_path(_text)?)");
 
   private final ParameterTable parameters;
   private final TypeResolver types;
@@ -26,17 +28,27 @@ final class VariadicCalls {
   Expression bindCall(String name, List<Expression> leadingArguments, Expression array) {
     int leadingCount = name.matches("concat_ws|format|.*_path.*") ? 1 : 0;
     if (!VARIADIC_FUNCTIONS.matcher(name).matches() || leadingArguments.size() != leadingCount) {
-      throw new QueryException(SqlState.UNDEFINED_FUNCTION, "function %s has no VARIADIC parameter at position=%d".formatted(name, leadingArguments.size() + 1));
+      throw new QueryException(
+          SqlState.UNDEFINED_FUNCTION,
+          "function %s has no VARIADIC parameter at position=%d"
+              .formatted(name, leadingArguments.size() + 1));
     }
     if (name.contains("_path")) {
-      Expression document = types.requireType(leadingArguments.getFirst(), name.startsWith("jsonb") ? DataType.JSONB : DataType.JSON, name);
+      Expression document =
+          types.requireType(
+              leadingArguments.getFirst(),
+              name.startsWith("jsonb") ? DataType.JSONB : DataType.JSON,
+              name);
       return types.resolveCall(name.endsWith("_text") ? "#>>" : "#>", document, array);
     }
     if (array.type().kind() != TypeKind.ARRAY) {
       throw new QueryException(SqlState.DATATYPE_MISMATCH, "VARIADIC argument must be an array");
     }
     if (name.startsWith("concat")) {
-      return types.resolveCall("array_to_string", array, leadingCount == 0 ? TypeResolver.createText("") : leadingArguments.getFirst());
+      return types.resolveCall(
+          "array_to_string",
+          array,
+          leadingCount == 0 ? TypeResolver.createText("") : leadingArguments.getFirst());
     }
     boolean isFlat = array.type().getElementType().kind() != TypeKind.ARRAY;
     if (isFlat && name.equals("jsonb_build_array")) {
@@ -44,12 +56,16 @@ final class VariadicCalls {
     }
     List<Expression> elements = isFlat ? listElements(array) : null;
     if (elements == null) {
-      throw QueryException.createUnsupported(name + " of a VARIADIC array that is nested or whose length is not constant");
+      throw QueryException.createUnsupported(
+          name + " of a VARIADIC array that is nested or whose length is not constant");
     }
-    return types.resolveCall(name, Stream.concat(leadingArguments.stream(), elements.stream()).toList());
+    return types.resolveCall(
+        name, Stream.concat(leadingArguments.stream(), elements.stream()).toList());
   }
 
   private @Nullable List<Expression> listElements(Expression array) {
-    return array instanceof Expression.Call call && Expressions.isCall(call, "array") ? call.arguments() : parameters.readElements(array);
+    return array instanceof Expression.Call call && Expressions.isCall(call, "array")
+        ? call.arguments()
+        : parameters.readElements(array);
   }
 }

@@ -1,6 +1,5 @@
 package io.sluice.sql.binder;
 
-import java.util.Set;
 import static io.sluice.sql.binder.BindErrors.createError;
 
 import io.sluice.columnar.DataType;
@@ -30,6 +29,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -303,10 +303,13 @@ final class WindowCalls {
     }
     Expression offset = binder.bindExpression(node);
     if (!Expressions.isRowIndependent(offset)) {
-Set<ColumnReference> inputs = builder.collectInputColumns(offset);
-if (binder.getBlock().scope().fields().stream().noneMatch(field -> inputs.contains(field.column()))) {
-throw BindErrors.createUnsupported("a frame offset with a subquery, an outer column or a volatile function", node.position());
-}
+      Set<ColumnReference> inputs = builder.collectInputColumns(offset);
+      if (binder.getBlock().scope().fields().stream()
+          .noneMatch(field -> inputs.contains(field.column()))) {
+        throw BindErrors.createUnsupported(
+            "a frame offset with a subquery, an outer column or a volatile function",
+            node.position());
+      }
       throw createError(
           SqlState.INVALID_COLUMN_REFERENCE,
           node.position(),

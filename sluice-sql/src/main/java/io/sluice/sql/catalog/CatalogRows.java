@@ -28,10 +28,10 @@ import java.util.stream.IntStream;
  */
 public final class CatalogRows {
   /** The rows of {@code pg_proc}: the I/O functions, by which drivers recognize a type. */
-static final Map<String, Long> FUNCTION_OIDS = assignFunctionOids();
+  static final Map<String, Long> FUNCTION_OIDS = assignFunctionOids();
 
-/** Clients know only the OIDs of the array functions, so the others need not be PostgreSQL's. */
-private static final long FIRST_FUNCTION_OID = 9_000;
+  /** Clients know only the OIDs of the array functions, so the others need not be PostgreSQL's. */
+  private static final long FIRST_FUNCTION_OID = 9_000;
 
   private final VisibleCatalog catalog;
   private final SessionContext session;
@@ -122,7 +122,11 @@ private static final long FIRST_FUNCTION_OID = 9_000;
                           cursor.isHoldable())));
       case "pg_get_keywords" ->
           SqlParsing.listKeywords().forEach(word -> rows.add(Map.of("word", word)));
-      case "pg_settings", "pg_show_all_settings" -> session.settings().forEach((key, value) -> rows.add(Map.of("name", formatSettingName(key), "setting", value)));
+      case "pg_settings", "pg_show_all_settings" ->
+          session
+              .settings()
+              .forEach((key, value) ->
+                  rows.add(Map.of("name", formatSettingName(key), "setting", value)));
       case "pg_timezone_names" ->
           ZoneId.getAvailableZoneIds().forEach(name -> rows.add(describeZone(name)));
       default -> {}
@@ -131,11 +135,16 @@ private static final long FIRST_FUNCTION_OID = 9_000;
   }
 
   /** Returns the name in {@code pg_settings} of the setting with the lowercase {@code key}. */
-public static String formatSettingName(String key) {
-return switch (key) { case "datestyle" -> "DateStyle"; case "intervalstyle" -> "IntervalStyle"; case "timezone" -> "TimeZone"; default -> key; };
-}
+  public static String formatSettingName(String key) {
+    return switch (key) {
+      case "datestyle" -> "DateStyle";
+      case "intervalstyle" -> "IntervalStyle";
+      case "timezone" -> "TimeZone";
+      default -> key;
+    };
+  }
 
-private Map<String, Object> describeTable(long oid, CatalogTable table) {
+  private Map<String, Object> describeTable(long oid, CatalogTable table) {
     Map<String, Object> row = new HashMap<>();
     putAll(row, oid, "oid", "relid", "attrelid");
     putAll(row, table.name(), "relname", "tablename", "viewname", "table_name");
@@ -205,21 +214,27 @@ private Map<String, Object> describeTable(long oid, CatalogTable table) {
   }
 
   private static Map<String, Long> assignFunctionOids() {
-Map<String, Long> oids = new TreeMap<>(Map.of("array_in", 750L, "array_out", 751L, "array_recv", 2400L, "array_send", 2401L));
-for (PostgresType type : PostgresType.values()) {
-for (String suffix : List.of("in", "out", "recv", "send")) { oids.put(getFunctionPrefix(type) + suffix, FIRST_FUNCTION_OID + oids.size()); }
-}
-return Collections.unmodifiableMap(oids);
-}
+    Map<String, Long> oids =
+        new TreeMap<>(
+            Map.of("array_in", 750L, "array_out", 751L, "array_recv", 2400L, "array_send", 2401L));
+    for (PostgresType type : PostgresType.values()) {
+      for (String suffix : List.of("in", "out", "recv", "send")) {
+        oids.put(getFunctionPrefix(type) + suffix, FIRST_FUNCTION_OID + oids.size());
+      }
+    }
+    return Collections.unmodifiableMap(oids);
+  }
 
-private static String getFunctionPrefix(PostgresType type) {
-return switch (type) {
-case JSON, JSONB, DATE, TIME, TIMETZ, TIMESTAMP, TIMESTAMPTZ, INTERVAL, NUMERIC, UUID -> type.getTypeName() + "_";
-default -> type.getTypeName(); };
-}
+  private static String getFunctionPrefix(PostgresType type) {
+    return switch (type) {
+      case JSON, JSONB, DATE, TIME, TIMETZ, TIMESTAMP, TIMESTAMPTZ, INTERVAL, NUMERIC, UUID ->
+          type.getTypeName() + "_";
+      default -> type.getTypeName();
+    };
+  }
 
-private static Map<String, Object> describeType(PostgresType type) {
-String prefix = getFunctionPrefix(type);
+  private static Map<String, Object> describeType(PostgresType type) {
+    String prefix = getFunctionPrefix(type);
     return Map.of(
         "oid",
         type.getOid(),

@@ -1,7 +1,7 @@
 package io.sluice.sql.catalog;
 
-import io.sluice.columnar.DataType;
 import io.sluice.columnar.Column;
+import io.sluice.columnar.DataType;
 import java.util.List;
 
 /**
@@ -18,15 +18,17 @@ public record CatalogTable(
   }
 
   /**
- * Returns the type that SQL gives the column at {@code index}. A column of JSON documents is stored
- * as written, and is {@code jsonb}, the only type that ORMs map.
- */
-public DataType getSqlType(int index) {
-Column column = columns.get(index);
-return column.type().equals(DataType.JSON) && column.nestedType() == null ? DataType.JSONB : column.type();
-}
+   * Returns the type that SQL gives the column at {@code index}. A column of JSON documents is
+   * stored as written, and is {@code jsonb}, the only type that ORMs map.
+   */
+  public DataType getSqlType(int index) {
+    Column column = columns.get(index);
+    return column.type().equals(DataType.JSON) && column.nestedType() == null
+        ? DataType.JSONB
+        : column.type();
+  }
 
-public String getQualifiedName() {
+  public String getQualifiedName() {
     return schemaName + "." + name;
   }
 

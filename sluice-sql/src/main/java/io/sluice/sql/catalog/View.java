@@ -2,7 +2,6 @@ package io.sluice.sql.catalog;
 
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
-
 import io.sluice.sql.ast.ParsedQuery;
 import io.sluice.sql.ast.QueryNode;
 import io.sluice.sql.parser.SqlParsing;

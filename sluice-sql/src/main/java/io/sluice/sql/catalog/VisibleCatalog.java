@@ -235,10 +235,10 @@ public final class VisibleCatalog {
             oids.put(name + "[]", (long) type.getArrayOid());
           }
         }
-PostgresType.ALIASES.forEach((alias, type) -> {
-oids.put(alias, (long) type.getOid());
-oids.put(alias + "[]", (long) type.getArrayOid());
-});
+        PostgresType.ALIASES.forEach((alias, type) -> {
+          oids.put(alias, (long) type.getOid());
+          oids.put(alias + "[]", (long) type.getArrayOid());
+        });
       }
       case "regproc" -> oids.putAll(CatalogRows.FUNCTION_OIDS);
       case "regnamespace" -> oids.putAll(assignSchemaOids());

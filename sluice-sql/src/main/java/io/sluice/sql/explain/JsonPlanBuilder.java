@@ -19,7 +19,8 @@ public final class JsonPlanBuilder {
   private final BiFunction<Stage, Integer, Map<String, Object>> measurements;
   private int operatorPosition;
 
-  private JsonPlanBuilder(QueryPlan plan, Stage stage, BiFunction<Stage, Integer, Map<String, Object>> measurements) {
+  private JsonPlanBuilder(
+      QueryPlan plan, Stage stage, BiFunction<Stage, Integer, Map<String, Object>> measurements) {
     this.plan = plan;
     this.stage = stage;
     this.measurements = measurements;
@@ -31,8 +32,10 @@ public final class JsonPlanBuilder {
    * @param measurements returns further properties of the operator at a position, as in {@link
    *     PlanPrinter.Annotations#describeOperator}
    */
-  public static Map<String, Object> buildStage(QueryPlan plan, Stage stage, BiFunction<Stage, Integer, Map<String, Object>> measurements) {
-    Map<String, Object> root = new JsonPlanBuilder(plan, stage, measurements).buildNode(stage.root());
+  public static Map<String, Object> buildStage(
+      QueryPlan plan, Stage stage, BiFunction<Stage, Integer, Map<String, Object>> measurements) {
+    Map<String, Object> root =
+        new JsonPlanBuilder(plan, stage, measurements).buildNode(stage.root());
     root.put("Stage", PlanPrinter.describeHeading(stage));
     return root;
   }

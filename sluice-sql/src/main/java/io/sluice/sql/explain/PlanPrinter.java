@@ -66,10 +66,10 @@ public final class PlanPrinter {
   }
 
   static String describeHeading(Stage stage) {
-return "Stage %d -> %s".formatted(stage.id(), describeOutput(stage.output()));
-}
+    return "Stage %d -> %s".formatted(stage.id(), describeOutput(stage.output()));
+  }
 
-private static String describeOutput(Distribution output) {
+  private static String describeOutput(Distribution output) {
     String scope = output.isLocal() ? "local " : "";
     return switch (output) {
       case Distribution.Hash hash ->

@@ -115,9 +115,9 @@ final class ExpressionSimplifier {
       return combineDisjuncts(disjuncts);
     }
     Set<Expression> common = new LinkedHashSet<>(splitConjuncts(disjuncts.getFirst()));
-disjuncts.forEach(disjunct -> common.retainAll(new HashSet<>(splitConjuncts(disjunct))));
-// A conjunct that can fail may depend on the conjuncts before it.
-common.removeIf(conjunct -> !Predicates.cannotFail(conjunct));
+    disjuncts.forEach(disjunct -> common.retainAll(new HashSet<>(splitConjuncts(disjunct))));
+    // A conjunct that can fail may depend on the conjuncts before it.
+    common.removeIf(conjunct -> !Predicates.cannotFail(conjunct));
     List<Expression> remainders = new ArrayList<>();
     for (Expression disjunct : disjuncts) {
       List<Expression> remainder = splitConjuncts(disjunct);

@@ -63,9 +63,8 @@ final class PathPushdown {
   private final ColumnAllocator allocator;
   private final Map<ColumnReference, ScanColumn> sources;
 
-/** For each column that is the cast of another to jsonb, that other column. */
-private final Map<ColumnReference, ColumnReference> jsonbOrigins = new HashMap<>();
-
+  /** For each column that is the cast of another to jsonb, that other column. */
+  private final Map<ColumnReference, ColumnReference> jsonbOrigins = new HashMap<>();
 
   private final Map<ColumnReference, Map<Column, ColumnReference>> derivedByBase = new HashMap<>();
 
@@ -102,27 +101,34 @@ private final Map<ColumnReference, ColumnReference> jsonbOrigins = new HashMap<>
     this.admission = admission;
     this.allocator = allocator;
     this.sources = ScanColumn.collectColumns(plan);
-    Plans.visitNodes(plan, node -> {
-if (node instanceof LogicalPlan.Project project) { project.assignments().forEach(this::recordJsonbOrigin); }
-});
-// A derived column would not pass an aggregation of which its base is a key.
+    Plans.visitNodes(
+        plan,
+        node -> {
+          if (node instanceof LogicalPlan.Project project) {
+            project.assignments().forEach(this::recordJsonbOrigin);
+          }
+        });
+    // A derived column would not pass an aggregation of which its base is a key.
     Plans.visitNodes(
         plan,
         node -> {
           if (node instanceof Aggregate aggregate) {
             aggregate.keys().forEach(sources::remove);
-aggregate.keys().forEach(jsonbOrigins::remove);
+            aggregate.keys().forEach(jsonbOrigins::remove);
           }
         });
   }
 
   private void recordJsonbOrigin(Assignment<Expression> assignment) {
-if (assignment.value() instanceof Call cast && cast.name().equals(FunctionNames.CAST) && cast.type().equals(DataType.JSONB) && cast.getArgument(0) instanceof ColumnReference origin) {
-jsonbOrigins.put(assignment.column(), origin);
-}
-}
+    if (assignment.value() instanceof Call cast
+        && cast.name().equals(FunctionNames.CAST)
+        && cast.type().equals(DataType.JSONB)
+        && cast.getArgument(0) instanceof ColumnReference origin) {
+      jsonbOrigins.put(assignment.column(), origin);
+    }
+  }
 
-LogicalPlan pushPaths(LogicalPlan plan) {
+  LogicalPlan pushPaths(LogicalPlan plan) {
     LogicalPlan rewritten =
         PlanRewriter.mapAllExpressions(
             pushKeyListings(pushContainment(plan)), this::rewriteExpression);
@@ -286,10 +292,13 @@ LogicalPlan pushPaths(LogicalPlan plan) {
           when column.type().kind() != TypeKind.ARRAY
               && sources.get(column) instanceof ScanColumn source ->
           new Part(column, source, List.of());
-      case ColumnReference column when jsonbOrigins.get(column) instanceof ColumnReference origin -> matchDocument(origin);
-// A derived column has the stored text, which a cast from jsonb does not restore.
-case Call cast when cast.name().equals(FunctionNames.CAST) ->
-          isJson(cast.type()) && cast.getArgument(0) instanceof ColumnReference column && !jsonbOrigins.containsKey(column)
+      case ColumnReference column when jsonbOrigins.get(column) instanceof ColumnReference origin ->
+          matchDocument(origin);
+      // A derived column has the stored text, which a cast from jsonb does not restore.
+      case Call cast when cast.name().equals(FunctionNames.CAST) ->
+          isJson(cast.type())
+                  && cast.getArgument(0) instanceof ColumnReference column
+                  && !jsonbOrigins.containsKey(column)
               ? matchDocument(column)
               : null;
       case Call call when call.name().equals("nullif") && call.getArgument(1).equals(JSON_NULL) ->

@@ -58,7 +58,7 @@ final class ExpressionBuilder extends SqlBaseVisitor<ExpressionNode> {
       Set.of("default", "C", "POSIX", "ucs_basic");
 
   private final QueryBuilder queries;
-private int depth;
+  private int depth;
 
   ExpressionBuilder(QueryBuilder queries) {
     this.queries = queries;
@@ -75,33 +75,47 @@ private int depth;
   @Override
   public ExpressionNode visit(ParseTree tree) {
     ParserRuleContext context = skipParentheses((ParserRuleContext) tree);
-if (context.getChildCount() == 1) { return context.accept(this); }
-NestingLimit.EXPRESSIONS.checkDepth(++depth, findPosition(context));
-ExpressionNode node = context.accept(this);
-depth--;
-return node;
-}
+    if (context.getChildCount() == 1) {
+      return context.accept(this);
+    }
+    NestingLimit.EXPRESSIONS.checkDepth(++depth, findPosition(context));
+    ExpressionNode node = context.accept(this);
+    depth--;
+    return node;
+  }
 
-/** Returns the content of the parentheses that only enclose an expression, or else {@code context}. */
-private static ParserRuleContext skipParentheses(ParserRuleContext context) {
-ParserRuleContext current = context;
-while (true) {
-switch (current) {
-case PredicatedContext predicated when predicated.predicate() == null -> current = predicated.operand();
-case PrimaryOperandContext operand -> current = operand.primary();
-case ParenthesizedContext group when group.label().isEmpty() && group.expressionList().getChildCount() == 1 -> current = group.expressionList().expression(0);
-default -> { return current; }
-}
-}
-}
+  /**
+   * Returns the content of the parentheses that only enclose an expression, or else {@code
+   * context}.
+   */
+  private static ParserRuleContext skipParentheses(ParserRuleContext context) {
+    ParserRuleContext current = context;
+    while (true) {
+      switch (current) {
+        case PredicatedContext predicated when predicated.predicate() == null ->
+            current = predicated.operand();
+        case PrimaryOperandContext operand -> current = operand.primary();
+        case ParenthesizedContext group
+            when group.label().isEmpty() && group.expressionList().getChildCount() == 1 ->
+            current = group.expressionList().expression(0);
+        default -> {
+          return current;
+        }
+      }
+    }
+  }
 
   @Nullable ExpressionNode buildOptional(@Nullable ExpressionContext context) {
     return context == null ? null : visit(context);
   }
 
   List<ExpressionNode> buildList(@Nullable ExpressionListContext context) {
-    if (context == null) { return List.of(); }
-return context.getChild(0).getPayload() instanceof ScannedToken list ? list.getElements() : visitAll(context.expression());
+    if (context == null) {
+      return List.of();
+    }
+    return context.getChild(0).getPayload() instanceof ScannedToken list
+        ? list.getElements()
+        : visitAll(context.expression());
   }
 
   List<SortItem> buildSortItems(@Nullable OrderByContext context) {
@@ -148,7 +162,8 @@ return context.getChild(0).getPayload() instanceof ScannedToken list ? list.getE
 
   @Override
   public ExpressionNode visitPredicated(PredicatedContext context) {
-    ExpressionNode left = visit(context.operand()); PredicateContext predicate = context.predicate();
+    ExpressionNode left = visit(context.operand());
+    PredicateContext predicate = context.predicate();
     int position = findPosition(predicate);
     boolean negated = predicate.getStart().getType() == SqlParser.NOT;
     if (predicate instanceof QuantifiedOperatorContext quantified) {
@@ -235,7 +250,8 @@ return context.getChild(0).getPayload() instanceof ScannedToken list ? list.getE
 
   @Override
   public ExpressionNode visitLogical(LogicalContext context) {
-    List<ParserRuleContext> operands = new ArrayList<>(); ParserRuleContext current = context;
+    List<ParserRuleContext> operands = new ArrayList<>();
+    ParserRuleContext current = context;
     while (current instanceof LogicalContext logical
         && logical.operator.getType() == context.operator.getType()) {
       operands.add(logical.expression(1));
@@ -244,8 +260,6 @@ return context.getChild(0).getPayload() instanceof ScannedToken list ? list.getE
     operands.add(current);
     return new Logical(context.AND() != null, visitAll(operands.reversed()), findPosition(context));
   }
-
-  
 
   @Override
   public ExpressionNode visitUnaryOperator(UnaryOperatorContext context) {
@@ -484,7 +498,9 @@ return context.getChild(0).getPayload() instanceof ScannedToken list ? list.getE
       throw createUnsupported("an SQL/JSON constructor", context.getStart());
     }
     ExpressionNode value = visit(context.expression(0));
-if (context.VARIADIC() != null) { return new ExpressionNode.VariadicArgument(value, findPosition(context)); }
+    if (context.VARIADIC() != null) {
+      return new ExpressionNode.VariadicArgument(value, findPosition(context));
+    }
     return context.identifier() == null
         ? value
         : new NamedArgument(context.identifier().getText(), value, findPosition(context));

@@ -21,7 +21,10 @@ public enum NestingLimit {
   /** Fails if a construct at {@code position} is nested more than this limit allows. */
   public void checkDepth(int depth, int position) {
     if (depth > maxDepth) {
-      throw new QueryException(SqlState.STATEMENT_TOO_COMPLEX, "%s are nested deeper than the limit of %d levels".formatted(subject, maxDepth)).withPosition(position);
+      throw new QueryException(
+              SqlState.STATEMENT_TOO_COMPLEX,
+              "%s are nested deeper than the limit of %d levels".formatted(subject, maxDepth))
+          .withPosition(position);
     }
   }
 }

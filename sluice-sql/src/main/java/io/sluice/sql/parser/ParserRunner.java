@@ -29,7 +29,7 @@ final class ParserRunner {
   private static final int MAX_QUOTED_TOKEN_LENGTH = 64;
 
   /** A token's nodes in the parse tree and in the syntax tree. */
-private static final int NODES_PER_TOKEN = 2;
+  private static final int NODES_PER_TOKEN = 2;
 
   private static final Pattern JSON_FUNCTIONS =
       Pattern.compile("json(_(object|array)(agg)?|_exists|_query|_value|_table|_serialize)?");
@@ -54,10 +54,7 @@ private static final int NODES_PER_TOKEN = 2;
       }
       throw e;
     } catch (StackOverflowError e) {
-      throw new QueryException(
-          SqlState.STATEMENT_TOO_COMPLEX,
-          "stack depth limit exceeded",
-          e);
+      throw new QueryException(SqlState.STATEMENT_TOO_COMPLEX, "stack depth limit exceeded", e);
     } finally {
       if (memo.countStates() > MAX_PREDICTION_STATE_COUNT) {
         memo = new PredictionMemo();

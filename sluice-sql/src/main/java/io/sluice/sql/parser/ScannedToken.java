@@ -1,11 +1,10 @@
 package io.sluice.sql.parser;
 
-import io.sluice.sql.ast.ExpressionNode;
-import io.sluice.sql.budget.PlanningBudget;
-import java.util.Objects;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
+import io.sluice.sql.ast.ExpressionNode;
 import io.sluice.sql.ast.ExpressionNode.Literal;
+import io.sluice.sql.budget.PlanningBudget;
 import io.sluice.sql.parser.SqlScanner.TokenKind;
 import io.sluice.sql.parser.grammar.SqlParser;
 import java.util.ArrayList;
@@ -13,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import org.antlr.v4.runtime.CommonToken;
 import org.antlr.v4.runtime.Token;
 
@@ -22,7 +22,7 @@ final class ScannedToken extends CommonToken {
   private static final Map<String, Integer> TYPES_BY_SPELLING = indexVocabulary();
 
   private final int literalIndex;
-private transient List<ExpressionNode> elements = List.of();
+  private transient List<ExpressionNode> elements = List.of();
 
   private ScannedToken(int type, String value, SqlScanner scanner, int literalIndex) {
     super(type, value);
@@ -32,13 +32,14 @@ private transient List<ExpressionNode> elements = List.of();
   }
 
   /**
- * Returns all tokens of {@code sql}, the last of which is EOF. The list of an IN or ARRAY that has only
- * literals is one token, which needs no parse tree.
- */
+   * Returns all tokens of {@code sql}, the last of which is EOF. The list of an IN or ARRAY that
+   * has only literals is one token, which needs no parse tree.
+   */
   static List<ScannedToken> scanTokens(String sql) {
     SqlScanner scanner = new SqlScanner(sql);
     List<ScannedToken> tokens = new ArrayList<>();
-    int literalCount = 0;  int depth = 0;
+    int literalCount = 0;
+    int depth = 0;
 
     TokenKind kind;
     do {
@@ -50,14 +51,16 @@ private transient List<ExpressionNode> elements = List.of();
       }
       int literalIndex = kind == TokenKind.STRING || kind == TokenKind.NUMBER ? literalCount++ : -1;
       PlanningBudget.chargeMemory(PlanningBudget.NODE_BYTES);
-tokens.add(new ScannedToken(findType(kind, value), value, scanner, literalIndex));
-if (startsList(tokens) && LiteralListScanner.scanList(scanner, literalCount) instanceof List<ExpressionNode> elements) {
-ScannedToken list = new ScannedToken(SqlParser.LITERAL_LIST, "", scanner, -1);
-list.elements = elements;
-list.setStartIndex(elements.getFirst().position() - 1);
-tokens.add(list);
-literalCount += elements.size();
-}
+      tokens.add(new ScannedToken(findType(kind, value), value, scanner, literalIndex));
+      if (startsList(tokens)
+          && LiteralListScanner.scanList(scanner, literalCount)
+              instanceof List<ExpressionNode> elements) {
+        ScannedToken list = new ScannedToken(SqlParser.LITERAL_LIST, "", scanner, -1);
+        list.elements = elements;
+        list.setStartIndex(elements.getFirst().position() - 1);
+        tokens.add(list);
+        literalCount += elements.size();
+      }
       if (tokens.size() > SqlParsing.MAX_TOKEN_COUNT) {
         throw new QueryException(
             SqlState.PROGRAM_LIMIT_EXCEEDED,
@@ -68,16 +71,21 @@ literalCount += elements.size();
   }
 
   private static boolean startsList(List<ScannedToken> tokens) {
-int keywordType = tokens.size() < 2 ? Token.EOF : tokens.get(tokens.size() - 2).getType();
-return (keywordType == SqlParser.IN && tokens.getLast().hasSymbol("(")) || (keywordType == SqlParser.ARRAY && tokens.getLast().hasSymbol("["));
-}
+    int keywordType = tokens.size() < 2 ? Token.EOF : tokens.get(tokens.size() - 2).getType();
+    return (keywordType == SqlParser.IN && tokens.getLast().hasSymbol("("))
+        || (keywordType == SqlParser.ARRAY && tokens.getLast().hasSymbol("["));
+  }
 
-private boolean hasSymbol(String symbol) { return Objects.equals(TYPES_BY_SPELLING.get(symbol), getType()); }
+  private boolean hasSymbol(String symbol) {
+    return Objects.equals(TYPES_BY_SPELLING.get(symbol), getType());
+  }
 
-/** Returns the elements of a LITERAL_LIST token. */
-List<ExpressionNode> getElements() { return elements; }
+  /** Returns the elements of a LITERAL_LIST token. */
+  List<ExpressionNode> getElements() {
+    return elements;
+  }
 
-static List<String> listKeywords() {
+  static List<String> listKeywords() {
     return TYPES_BY_SPELLING.keySet().stream()
         .filter(spelling -> Character.isLetter(spelling.charAt(0)))
         .sorted()

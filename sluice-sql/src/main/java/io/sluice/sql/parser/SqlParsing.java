@@ -15,7 +15,7 @@ import java.util.Set;
 /** The entry points of the parser. Thread-safe. */
 public final class SqlParsing {
   /** The most tokens in one statement, where a list of literals is one. */
-public static final int MAX_TOKEN_COUNT = 1_000_000;
+  public static final int MAX_TOKEN_COUNT = 1_000_000;
 
   private static final Set<String> WRITE_COMMANDS =
       Set.of(
@@ -101,8 +101,6 @@ public static final int MAX_TOKEN_COUNT = 1_000_000;
   public static List<String> listKeywords() {
     return ScannedToken.listKeywords();
   }
-
-  
 
   /** Returns whether the query {@code sql} is an EXPLAIN. */
   public static boolean isExplain(String sql) {

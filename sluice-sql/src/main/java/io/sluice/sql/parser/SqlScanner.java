@@ -11,7 +11,7 @@ public final class SqlScanner {
   /** The longest statement text, in UTF-16 code units. */
   public static final int MAX_TEXT_LENGTH = 16 << 20;
 
-private static final int MAX_OPERATOR_LENGTH = 200;
+  private static final int MAX_OPERATOR_LENGTH = 200;
 
   /** The lexical classes. A WORD is a keyword or an unquoted identifier. */
   public enum TokenKind {
@@ -113,9 +113,11 @@ private static final int MAX_OPERATOR_LENGTH = 200;
   }
 
   /** Makes the next token the one that follows the index {@code tokenEnd}. */
-void resumeAfter(int tokenEnd) { end = tokenEnd; }
+  void resumeAfter(int tokenEnd) {
+    end = tokenEnd;
+  }
 
-/** Returns the current token as written. */
+  /** Returns the current token as written. */
   public String getTokenText() {
     return text.substring(start, end);
   }

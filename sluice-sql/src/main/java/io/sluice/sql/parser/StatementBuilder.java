@@ -34,10 +34,12 @@ final class StatementBuilder extends SqlBaseVisitor<Statement> {
   }
 
   static @Nullable ExplainOptions buildExplainOptions(@Nullable ExplainContext context) {
-if (context == null) { return null; }
-boolean isAnalyzed = context.ANALYZE() != null;
-boolean isJson = false;
-boolean showsCosts = true;
+    if (context == null) {
+      return null;
+    }
+    boolean isAnalyzed = context.ANALYZE() != null;
+    boolean isJson = false;
+    boolean showsCosts = true;
     if (context.IDENTIFIER() != null && !context.IDENTIFIER().getText().equals("verbose")) {
       throw createSyntaxError("EXPLAIN option", context.IDENTIFIER().getText(), context);
     }
@@ -45,13 +47,17 @@ boolean showsCosts = true;
       String name = option.label().getText();
       String value = option.settingValue() == null ? "true" : option.settingValue().getText();
       boolean isEnabled = !Set.of("false", "off", "0").contains(value);
-if (name.equals("analyze")) { isAnalyzed = isEnabled; }
-else if (name.equals("costs")) { showsCosts = isEnabled; }
-else if (name.equals("format") && Set.of("text", "json").contains(value)) { isJson = value.equals("json"); }
-else if (!IGNORED_EXPLAIN_OPTIONS.contains(name)) {
-throw QueryException.createUnsupported("EXPLAIN option " + name + " " + value);
-} }
-return new ExplainOptions(isAnalyzed, isJson, showsCosts);
+      if (name.equals("analyze")) {
+        isAnalyzed = isEnabled;
+      } else if (name.equals("costs")) {
+        showsCosts = isEnabled;
+      } else if (name.equals("format") && Set.of("text", "json").contains(value)) {
+        isJson = value.equals("json");
+      } else if (!IGNORED_EXPLAIN_OPTIONS.contains(name)) {
+        throw QueryException.createUnsupported("EXPLAIN option " + name + " " + value);
+      }
+    }
+    return new ExplainOptions(isAnalyzed, isJson, showsCosts);
   }
 
   @Override

@@ -78,7 +78,8 @@ class SqlParsingTest {
             new Statement.Deallocate(null),
             new Statement.Discard("ALL"),
             new Statement.RollbackToSavepoint("s"));
-    assertThat(SqlParsing.parseQuery("EXPLAIN (ANALYZE, COSTS off) SELECT 1").explain()).isEqualTo(new ExplainOptions(true, false, false));
+    assertThat(SqlParsing.parseQuery("EXPLAIN (ANALYZE, COSTS off) SELECT 1").explain())
+        .isEqualTo(new ExplainOptions(true, false, false));
   }
 
   @Test
