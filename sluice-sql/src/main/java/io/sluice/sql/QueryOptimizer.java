@@ -29,7 +29,8 @@ public final class QueryOptimizer {
           Topology.createParallel(4, 4),
           Topology.createParallel(4, 1),
           Topology.createSharded(4, ShardUse.JOINS),
-          Topology.createSharded(4, ShardUse.ALL));
+          Topology.createSharded(4, ShardUse.ALL),
+          Topology.createSharded(4, ShardUse.SERIAL));
 
   /**
    * Only large tenants get parallel plans, and only this many of their rows get a further worker.
@@ -60,12 +61,12 @@ public final class QueryOptimizer {
     plans.put(Topology.SINGLE_INSTANCE, singleStagePlan);
     QueryPlan previous = null;
     for (Topology topology : PARALLEL_TOPOLOGIES) {
-      if (topology.shardUse() != ShardUse.NONE && !readsShardKey(singleStagePlan, catalog)) {
+      if (!mayDiffer(topology.shardUse(), singleStagePlan, catalog)) {
         continue;
       }
       QueryPlan plan =
           previous == null
-                  || topology.shardUse() == ShardUse.ALL
+                  || topology.shardUse() == ShardUse.ALL || topology.shardUse() == ShardUse.SERIAL
                   || dependsOnWorkerCounts(singleStagePlan.getFinalStage())
               ? planStages(
                   query,
@@ -78,6 +79,13 @@ public final class QueryOptimizer {
       plans.put(topology, previous);
     }
     return new OptimizedQuery(plans, estimator.estimateRowCount(root));
+  }
+
+  /** Returns false if a plan with {@code shardUse} would equal one that ignores shards. */
+  private static boolean mayDiffer(ShardUse shardUse, QueryPlan plan, CatalogMetadata catalog) {
+    return shardUse == ShardUse.NONE
+        || readsShardKey(plan, catalog)
+        || (shardUse == ShardUse.SERIAL && !plan.getFinalStage().listNodes(PlanNode.Aggregate.class).isEmpty());
   }
 
   private static boolean readsShardKey(QueryPlan plan, CatalogMetadata catalog) {

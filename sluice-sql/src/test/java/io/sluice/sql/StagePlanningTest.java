@@ -78,6 +78,24 @@ class StagePlanningTest {
     assertExchanges(Topology.createSharded(8, ShardUse.ALL), expected, sql);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          gather                | SELECT user_id, item, count(*) FROM visits GROUP BY 1, 2
+          gather                | SELECT lag(item) OVER (PARTITION BY user_id ORDER BY item) FROM visits
+          gather                | SELECT count(DISTINCT user_id), sum(item) FROM visits
+          gather                | SELECT tenant_id, count(*) FROM visits GROUP BY 1
+          hash gather           | SELECT item, count(*) FROM visits GROUP BY 1
+          hash gather           | SELECT item, count(DISTINCT user_id) FROM visits GROUP BY 1
+          distinctvalues gather | SELECT count(DISTINCT user_id), count(DISTINCT item) FROM visits
+          hash gather           | SELECT p.user_id, count(v.item) FROM visits v LEFT JOIN purchases p USING (user_id, item) GROUP BY 1
+          """)
+  void omitsLocalExchangesWithOnePartitionOnEachWorker(String expected, String sql) {
+    assertExchanges(Topology.createSharded(8, ShardUse.SERIAL), expected, sql);
+  }
+
   @Test
   void repartitionsGroupsOfAShardIfOnlyJoinsUseShards() {
     assertExchanges(

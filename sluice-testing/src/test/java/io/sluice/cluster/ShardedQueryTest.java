@@ -35,6 +35,7 @@ class ShardedQueryTest {
           "SELECT count(*), count(DISTINCT user_id), sum(amount) FROM e",
           "SELECT amount, count(DISTINCT user_id), count(DISTINCT event_id % 100) FROM e GROUP BY 1",
           "SELECT user_id, count(*) FROM e GROUP BY 1",
+          "SELECT amount, count(DISTINCT user_id), sum(DISTINCT user_id) FILTER (WHERE event_id % 3 = 0), max(event_id) FROM e GROUP BY 1",
           "SELECT event_id, rank() OVER (PARTITION BY user_id ORDER BY amount) FROM e",
           "SELECT u.plan_id, count(*) FROM e JOIN u ON u.id = e.user_id GROUP BY 1",
           "SELECT u.id, count(*) FROM e LEFT JOIN u ON u.id = e.user_id GROUP BY 1",
@@ -59,6 +60,23 @@ class ShardedQueryTest {
       for (String statement : STATEMENTS) {
         String sql = restrictStatement(statement, filter);
         assertCorrectResult(sql, cluster.runQuery(sql, partitionCount));
+      }
+    }
+  }
+
+  @Test
+  void matchesOneNodeWithOnePartitionOnEachWorker() {
+    SimulatedCluster cluster =
+        new SimulatedCluster(0).setCatalog(CATALOG).setResources(64 << 20, 1, 256 << 10);
+    cluster.startNodes(1, 5).getSimulation().runFor(Duration.ofSeconds(3));
+    String explain = "EXPLAIN " + restrictStatement(STATEMENTS.get(3), FILTERS.getFirst());
+    assertThat(cluster.runQuery(explain, 0).getRows().toString())
+        .contains("Aggregate single", "workers=3");
+
+    for (String filter : FILTERS) {
+      for (String statement : STATEMENTS) {
+        String sql = restrictStatement(statement, filter);
+        assertCorrectResult(sql, cluster.runQuery(sql, 0));
       }
     }
   }

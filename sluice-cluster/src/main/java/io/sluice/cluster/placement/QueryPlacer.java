@@ -150,11 +150,13 @@ public final class QueryPlacer {
     int workerCount = Math.max(ownerCount, parallelism.getMinWorkerCount());
     int partitionCount = parallelism.choosePartitionCount(firstIndex, workerCount);
     boolean isForced = parallelism.forcedPartitionCount() > 0;
+    ShardUse shardUse =
+        isForced ? ShardUse.JOINS : partitionCount == ownerCount ? ShardUse.SERIAL : ShardUse.ALL;
     PlanForm form =
         selectForm(
             parallelism,
             ownerCount > 1 && query.readsOneDividedTenant()
-                ? Topology.createSharded(ownerCount, isForced ? ShardUse.JOINS : ShardUse.ALL)
+                ? Topology.createSharded(ownerCount, shardUse)
                 : Topology.createParallel(workerCount, ownerCount));
     if (form.parallelStageCount() == 0
         || (partitionCount == 1 && !isForced && parallelism.isInteractive())) {

@@ -70,7 +70,7 @@ final class AggregatePlanner {
     StageList stages = planner.getStages();
     Set<ColumnReference> used = StagePlanner.addRequired(getReadColumns(calls), keys);
     Fragment input = keyColumns.computeKeys(planner.planInput(aggregate.input(), inputColumns));
-    if (input.partitioning().colocates(keys)) {
+    if (stages.colocates(input, keys)) {
       return addResultStep(input, AggregateStep.SINGLE, resolveCalls(input));
     }
     Set<List<Expression>> distinctArguments =
@@ -79,6 +79,9 @@ final class AggregatePlanner {
             .map(AggregateCall::arguments)
             .collect(Collectors.toCollection(LinkedHashSet::new));
     boolean decomposable = calls.stream().allMatch(AggregateCatalog::isDecomposable);
+    if (decomposable && isSerial() && hasShardedDistinctValues(input.partitioning())) {
+      return addTwoSteps(input, AggregateStep.DISJOINT_PARTIAL);
+    }
     if (calls.stream()
         .allMatch(call ->
             AggregateCatalog.hasPartialState(call)
@@ -162,7 +165,7 @@ final class AggregatePlanner {
     if (!calls.stream().allMatch(AggregateCall::distinct)
         || !input.columns().stream().allMatch(column -> column.type().hasBitwiseEquality())
         || input.columns().isEmpty()
-        || input.partitioning().colocates(input.columns())) {
+        || planner.getStages().colocates(input, input.columns())) {
       return input;
     }
     return new Fragment(
@@ -191,10 +194,20 @@ final class AggregatePlanner {
       states = addStateStep(disjointLists, AggregateStep.DISJOINT_MERGE, resolved);
       hasLists = false;
     }
+    // Without free threads, a stream between each pair of workers costs more than few groups do.
+    boolean gathersGroups = isSerial() && hasFewGroups() && (!hasLists || calls.stream().noneMatch(AggregatePlanner::hasListState));
     return addResultStep(
-        colocateGroups(states),
+        gathersGroups ? planner.getStages().gatherRows(states) : colocateGroups(states),
         AggregateStep.FINAL,
         hasLists ? resolved : resolved.stream().map(AggregateCall::withoutDistinct).toList());
+  }
+
+  private static boolean hasListState(AggregateCall call) {
+    return AggregateCatalog.removesDuplicates(call) || collectsWords(call);
+  }
+
+  private boolean isSerial() {
+    return planner.getTopology().shardUse() == Topology.ShardUse.SERIAL;
   }
 
   /** Returns whether a group spans workers, but each of its DISTINCT values is on only one. */

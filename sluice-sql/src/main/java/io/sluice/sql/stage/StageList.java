@@ -23,9 +23,15 @@ final class StageList {
     this.shardUse = shardUse;
   }
 
+  /** Returns whether the rows of {@code input} that agree on {@code keys} are in one partition. */
+  boolean colocates(Fragment input, List<ColumnReference> keys) {
+    return input.partitioning().colocates(keys)
+        || (shardUse == Topology.ShardUse.SERIAL && input.partitioning().hasShardKeyAmong(keys));
+  }
+
   /** Brings rows that agree on {@code keys} to one partition; without keys, all rows. */
   Fragment colocateRows(Fragment input, List<ColumnReference> keys) {
-    if (input.partitioning().colocates(keys)) {
+    if (colocates(input, keys)) {
       return input;
     }
     if (shardUse == Topology.ShardUse.ALL && input.partitioning().hasShardKeyAmong(keys)) {

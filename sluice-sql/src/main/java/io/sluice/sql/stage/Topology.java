@@ -24,7 +24,9 @@ public record Topology(
      */
     JOINS,
     /** Also the groups and window partitions that include the key. */
-    ALL
+    ALL,
+    /** The same without a local exchange. Valid only with one partition on each worker. */
+    SERIAL
   }
 
   public static final Topology SINGLE_INSTANCE = new Topology(false, 1, 1, ShardUse.NONE);
