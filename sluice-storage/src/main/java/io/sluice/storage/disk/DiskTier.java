@@ -1,5 +1,6 @@
 package io.sluice.storage.disk;
 
+import java.util.ArrayList;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.runtime.memory.MemoryPool;
 import io.sluice.runtime.memory.PinnedMemory;
@@ -66,7 +67,7 @@ public final class DiskTier implements AutoCloseable {
 
   private static final int MAX_RECORD_COUNT = 1 << 24;
 
-  /** Dictionaries whose columns were displaced are sought whenever this share has been freed. */
+  /** Dictionaries that never had a column are sought whenever this share has been freed. */
   private static final int SWEEP_DIVISOR = 16;
 
   private final Path directory;
@@ -313,15 +314,16 @@ public final class DiskTier implements AutoCloseable {
     long previousBytes = usedBytes.get();
     LongPredicate deletedIds = groupIds.and(groupId -> groupId != RecordKey.NO_GROUP);
     List<LogFile> affectedFiles = listFilesOfGroups(deletedIds);
-    RoaringBitmap affectedIds = collectDictionaryIds(affectedFiles, _ -> true);
     affectedFiles.forEach(file -> file.removeGroups(groupIds));
+    replaceSparseFiles();
     eraseRecords(affectedFiles, (key, _) -> deletedIds.test(key.groupId()));
     freedBytesSinceSweep += previousBytes - usedBytes.get();
     boolean isSweep = freedBytesSinceSweep > usedBytes.get() / SWEEP_DIVISOR;
     freedBytesSinceSweep = isSweep ? 0 : freedBytesSinceSweep;
-    IntPredicate isCandidate = id -> isSweep || affectedIds.contains(id);
-    RoaringBitmap usedIds = collectDictionaryIds(List.copyOf(files.values()), isCandidate);
-    deleteDictionaries(isCandidate.and(id -> !usedIds.contains(id)));
+    Set<Integer> releasedIds = index.takeReleasedIds();
+    if (isSweep || !releasedIds.isEmpty()) {
+      deleteDictionaries(id -> (isSweep || releasedIds.contains(id)) && !index.hasColumns(id));
+    }
   }
 
   private List<LogFile> listFilesOfGroups(LongPredicate groupIds) {
@@ -333,13 +335,12 @@ public final class DiskTier implements AutoCloseable {
   /** A file that other records keep alive must not keep the rows of deleted files. */
   private void eraseRecords(
       List<LogFile> affectedFiles, BiPredicate<RecordKey, RecordIndex.Extent> isDeleted) {
-    replaceSparseFiles();
     for (LogFile file : affectedFiles) {
       try {
         if (files.containsKey(file.getStartPosition())) {
           file.visitRecords((key, extent) -> {
             if (isDeleted.test(key, extent)) {
-              index.removeExtent(key.computeHash(), extent);
+              forgetRecord(key.groupId(), key.computeHash(), extent);
               file.eraseRecord(key, extent);
             }
           });
@@ -359,46 +360,26 @@ public final class DiskTier implements AutoCloseable {
   }
 
   /**
-   * Returns the ids that pass {@code filter} and that columns in the ordered {@code logFiles} use.
-   */
-  private RoaringBitmap collectDictionaryIds(List<LogFile> logFiles, IntPredicate filter) {
-    long[] startPositions = logFiles.stream().mapToLong(LogFile::getStartPosition).toArray();
-    RoaringBitmap usedIds = new RoaringBitmap();
-    index.visitRecords((extent, _) -> {
-      if (extent.dictionaryTag() > 0 && filter.test(extent.dictionaryTag())) {
-        int found = Arrays.binarySearch(startPositions, extent.position());
-        int fileIndex = found >= 0 ? found : -found - 2;
-        if (fileIndex >= 0
-            && extent.position() < startPositions[fileIndex] + logFiles.get(fileIndex).getSize()) {
-          usedIds.add(extent.dictionaryTag());
-        }
-      }
-    });
-    return usedIds;
-  }
-
-  /**
    * Overwrites the records of dictionaries with zeros, also those that later ones have replaced.
    */
   public synchronized void deleteDictionaries(IntPredicate dictionaryIds) {
+    List<LogFile> affectedFiles = new ArrayList<>();
     RoaringBitmap deletedIds = new RoaringBitmap();
-    index.visitRecords((extent, hash) -> {
-      if (extent.dictionaryTag() < 0 && dictionaryIds.test(-extent.dictionaryTag())) {
-        deletedIds.add(-extent.dictionaryTag());
-        forgetRecord(RecordKey.NO_GROUP, hash, extent);
+    for (LogFile file : files.values()) {
+      int[] fileIds = file.removeDictionaryIds(dictionaryIds);
+      deletedIds.add(fileIds);
+      if (fileIds.length > 0) {
+        affectedFiles.add(file);
       }
-    });
-    if (!deletedIds.isEmpty()) {
-      eraseRecords(
-          listFilesOfGroups(groupId -> groupId == RecordKey.NO_GROUP),
-          (_, extent) ->
-              extent.dictionaryTag() < 0 && deletedIds.contains(-extent.dictionaryTag()));
     }
+    eraseRecords(affectedFiles, (_, extent) -> extent.dictionaryTag() < 0 && deletedIds.contains(-extent.dictionaryTag()));
+    replaceSparseFiles();
   }
 
   private void forgetRecord(long groupId, long hash, RecordIndex.@Nullable Extent extent) {
-    index.removeExtent(hash, extent);
-    markObsolete(groupId, extent);
+    if (index.removeExtent(hash, extent)) {
+      markObsolete(groupId, extent);
+    }
   }
 
   private void markObsolete(long groupId, RecordIndex.@Nullable Extent extent) {

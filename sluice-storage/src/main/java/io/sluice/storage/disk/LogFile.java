@@ -1,5 +1,8 @@
 package io.sluice.storage.disk;
 
+import java.util.function.IntPredicate;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -30,6 +33,9 @@ final class LogFile {
   /** A longer name counts as damage. */
   private static final int MAX_NAME_BYTES = 1 << 20;
 
+  /** The group in the header of an erased record. A group with this id would not be restored. */
+  private static final long ERASED_GROUP = -1;
+
   /** Receives the records of a file. */
   @FunctionalInterface
   interface RecordVisitor {
@@ -46,6 +52,10 @@ final class LogFile {
 
   private final long startPosition;
   private final Map<Long, Long> byteCountsByGroup = new ConcurrentHashMap<>();
+
+  /** The dictionaries of which the file has entries, also in replaced records. Only the writer uses it. */
+  private final Set<Integer> dictionaryIds = new HashSet<>();
+
   private final AtomicLong size = new AtomicLong();
 
   /** Opens or creates the file whose first byte has {@code startPosition} in the log. */
@@ -85,6 +95,13 @@ final class LogFile {
     byteCountsByGroup.computeIfPresent(groupId, (_, byteCount) -> byteCount - extent.length());
   }
 
+  /** Returns the dictionaries with records here that pass {@code filter}. The caller erases those. */
+  int[] removeDictionaryIds(IntPredicate filter) {
+    int[] removedIds = dictionaryIds.stream().mapToInt(Integer::intValue).filter(filter).toArray();
+    Arrays.stream(removedIds).forEach(dictionaryIds::remove);
+    return removedIds;
+  }
+
   long countGroupBytes(long groupId) {
     return byteCountsByGroup.getOrDefault(groupId, 0L);
   }
@@ -97,17 +114,19 @@ final class LogFile {
   void indexRecords(RecordIndex index) throws IOException {
     visitRecords((key, extent) -> {
       index.putExtent(key.computeHash(), extent);
-      byteCountsByGroup.merge(key.groupId(), (long) extent.length(), Long::sum);
+      countRecord(key, extent.dictionaryTag(), extent.length());
     });
   }
 
-  /** Visits the records up to the first whose header is torn or damaged. */
+  /** Visits the records that are not erased, up to the first whose header is torn or damaged. */
   void visitRecords(RecordVisitor visitor) throws IOException {
     ByteBuffer buffer = ByteBuffer.allocate(TYPICAL_HEADER_BYTES);
     long offset = 0;
     long end = getSize();
     while (readHeader(offset, end, buffer) instanceof Header header) {
-      visitor.visitRecord(header.key(), header.extent());
+      if (header.key().groupId() != ERASED_GROUP) {
+        visitor.visitRecord(header.key(), header.extent());
+      }
       offset += header.extent().length();
     }
   }
@@ -185,7 +204,7 @@ final class LogFile {
     return commitRecord(key, extent.dictionaryTag(), extent.length());
   }
 
-  /** Overwrites the content of a record with zeros. Its header still leads to the next one. */
+  /** Overwrites the content and the key of a record. Its header still leads to the next one. */
   void eraseRecord(RecordKey key, RecordIndex.Extent extent) throws IOException {
     long start = extent.position() - startPosition;
     long end = start + extent.length();
@@ -195,11 +214,23 @@ final class LogFile {
       offset +=
           channel.write(zeros.slice(0, (int) Math.min(zeros.capacity(), end - offset)), offset);
     }
+    ByteBuffer header =
+        RecordFormat.createBlankHeader(new RecordKey(ERASED_GROUP, new byte[key.name().length]), extent.length());
+    while (header.hasRemaining()) {
+      channel.write(header, start + header.position());
+    }
   }
 
   private RecordIndex.Extent commitRecord(RecordKey key, int dictionaryTag, int length) {
-    byteCountsByGroup.merge(key.groupId(), (long) length, Long::sum);
+    countRecord(key, dictionaryTag, length);
     return new RecordIndex.Extent(startPosition + size.getAndAdd(length), length, dictionaryTag);
+  }
+
+  private void countRecord(RecordKey key, int dictionaryTag, int length) {
+    byteCountsByGroup.merge(key.groupId(), (long) length, Long::sum);
+    if (dictionaryTag < 0) {
+      dictionaryIds.add(-dictionaryTag);
+    }
   }
 
   void closeFile(boolean isDeleted) throws IOException {

@@ -32,6 +32,14 @@ final class RecordFormat {
     return header.putInt(0, computeHeaderChecksum(header, headerBytes)).flip();
   }
 
+  /** Returns the header of a record of {@code length} bytes, without checksums of its pages. */
+  static ByteBuffer createBlankHeader(RecordKey key, int length) {
+    int headerBytes = computeHeaderBytes(length, key.name().length);
+    ByteBuffer header =
+        ByteBuffer.allocate(headerBytes).putInt(0).put(encodeIdentity(key, DiskTier.NO_DICTIONARY, length));
+    return header.putInt(0, computeHeaderChecksum(header, headerBytes)).clear();
+  }
+
   /** Returns the header from the record's length to its name. */
   static ByteBuffer encodeIdentity(RecordKey key, int dictionaryTag, int length) {
     return ByteBuffer.allocate(FIXED_BYTES - LENGTH_OFFSET + key.name().length)

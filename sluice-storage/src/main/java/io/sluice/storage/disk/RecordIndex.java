@@ -1,5 +1,10 @@
 package io.sluice.storage.disk;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.HashMap;
+import java.util.Map;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.util.Arrays;
 import java.util.function.ObjLongConsumer;
@@ -24,6 +29,8 @@ final class RecordIndex {
   /** An entry is a hash, a position, and a length beside a dictionary tag. */
   private static final int ENTRY_WORD_COUNT = 3;
 
+  private static final int BYTES_PER_DICTIONARY = 48;
+
   private static final long[] EMPTY_SET = {};
 
   /**
@@ -36,6 +43,14 @@ final class RecordIndex {
 
   @GuardedBy("this")
   private int entryCount;
+
+  /** By dictionary id, the number of records that have its codes. */
+  @GuardedBy("this")
+  private final Map<Integer, Integer> columnCounts = new HashMap<>();
+
+  /** The dictionaries that have lost their last such record. */
+  @GuardedBy("this")
+  private final Set<Integer> releasedIds = new HashSet<>();
 
   RecordIndex(int capacity) {
     this.setCount = Math.ceilDiv(capacity, WAY_COUNT);
@@ -54,7 +69,11 @@ final class RecordIndex {
     int offset = findEntry(set, hash);
     if (offset == WAY_COUNT * ENTRY_WORD_COUNT) {
       offset = findOldestEntry(set);
-    } else if (offset == set.length) {
+    }
+    countColumn(extent, 1);
+    if (offset < set.length) {
+      countColumn(getExtent(set, offset), -1);
+    } else {
       entryCount++;
       set = Arrays.copyOf(set, set.length + ENTRY_WORD_COUNT);
       sets[getSetIndex(hash)] = set;
@@ -64,17 +83,21 @@ final class RecordIndex {
     set[offset + 2] = ((long) extent.dictionaryTag() << Integer.SIZE) | extent.length();
   }
 
-  /** Forgets the record of {@code hash}, unless it has moved away from {@code extent}. */
-  synchronized void removeExtent(long hash, @Nullable Extent extent) {
-    if (extent != null && extent.equals(findExtent(hash))) {
+  /** Forgets the record of {@code hash}. Returns false if it has moved away from {@code extent}. */
+  @CanIgnoreReturnValue
+  synchronized boolean removeExtent(long hash, @Nullable Extent extent) {
+    boolean isCurrent = extent != null && extent.equals(findExtent(hash));
+    if (extent != null && isCurrent) {
       long[] set = sets[getSetIndex(hash)];
       entryCount--;
+      countColumn(extent, -1);
       int lastOffset = set.length - ENTRY_WORD_COUNT;
       int offset = findEntry(set, hash);
       long[] remaining = Arrays.copyOf(set, lastOffset);
       System.arraycopy(set, offset + ENTRY_WORD_COUNT, remaining, offset, lastOffset - offset);
       sets[getSetIndex(hash)] = remaining;
     }
+    return isCurrent;
   }
 
   /** Passes the extent and the hash of each record, locking one set at a time. */
@@ -90,13 +113,40 @@ final class RecordIndex {
     }
   }
 
+  /** Returns whether any record has codes of the dictionary. */
+  synchronized boolean hasColumns(int dictionaryId) {
+    return columnCounts.containsKey(dictionaryId);
+  }
+
+  /** Returns the dictionaries that have lost their last column since the previous call. */
+  synchronized Set<Integer> takeReleasedIds() {
+    Set<Integer> dictionaryIds = Set.copyOf(releasedIds);
+    releasedIds.clear();
+    return dictionaryIds;
+  }
+
   synchronized long getRetainedBytes() {
-    return (long) entryCount * ENTRY_WORD_COUNT * Long.BYTES;
+    return (long) entryCount * ENTRY_WORD_COUNT * Long.BYTES
+        + (long) BYTES_PER_DICTIONARY * (columnCounts.size() + releasedIds.size());
   }
 
   /** Returns whether further records are unlikely to displace any. */
   synchronized boolean hasFreeEntries() {
     return entryCount < setCount * (WAY_COUNT * 5 / 8);
+  }
+
+  @GuardedBy("this")
+  private void countColumn(Extent extent, int change) {
+    int dictionaryId = extent.dictionaryTag();
+    if (dictionaryId <= 0) {
+      return;
+    }
+    if (columnCounts.merge(dictionaryId, change, Integer::sum) == 0) {
+      columnCounts.remove(dictionaryId);
+      releasedIds.add(dictionaryId);
+    } else {
+      releasedIds.remove(dictionaryId);
+    }
   }
 
   private int getSetIndex(long hash) {

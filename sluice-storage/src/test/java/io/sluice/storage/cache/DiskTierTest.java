@@ -276,6 +276,31 @@ class DiskTierTest {
   }
 
   @Test
+  void erasesDictionaryWithItsLastColumnAndIndexesNeitherAfterARestart() {
+    int dictionaryId = 7;
+    RecordKey entries = new RecordKey(RecordKey.NO_GROUP, new byte[] {1});
+    RecordKey keptRecord = RecordKey.forParts(3);
+    Path path = directory.resolve("cache");
+    try (DiskTier tier = new DiskTier(path, 1 << 30, new MemoryPool(POOL_BYTES), false)) {
+      tier.writeRecord(entries, dictionaryId, ByteBuffer.allocate(10));
+      tier.writeRecord(RecordKey.forDirectory(1, 0), dictionaryId, ByteBuffer.allocate(10));
+      tier.writeRecord(RecordKey.forDirectory(2, 0), dictionaryId, ByteBuffer.allocate(10));
+      tier.writeRecord(keptRecord, DiskTier.NO_DICTIONARY, ByteBuffer.allocate(10_000));
+
+      tier.deleteGroups(groupId -> groupId == 1);
+      assertThat(tier.hasRecord(entries)).isTrue();
+      tier.deleteGroups(groupId -> groupId == 2);
+      assertThat(tier.hasRecord(entries)).isFalse();
+    }
+
+    try (DiskTier tier = new DiskTier(path, 1 << 30, new MemoryPool(POOL_BYTES), false)) {
+      assertThat(tier.listGroupIds()).containsExactly(3L);
+      assertThat(tier.hasRecord(entries)).isFalse();
+      assertThat(tier.hasRecord(keptRecord)).isTrue();
+    }
+  }
+
+  @Test
   void reportsNoFreeSpaceBeforeItsIndexForgetsRecords() {
     MemoryPool pool = new MemoryPool(1 << 20);
     try (DiskTier tier = new DiskTier(directory.resolve("cache"), 1 << 30, pool, false)) {
