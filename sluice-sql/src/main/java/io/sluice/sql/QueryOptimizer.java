@@ -66,7 +66,8 @@ public final class QueryOptimizer {
       }
       QueryPlan plan =
           previous == null
-                  || topology.shardUse() == ShardUse.ALL || topology.shardUse() == ShardUse.SERIAL
+                  || topology.shardUse() == ShardUse.ALL
+                  || topology.shardUse() == ShardUse.SERIAL
                   || dependsOnWorkerCounts(singleStagePlan.getFinalStage())
               ? planStages(
                   query,
@@ -85,7 +86,8 @@ public final class QueryOptimizer {
   private static boolean mayDiffer(ShardUse shardUse, QueryPlan plan, CatalogMetadata catalog) {
     return shardUse == ShardUse.NONE
         || readsShardKey(plan, catalog)
-        || (shardUse == ShardUse.SERIAL && !plan.getFinalStage().listNodes(PlanNode.Aggregate.class).isEmpty());
+        || (shardUse == ShardUse.SERIAL
+            && !plan.getFinalStage().listNodes(PlanNode.Aggregate.class).isEmpty());
   }
 
   private static boolean readsShardKey(QueryPlan plan, CatalogMetadata catalog) {

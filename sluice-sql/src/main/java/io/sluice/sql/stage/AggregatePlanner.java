@@ -195,7 +195,10 @@ final class AggregatePlanner {
       hasLists = false;
     }
     // Without free threads, a stream between each pair of workers costs more than few groups do.
-    boolean gathersGroups = isSerial() && hasFewGroups() && (!hasLists || calls.stream().noneMatch(AggregatePlanner::hasListState));
+    boolean gathersGroups =
+        isSerial()
+            && hasFewGroups()
+            && (!hasLists || calls.stream().noneMatch(AggregatePlanner::hasListState));
     return addResultStep(
         gathersGroups ? planner.getStages().gatherRows(states) : colocateGroups(states),
         AggregateStep.FINAL,

@@ -285,7 +285,9 @@ public final class DiskFill {
         BitSet owned = ownership.listBuckets(shard.table(), stage.isStandby());
         owned.and(buckets);
         if (!owned.isEmpty()) {
-          items.add(new FillBatch.Item(cache.getTable(shard.table()), shard, owned, columnIndexes));
+          items.add(
+              new FillBatch.Item(
+                  cache.getTable(shard.table()), shard, owned, columnIndexes, stage.isHot()));
         }
       }
     }

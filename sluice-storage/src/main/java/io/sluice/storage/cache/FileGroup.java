@@ -113,6 +113,7 @@ public final class FileGroup extends CacheItem {
   /** Set while {@link #data} is reserved. */
   private volatile @Nullable FooterReservation footerReservation;
 
+  private volatile @Nullable BitSet nullColumnIndexes;
   private volatile boolean isRetired;
 
   // What loads have covered. Eviction does not reduce these.
@@ -275,6 +276,20 @@ public final class FileGroup extends CacheItem {
       reservation.releaseReference();
       releasePin();
     };
+  }
+
+  /** Returns whether the files' statistics show no value of {@code column}. Blocks. */
+  boolean hasOnlyNulls(CachedColumn column) {
+    BitSet indexes = nullColumnIndexes;
+    if (indexes == null) {
+      RowGroupIndex index = openData().getIndex();
+      indexes = new BitSet();
+      for (int columnIndex = 0; columnIndex < getLayout().columns().size(); columnIndex++) {
+        indexes.set(columnIndex, index.getSummary(columnIndex).nullCount() >= getRowCount());
+      }
+      nullColumnIndexes = indexes;
+    }
+    return indexes.get(column.getIndex());
   }
 
   /** Describes the rows of {@code buckets} for requests to other workers. Blocks. */

@@ -28,13 +28,19 @@ final class FillBatch {
   private static final int MAX_STALLED_PLAN_COUNT = 4;
 
   /** Columns of the {@code buckets} of a manifest in one shard, or in the whole table. */
-  record Item(CachedTable table, Manifest manifest, BitSet buckets, BitSet columnIndexes) {
+  record Item(
+      CachedTable table, Manifest manifest, BitSet buckets, BitSet columnIndexes, boolean isHot) {
     /** Returns none once the disk tier is full, since each write would displace another. */
     List<FileGroup> listStoredGroups() {
       return table.openCover(manifest).views().stream()
           .map(GroupView::getGroup)
           .filter(group -> group.findDiskTier() instanceof DiskTier tier && tier.hasFreeSpace())
           .toList();
+    }
+
+    /** A column that new files add to a table must not cause a pass over all older files. */
+    boolean isWorthStoring(FileGroup group, CachedColumn column) {
+      return isHot || !group.hasOnlyNulls(column);
     }
 
     /** Copies and merges of stored segments need their time column, even if no query does. */
@@ -136,7 +142,12 @@ final class FillBatch {
   /** Loads may get no memory, and merges replace groups, so only an empty plan ends an item. */
   private void planLoads(Item current) {
     for (FileGroup group : current.listStoredGroups()) {
-      loads.addAll(loader.planUnstoredLoads(group, current.buckets(), current.listColumns()));
+      loads.addAll(
+          loader.planUnstoredLoads(
+              group,
+              current.buckets(),
+              current.listColumns(),
+              column -> current.isWorthStoring(group, column)));
     }
     loads.removeIf(loader::exceedsLimit);
     long missingBytes = SegmentLoad.estimateResultBytes(List.copyOf(loads));

@@ -108,7 +108,7 @@ public final class Preloader {
                   () ->
                       submitLoads(
                           priority,
-                          loader.planUnstoredLoads(group, buckets, columns),
+                          loader.planUnstoredLoads(group, buckets, columns, _ -> true),
                           LoadCause.OVERFLOW,
                           _ -> !group.isRetired() && cache.hasFreeDiskSpace()))
               .thenRun(() -> group.isStoreRequested.set(false));

@@ -255,8 +255,16 @@ public final class SegmentLoader {
             cause);
   }
 
-  /** Plans the loads of those segments of {@code buckets} that the disk tier lacks. */
-  List<SegmentLoad> planUnstoredLoads(FileGroup group, BitSet buckets, List<CachedColumn> columns) {
+  /**
+   * Plans the loads of those segments of {@code buckets} that the disk tier lacks.
+   *
+   * @param isWorthStoring is asked only about columns that are not stored
+   */
+  List<SegmentLoad> planUnstoredLoads(
+      FileGroup group,
+      BitSet buckets,
+      List<CachedColumn> columns,
+      Predicate<CachedColumn> isWorthStoring) {
     DiskTier diskTier = group.findDiskTier();
     if (diskTier == null) {
       return List.of();
@@ -271,6 +279,7 @@ public final class SegmentLoader {
                 !entries.stream()
                     .allMatch(entry ->
                         isStored(diskTier, group, entry.key(), List.of(column), _ -> false)))
+            .filter(isWorthStoring)
             .toList();
     return missing.isEmpty()
         ? List.of()

@@ -1,6 +1,5 @@
 package io.sluice.storage.disk;
 
-import java.util.ArrayList;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.runtime.memory.MemoryPool;
 import io.sluice.runtime.memory.PinnedMemory;
@@ -12,7 +11,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
@@ -372,7 +371,9 @@ public final class DiskTier implements AutoCloseable {
         affectedFiles.add(file);
       }
     }
-    eraseRecords(affectedFiles, (_, extent) -> extent.dictionaryTag() < 0 && deletedIds.contains(-extent.dictionaryTag()));
+    eraseRecords(
+        affectedFiles,
+        (_, extent) -> extent.dictionaryTag() < 0 && deletedIds.contains(-extent.dictionaryTag()));
     replaceSparseFiles();
   }
 

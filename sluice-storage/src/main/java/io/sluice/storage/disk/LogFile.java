@@ -1,8 +1,5 @@
 package io.sluice.storage.disk;
 
-import java.util.function.IntPredicate;
-import java.util.Arrays;
-import java.util.HashSet;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -11,11 +8,14 @@ import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -53,7 +53,10 @@ final class LogFile {
   private final long startPosition;
   private final Map<Long, Long> byteCountsByGroup = new ConcurrentHashMap<>();
 
-  /** The dictionaries of which the file has entries, also in replaced records. Only the writer uses it. */
+  /**
+   * The dictionaries of which the file has entries, also in replaced records. Only the writer uses
+   * it.
+   */
   private final Set<Integer> dictionaryIds = new HashSet<>();
 
   private final AtomicLong size = new AtomicLong();
@@ -95,7 +98,9 @@ final class LogFile {
     byteCountsByGroup.computeIfPresent(groupId, (_, byteCount) -> byteCount - extent.length());
   }
 
-  /** Returns the dictionaries with records here that pass {@code filter}. The caller erases those. */
+  /**
+   * Returns the dictionaries with records here that pass {@code filter}. The caller erases those.
+   */
   int[] removeDictionaryIds(IntPredicate filter) {
     int[] removedIds = dictionaryIds.stream().mapToInt(Integer::intValue).filter(filter).toArray();
     Arrays.stream(removedIds).forEach(dictionaryIds::remove);
@@ -215,7 +220,8 @@ final class LogFile {
           channel.write(zeros.slice(0, (int) Math.min(zeros.capacity(), end - offset)), offset);
     }
     ByteBuffer header =
-        RecordFormat.createBlankHeader(new RecordKey(ERASED_GROUP, new byte[key.name().length]), extent.length());
+        RecordFormat.createBlankHeader(
+            new RecordKey(ERASED_GROUP, new byte[key.name().length]), extent.length());
     while (header.hasRemaining()) {
       channel.write(header, start + header.position());
     }

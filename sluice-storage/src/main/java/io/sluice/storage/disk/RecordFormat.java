@@ -36,7 +36,9 @@ final class RecordFormat {
   static ByteBuffer createBlankHeader(RecordKey key, int length) {
     int headerBytes = computeHeaderBytes(length, key.name().length);
     ByteBuffer header =
-        ByteBuffer.allocate(headerBytes).putInt(0).put(encodeIdentity(key, DiskTier.NO_DICTIONARY, length));
+        ByteBuffer.allocate(headerBytes)
+            .putInt(0)
+            .put(encodeIdentity(key, DiskTier.NO_DICTIONARY, length));
     return header.putInt(0, computeHeaderChecksum(header, headerBytes)).clear();
   }
 

@@ -30,6 +30,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -149,6 +150,30 @@ class ClusterFillTest {
     assertThat(secondOwner.getCache().getDiskFill().getCopiedBytes())
         .isGreaterThan(workers.getFirst().getCache().getDiskBytes() / 10);
     assertThat(sumSourceBytes() > sourceBytes).isEqualTo(isDiskDamaged);
+  }
+
+  @Test
+  void omitsColdColumnThatOlderFilesLack() throws Exception {
+    startCluster("tenant_id, event_time");
+    try (DuckDbFiles files = new DuckDbFiles(directory)) {
+      files.writeFile("data/events/b.parquet", "SELECT 7::BIGINT AS tenant_id, 1 AS added");
+    }
+    TestWorker worker = workers.getFirst();
+    table = worker.getStorage().openCatalog("tenant_id").getSnapshot().findTable("events");
+    OwnedRows.Units units = selectUnits(0);
+
+    loadUnits(worker, units, NO_UNITS);
+    workers.forEach(TestWorker::runOperations);
+
+    Manifest oldManifest =
+        TestWorker.listManifests(table).stream()
+            .max(Comparator.comparingInt(manifest -> manifest.parts().getFirst().rowCount()))
+            .orElseThrow();
+    CachedTable cachedTable = worker.getCache().getTable(oldManifest.table());
+    FileGroup group = cachedTable.openCover(oldManifest).views().getFirst().getGroup();
+    assertThat(group.listLoadedColumns().stream().map(column -> column.getColumn().name()))
+        .contains("page")
+        .doesNotContain("added");
   }
 
   @Test
