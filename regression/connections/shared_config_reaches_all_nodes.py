@@ -12,11 +12,11 @@ NODE_COUNTS = {"views": 2, "users": 3, "tenant_limits": 3}
 
 
 def run_statement(connection: psycopg.Connection, sql: str) -> object:
-    """Returns the first value of the result, or the SQLSTATE."""
+    """Returns the first value of the result, or the SQLSTATE. A fatal error may have only a message."""
     try:
         return connection.execute(sql, prepare=True).fetchall()[0][0]
     except psycopg.Error as error:
-        return error.sqlstate
+        return error.sqlstate or str(error)
 
 
 def find_violations() -> list[str]:
@@ -69,7 +69,7 @@ def find_violations() -> list[str]:
             check_result(tenant, "SELECT * FROM total", 11)
             run_security("remove-user", "acme")
             check_errors(service, "users", "^$")
-            if (actual := run_statement(tenant, "SELECT * FROM total")) != "28000":
+            if "was removed" not in (actual := str(run_statement(tenant, "SELECT * FROM total"))) and actual != "28000":
                 violations.append(f"a removed user's session returned {actual}")
     return violations
 

@@ -1,4 +1,5 @@
 package io.sluice.cluster.coordinator;
+import io.sluice.execution.result.ChunkEncoder;
 
 import io.sluice.cluster.api.QueryHandle;
 import io.sluice.cluster.api.QueryListener;
@@ -513,7 +514,7 @@ final class QueryExecution implements QueryHandle {
     BatchBuilder rows = new BatchBuilder(types);
     values.forEach(value -> rows.appendValues(List.of(value)));
     ResultChunk chunk =
-        new ResultEncoder(types, request.format(), request.session().formatSettings())
+        ChunkEncoder.create(types, request.format(), request.session().formatSettings())
             .encodeBatch(rows.viewBatch());
     if (endQuery(null)) {
       listener.onEnd(chunk, chunk.rowCount(), chunk.checksum());

@@ -1,4 +1,5 @@
 package io.sluice.cluster.worker;
+import io.sluice.execution.result.ChunkEncoder;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.cluster.protocol.AttemptControlMessage;
@@ -58,9 +59,9 @@ final class ResultSender {
     this.taskGroup = taskGroup;
   }
 
-  ResultEncoder createEncoder() {
+  ChunkEncoder createEncoder() {
     CompiledPlan plan = Objects.requireNonNull(attempt.plan().findCompiledPlan());
-    return new ResultEncoder(plan.resultTypes(), result.format(), attempt.formatSettings());
+    return ChunkEncoder.create(plan.resultTypes(), result.format(), attempt.formatSettings());
   }
 
   void grantCredit(long newChunkCredit) {

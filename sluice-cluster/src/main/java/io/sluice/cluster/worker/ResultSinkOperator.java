@@ -1,4 +1,5 @@
 package io.sluice.cluster.worker;
+import io.sluice.execution.result.ChunkEncoder;
 
 import io.sluice.columnar.Batch;
 import io.sluice.execution.operator.Operator;
@@ -20,7 +21,7 @@ final class ResultSinkOperator implements Operator {
   private final OperatorContext context;
   private final ResultSender sender;
   private final MemoryAccount memory;
-  private @Nullable ResultEncoder encoder;
+  private @Nullable ChunkEncoder encoder;
   private @Nullable Batch input;
   private int nextRow;
   private boolean isInputFinished;
@@ -72,7 +73,7 @@ final class ResultSinkOperator implements Operator {
   }
 
   /** Releases the chunk's bytes, which the sender reserves next. */
-  private ResultChunk takeChunk(ResultEncoder source) {
+  private ResultChunk takeChunk(ChunkEncoder source) {
     ResultChunk chunk = source.takeChunk();
     memory.resizeReservation(source.getRetainedBytes());
     return chunk;

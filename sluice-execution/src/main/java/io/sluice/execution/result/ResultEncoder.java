@@ -14,7 +14,7 @@ import io.sluice.columnar.text.TextFormatter;
 import java.util.List;
 
 /**
- * Turns the batches of one result into chunks. Not thread-safe.
+ * Encodes the formats that consist of rows.
  *
  * <p>Every row is first written as the fields of a text DataRow, which are exactly the bytes that
  * the checksum covers. The text format keeps those bytes; the others are derived from them.
@@ -22,7 +22,7 @@ import java.util.List;
  * <p>A chunk ends with the row that brings it to {@link #TARGET_CHUNK_BYTES}. Chunk boundaries thus
  * depend only on the rows, not on the batches in which they arrive.
  */
-public final class ResultEncoder {
+public final class ResultEncoder implements ChunkEncoder {
   public static final int TARGET_CHUNK_BYTES = 32 * 1024;
 
   private static final int FIRST_CHUNK_CAPACITY = 1024;
@@ -58,32 +58,29 @@ public final class ResultEncoder {
     }
   }
 
-  /** Sets the listener that learns of each growth of the encoder's buffers. */
+  @Override
   public void setGrowthListener(GrowthListener listener) {
     growthListener = listener;
     textFields.setGrowthListener(listener);
     output.setGrowthListener(listener);
   }
 
-  /**
-   * Appends the rows from {@code startRow} until the batch ends or the chunk {@linkplain
-   * #isChunkFull is full}. Columns beyond the encoder's types are ignored.
-   *
-   * @return the first row that was not appended
-   */
+@Override
   public int appendRows(Batch batch, int startRow) {
     return appendRows(batch, startRow, TARGET_CHUNK_BYTES);
   }
 
-  public int getChunkBytes() {
+  @Override
+public int getChunkBytes() {
     return output.getLength();
   }
 
-  public boolean isChunkFull() {
+  @Override
+public boolean isChunkFull() {
     return output.getLength() >= TARGET_CHUNK_BYTES;
   }
 
-  /** Returns the appended rows, of which there may be none, and starts the next chunk. */
+  @Override
   public ResultChunk takeChunk() {
     if (rowCount == 0) {
       return ResultChunk.EMPTY;
@@ -97,13 +94,14 @@ public final class ResultEncoder {
     return chunk;
   }
 
-  /** Returns all rows of {@code batch} as one chunk, whatever its size. */
+  @Override
   public ResultChunk encodeBatch(Batch batch) {
     appendRows(batch, 0, Integer.MAX_VALUE);
     return takeChunk();
   }
 
-  public long getRetainedBytes() {
+  @Override
+public long getRetainedBytes() {
     return (long) output.getBytes().length + textFields.getBytes().length;
   }
 

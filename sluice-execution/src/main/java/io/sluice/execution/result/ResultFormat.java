@@ -19,14 +19,29 @@ public record ResultFormat(Protocol protocol, BitSet binaryColumns) {
     /** One DataRow message per row. */
     POSTGRES,
     /** One JSON array per row, separated by commas. */
-    JSON
+    JSON,
+    /** One record batch of Arrow's IPC streaming format. */
+    ARROW,
+    /** The same, for the IPC file format. */
+    ARROW_FILE,
+    /** One row group, followed by a footer that describes it. */
+    PARQUET;
+
+    /** Returns whether the chunks become a file by way of {@link ResultFile}. */
+    public boolean isFile() {
+      return this != POSTGRES && this != JSON;
+    }
+  }
+
+  /** Returns the format of {@code protocol} without binary columns. */
+  public static ResultFormat fromProtocol(Protocol protocol) {
+    return new ResultFormat(protocol, new BitSet());
   }
 
   /** Reads a format that {@link #encode} wrote. */
   public static ResultFormat decode(ByteBuf input) {
-    if (input.readBoolean()) {
-      return JSON;
-    }
+    Protocol protocol = Protocol.values()[input.readByte()];
+if (protocol != Protocol.POSTGRES) { return fromProtocol(protocol); }
     byte[] bits = new byte[input.readUnsignedShort()];
     input.readBytes(bits);
     return bits.length == 0
@@ -35,7 +50,7 @@ public record ResultFormat(Protocol protocol, BitSet binaryColumns) {
   }
 
   public void encode(ByteBuf output) {
-    output.writeBoolean(protocol == Protocol.JSON);
+    output.writeByte(protocol.ordinal());
     if (protocol == Protocol.POSTGRES) {
       byte[] bits = binaryColumns.toByteArray();
       output.writeShort(bits.length).writeBytes(bits);

@@ -1,4 +1,12 @@
 package io.sluice.server.cli;
+import io.sluice.execution.result.ResultFile;
+import java.nio.file.Path;
+import io.sluice.execution.result.ResultFormat;
+import java.nio.channels.FileChannel;
+import java.util.Locale;
+import java.nio.file.StandardOpenOption;
+import java.lang.foreign.Arena;
+import java.nio.channels.Channels;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -36,7 +44,11 @@ public final class QueryClient {
   public record Cell(@Nullable String text, JsonToken token) {}
 
   /** The row count and checksum of a verified result, and the server's warning about it. */
-  public record EndMarker(long rowCount, String checksum, @Nullable String warning) {}
+  public record EndMarker(long rowCount, String checksum, @Nullable String warning) {
+    String formatSummary() {
+      return "(%d row%s, checksum %s verified)".formatted(rowCount, rowCount == 1 ? "" : "s", checksum);
+    }
+  }
 
   /** Receives a result as it arrives, before it is verified. */
   public interface RowConsumer {
@@ -65,13 +77,76 @@ public final class QueryClient {
    */
   public EndMarker executeQuery(String sql, Map<String, String> settings, RowConsumer consumer)
       throws IOException {
+    return readLines(sendQuery(Map.of("sql", sql, "settings", settings)), consumer);
+  }
+
+  /**
+   * Runs {@code sql}, and writes its result to {@code file} in the format of {@code protocol}.
+   *
+   * @throws IOException if the query fails, or the file is incomplete or differs from its marker
+   */
+  public EndMarker downloadResult(String sql, Map<String, String> settings, ResultFormat.Protocol protocol, Path file) throws IOException {
+    HttpURLConnection connection =
+        sendQuery(Map.of("sql", sql, "settings", settings, "format", protocol.name().toLowerCase(Locale.ROOT)));
+    if (connection.getResponseCode() != HttpURLConnection.HTTP_OK) {
+      try (InputStream body = openBody(connection)) {
+        JsonNode error = JSON.readTree(body);
+        throw createQueryError(error.path("message").asString(), error.path("sqlstate").asString(), error.path("position").asString(null));
+      } catch (JacksonException e) {
+        throw new IOException("the server answered with status=" + connection.getResponseCode(), e);
+      }
+    }
+    try (InputStream body = connection.getInputStream();
+        FileChannel channel = FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE, StandardOpenOption.CREATE_NEW);
+        Arena arena = Arena.ofConfined()) {
+      body.transferTo(Channels.newOutputStream(channel));
+      channel.force(false);
+      ResultFile.Inventory inventory =
+          ResultFile.readInventory(protocol, channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena));
+      Map<String, String> marker = inventory.endMarker();
+      return verifyEnd(
+          new EndMarker(inventory.rowCount(), HexFormat.of().toHexDigits(inventory.checksum()), marker.get(ResultFile.WARNING_KEY)),
+          marker.get(ResultFile.ROW_COUNT_KEY), marker.get(ResultFile.CHECKSUM_KEY));
+    } catch (IOException e) {
+      throw new IOException("the result is incomplete: " + describeFailure(connection.getHeaderField("Sluice-Query-Id"), e), e);
+    }
+  }
+
+  /** Returns the error of a query whose download has failed with {@code cause}, if it has one. */
+  private String describeFailure(@Nullable String queryId, IOException cause) {
+    try (InputStream body = openConnection("/v1/query/" + queryId).getInputStream()) {
+      JsonNode query = JSON.readTree(body);
+      // The client's own failure also cancels the query.
+      return query.hasNonNull("error_message")
+          ? "%s; the query ended with: %s (SQLSTATE %s)".formatted(cause.getMessage(), query.path("error_message").asString(), query.path("sqlstate").asString())
+          : String.valueOf(cause.getMessage());
+    } catch (IOException | JacksonException _) {
+      return String.valueOf(cause.getMessage());
+    }
+  }
+
+  private static EndMarker verifyEnd(EndMarker received, @Nullable String rowCount, @Nullable String checksum) throws IOException {
+    if (!Long.toString(received.rowCount()).equals(rowCount) || !received.checksum().equals(checksum)) {
+      throw new IOException("received %s, but the end marker is row_count=%s checksum=%s".formatted(received, rowCount, checksum));
+    }
+    return received;
+  }
+
+  private static IOException createQueryError(@Nullable String message, @Nullable String sqlState, @Nullable String position) {
+    return new IOException("%s (SQLSTATE %s%s)".formatted(message, sqlState, position == null ? "" : ", position " + position));
+  }
+
+  private HttpURLConnection sendQuery(Map<String, Object> request) throws IOException {
     HttpURLConnection connection = openConnection("/v1/query");
-    byte[] request = JSON.writeValueAsBytes(Map.of("sql", sql, "settings", settings));
     connection.setRequestProperty("Content-Type", "application/json");
     connection.setDoOutput(true);
     try (OutputStream output = connection.getOutputStream()) {
-      output.write(request);
+      output.write(JSON.writeValueAsBytes(request));
     }
+    return connection;
+  }
+
+  private static EndMarker readLines(HttpURLConnection connection, RowConsumer consumer) throws IOException {
     try (JsonParser parser = JSON.createParser(openBody(connection))) {
       return new ResultReader(parser, consumer).readResult();
     } catch (JacksonException e) {
@@ -151,16 +226,9 @@ public final class QueryClient {
           }
         }
         if ("error".equals(fields.get("type"))) {
-          throw new IOException(
-              "%s (SQLSTATE %s%s)"
-                  .formatted(
-                      fields.get("message"),
-                      fields.get("sqlstate"),
-                      fields.containsKey("position")
-                          ? ", position " + fields.get("position")
-                          : ""));
+          throw createQueryError(fields.get("message"), fields.get("sqlstate"), fields.get("position"));
         } else if ("end".equals(fields.get("type"))) {
-          return verifyEnd(fields);
+          return verifyEnd(new EndMarker(rowCount, HexFormat.of().toHexDigits(checksum), fields.get("warning")), fields.get("row_count"), fields.get("checksum"));
         }
       }
       throw new IOException("the result is incomplete: the response has no end marker");
@@ -189,16 +257,6 @@ public final class QueryClient {
         checksum += hasher.getAsLong();
         consumer.acceptRow(row);
       }
-    }
-
-    private EndMarker verifyEnd(Map<String, String> fields) throws IOException {
-      EndMarker received =
-          new EndMarker(rowCount, HexFormat.of().toHexDigits(checksum), fields.get("warning"));
-      if (!Long.toString(rowCount).equals(fields.get("row_count"))
-          || !received.checksum().equals(fields.get("checksum"))) {
-        throw new IOException("received %s, but the end marker is %s".formatted(received, fields));
-      }
-      return received;
     }
   }
 }

@@ -1,4 +1,7 @@
 package io.sluice.server.cli;
+import io.sluice.execution.result.ResultFormat;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.LinkOption;
 
 import io.sluice.server.config.ConfigurationException;
 import io.sluice.server.config.NodeOptions;
@@ -37,8 +40,11 @@ final class QueryCommand implements Callable<Integer> {
   @Parameters(paramLabel = "SQL")
   String sql = "";
 
-  @Option(names = "--format", paramLabel = "NAME", description = "table (default), csv or json.")
-  ResultPrinter.Format format = ResultPrinter.Format.TABLE;
+  @Option(names = "--format", paramLabel = "NAME", description = "table (default), csv or json; with --output: arrow, arrow_file or parquet.")
+  Format format = Format.TABLE;
+
+  @Option(names = "--output", paramLabel = "FILE", description = "Gets an Arrow or Parquet result, once that is verified.")
+  @Nullable Path outputFile;
 
   @Option(names = "--set", paramLabel = "NAME=VALUE", description = "A session setting.")
   Map<String, String> settings = new HashMap<>();
@@ -70,12 +76,26 @@ final class QueryCommand implements Callable<Integer> {
       description = "Selects https, and trusts only DIR/ca.crt.")
   @Nullable Path securityDirectory;
 
+  /** Those of {@link ResultPrinter}, and the file formats. */
+  enum Format {
+    TABLE, CSV, JSON, ARROW, ARROW_FILE, PARQUET
+  }
+
   @Override
   public Integer call() throws URISyntaxException {
+    if ((format.compareTo(Format.ARROW) >= 0) != (outputFile != null)) {
+      throw new ConfigurationException("--output and --format=arrow, arrow_file or parquet need each other");
+    }
     URI uri = findServerUri();
     PrintWriter output = new PrintWriter(new BufferedWriter(spec.commandLine().getOut()));
     try {
-      runQuery(createClient(uri), new ResultPrinter(format, output));
+      QueryClient.EndMarker marker =
+          outputFile == null
+              ? runQuery(createClient(uri), new ResultPrinter(ResultPrinter.Format.valueOf(format.name()), output))
+              : saveResult(createClient(uri), outputFile, output);
+      if (marker.warning() != null) {
+        spec.commandLine().getErr().println("warning: " + marker.warning());
+      }
       output.flush();
       return 0;
     } catch (IOException | GeneralSecurityException e) {
@@ -86,7 +106,23 @@ final class QueryCommand implements Callable<Integer> {
     }
   }
 
-  private void runQuery(QueryClient client, ResultPrinter printer) throws IOException {
+  /** Replaces {@code file} only with a verified result. */
+  private QueryClient.EndMarker saveResult(QueryClient client, Path file, PrintWriter output) throws IOException {
+    if (Files.exists(file) && !Files.isRegularFile(file, LinkOption.NOFOLLOW_LINKS)) {
+      throw new ConfigurationException("--output=" + file + " is not a regular file");
+    }
+    Path partialFile = file.resolveSibling(".%s.%d.partial".formatted(file.getFileName(), ProcessHandle.current().pid()));
+    try {
+      QueryClient.EndMarker marker = client.downloadResult(sql, settings, ResultFormat.Protocol.valueOf(format.name()), partialFile);
+      Files.move(partialFile, file, StandardCopyOption.ATOMIC_MOVE);
+      output.println(marker.formatSummary());
+      return marker;
+    } finally {
+      Files.deleteIfExists(partialFile);
+    }
+  }
+
+  private QueryClient.EndMarker runQuery(QueryClient client, ResultPrinter printer) throws IOException {
     QueryClient.EndMarker marker;
     try (ProgressDisplay progress = new ProgressDisplay(client, spec.commandLine().getErr())) {
       marker =
@@ -110,9 +146,7 @@ final class QueryCommand implements Callable<Integer> {
               });
     }
     printer.printFooter(marker);
-    if (marker.warning() != null) {
-      spec.commandLine().getErr().println("warning: " + marker.warning());
-    }
+return marker;
   }
 
   private URI findServerUri() throws URISyntaxException {

@@ -66,9 +66,7 @@ public final class ResultPrinter {
   public void printFooter(QueryClient.EndMarker marker) {
     if (format == Format.TABLE) {
       table.printTable(output);
-      output.printf(
-          "(%d row%s, checksum %s verified)%n",
-          marker.rowCount(), marker.rowCount() == 1 ? "" : "s", marker.checksum());
+      output.println(marker.formatSummary());
     } else if (format == Format.JSON) {
       output.println(rowCount == 0 ? "[]" : "\n]");
     }

@@ -221,7 +221,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   /** Returns whether the previous request has been answered. */
   private boolean advanceResponse() {
-    if (query != null && query.sendLines()) {
+    if (query != null && query.sendAvailable()) {
       query = null;
     }
     if (response != null && response.isFinished()) {

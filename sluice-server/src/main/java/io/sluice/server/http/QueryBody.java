@@ -1,4 +1,5 @@
 package io.sluice.server.http;
+import io.sluice.execution.result.ResultFormat;
 
 import static io.sluice.server.http.HttpException.createBadRequest;
 
@@ -19,8 +20,7 @@ import tools.jackson.databind.ObjectReader;
 import tools.jackson.databind.json.JsonMapper;
 
 /** The body of {@code POST /v1/query}. */
-record QueryBody(String sql, List<JsonNode> parameters, Map<String, String> settings) {
-  private static final ObjectReader READER =
+record QueryBody(String sql, List<JsonNode> parameters, Map<String, String> settings, ResultFormat format) { private static final ObjectReader READER =
       JsonMapper.builder()
           .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
           .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
@@ -47,18 +47,28 @@ record QueryBody(String sql, List<JsonNode> parameters, Map<String, String> sett
         value.forEach(parameters::add);
       } else if (name.equals("settings") && (value.isObject() || value.isNull())) {
         value.forEachEntry((key, setting) -> settings.put(key, formatSetting(key, setting)));
-      } else if (!name.equals("sql")) {
+      } else if (!name.equals("sql") && !name.equals("format")) {
         throw createBadRequest(
             "field \""
                 + name
-                + "\" is not \"sql\", an array \"parameters\" or an object \"settings\"");
+                + "\" is not \"sql\", \"format\", an array \"parameters\" or an object \"settings\"");
       }
     }
     String sql = root.path("sql").asString();
     if (sql.indexOf('\0') >= 0) {
       throw createBadRequest("\"sql\" contains the character U+0000");
     }
-    return new QueryBody(sql, parameters, settings);
+    return new QueryBody(sql, parameters, settings, parseFormat(root.path("format")));
+  }
+
+  private static ResultFormat parseFormat(JsonNode name) {
+    return switch (name.isMissingNode() || name.isNull() ? "json" : name.asString("")) {
+      case "json" -> ResultFormat.JSON;
+      case "arrow" -> ResultFormat.fromProtocol(ResultFormat.Protocol.ARROW);
+      case "arrow_file" -> ResultFormat.fromProtocol(ResultFormat.Protocol.ARROW_FILE);
+      case "parquet" -> ResultFormat.fromProtocol(ResultFormat.Protocol.PARQUET);
+      default -> throw createBadRequest("\"format\" is not \"json\", \"arrow\", \"arrow_file\" or \"parquet\"");
+    };
   }
 
   /** The conversion to UTF-8 would replace an unpaired surrogate with a question mark. */

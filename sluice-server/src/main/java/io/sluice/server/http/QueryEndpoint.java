@@ -52,7 +52,8 @@ final class QueryEndpoint {
             runStep(
                 response,
                 () -> {
-                  requestBytes += RequestSizes.estimateStatementBytes(body.sql());
+                  response.setFormat(body.format());
+requestBytes += RequestSizes.estimateStatementBytes(body.sql());
                   connection.reserveRequestBytes(user.getMemoryOwner(), requestBytes);
                   SessionSettings settings = resolveSettings(user, body.settings());
                   awaitStep(
@@ -67,7 +68,7 @@ final class QueryEndpoint {
     try {
       step.run();
     } catch (QueryException e) {
-      QueryResponder.sendQueryError(response, e);
+      response.sendQueryError(e);
     }
   }
 
@@ -110,8 +111,8 @@ final class QueryEndpoint {
       case QueryText query -> resolveTypes(settings.getState(), query, body, response);
       case Statement.ShowSetting show -> {
         ResultStream stream =
-            gateway.showSetting(settings, show.name(), ResultFormat.JSON, getEventLoop());
-        connection.streamQuery(new QueryResponder(stream, response, null, new RequestContext()));
+            gateway.showSetting(settings, show.name(), response.getFormat(), getEventLoop());
+        connection.streamQuery(QueryResponder.create(stream, response, null, new RequestContext()));
       }
       default ->
           throw new QueryException(
@@ -173,14 +174,14 @@ final class QueryEndpoint {
               state.withStatement(context),
               query.sql(),
               parameters,
-              ResultFormat.JSON,
+              response.getFormat(),
               getEventLoop(),
               connection.getWakeUpAction());
     } catch (QueryException e) {
       gateway.recordRefusal(state, query.sql(), e);
       throw new HttpException(HttpResponseStatus.TOO_MANY_REQUESTS, e);
     }
-    connection.streamQuery(new QueryResponder(stream, response, query, context));
+    connection.streamQuery(QueryResponder.create(stream, response, query, context));
   }
 
   private EventLoop getEventLoop() {

@@ -1,4 +1,5 @@
 package io.sluice.server.http;
+import io.netty.buffer.ByteBuf;
 
 import io.netty.buffer.ByteBufUtil;
 import io.sluice.columnar.Column;
@@ -8,55 +9,51 @@ import io.sluice.sql.ast.Statement.QueryText;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Streams one result as JSON Lines. */
-final class QueryResponder {
-  private final ResultStream stream;
-  private final Response response;
+/** Streams one result under backpressure. A subclass frames it. */
+abstract sealed class QueryResponder permits JsonResponder, FileResponder {
+  final ResultStream stream;
+  final Response response;
   private final @Nullable QueryText source;
   private final RequestContext context;
-  private long sequence;
-  private boolean isSchemaSent;
-  private boolean sendsSchemaEarly;
 
-  /** Creates a responder; error positions are converted through {@code source}. */
-  QueryResponder(
-      ResultStream stream, Response response, @Nullable QueryText source, RequestContext context) {
+  QueryResponder(ResultStream stream, Response response, @Nullable QueryText source, RequestContext context) {
     this.stream = stream;
     this.response = response;
     this.source = source;
     this.context = context;
   }
 
-  /** Ends {@code response} with the failure of its statement, which is not an HTTP error. */
-  static void sendQueryError(Response response, QueryException error) {
-    response.appendLines(output -> ByteBufUtil.writeUtf8(output, JsonLines.formatError(error)));
-    response.finishStream();
+  /** Creates a responder; error positions are converted through {@code source}. */
+  static QueryResponder create(ResultStream stream, Response response, @Nullable QueryText source, RequestContext context) {
+    return response.getFormat().protocol().isFile()
+        ? new FileResponder(stream, response, source, context)
+        : new JsonResponder(stream, response, source, context);
   }
 
-  /** Makes the schema leave on its own, so that the client learns the id of a long query. */
-  void sendSchemaEarly() {
-    sendsSchemaEarly = true;
-    stream.awaitSchema();
-  }
+  /** Makes the schema leave on its own, if the format allows, so that the client learns the id of a long query. */
+  void sendSchemaEarly() {}
 
-  /** Sends a space, which JSON permits at the start of the next line, unless a write is pending. */
-  void sendWhitespace() {
-    if (response.getSocket().checkCapacity()) {
-      response.appendLines(output -> output.writeByte(' '));
-      response.getSocket().flushOutput();
-    }
-  }
+  /** Sends a byte without meaning, if the format has one, which reveals a closed connection. */
+  void sendWhitespace() {}
+
+  /** Appends {@code chunk}, and releases it. */
+  abstract void appendChunk(ByteBuf chunk);
+
+  abstract void appendEnd(@Nullable String warning);
+
+  /** Appends what should leave while there are no rows. */
+  void appendProgress() {}
 
   void cancelQuery(QueryException reason) {
     stream.cancelQuery(reason);
   }
 
   /** Sends what is available, and returns whether the response is finished. */
-  boolean sendLines() {
+  boolean sendAvailable() {
     try {
       return sendChunks();
     } catch (QueryException e) {
-      sendQueryError(response, source == null ? e : source.relocateError(e));
+      response.sendQueryError(source == null ? e : source.relocateError(e));
       return true;
     }
   }
@@ -65,33 +62,18 @@ final class QueryResponder {
     while (response.getSocket().checkCapacity()) {
       ResultStream.Rows chunk = stream.pollChunk();
       if (chunk != null) {
-        appendSchema();
-        response.appendRows(
-            JsonLines.formatBatchPrefix(sequence++), chunk.bytes(), JsonLines.BATCH_SUFFIX);
+        appendChunk(chunk.bytes());
       } else if (stream.isComplete()) {
-        appendSchema();
-        response.appendLines(output ->
-            JsonLines.writeEnd(
-                output, stream.getRowCount(), stream.formatChecksum(), context.getWarning()));
+        appendEnd(context.getWarning());
         response.finishStream();
         return true;
       } else {
-        if (sendsSchemaEarly) {
-          appendSchema();
-        }
+        appendProgress();
         response.getSocket().flushOutput();
         return false;
       }
     }
     stream.startReadTimer(response.getSocket()::getWrittenBytes);
     return false;
-  }
-
-  private void appendSchema() {
-    List<Column> columns = isSchemaSent ? null : stream.getColumns();
-    if (columns != null) {
-      isSchemaSent = true;
-      response.appendLines(output -> JsonLines.writeSchema(output, stream.getQueryId(), columns));
-    }
   }
 }

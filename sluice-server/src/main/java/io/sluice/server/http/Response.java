@@ -1,4 +1,6 @@
 package io.sluice.server.http;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.execution.result.ResultFormat;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -14,7 +16,7 @@ import io.sluice.server.net.SocketWriter;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Frames the response to one request: a complete body, or a stream of JSON Lines. */
+/** Frames the response to one request: a complete body, or the stream of a result. */
 final class Response {
   static final String JSON_LINES = "application/x-ndjson";
 
@@ -46,7 +48,9 @@ final class Response {
   private final boolean isPageRequest;
   private final boolean hasToken;
   private final String originHeaders;
-  private boolean isKeepAlive;
+  private ResultFormat format = ResultFormat.JSON;
+private @Nullable String queryId;
+private boolean isKeepAlive;
   private boolean isStreaming;
   private boolean isFinished;
 
@@ -67,6 +71,19 @@ final class Response {
 
   SocketWriter getSocket() {
     return socket;
+  }
+
+  ResultFormat getFormat() {
+    return format;
+  }
+
+  void setFormat(ResultFormat format) {
+    this.format = format;
+  }
+
+  /** Sets the id that the headers of a file name. */
+  void setQueryId(@Nullable String queryId) {
+    this.queryId = queryId;
   }
 
   /** Makes the connection close after this response. */
@@ -99,11 +116,23 @@ final class Response {
     finishResponse();
   }
 
-  /** Ends the response with an error line. Once a stream has begun, its status stays 200. */
+  /** Ends the response with the failure of its statement, which in JSON Lines is no HTTP error. */
+  void sendQueryError(QueryException error) {
+    if (format.protocol().isFile()) {
+      sendError(new HttpException(error.getSqlState().isRetryable() ? HttpResponseStatus.SERVICE_UNAVAILABLE : HttpResponseStatus.UNPROCESSABLE_ENTITY, error));
+    } else {
+      appendLines(output -> ByteBufUtil.writeUtf8(output, JsonLines.formatError(error)));
+      finishStream();
+    }
+  }
+
+  /**
+   * Ends the response with an error line. Once a stream has begun, its status stays 200. A file
+   * cannot hold the line, so its connection closes without the last HTTP chunk.
+   */
   void sendError(HttpException refusal) {
     byte[] line = JsonLines.formatError(refusal.getError()).getBytes(UTF_8);
-    if (isStreaming) {
-      appendLines(output -> output.writeBytes(line));
+    if (isStreaming && format.protocol().isFile()) { disableKeepAlive(); finishResponse(); } else if (isStreaming) { appendLines(output -> output.writeBytes(line));
       finishStream();
     } else if (isPageRequest) {
       sendBody(
@@ -117,6 +146,17 @@ final class Response {
 
   private String formatCommonHeaders() {
     return isKeepAlive ? originHeaders : originHeaders + CLOSE_HEADER;
+  }
+
+  private String formatFileHeaders() {
+    String mediaType =
+        switch (format.protocol()) {
+          case ARROW -> "arrow.stream";
+          case ARROW_FILE -> "arrow.file";
+          default -> "parquet";
+        };
+    return "HTTP/1.1 200 OK\r\nContent-Type: application/vnd.apache.%s\r\n".formatted(mediaType)
+        + (queryId == null ? "" : "Sluice-Query-Id: %s\r\nAccess-Control-Expose-Headers: Sluice-Query-Id\r\n".formatted(queryId));
   }
 
   private String formatChallenge() {
@@ -158,7 +198,12 @@ final class Response {
     ByteBuf output = socket.getBuffer();
     if (!isStreaming) {
       isStreaming = true;
-      ByteBufUtil.writeAscii(output.writeBytes(STREAM_HEADERS), formatCommonHeaders());
+      if (format.protocol().isFile()) {
+        ByteBufUtil.writeAscii(output, formatFileHeaders());
+      } else {
+        output.writeBytes(STREAM_HEADERS);
+      }
+      ByteBufUtil.writeAscii(output, formatCommonHeaders());
       if (isChunked) {
         output.writeBytes(CHUNKED_HEADER);
       } else {

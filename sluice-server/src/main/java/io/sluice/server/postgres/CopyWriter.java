@@ -15,7 +15,7 @@ import java.util.BitSet;
 import java.util.List;
 
 /** Converts one result's DataRow messages to the messages of {@code COPY TO STDOUT}. */
-final class CopyWriter {
+final class CopyWriter implements CopyOutput {
   /** The signature, the flags and the length of the header extension. */
   private static final byte[] BINARY_HEADER =
       "PGCOPY\n\377\r\n\0\0\0\0\0\0\0\0\0".getBytes(ISO_8859_1);
@@ -27,6 +27,7 @@ final class CopyWriter {
 
   private final MessageWriter writer;
   private final CopyOptions options;
+private final ResultStream stream;
   private final boolean isBinary;
   private final boolean isCsv;
   private final byte[] nullBytes;
@@ -38,8 +39,7 @@ final class CopyWriter {
   private int columnCount;
   private boolean isBinaryHeaderPending;
 
-  CopyWriter(MessageWriter writer, CopyOptions options) {
-    this.writer = writer;
+  CopyWriter(MessageWriter writer, CopyOptions options, ResultStream stream) { this.writer = writer; this.stream = stream;
     this.options = options;
     this.isBinary = options.format() == CopyOptions.Format.BINARY;
     this.isCsv = options.format() == CopyOptions.Format.CSV;
@@ -51,15 +51,13 @@ final class CopyWriter {
   }
 
   /** Writes CopyOutResponse, and the header line if there is one. */
-  void beginCopy(List<Column> columns) {
+  @Override public void beginCopy(List<Column> columns) {
     columnCount = columns.size();
     resolveQuotedColumns(columns.stream().map(Column::name).toList());
-    int start = writer.beginMessage('H');
-    ByteBuf output = writer.socket().getBuffer().writeBoolean(isBinary).writeShort(columnCount);
-    columns.forEach(_ -> output.writeShort(isBinary ? 1 : 0));
-    writer.endMessage(start);
+    writer.writeCopyOutResponse(columnCount, isBinary);
     if (options.hasHeader()) {
-      start = beginData(output);
+      ByteBuf output = writer.socket().getBuffer();
+      int start = beginData(output);
       for (int column = 0; column < columnCount; column++) {
         byte[] name = columns.get(column).name().getBytes(UTF_8);
         writeDelimiter(output, column);
@@ -74,7 +72,7 @@ final class CopyWriter {
    * Returns one CopyData for each of the {@code rowCount} DataRows in {@code input}, reserved by
    * {@code stream}.
    */
-  ByteBuf convertRows(ByteBuf input, int rowCount, ResultStream stream) {
+  @Override public ByteBuf convertRows(ByteBuf input, int rowCount) {
     // An escape doubles a byte. A field's length, which is dropped, pays for quotes and a
     // delimiter.
     long maxBytes =
@@ -106,7 +104,7 @@ final class CopyWriter {
   }
 
   /** Writes the binary format's trailer, and CopyDone. */
-  void endCopy() {
+  @Override public void endCopy() {
     if (isBinary) {
       int start = beginData(writer.socket().getBuffer());
       writer.socket().getBuffer().writeShort(-1);

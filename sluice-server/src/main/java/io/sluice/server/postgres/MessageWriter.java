@@ -26,6 +26,15 @@ record MessageWriter(SocketWriter socket) {
   private static final byte[] END_MARKER_PREFIX =
       "SNOTICE\0VNOTICE\0C00000\0Mend of result: query_id=".getBytes(StandardCharsets.US_ASCII);
 
+  void writeCopyOutResponse(int columnCount, boolean isBinary) {
+    int start = beginMessage('H');
+    ByteBuf output = socket.getBuffer().writeBoolean(isBinary).writeShort(columnCount);
+    for (int column = 0; column < columnCount; column++) {
+      output.writeShort(isBinary ? 1 : 0);
+    }
+    endMessage(start);
+  }
+
   void writeEmptyMessage(char type) {
     socket.getBuffer().writeByte(type).writeInt(Integer.BYTES);
   }

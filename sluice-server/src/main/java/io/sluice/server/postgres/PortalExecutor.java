@@ -81,10 +81,7 @@ final class PortalExecutor {
       Portal portal, Statement statement, long rowLimit, boolean isSimple) {
     // The query may read pg_stat_activity as soon as it starts.
     session.setRunningPortal(portal);
-    boolean isBinaryCopy =
-        statement instanceof Statement.CopyOut copy
-            && copy.options().format() == CopyOptions.Format.BINARY;
-    RowSender rows = openRows(portal, isBinaryCopy ? ALL_COLUMNS_BINARY : portal.getFormat());
+    RowSender rows = openRows(portal, statement instanceof Statement.CopyOut copy ? findCopyFormat(copy, portal) : portal.getFormat());
     rows.beginRun(isSimple);
     return runRows(
         portal,
@@ -104,6 +101,20 @@ final class PortalExecutor {
                 default -> "SELECT " + rows.getRunRowCount();
               });
         });
+  }
+
+  private static ResultFormat findCopyFormat(Statement.CopyOut copy, Portal portal) {
+    return switch (copy.options().format()) {
+      case TEXT, CSV -> portal.getFormat();
+      case BINARY -> ALL_COLUMNS_BINARY;
+      case ARROW -> ResultFormat.fromProtocol(ResultFormat.Protocol.ARROW);
+      case ARROW_FILE -> ResultFormat.fromProtocol(ResultFormat.Protocol.ARROW_FILE);
+      case PARQUET -> ResultFormat.fromProtocol(ResultFormat.Protocol.PARQUET);
+    };
+  }
+
+  private CopyOutput createCopyOutput(CopyOptions options, ResultStream stream, ResultFormat format) {
+    return format.protocol().isFile() ? new FileCopyWriter(writer, stream, format) : new CopyWriter(writer, options, stream);
   }
 
   private Operation fetchFromCursor(
@@ -209,7 +220,7 @@ final class PortalExecutor {
             query,
             findColumns(portal.getPrepared()),
             statement instanceof Statement.CopyOut copy
-                ? new CopyWriter(writer, copy.options())
+                ? createCopyOutput(copy.options(), stream, format)
                 : null);
     portal.setRows(rows);
     return rows;

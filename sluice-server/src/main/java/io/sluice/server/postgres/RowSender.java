@@ -28,7 +28,7 @@ final class RowSender {
   private final ResultStream stream;
   private final ResultFormat format;
   private final @Nullable QueryText source;
-  private final @Nullable CopyWriter copyWriter;
+  private final @Nullable CopyOutput copyWriter;
   private final BitSet oidArrayColumns;
   private @Nullable List<Column> expectedColumns;
 
@@ -49,7 +49,7 @@ final class RowSender {
       ResultFormat format,
       @Nullable QueryText source,
       @Nullable List<Column> expectedColumns,
-      @Nullable CopyWriter copyWriter) {
+      @Nullable CopyOutput copyWriter) {
     this.copyWriter = copyWriter;
     this.oidArrayColumns = OidArrays.findBinaryColumns(expectedColumns, format);
     this.stream = stream;
@@ -94,7 +94,7 @@ final class RowSender {
       int rowCount = (int) Math.min(chunkRowCount, rowLimit - runRowCount);
       int length = rowCount == chunkRowCount ? chunk.readableBytes() : countBytes(rowCount);
       if (copyWriter != null) {
-        socket.appendRetained(copyWriter.convertRows(chunk.readSlice(length), rowCount, stream));
+        socket.appendRetained(copyWriter.convertRows(chunk.readSlice(length), rowCount));
       } else if (isSkipping) {
         chunk.skipBytes(length);
       } else {

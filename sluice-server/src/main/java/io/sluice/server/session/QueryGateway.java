@@ -1,4 +1,5 @@
 package io.sluice.server.session;
+import io.sluice.execution.result.ChunkEncoder;
 
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.Future;
@@ -251,7 +252,7 @@ public final class QueryGateway {
                       Value.fromText(Setting.findSetting(name).name()), Value.fromText(value))));
     }
     ResultChunk chunk =
-        new ResultEncoder(types, format, state.formatSettings()).encodeBatch(rows.viewBatch());
+        ChunkEncoder.create(types, format, state.formatSettings()).encodeBatch(rows.viewBatch());
     ResultStream stream =
         new ResultStream(
             eventLoop,

@@ -75,6 +75,7 @@ public final class ResultStream implements QueryListener {
   private long checksum;
   private boolean isComplete;
   private boolean isClosed;
+private long reservedBytes;
 
   ResultStream(
       EventExecutor eventLoop,
@@ -147,6 +148,20 @@ public final class ResultStream implements QueryListener {
   /** Returns a buffer for converted rows, which is reserved like the result, or throws 53200. */
   public ByteBuf allocateBuffer(int capacity) {
     return ReservedBuffer.allocateBuffer(memory, capacity);
+  }
+
+  /** Reserves {@code byteCount} bytes until the stream ends, or cancels the query and throws 53200. */
+  void reserveBytes(long byteCount) {
+    if (isClosed) {
+      return;
+    }
+    try {
+      memory.addBytes(byteCount);
+    } catch (QueryException e) {
+      cancelQuery(e);
+      throw e;
+    }
+    reservedBytes += byteCount;
   }
 
   /** Returns whether a poll has reached the verified end of the result. */
@@ -281,5 +296,6 @@ public final class ResultStream implements QueryListener {
       observer.recordOutcome(handle, rowCount, failure);
     }
     isClosed = true;
+if (reservedBytes > 0) { memory.addBytes(-reservedBytes); reservedBytes = 0; }
   }
 }

@@ -19,6 +19,7 @@ public record CopyOptions(
   public enum Format {
     TEXT,
     CSV,
-    BINARY
-  }
+    BINARY, ARROW, ARROW_FILE, PARQUET;
+
+ public boolean isTextual() { return this == TEXT || this == CSV; } }
 }

@@ -130,7 +130,7 @@ final class CopyParser {
   }
 
   private CopyOptions buildOptions() {
-    Format format = Format.valueOf(readKeyword("format", "TEXT", "CSV", "BINARY"));
+    Format format = Format.valueOf(readKeyword("format", "TEXT", "CSV", "BINARY", "ARROW", "ARROW_FILE", "PARQUET"));
     readKeyword("encoding", "UTF8", "UTF-8", "UNICODE");
     boolean hasHeader =
         Set.of("TRUE", "ON", "1")
@@ -139,7 +139,7 @@ final class CopyParser {
     for (String name : options.keySet()) {
       boolean needsText =
           name.equals("delimiter") || name.equals("null") || (name.equals("header") && hasHeader);
-      if ((CSV_OPTION_NAMES.contains(name) && !isCsv) || (needsText && format == Format.BINARY)) {
+      if ((CSV_OPTION_NAMES.contains(name) && !isCsv) || (needsText && !format.isTextual())) {
         throw QueryException.createUnsupported(
             "COPY option \"%s\" in format %s".formatted(name, format));
       }

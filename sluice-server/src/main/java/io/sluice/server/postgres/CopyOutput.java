@@ -1,0 +1,16 @@
+package io.sluice.server.postgres;
+import io.sluice.columnar.Column;
+import io.netty.buffer.ByteBuf;
+import java.util.List;
+
+/** Converts one result's chunks to the messages of {@code COPY TO STDOUT}. */
+interface CopyOutput {
+  /** Writes CopyOutResponse, and what precedes the rows. */
+  void beginCopy(List<Column> columns);
+
+  /** Returns the CopyData for the chunk {@code input}, which stays the caller's. */
+  ByteBuf convertRows(ByteBuf input, int rowCount);
+
+  /** Writes what follows the rows, and CopyDone. */
+  void endCopy();
+}

@@ -1,0 +1,46 @@
+package io.sluice.server.postgres;
+import io.netty.buffer.ByteBuf;
+import org.jspecify.annotations.Nullable;
+import io.sluice.execution.result.ResultFormat;
+import io.sluice.server.session.FileFramer;
+import java.util.List;
+import java.util.Objects;
+import io.sluice.server.session.ResultStream;
+import io.sluice.columnar.Column;
+import io.netty.buffer.Unpooled;
+
+/** Sends an Arrow or Parquet file, with one CopyData for each piece. */
+final class FileCopyWriter implements CopyOutput {
+  private final MessageWriter writer;
+  private final ResultStream stream;
+  private final ResultFormat format;
+  private @Nullable FileFramer framer;
+
+  FileCopyWriter(MessageWriter writer, ResultStream stream, ResultFormat format) {
+    this.writer = writer;
+    this.stream = stream;
+    this.format = format;
+  }
+
+  @Override
+  public void beginCopy(List<Column> columns) {
+    framer = new FileFramer(stream, format);
+    writer.writeCopyOutResponse(columns.size(), true);
+  }
+
+  @Override
+  public ByteBuf convertRows(ByteBuf input, int rowCount) {
+    return wrapPiece(Objects.requireNonNull(framer).frameChunk(input));
+  }
+
+  @Override
+  public void endCopy() {
+    writer.socket().appendRetained(wrapPiece(Objects.requireNonNull(framer).frameEnd(null)));
+    writer.writeEmptyMessage('c');
+  }
+
+  private static ByteBuf wrapPiece(ByteBuf piece) {
+    ByteBuf prefix = Unpooled.buffer(1 + Integer.BYTES).writeByte('d').writeInt(Integer.BYTES + piece.readableBytes());
+    return Unpooled.wrappedBuffer(prefix, piece);
+  }
+}
