@@ -1,5 +1,4 @@
 package io.sluice.cluster.coordinator;
-import io.sluice.execution.result.ChunkEncoder;
 
 import io.sluice.cluster.api.QueryHandle;
 import io.sluice.cluster.api.QueryListener;
@@ -17,8 +16,8 @@ import io.sluice.columnar.BatchBuilder;
 import io.sluice.columnar.Column;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Value;
+import io.sluice.execution.result.ChunkEncoder;
 import io.sluice.execution.result.ResultChunk;
-import io.sluice.execution.result.ResultEncoder;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.sql.PlanRequest;

@@ -1,5 +1,4 @@
 package io.sluice.cluster.worker;
-import io.sluice.execution.result.ChunkEncoder;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.cluster.protocol.AttemptControlMessage;
@@ -9,8 +8,8 @@ import io.sluice.cluster.protocol.CompiledPlan;
 import io.sluice.cluster.protocol.EndMessage;
 import io.sluice.cluster.protocol.ResultDefinition;
 import io.sluice.cluster.protocol.ResultTotals;
+import io.sluice.execution.result.ChunkEncoder;
 import io.sluice.execution.result.ResultChunk;
-import io.sluice.execution.result.ResultEncoder;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.runtime.memory.MemoryAccount;

@@ -1,12 +1,11 @@
 package io.sluice.cluster.worker;
-import io.sluice.execution.result.ChunkEncoder;
 
 import io.sluice.columnar.Batch;
 import io.sluice.execution.operator.Operator;
 import io.sluice.execution.operator.OperatorContext;
 import io.sluice.execution.operator.OperatorStatus;
+import io.sluice.execution.result.ChunkEncoder;
 import io.sluice.execution.result.ResultChunk;
-import io.sluice.execution.result.ResultEncoder;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.runtime.memory.MemoryAccount;

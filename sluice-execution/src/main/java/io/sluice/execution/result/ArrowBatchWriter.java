@@ -1,24 +1,25 @@
 package io.sluice.execution.result;
+
+import com.google.flatbuffers.FlatBufferBuilder;
+import io.sluice.columnar.BytesVector;
+import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int128Vector;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.UUID;
-import java.util.Map;
-import java.util.function.IntPredicate;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import java.util.Arrays;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.Intervals;
 import io.sluice.columnar.TypeKind;
-import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.text.TextBuffer;
-import io.sluice.columnar.FlatVector;
-import org.apache.arrow.flatbuf.MessageHeader;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.IntPredicate;
 import org.apache.arrow.flatbuf.Buffer;
 import org.apache.arrow.flatbuf.FieldNode;
+import org.apache.arrow.flatbuf.MessageHeader;
 import org.apache.arrow.flatbuf.RecordBatch;
-import com.google.flatbuffers.FlatBufferBuilder;
 
 /** Writes each slice as one record batch message of Arrow's IPC format. */
 final class ArrowBatchWriter implements ColumnarEncoder.SliceWriter {
@@ -44,7 +45,8 @@ final class ArrowBatchWriter implements ColumnarEncoder.SliceWriter {
   @Override
   public ResultChunk takeChunk(int rowCount) {
     byte[] message = takeMessage(rowCount, Map.of());
-    return new ResultChunk(message, message.length, rowCount, ResultFile.hashBytes(message, message.length));
+    return new ResultChunk(
+        message, message.length, rowCount, ResultFile.hashBytes(message, message.length));
   }
 
   @Override
@@ -56,13 +58,21 @@ final class ArrowBatchWriter implements ColumnarEncoder.SliceWriter {
   byte[] takeMessage(int rowCount, Map<String, String> metadata) {
     FlatBufferBuilder builder = new FlatBufferBuilder();
     RecordBatch.startNodesVector(builder, nodes.size());
-    nodes.reversed().forEach(node -> FieldNode.createFieldNode(builder, node.first(), node.second()));
+    nodes
+        .reversed()
+        .forEach(node -> FieldNode.createFieldNode(builder, node.first(), node.second()));
     int nodeVector = builder.endVector();
     RecordBatch.startBuffersVector(builder, buffers.size());
-    buffers.reversed().forEach(buffer -> Buffer.createBuffer(builder, buffer.first(), buffer.second()));
-    int batch = RecordBatch.createRecordBatch(builder, rowCount, nodeVector, builder.endVector(), 0, 0);
-    byte[] message = ArrowMessages.finishMessage(builder, MessageHeader.RecordBatch, batch, metadata, body.getLength());
-    System.arraycopy(body.getBytes(), 0, message, message.length - body.getLength(), body.getLength());
+    buffers
+        .reversed()
+        .forEach(buffer -> Buffer.createBuffer(builder, buffer.first(), buffer.second()));
+    int batch =
+        RecordBatch.createRecordBatch(builder, rowCount, nodeVector, builder.endVector(), 0, 0);
+    byte[] message =
+        ArrowMessages.finishMessage(
+            builder, MessageHeader.RecordBatch, batch, metadata, body.getLength());
+    System.arraycopy(
+        body.getBytes(), 0, message, message.length - body.getLength(), body.getLength());
     nodes.clear();
     buffers.clear();
     body.clear();
@@ -117,7 +127,10 @@ final class ArrowBatchWriter implements ColumnarEncoder.SliceWriter {
       case INTEGER, DATE, REAL -> {
         ByteBuffer output = addBuffer((long) Integer.BYTES * rowCount);
         for (int row = 0; row < rowCount; row++) {
-          output.putInt(kind == TypeKind.REAL ? Float.floatToIntBits((float) Double.longBitsToDouble(values[row])) : (int) values[row]);
+          output.putInt(
+              kind == TypeKind.REAL
+                  ? Float.floatToIntBits((float) Double.longBitsToDouble(values[row]))
+                  : (int) values[row]);
         }
       }
       case DECIMAL -> {
@@ -137,7 +150,11 @@ final class ArrowBatchWriter implements ColumnarEncoder.SliceWriter {
       long low = vector.isNull(row) ? 0 : vector.getLowWords()[row];
       switch (kind) {
         case UUID -> output.putLong(Long.reverseBytes(high)).putLong(Long.reverseBytes(low));
-        case INTERVAL -> output.putInt(Intervals.getMonths(high)).putInt(Intervals.getDays(high)).putLong(convertToNanos(low));
+        case INTERVAL ->
+            output
+                .putInt(Intervals.getMonths(high))
+                .putInt(Intervals.getDays(high))
+                .putLong(convertToNanos(low));
         default -> output.putLong(low).putLong(high);
       }
     }

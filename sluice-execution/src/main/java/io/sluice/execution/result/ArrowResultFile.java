@@ -1,27 +1,28 @@
 package io.sluice.execution.result;
-import java.lang.foreign.ValueLayout;
-import java.nio.charset.StandardCharsets;
-import java.io.IOException;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.HashMap;
-import io.netty.buffer.Unpooled;
-import java.util.Map;
-import java.nio.ByteBuffer;
-import io.sluice.columnar.text.FormatSettings;
+
+import com.google.flatbuffers.FlatBufferBuilder;
 import io.netty.buffer.ByteBuf;
-import java.nio.ByteOrder;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.sluice.columnar.Column;
 import io.sluice.columnar.LittleEndian;
-import io.netty.buffer.ByteBufUtil;
+import io.sluice.columnar.text.FormatSettings;
+import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import org.apache.arrow.flatbuf.Block;
 import org.apache.arrow.flatbuf.Footer;
-import org.apache.arrow.flatbuf.RecordBatch;
+import org.apache.arrow.flatbuf.Message;
 import org.apache.arrow.flatbuf.MessageHeader;
 import org.apache.arrow.flatbuf.MetadataVersion;
-import org.apache.arrow.flatbuf.Message;
-import com.google.flatbuffers.FlatBufferBuilder;
+import org.apache.arrow.flatbuf.RecordBatch;
 
 /** Arrow's IPC stream, or its file format. The end marker is a last batch without rows. */
 final class ArrowResultFile implements ResultFile {
@@ -41,12 +42,27 @@ final class ArrowResultFile implements ResultFile {
 
   ArrowResultFile(List<Column> resultColumns, boolean hasFooter) {
     this.columns =
-        resultColumns.stream().map(column -> new Column(column.name(), ExportType.mapType(column.type(), ExportType.ARROW_KINDS))).toList();
+        resultColumns.stream()
+            .map(column ->
+                new Column(
+                    column.name(), ExportType.mapType(column.type(), ExportType.ARROW_KINDS)))
+            .toList();
     this.hasFooter = hasFooter;
     FlatBufferBuilder builder = new FlatBufferBuilder();
-    byte[] schema = ArrowMessages.finishMessage(builder, MessageHeader.Schema, ArrowMessages.createSchema(builder, columns), Map.of(), 0);
+    byte[] schema =
+        ArrowMessages.finishMessage(
+            builder,
+            MessageHeader.Schema,
+            ArrowMessages.createSchema(builder, columns),
+            Map.of(),
+            0);
     this.header =
-        hasFooter ? ByteBuffer.allocate(PADDED_MAGIC_BYTES + schema.length).put(MAGIC).put(PADDED_MAGIC_BYTES, schema).array() : schema;
+        hasFooter
+            ? ByteBuffer.allocate(PADDED_MAGIC_BYTES + schema.length)
+                .put(MAGIC)
+                .put(PADDED_MAGIC_BYTES, schema)
+                .array()
+            : schema;
     this.fileBytes = header.length;
   }
 
@@ -56,19 +72,26 @@ final class ArrowResultFile implements ResultFile {
     long checksum = 0;
     long offset = hasFooter ? PADDED_MAGIC_BYTES : 0;
     for (int metadataBytes; (metadataBytes = readMetadataLength(file, offset)) != 0; ) {
-      Message message = Message.getRootAsMessage(file.asSlice(offset + ArrowMessages.PREFIX_BYTES, metadataBytes).asByteBuffer());
-      MemorySegment bytes = file.asSlice(offset, ArrowMessages.PREFIX_BYTES + metadataBytes + message.bodyLength());
+      Message message =
+          Message.getRootAsMessage(
+              file.asSlice(offset + ArrowMessages.PREFIX_BYTES, metadataBytes).asByteBuffer());
+      MemorySegment bytes =
+          file.asSlice(offset, ArrowMessages.PREFIX_BYTES + metadataBytes + message.bodyLength());
       if (message.headerType() == MessageHeader.RecordBatch
-          && message.header(new RecordBatch()) instanceof RecordBatch batch && batch.length() > 0) {
+          && message.header(new RecordBatch()) instanceof RecordBatch batch
+          && batch.length() > 0) {
         rowCount += batch.length();
-        checksum += ResultFile.hashBytes(bytes.toArray(ValueLayout.JAVA_BYTE), (int) bytes.byteSize());
+        checksum +=
+            ResultFile.hashBytes(bytes.toArray(ValueLayout.JAVA_BYTE), (int) bytes.byteSize());
       }
       for (int index = 0; index < message.customMetadataLength(); index++) {
         endMarker.put(message.customMetadata(index).key(), message.customMetadata(index).value());
       }
       offset += bytes.byteSize();
     }
-    if (hasFooter && file.asSlice(file.byteSize() - MAGIC.length).mismatch(MemorySegment.ofArray(MAGIC)) >= 0) {
+    if (hasFooter
+        && file.asSlice(file.byteSize() - MAGIC.length).mismatch(MemorySegment.ofArray(MAGIC))
+            >= 0) {
       throw new IOException("the Arrow file has no footer");
     }
     return new Inventory(endMarker, rowCount, checksum);
@@ -95,12 +118,17 @@ final class ArrowResultFile implements ResultFile {
     writer.appendSlice(
         columns.stream()
             .map(Column::type)
-            .map(type -> ExportColumn.convertValues(type, type, type.createVector(), FormatSettings.DEFAULT))
+            .map(type ->
+                ExportColumn.convertValues(type, type, type.createVector(), FormatSettings.DEFAULT))
             .toList(),
         0);
     byte[] marker = writer.takeMessage(0, endMarker);
     addChunk(marker, marker.length);
-    ByteBuf trailer = Unpooled.buffer().writeBytes(marker).writeInt(ArrowMessages.CONTINUATION_MARKER).writeInt(0);
+    ByteBuf trailer =
+        Unpooled.buffer()
+            .writeBytes(marker)
+            .writeInt(ArrowMessages.CONTINUATION_MARKER)
+            .writeInt(0);
     if (hasFooter) {
       ByteBuffer footer = createFooter();
       int footerBytes = footer.remaining();
@@ -115,7 +143,8 @@ final class ArrowResultFile implements ResultFile {
   }
 
   private static int readMetadataLength(MemorySegment file, long offset) {
-    return file.get(ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN), offset + Integer.BYTES);
+    return file.get(
+        ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN), offset + Integer.BYTES);
   }
 
   private ByteBuffer createFooter() {
@@ -124,8 +153,13 @@ final class ArrowResultFile implements ResultFile {
     Footer.startDictionariesVector(builder, 0);
     int dictionaries = builder.endVector();
     Footer.startRecordBatchesVector(builder, batches.size());
-    batches.reversed().forEach(batch -> Block.createBlock(builder, batch.offset(), batch.metadataBytes(), batch.bodyBytes()));
-    builder.finish(Footer.createFooter(builder, MetadataVersion.V5, schema, dictionaries, builder.endVector(), 0));
+    batches
+        .reversed()
+        .forEach(batch ->
+            Block.createBlock(builder, batch.offset(), batch.metadataBytes(), batch.bodyBytes()));
+    builder.finish(
+        Footer.createFooter(
+            builder, MetadataVersion.V5, schema, dictionaries, builder.endVector(), 0));
     return builder.dataBuffer();
   }
 }

@@ -1,9 +1,10 @@
 package io.sluice.execution.result;
-import io.sluice.columnar.DataType;
+
 import io.sluice.columnar.Batch;
-import java.util.List;
-import io.sluice.columnar.text.FormatSettings;
 import io.sluice.columnar.BytesVector.GrowthListener;
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.text.FormatSettings;
+import java.util.List;
 
 /**
  * Turns the batches of one result into chunks. Not thread-safe.
@@ -15,8 +16,10 @@ public interface ChunkEncoder {
   static ChunkEncoder create(List<DataType> types, ResultFormat format, FormatSettings settings) {
     return switch (format.protocol()) {
       case POSTGRES, JSON -> new ResultEncoder(types, format, settings);
-      case ARROW, ARROW_FILE -> new ColumnarEncoder(types, settings, ExportType.ARROW_KINDS, new ArrowBatchWriter());
-      case PARQUET -> new ColumnarEncoder(types, settings, ExportType.PARQUET_KINDS, new RowGroupWriter(types));
+      case ARROW, ARROW_FILE ->
+          new ColumnarEncoder(types, settings, ExportType.ARROW_KINDS, new ArrowBatchWriter());
+      case PARQUET ->
+          new ColumnarEncoder(types, settings, ExportType.PARQUET_KINDS, new RowGroupWriter(types));
     };
   }
 

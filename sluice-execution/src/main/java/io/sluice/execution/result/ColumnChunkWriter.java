@@ -1,35 +1,36 @@
 package io.sluice.execution.result;
-import io.sluice.columnar.Int64Vector;
-import java.io.ByteArrayOutputStream;
-import java.util.EnumSet;
-import java.io.IOException;
-import io.sluice.columnar.Int128Vector;
-import io.sluice.columnar.DataType;
-import io.sluice.columnar.TypeKind;
-import java.util.Set;
-import java.util.List;
-import io.sluice.columnar.BytesVector;
-import java.nio.ByteBuffer;
-import io.sluice.columnar.FlatVector;
+
 import io.airlift.compress.v3.Compressor;
-import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
-import org.apache.parquet.schema.Types;
-import org.apache.parquet.io.api.Binary;
+import io.sluice.columnar.BytesVector;
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.Int128Vector;
+import io.sluice.columnar.Int64Vector;
+import io.sluice.columnar.TypeKind;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
 import org.apache.parquet.bytes.BytesInput;
-import org.apache.parquet.column.page.DictionaryPage;
-import org.apache.parquet.column.values.ValuesWriter;
 import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.column.ParquetProperties;
-import org.apache.parquet.format.Util;
-import org.apache.parquet.format.CompressionCodec;
+import org.apache.parquet.column.page.DictionaryPage;
+import org.apache.parquet.column.values.ValuesWriter;
 import org.apache.parquet.format.ColumnMetaData;
-import org.apache.parquet.format.DictionaryPageHeader;
+import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.DataPageHeader;
-import org.apache.parquet.format.PageType;
-import org.apache.parquet.format.PageHeader;
+import org.apache.parquet.format.DictionaryPageHeader;
 import org.apache.parquet.format.Encoding;
-import org.apache.parquet.format.Type;
+import org.apache.parquet.format.PageHeader;
+import org.apache.parquet.format.PageType;
 import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.Type;
+import org.apache.parquet.format.Util;
+import org.apache.parquet.io.api.Binary;
+import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
+import org.apache.parquet.schema.Types;
 
 /** Writes the pages of one column of one row group, with a dictionary for as long as that pays. */
 final class ColumnChunkWriter {
@@ -58,10 +59,15 @@ final class ColumnChunkWriter {
     this.physicalType = path.getLast().getType();
     this.compressor = compressor;
     PrimitiveTypeName typeName =
-        physicalType == Type.BYTE_ARRAY ? PrimitiveTypeName.BINARY : PrimitiveTypeName.valueOf(physicalType.name());
+        physicalType == Type.BYTE_ARRAY
+            ? PrimitiveTypeName.BINARY
+            : PrimitiveTypeName.valueOf(physicalType.name());
     ColumnDescriptor descriptor =
         new ColumnDescriptor(
-            new String[] {""}, Types.optional(typeName).length(path.getLast().getType_length()).named(""), path.size() / 2, path.size());
+            new String[] {""},
+            Types.optional(typeName).length(path.getLast().getType_length()).named(""),
+            path.size() / 2,
+            path.size());
     this.repetitionLevels = PROPERTIES.newRepetitionLevelWriter(descriptor);
     this.definitionLevels = PROPERTIES.newDefinitionLevelWriter(descriptor);
     this.values = PROPERTIES.newValuesWriter(descriptor);
@@ -79,12 +85,18 @@ final class ColumnChunkWriter {
       return;
     }
     // The writer chooses its encoding when it is asked for the bytes.
-    BytesInput content = BytesInput.concat(repetitionLevels.getBytes(), definitionLevels.getBytes(), values.getBytes());
+    BytesInput content =
+        BytesInput.concat(
+            repetitionLevels.getBytes(), definitionLevels.getBytes(), values.getBytes());
     Encoding encoding = Encoding.valueOf(values.getEncoding().name());
     encodings.add(encoding);
     writePage(
-        new PageHeader().setType(PageType.DATA_PAGE).setData_page_header(new DataPageHeader(pageValueCount, encoding, Encoding.RLE, Encoding.RLE)),
-        content, dataPages);
+        new PageHeader()
+            .setType(PageType.DATA_PAGE)
+            .setData_page_header(
+                new DataPageHeader(pageValueCount, encoding, Encoding.RLE, Encoding.RLE)),
+        content,
+        dataPages);
     repetitionLevels.reset();
     definitionLevels.reset();
     values.reset();
@@ -92,26 +104,44 @@ final class ColumnChunkWriter {
     pageValueCount = 0;
   }
 
-  /** Appends the column chunk to {@code output}. The metadata has its offsets there, and no path. */
+  /**
+   * Appends the column chunk to {@code output}. The metadata has its offsets there, and no path.
+   */
   ColumnMetaData writeChunk(ByteArrayOutputStream output) throws IOException {
     flushPage();
     int start = output.size();
     DictionaryPage dictionary = values.toDictPageAndClose();
     if (dictionary != null) {
       writePage(
-          new PageHeader().setType(PageType.DICTIONARY_PAGE)
-              .setDictionary_page_header(new DictionaryPageHeader(dictionary.getDictionarySize(), Encoding.valueOf(dictionary.getEncoding().name()))),
-          dictionary.getBytes(), output);
+          new PageHeader()
+              .setType(PageType.DICTIONARY_PAGE)
+              .setDictionary_page_header(
+                  new DictionaryPageHeader(
+                      dictionary.getDictionarySize(),
+                      Encoding.valueOf(dictionary.getEncoding().name()))),
+          dictionary.getBytes(),
+          output);
     }
     int dataStart = output.size();
     dataPages.writeTo(output);
     ColumnMetaData metadata =
-        new ColumnMetaData(physicalType, List.copyOf(encodings), List.of(), CompressionCodec.SNAPPY, valueCount, uncompressedBytes, (long) output.size() - start, dataStart);
+        new ColumnMetaData(
+            physicalType,
+            List.copyOf(encodings),
+            List.of(),
+            CompressionCodec.SNAPPY,
+            valueCount,
+            uncompressedBytes,
+            (long) output.size() - start,
+            dataStart);
     return dictionary == null ? metadata : metadata.setDictionary_page_offset(start);
   }
 
   long estimateRetainedBytes() {
-    return 2L * dataPages.size() + BYTES_PER_ALLOCATED_BYTE * values.getAllocatedSize() + repetitionLevels.getAllocatedSize() + definitionLevels.getAllocatedSize();
+    return 2L * dataPages.size()
+        + BYTES_PER_ALLOCATED_BYTE * values.getAllocatedSize()
+        + repetitionLevels.getAllocatedSize()
+        + definitionLevels.getAllocatedSize();
   }
 
   /** Appends a value inside {@code depth} lists. Each list takes two definition levels. */
@@ -155,17 +185,22 @@ final class ColumnChunkWriter {
         values.writeBytes(Binary.fromReusedByteArray(fixedValue.array()));
       }
       case BytesVector strings ->
-          values.writeBytes(Binary.fromReusedByteArray(strings.getData(), strings.getOffset(row), strings.getLength(row)));
+          values.writeBytes(
+              Binary.fromReusedByteArray(
+                  strings.getData(), strings.getOffset(row), strings.getLength(row)));
     }
   }
 
-  private void writePage(PageHeader header, BytesInput content, ByteArrayOutputStream output) throws IOException {
+  private void writePage(PageHeader header, BytesInput content, ByteArrayOutputStream output)
+      throws IOException {
     ByteArrayOutputStream plain = new ByteArrayOutputStream(Math.toIntExact(content.size()));
     content.writeAllTo(plain);
     byte[] compressed = new byte[compressor.maxCompressedLength(plain.size())];
-    int length = compressor.compress(plain.toByteArray(), 0, plain.size(), compressed, 0, compressed.length);
+    int length =
+        compressor.compress(plain.toByteArray(), 0, plain.size(), compressed, 0, compressed.length);
     int start = output.size();
-    Util.writePageHeader(header.setUncompressed_page_size(plain.size()).setCompressed_page_size(length), output);
+    Util.writePageHeader(
+        header.setUncompressed_page_size(plain.size()).setCompressed_page_size(length), output);
     uncompressedBytes += (long) output.size() - start + plain.size();
     output.write(compressed, 0, length);
   }

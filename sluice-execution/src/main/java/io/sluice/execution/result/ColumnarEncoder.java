@@ -1,18 +1,19 @@
 package io.sluice.execution.result;
-import java.util.Set;
+
 import io.sluice.columnar.Batch;
+import io.sluice.columnar.BytesVector;
+import io.sluice.columnar.BytesVector.GrowthListener;
+import io.sluice.columnar.ColumnVector;
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.DictionaryVector;
+import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.Layout;
+import io.sluice.columnar.TypeKind;
+import io.sluice.columnar.text.FormatSettings;
 import java.util.ArrayList;
 import java.util.List;
-import io.sluice.columnar.ColumnVector;
-import io.sluice.columnar.Layout;
+import java.util.Set;
 import java.util.stream.IntStream;
-import io.sluice.columnar.DictionaryVector;
-import io.sluice.columnar.DataType;
-import io.sluice.columnar.TypeKind;
-import io.sluice.columnar.BytesVector;
-import io.sluice.columnar.text.FormatSettings;
-import io.sluice.columnar.FlatVector;
-import io.sluice.columnar.BytesVector.GrowthListener;
 
 /**
  * Encodes the formats that consist of columns. It cuts the rows into slices, each of which ends
@@ -50,14 +51,20 @@ final class ColumnarEncoder implements ChunkEncoder {
   private int sliceCount;
   private int chunkRowCount;
 
-  ColumnarEncoder(List<DataType> types, FormatSettings settings, Set<TypeKind> nativeKinds, SliceWriter writer) {
+  ColumnarEncoder(
+      List<DataType> types,
+      FormatSettings settings,
+      Set<TypeKind> nativeKinds,
+      SliceWriter writer) {
     this.types = types;
     this.exportTypes = types.stream().map(type -> ExportType.mapType(type, nativeKinds)).toList();
     this.settings = settings;
     this.writer = writer;
     this.slice = types.stream().map(DataType::createVector).toArray(FlatVector[]::new);
     this.stringColumns =
-        IntStream.range(0, types.size()).filter(column -> types.get(column).getLayout() == Layout.BYTES).toArray();
+        IntStream.range(0, types.size())
+            .filter(column -> types.get(column).getLayout() == Layout.BYTES)
+            .toArray();
     this.fixedRowBytes = 1 + types.stream().mapToInt(ColumnarEncoder::countFixedBytes).sum();
   }
 
@@ -127,7 +134,8 @@ final class ColumnarEncoder implements ChunkEncoder {
       }
     }
     growthListener.prepareGrowth(
-        getChunkBytes(), (int) Math.min(BYTES_PER_SLICE_BYTE * (sliceBytes - previousBytes), Integer.MAX_VALUE));
+        getChunkBytes(),
+        (int) Math.min(BYTES_PER_SLICE_BYTE * (sliceBytes - previousBytes), Integer.MAX_VALUE));
     for (int column = 0; column < slice.length; column++) {
       slice[column].appendRange(batch.getColumn(column), startRow, endRow - startRow);
     }
@@ -150,7 +158,9 @@ final class ColumnarEncoder implements ChunkEncoder {
     }
     List<ExportColumn> columns = new ArrayList<>(slice.length);
     for (int column = 0; column < slice.length; column++) {
-      columns.add(ExportColumn.convertValues(types.get(column), exportTypes.get(column), slice[column], settings));
+      columns.add(
+          ExportColumn.convertValues(
+              types.get(column), exportTypes.get(column), slice[column], settings));
     }
     writer.appendSlice(columns, sliceRowCount);
     for (FlatVector vector : slice) {

@@ -1,15 +1,16 @@
 package io.sluice.execution.result;
-import io.sluice.columnar.Int64Vector;
-import org.jspecify.annotations.Nullable;
-import io.sluice.columnar.Intervals;
-import io.sluice.columnar.DataType;
-import io.sluice.columnar.TypeKind;
-import io.sluice.columnar.text.TextBuffer;
-import io.sluice.columnar.BytesVector;
+
 import io.sluice.columnar.ArrayCodec;
-import io.sluice.columnar.text.TextFormatter;
+import io.sluice.columnar.BytesVector;
+import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.Int64Vector;
+import io.sluice.columnar.Intervals;
+import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.text.FormatSettings;
+import io.sluice.columnar.text.TextBuffer;
+import io.sluice.columnar.text.TextFormatter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Values of an {@link ExportType}, with arrays unpacked.
@@ -17,11 +18,13 @@ import io.sluice.columnar.text.FormatSettings;
  * @param elementOffsets for an array type: row {@code r} has the {@code elements} from entry {@code
  *     r} up to entry {@code r + 1}
  */
-record ExportColumn(DataType type, FlatVector values, int[] elementOffsets, @Nullable ExportColumn elements) {
+record ExportColumn(
+    DataType type, FlatVector values, int[] elementOffsets, @Nullable ExportColumn elements) {
   private static final int[] NO_OFFSETS = {};
 
   /** Converts {@code values} of {@code type} to {@code exportType}. The result may share them. */
-  static ExportColumn convertValues(DataType type, DataType exportType, FlatVector values, FormatSettings settings) {
+  static ExportColumn convertValues(
+      DataType type, DataType exportType, FlatVector values, FormatSettings settings) {
     int rowCount = values.getRowCount();
     if (type.kind() == TypeKind.ARRAY) {
       FlatVector elements = type.getElementType().createVector();
@@ -32,13 +35,20 @@ record ExportColumn(DataType type, FlatVector values, int[] elementOffsets, @Nul
         }
         offsets[row + 1] = elements.getRowCount();
       }
-      return new ExportColumn(exportType, values, offsets,
+      return new ExportColumn(
+          exportType,
+          values,
+          offsets,
           convertValues(type.getElementType(), exportType.getElementType(), elements, settings));
     }
     if (type.kind() == TypeKind.TIME) {
       checkTimes((Int64Vector) values);
     }
-    return new ExportColumn(exportType, type.equals(exportType) ? values : formatValues(type, values, settings), NO_OFFSETS, null);
+    return new ExportColumn(
+        exportType,
+        type.equals(exportType) ? values : formatValues(type, values, settings),
+        NO_OFFSETS,
+        null);
   }
 
   private static void checkTimes(Int64Vector times) {
@@ -49,7 +59,8 @@ record ExportColumn(DataType type, FlatVector values, int[] elementOffsets, @Nul
     }
   }
 
-  private static BytesVector formatValues(DataType type, FlatVector values, FormatSettings settings) {
+  private static BytesVector formatValues(
+      DataType type, FlatVector values, FormatSettings settings) {
     TextFormatter formatter = TextFormatter.create(type, settings);
     TextBuffer text = new TextBuffer();
     BytesVector texts = new BytesVector();

@@ -1,28 +1,29 @@
 package io.sluice.execution.result;
-import java.util.Set;
-import java.nio.charset.StandardCharsets;
-import java.io.IOException;
-import java.io.ByteArrayInputStream;
-import java.util.ArrayList;
-import java.util.List;
-import java.io.ByteArrayOutputStream;
-import java.util.Map;
-import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
-import java.util.stream.Collectors;
-import io.sluice.runtime.error.SqlState;
-import io.sluice.runtime.error.QueryException;
-import java.nio.ByteOrder;
-import java.lang.foreign.ValueLayout;
+
 import io.sluice.columnar.Column;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.apache.parquet.format.ColumnMetaData;
-import org.apache.parquet.format.Util;
-import org.apache.parquet.format.KeyValue;
 import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.KeyValue;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.Util;
 
 /** A Parquet file of the chunks of {@link RowGroupWriter}. The end marker is in its footer. */
 final class ParquetResultFile implements ResultFile {
@@ -49,10 +50,12 @@ final class ParquetResultFile implements ResultFile {
       if (!names.add(column.name())) {
         throw new QueryException(
             SqlState.DUPLICATE_COLUMN,
-            "a Parquet result cannot have the duplicate column_name=\"%s\"; rename a column with AS".formatted(column.name()));
+            "a Parquet result cannot have the duplicate column_name=\"%s\"; rename a column with AS"
+                .formatted(column.name()));
       }
       List<SchemaElement> elements =
-          ParquetSchema.describeColumn(column.name(), ExportType.mapType(column.type(), ExportType.PARQUET_KINDS));
+          ParquetSchema.describeColumn(
+              column.name(), ExportType.mapType(column.type(), ExportType.PARQUET_KINDS));
       schema.addAll(elements);
       paths.add(elements.stream().map(SchemaElement::getName).toList());
     }
@@ -63,12 +66,17 @@ final class ParquetResultFile implements ResultFile {
     long rowCount = 0;
     long checksum = 0;
     for (RowGroup group : footer.getRow_groups()) {
-      byte[] bytes = file.asSlice(group.getFile_offset(), group.getTotal_compressed_size()).toArray(ValueLayout.JAVA_BYTE);
+      byte[] bytes =
+          file.asSlice(group.getFile_offset(), group.getTotal_compressed_size())
+              .toArray(ValueLayout.JAVA_BYTE);
       rowCount += group.getNum_rows();
       checksum += ResultFile.hashBytes(bytes, bytes.length);
     }
     return new Inventory(
-        footer.getKey_value_metadata().stream().collect(Collectors.toMap(KeyValue::getKey, KeyValue::getValue)), rowCount, checksum);
+        footer.getKey_value_metadata().stream()
+            .collect(Collectors.toMap(KeyValue::getKey, KeyValue::getValue)),
+        rowCount,
+        checksum);
   }
 
   static void writeFooter(FileMetaData footer, ByteArrayOutputStream output) {
@@ -78,7 +86,12 @@ final class ParquetResultFile implements ResultFile {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    output.writeBytes(ByteBuffer.allocate(SUFFIX_BYTES).order(ByteOrder.LITTLE_ENDIAN).putInt(output.size() - start).put(MAGIC).array());
+    output.writeBytes(
+        ByteBuffer.allocate(SUFFIX_BYTES)
+            .order(ByteOrder.LITTLE_ENDIAN)
+            .putInt(output.size() - start)
+            .put(MAGIC)
+            .array());
   }
 
   @Override
@@ -92,11 +105,14 @@ final class ParquetResultFile implements ResultFile {
     try {
       group = readFooter(MemorySegment.ofArray(data).asSlice(0, length)).getRow_groups().getFirst();
     } catch (IOException e) {
-      throw new QueryException(SqlState.DATA_CORRUPTED, "a row group of the result has no valid footer", e);
+      throw new QueryException(
+          SqlState.DATA_CORRUPTED, "a row group of the result has no valid footer", e);
     }
     for (int column = 0; column < paths.size(); column++) {
       ColumnMetaData chunk = group.getColumns().get(column).getMeta_data();
-      chunk.setPath_in_schema(paths.get(column)).setData_page_offset(fileBytes + chunk.getData_page_offset());
+      chunk
+          .setPath_in_schema(paths.get(column))
+          .setData_page_offset(fileBytes + chunk.getData_page_offset());
       if (chunk.isSetDictionary_page_offset()) {
         chunk.setDictionary_page_offset(fileBytes + chunk.getDictionary_page_offset());
       }
@@ -112,7 +128,10 @@ final class ParquetResultFile implements ResultFile {
     writeFooter(
         new FileMetaData(1, schema, groups.stream().mapToLong(RowGroup::getNum_rows).sum(), groups)
             .setCreated_by("sluice")
-            .setKey_value_metadata(endMarker.entrySet().stream().map(entry -> new KeyValue(entry.getKey()).setValue(entry.getValue())).toList()),
+            .setKey_value_metadata(
+                endMarker.entrySet().stream()
+                    .map(entry -> new KeyValue(entry.getKey()).setValue(entry.getValue()))
+                    .toList()),
         trailer);
     return trailer.toByteArray();
   }
@@ -127,7 +146,10 @@ final class ParquetResultFile implements ResultFile {
     if (file.asSlice(suffixOffset + Integer.BYTES).mismatch(MemorySegment.ofArray(MAGIC)) >= 0) {
       throw new IOException("the Parquet file has no footer");
     }
-    int length = file.get(ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN), suffixOffset);
-    return Util.readFileMetaData(new ByteArrayInputStream(file.asSlice(suffixOffset - length, length).toArray(ValueLayout.JAVA_BYTE)));
+    int length =
+        file.get(ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN), suffixOffset);
+    return Util.readFileMetaData(
+        new ByteArrayInputStream(
+            file.asSlice(suffixOffset - length, length).toArray(ValueLayout.JAVA_BYTE)));
   }
 }

@@ -7,8 +7,8 @@ import io.sluice.runtime.memory.HeapRegions;
  * Consecutive whole rows of a result in a {@link ResultFormat}. Immutable.
  *
  * @param data holds the rows in its first {@code length} bytes
- * @param checksum the sum, modulo 2^64, of the rows' hashes, or in a file format the hash of the bytes that the file gets; a result's checksum is the sum of its
- *     chunks' checksums
+ * @param checksum the sum, modulo 2^64, of the rows' hashes, or in a file format the hash of the
+ *     bytes that the file gets; a result's checksum is the sum of its chunks' checksums
  */
 public record ResultChunk(byte[] data, int length, int rowCount, long checksum) {
   public static final ResultChunk EMPTY = new ResultChunk(new byte[0], 0, 0, 0);

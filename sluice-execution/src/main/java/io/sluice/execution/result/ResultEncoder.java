@@ -65,18 +65,18 @@ public final class ResultEncoder implements ChunkEncoder {
     output.setGrowthListener(listener);
   }
 
-@Override
+  @Override
   public int appendRows(Batch batch, int startRow) {
     return appendRows(batch, startRow, TARGET_CHUNK_BYTES);
   }
 
   @Override
-public int getChunkBytes() {
+  public int getChunkBytes() {
     return output.getLength();
   }
 
   @Override
-public boolean isChunkFull() {
+  public boolean isChunkFull() {
     return output.getLength() >= TARGET_CHUNK_BYTES;
   }
 
@@ -101,7 +101,7 @@ public boolean isChunkFull() {
   }
 
   @Override
-public long getRetainedBytes() {
+  public long getRetainedBytes() {
     return (long) output.getBytes().length + textFields.getBytes().length;
   }
 

@@ -1,10 +1,11 @@
 package io.sluice.execution.result;
+
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.sluice.columnar.Column;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
-import java.util.Map;
 import java.util.List;
-import io.sluice.columnar.Column;
+import java.util.Map;
 
 /** Turns the chunks of one result into a file, whose trailer holds the end marker. */
 public interface ResultFile {
@@ -23,7 +24,8 @@ public interface ResultFile {
   }
 
   /** Reads a whole file. A truncated or malformed one throws. */
-  static Inventory readInventory(ResultFormat.Protocol protocol, MemorySegment file) throws IOException {
+  static Inventory readInventory(ResultFormat.Protocol protocol, MemorySegment file)
+      throws IOException {
     try {
       return protocol == ResultFormat.Protocol.PARQUET
           ? ParquetResultFile.readInventory(file)

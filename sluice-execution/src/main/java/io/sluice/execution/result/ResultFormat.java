@@ -41,7 +41,9 @@ public record ResultFormat(Protocol protocol, BitSet binaryColumns) {
   /** Reads a format that {@link #encode} wrote. */
   public static ResultFormat decode(ByteBuf input) {
     Protocol protocol = Protocol.values()[input.readByte()];
-if (protocol != Protocol.POSTGRES) { return fromProtocol(protocol); }
+    if (protocol != Protocol.POSTGRES) {
+      return fromProtocol(protocol);
+    }
     byte[] bits = new byte[input.readUnsignedShort()];
     input.readBytes(bits);
     return bits.length == 0

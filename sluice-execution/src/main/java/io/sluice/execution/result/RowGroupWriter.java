@@ -1,15 +1,16 @@
 package io.sluice.execution.result;
+
+import io.airlift.compress.v3.Compressor;
+import io.airlift.compress.v3.snappy.SnappyCompressor;
+import io.sluice.columnar.DataType;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import io.sluice.columnar.DataType;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.io.UncheckedIOException;
-import io.airlift.compress.v3.snappy.SnappyCompressor;
-import io.airlift.compress.v3.Compressor;
+import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.RowGroup;
-import org.apache.parquet.format.ColumnChunk;
 
 /**
  * Writes chunks that each hold a Parquet row group of about 4 MB before compression. A footer
@@ -25,7 +26,10 @@ final class RowGroupWriter implements ColumnarEncoder.SliceWriter {
   private int sliceCount;
 
   RowGroupWriter(List<DataType> resultTypes) {
-    this.types = resultTypes.stream().map(type -> ExportType.mapType(type, ExportType.PARQUET_KINDS)).toList();
+    this.types =
+        resultTypes.stream()
+            .map(type -> ExportType.mapType(type, ExportType.PARQUET_KINDS))
+            .toList();
   }
 
   @Override
@@ -62,8 +66,10 @@ final class RowGroupWriter implements ColumnarEncoder.SliceWriter {
       throw new UncheckedIOException(e);
     }
     int dataBytes = output.size();
-    long uncompressedBytes = chunks.stream().mapToLong(chunk -> chunk.getMeta_data().getTotal_uncompressed_size()).sum();
-    RowGroup group = new RowGroup(chunks, uncompressedBytes, rowCount).setTotal_compressed_size(dataBytes);
+    long uncompressedBytes =
+        chunks.stream().mapToLong(chunk -> chunk.getMeta_data().getTotal_uncompressed_size()).sum();
+    RowGroup group =
+        new RowGroup(chunks, uncompressedBytes, rowCount).setTotal_compressed_size(dataBytes);
     ParquetResultFile.writeFooter(new FileMetaData(1, List.of(), rowCount, List.of(group)), output);
     writers = List.of();
     sliceCount = 0;

@@ -1,28 +1,28 @@
 package io.sluice.server.cli;
-import io.sluice.execution.result.ResultFile;
-import java.nio.file.Path;
-import io.sluice.execution.result.ResultFormat;
-import java.nio.channels.FileChannel;
-import java.util.Locale;
-import java.nio.file.StandardOpenOption;
-import java.lang.foreign.Arena;
-import java.nio.channels.Channels;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.sluice.execution.result.ResultFile;
+import io.sluice.execution.result.ResultFormat;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.lang.foreign.Arena;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLSocketFactory;
@@ -46,7 +46,8 @@ public final class QueryClient {
   /** The row count and checksum of a verified result, and the server's warning about it. */
   public record EndMarker(long rowCount, String checksum, @Nullable String warning) {
     String formatSummary() {
-      return "(%d row%s, checksum %s verified)".formatted(rowCount, rowCount == 1 ? "" : "s", checksum);
+      return "(%d row%s, checksum %s verified)"
+          .formatted(rowCount, rowCount == 1 ? "" : "s", checksum);
     }
   }
 
@@ -85,30 +86,55 @@ public final class QueryClient {
    *
    * @throws IOException if the query fails, or the file is incomplete or differs from its marker
    */
-  public EndMarker downloadResult(String sql, Map<String, String> settings, ResultFormat.Protocol protocol, Path file) throws IOException {
+  public EndMarker downloadResult(
+      String sql, Map<String, String> settings, ResultFormat.Protocol protocol, Path file)
+      throws IOException {
     HttpURLConnection connection =
-        sendQuery(Map.of("sql", sql, "settings", settings, "format", protocol.name().toLowerCase(Locale.ROOT)));
+        sendQuery(
+            Map.of(
+                "sql",
+                sql,
+                "settings",
+                settings,
+                "format",
+                protocol.name().toLowerCase(Locale.ROOT)));
     if (connection.getResponseCode() != HttpURLConnection.HTTP_OK) {
       try (InputStream body = openBody(connection)) {
         JsonNode error = JSON.readTree(body);
-        throw createQueryError(error.path("message").asString(), error.path("sqlstate").asString(), error.path("position").asString(null));
+        throw createQueryError(
+            error.path("message").asString(),
+            error.path("sqlstate").asString(),
+            error.path("position").asString(null));
       } catch (JacksonException e) {
         throw new IOException("the server answered with status=" + connection.getResponseCode(), e);
       }
     }
     try (InputStream body = connection.getInputStream();
-        FileChannel channel = FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE, StandardOpenOption.CREATE_NEW);
+        FileChannel channel =
+            FileChannel.open(
+                file,
+                StandardOpenOption.READ,
+                StandardOpenOption.WRITE,
+                StandardOpenOption.CREATE_NEW);
         Arena arena = Arena.ofConfined()) {
       body.transferTo(Channels.newOutputStream(channel));
       channel.force(false);
       ResultFile.Inventory inventory =
-          ResultFile.readInventory(protocol, channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena));
+          ResultFile.readInventory(
+              protocol, channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena));
       Map<String, String> marker = inventory.endMarker();
       return verifyEnd(
-          new EndMarker(inventory.rowCount(), HexFormat.of().toHexDigits(inventory.checksum()), marker.get(ResultFile.WARNING_KEY)),
-          marker.get(ResultFile.ROW_COUNT_KEY), marker.get(ResultFile.CHECKSUM_KEY));
+          new EndMarker(
+              inventory.rowCount(),
+              HexFormat.of().toHexDigits(inventory.checksum()),
+              marker.get(ResultFile.WARNING_KEY)),
+          marker.get(ResultFile.ROW_COUNT_KEY),
+          marker.get(ResultFile.CHECKSUM_KEY));
     } catch (IOException e) {
-      throw new IOException("the result is incomplete: " + describeFailure(connection.getHeaderField("Sluice-Query-Id"), e), e);
+      throw new IOException(
+          "the result is incomplete: "
+              + describeFailure(connection.getHeaderField("Sluice-Query-Id"), e),
+          e);
     }
   }
 
@@ -118,22 +144,33 @@ public final class QueryClient {
       JsonNode query = JSON.readTree(body);
       // The client's own failure also cancels the query.
       return query.hasNonNull("error_message")
-          ? "%s; the query ended with: %s (SQLSTATE %s)".formatted(cause.getMessage(), query.path("error_message").asString(), query.path("sqlstate").asString())
+          ? "%s; the query ended with: %s (SQLSTATE %s)"
+              .formatted(
+                  cause.getMessage(),
+                  query.path("error_message").asString(),
+                  query.path("sqlstate").asString())
           : String.valueOf(cause.getMessage());
     } catch (IOException | JacksonException _) {
       return String.valueOf(cause.getMessage());
     }
   }
 
-  private static EndMarker verifyEnd(EndMarker received, @Nullable String rowCount, @Nullable String checksum) throws IOException {
-    if (!Long.toString(received.rowCount()).equals(rowCount) || !received.checksum().equals(checksum)) {
-      throw new IOException("received %s, but the end marker is row_count=%s checksum=%s".formatted(received, rowCount, checksum));
+  private static EndMarker verifyEnd(
+      EndMarker received, @Nullable String rowCount, @Nullable String checksum) throws IOException {
+    if (!Long.toString(received.rowCount()).equals(rowCount)
+        || !received.checksum().equals(checksum)) {
+      throw new IOException(
+          "received %s, but the end marker is row_count=%s checksum=%s"
+              .formatted(received, rowCount, checksum));
     }
     return received;
   }
 
-  private static IOException createQueryError(@Nullable String message, @Nullable String sqlState, @Nullable String position) {
-    return new IOException("%s (SQLSTATE %s%s)".formatted(message, sqlState, position == null ? "" : ", position " + position));
+  private static IOException createQueryError(
+      @Nullable String message, @Nullable String sqlState, @Nullable String position) {
+    return new IOException(
+        "%s (SQLSTATE %s%s)"
+            .formatted(message, sqlState, position == null ? "" : ", position " + position));
   }
 
   private HttpURLConnection sendQuery(Map<String, Object> request) throws IOException {
@@ -146,7 +183,8 @@ public final class QueryClient {
     return connection;
   }
 
-  private static EndMarker readLines(HttpURLConnection connection, RowConsumer consumer) throws IOException {
+  private static EndMarker readLines(HttpURLConnection connection, RowConsumer consumer)
+      throws IOException {
     try (JsonParser parser = JSON.createParser(openBody(connection))) {
       return new ResultReader(parser, consumer).readResult();
     } catch (JacksonException e) {
@@ -226,9 +264,13 @@ public final class QueryClient {
           }
         }
         if ("error".equals(fields.get("type"))) {
-          throw createQueryError(fields.get("message"), fields.get("sqlstate"), fields.get("position"));
+          throw createQueryError(
+              fields.get("message"), fields.get("sqlstate"), fields.get("position"));
         } else if ("end".equals(fields.get("type"))) {
-          return verifyEnd(new EndMarker(rowCount, HexFormat.of().toHexDigits(checksum), fields.get("warning")), fields.get("row_count"), fields.get("checksum"));
+          return verifyEnd(
+              new EndMarker(rowCount, HexFormat.of().toHexDigits(checksum), fields.get("warning")),
+              fields.get("row_count"),
+              fields.get("checksum"));
         }
       }
       throw new IOException("the result is incomplete: the response has no end marker");

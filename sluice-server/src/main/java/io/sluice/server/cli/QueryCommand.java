@@ -1,8 +1,6 @@
 package io.sluice.server.cli;
-import io.sluice.execution.result.ResultFormat;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.LinkOption;
 
+import io.sluice.execution.result.ResultFormat;
 import io.sluice.server.config.ConfigurationException;
 import io.sluice.server.config.NodeOptions;
 import io.sluice.server.launcher.NodeDefinition;
@@ -16,7 +14,9 @@ import java.net.ConnectException;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.security.GeneralSecurityException;
 import java.util.HashMap;
 import java.util.List;
@@ -40,10 +40,16 @@ final class QueryCommand implements Callable<Integer> {
   @Parameters(paramLabel = "SQL")
   String sql = "";
 
-  @Option(names = "--format", paramLabel = "NAME", description = "table (default), csv or json; with --output: arrow, arrow_file or parquet.")
+  @Option(
+      names = "--format",
+      paramLabel = "NAME",
+      description = "table (default), csv or json; with --output: arrow, arrow_file or parquet.")
   Format format = Format.TABLE;
 
-  @Option(names = "--output", paramLabel = "FILE", description = "Gets an Arrow or Parquet result, once that is verified.")
+  @Option(
+      names = "--output",
+      paramLabel = "FILE",
+      description = "Gets an Arrow or Parquet result, once that is verified.")
   @Nullable Path outputFile;
 
   @Option(names = "--set", paramLabel = "NAME=VALUE", description = "A session setting.")
@@ -78,20 +84,28 @@ final class QueryCommand implements Callable<Integer> {
 
   /** Those of {@link ResultPrinter}, and the file formats. */
   enum Format {
-    TABLE, CSV, JSON, ARROW, ARROW_FILE, PARQUET
+    TABLE,
+    CSV,
+    JSON,
+    ARROW,
+    ARROW_FILE,
+    PARQUET
   }
 
   @Override
   public Integer call() throws URISyntaxException {
     if ((format.compareTo(Format.ARROW) >= 0) != (outputFile != null)) {
-      throw new ConfigurationException("--output and --format=arrow, arrow_file or parquet need each other");
+      throw new ConfigurationException(
+          "--output and --format=arrow, arrow_file or parquet need each other");
     }
     URI uri = findServerUri();
     PrintWriter output = new PrintWriter(new BufferedWriter(spec.commandLine().getOut()));
     try {
       QueryClient.EndMarker marker =
           outputFile == null
-              ? runQuery(createClient(uri), new ResultPrinter(ResultPrinter.Format.valueOf(format.name()), output))
+              ? runQuery(
+                  createClient(uri),
+                  new ResultPrinter(ResultPrinter.Format.valueOf(format.name()), output))
               : saveResult(createClient(uri), outputFile, output);
       if (marker.warning() != null) {
         spec.commandLine().getErr().println("warning: " + marker.warning());
@@ -107,13 +121,18 @@ final class QueryCommand implements Callable<Integer> {
   }
 
   /** Replaces {@code file} only with a verified result. */
-  private QueryClient.EndMarker saveResult(QueryClient client, Path file, PrintWriter output) throws IOException {
+  private QueryClient.EndMarker saveResult(QueryClient client, Path file, PrintWriter output)
+      throws IOException {
     if (Files.exists(file) && !Files.isRegularFile(file, LinkOption.NOFOLLOW_LINKS)) {
       throw new ConfigurationException("--output=" + file + " is not a regular file");
     }
-    Path partialFile = file.resolveSibling(".%s.%d.partial".formatted(file.getFileName(), ProcessHandle.current().pid()));
+    Path partialFile =
+        file.resolveSibling(
+            ".%s.%d.partial".formatted(file.getFileName(), ProcessHandle.current().pid()));
     try {
-      QueryClient.EndMarker marker = client.downloadResult(sql, settings, ResultFormat.Protocol.valueOf(format.name()), partialFile);
+      QueryClient.EndMarker marker =
+          client.downloadResult(
+              sql, settings, ResultFormat.Protocol.valueOf(format.name()), partialFile);
       Files.move(partialFile, file, StandardCopyOption.ATOMIC_MOVE);
       output.println(marker.formatSummary());
       return marker;
@@ -122,7 +141,8 @@ final class QueryCommand implements Callable<Integer> {
     }
   }
 
-  private QueryClient.EndMarker runQuery(QueryClient client, ResultPrinter printer) throws IOException {
+  private QueryClient.EndMarker runQuery(QueryClient client, ResultPrinter printer)
+      throws IOException {
     QueryClient.EndMarker marker;
     try (ProgressDisplay progress = new ProgressDisplay(client, spec.commandLine().getErr())) {
       marker =
@@ -146,7 +166,7 @@ final class QueryCommand implements Callable<Integer> {
               });
     }
     printer.printFooter(marker);
-return marker;
+    return marker;
   }
 
   private URI findServerUri() throws URISyntaxException {

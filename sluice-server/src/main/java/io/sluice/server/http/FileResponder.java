@@ -1,9 +1,10 @@
 package io.sluice.server.http;
+
 import io.netty.buffer.ByteBuf;
-import org.jspecify.annotations.Nullable;
 import io.sluice.server.session.FileFramer;
 import io.sluice.server.session.ResultStream;
 import io.sluice.sql.ast.Statement.QueryText;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Streams one result as an Arrow or Parquet file. The response begins with the first rows, so that
@@ -12,7 +13,8 @@ import io.sluice.sql.ast.Statement.QueryText;
 final class FileResponder extends QueryResponder {
   private @Nullable FileFramer framer;
 
-  FileResponder(ResultStream stream, Response response, @Nullable QueryText source, RequestContext context) {
+  FileResponder(
+      ResultStream stream, Response response, @Nullable QueryText source, RequestContext context) {
     super(stream, response, source, context);
     response.setQueryId(stream.getQueryId());
   }

@@ -1,10 +1,11 @@
 package io.sluice.server.http;
+
 import io.netty.buffer.ByteBuf;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
-import io.sluice.server.session.ResultStream;
 import io.sluice.columnar.Column;
+import io.sluice.server.session.ResultStream;
 import io.sluice.sql.ast.Statement.QueryText;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Streams one result as JSON Lines. */
 final class JsonResponder extends QueryResponder {
@@ -12,7 +13,8 @@ final class JsonResponder extends QueryResponder {
   private boolean isSchemaSent;
   private boolean sendsSchemaEarly;
 
-  JsonResponder(ResultStream stream, Response response, @Nullable QueryText source, RequestContext context) {
+  JsonResponder(
+      ResultStream stream, Response response, @Nullable QueryText source, RequestContext context) {
     super(stream, response, source, context);
   }
 
@@ -40,7 +42,8 @@ final class JsonResponder extends QueryResponder {
   @Override
   void appendEnd(@Nullable String warning) {
     appendSchema();
-    response.appendLines(output -> JsonLines.writeEnd(output, stream.getRowCount(), stream.formatChecksum(), warning));
+    response.appendLines(output ->
+        JsonLines.writeEnd(output, stream.getRowCount(), stream.formatChecksum(), warning));
   }
 
   @Override

@@ -1,9 +1,9 @@
 package io.sluice.server.http;
-import io.sluice.execution.result.ResultFormat;
 
 import static io.sluice.server.http.HttpException.createBadRequest;
 
 import io.sluice.columnar.DataType;
+import io.sluice.execution.result.ResultFormat;
 import io.sluice.server.session.ParameterValue;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -20,7 +20,9 @@ import tools.jackson.databind.ObjectReader;
 import tools.jackson.databind.json.JsonMapper;
 
 /** The body of {@code POST /v1/query}. */
-record QueryBody(String sql, List<JsonNode> parameters, Map<String, String> settings, ResultFormat format) { private static final ObjectReader READER =
+record QueryBody(
+    String sql, List<JsonNode> parameters, Map<String, String> settings, ResultFormat format) {
+  private static final ObjectReader READER =
       JsonMapper.builder()
           .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
           .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
@@ -67,7 +69,9 @@ record QueryBody(String sql, List<JsonNode> parameters, Map<String, String> sett
       case "arrow" -> ResultFormat.fromProtocol(ResultFormat.Protocol.ARROW);
       case "arrow_file" -> ResultFormat.fromProtocol(ResultFormat.Protocol.ARROW_FILE);
       case "parquet" -> ResultFormat.fromProtocol(ResultFormat.Protocol.PARQUET);
-      default -> throw createBadRequest("\"format\" is not \"json\", \"arrow\", \"arrow_file\" or \"parquet\"");
+      default ->
+          throw createBadRequest(
+              "\"format\" is not \"json\", \"arrow\", \"arrow_file\" or \"parquet\"");
     };
   }
 

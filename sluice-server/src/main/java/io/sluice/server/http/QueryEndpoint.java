@@ -6,7 +6,6 @@ import io.sluice.cluster.api.ClientMemory;
 import io.sluice.cluster.api.SessionState;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.text.ParsingMemory;
-import io.sluice.execution.result.ResultFormat;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.server.net.ReservedBytes;
@@ -53,7 +52,7 @@ final class QueryEndpoint {
                 response,
                 () -> {
                   response.setFormat(body.format());
-requestBytes += RequestSizes.estimateStatementBytes(body.sql());
+                  requestBytes += RequestSizes.estimateStatementBytes(body.sql());
                   connection.reserveRequestBytes(user.getMemoryOwner(), requestBytes);
                   SessionSettings settings = resolveSettings(user, body.settings());
                   awaitStep(

@@ -1,12 +1,9 @@
 package io.sluice.server.http;
-import io.netty.buffer.ByteBuf;
 
-import io.netty.buffer.ByteBufUtil;
-import io.sluice.columnar.Column;
+import io.netty.buffer.ByteBuf;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.server.session.ResultStream;
 import io.sluice.sql.ast.Statement.QueryText;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Streams one result under backpressure. A subclass frames it. */
@@ -16,7 +13,8 @@ abstract sealed class QueryResponder permits JsonResponder, FileResponder {
   private final @Nullable QueryText source;
   private final RequestContext context;
 
-  QueryResponder(ResultStream stream, Response response, @Nullable QueryText source, RequestContext context) {
+  QueryResponder(
+      ResultStream stream, Response response, @Nullable QueryText source, RequestContext context) {
     this.stream = stream;
     this.response = response;
     this.source = source;
@@ -24,13 +22,17 @@ abstract sealed class QueryResponder permits JsonResponder, FileResponder {
   }
 
   /** Creates a responder; error positions are converted through {@code source}. */
-  static QueryResponder create(ResultStream stream, Response response, @Nullable QueryText source, RequestContext context) {
+  static QueryResponder create(
+      ResultStream stream, Response response, @Nullable QueryText source, RequestContext context) {
     return response.getFormat().protocol().isFile()
         ? new FileResponder(stream, response, source, context)
         : new JsonResponder(stream, response, source, context);
   }
 
-  /** Makes the schema leave on its own, if the format allows, so that the client learns the id of a long query. */
+  /**
+   * Makes the schema leave on its own, if the format allows, so that the client learns the id of a
+   * long query.
+   */
   void sendSchemaEarly() {}
 
   /** Sends a byte without meaning, if the format has one, which reveals a closed connection. */

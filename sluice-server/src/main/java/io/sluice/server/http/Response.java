@@ -1,6 +1,4 @@
 package io.sluice.server.http;
-import io.sluice.runtime.error.QueryException;
-import io.sluice.execution.result.ResultFormat;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -12,6 +10,8 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
+import io.sluice.execution.result.ResultFormat;
+import io.sluice.runtime.error.QueryException;
 import io.sluice.server.net.SocketWriter;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -49,8 +49,8 @@ final class Response {
   private final boolean hasToken;
   private final String originHeaders;
   private ResultFormat format = ResultFormat.JSON;
-private @Nullable String queryId;
-private boolean isKeepAlive;
+  private @Nullable String queryId;
+  private boolean isKeepAlive;
   private boolean isStreaming;
   private boolean isFinished;
 
@@ -119,7 +119,12 @@ private boolean isKeepAlive;
   /** Ends the response with the failure of its statement, which in JSON Lines is no HTTP error. */
   void sendQueryError(QueryException error) {
     if (format.protocol().isFile()) {
-      sendError(new HttpException(error.getSqlState().isRetryable() ? HttpResponseStatus.SERVICE_UNAVAILABLE : HttpResponseStatus.UNPROCESSABLE_ENTITY, error));
+      sendError(
+          new HttpException(
+              error.getSqlState().isRetryable()
+                  ? HttpResponseStatus.SERVICE_UNAVAILABLE
+                  : HttpResponseStatus.UNPROCESSABLE_ENTITY,
+              error));
     } else {
       appendLines(output -> ByteBufUtil.writeUtf8(output, JsonLines.formatError(error)));
       finishStream();
@@ -132,7 +137,11 @@ private boolean isKeepAlive;
    */
   void sendError(HttpException refusal) {
     byte[] line = JsonLines.formatError(refusal.getError()).getBytes(UTF_8);
-    if (isStreaming && format.protocol().isFile()) { disableKeepAlive(); finishResponse(); } else if (isStreaming) { appendLines(output -> output.writeBytes(line));
+    if (isStreaming && format.protocol().isFile()) {
+      disableKeepAlive();
+      finishResponse();
+    } else if (isStreaming) {
+      appendLines(output -> output.writeBytes(line));
       finishStream();
     } else if (isPageRequest) {
       sendBody(
@@ -156,7 +165,10 @@ private boolean isKeepAlive;
           default -> "parquet";
         };
     return "HTTP/1.1 200 OK\r\nContent-Type: application/vnd.apache.%s\r\n".formatted(mediaType)
-        + (queryId == null ? "" : "Sluice-Query-Id: %s\r\nAccess-Control-Expose-Headers: Sluice-Query-Id\r\n".formatted(queryId));
+        + (queryId == null
+            ? ""
+            : "Sluice-Query-Id: %s\r\nAccess-Control-Expose-Headers: Sluice-Query-Id\r\n"
+                .formatted(queryId));
   }
 
   private String formatChallenge() {

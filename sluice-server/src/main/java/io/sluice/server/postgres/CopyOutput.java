@@ -1,6 +1,7 @@
 package io.sluice.server.postgres;
-import io.sluice.columnar.Column;
+
 import io.netty.buffer.ByteBuf;
+import io.sluice.columnar.Column;
 import java.util.List;
 
 /** Converts one result's chunks to the messages of {@code COPY TO STDOUT}. */

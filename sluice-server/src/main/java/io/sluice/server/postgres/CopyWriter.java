@@ -27,7 +27,7 @@ final class CopyWriter implements CopyOutput {
 
   private final MessageWriter writer;
   private final CopyOptions options;
-private final ResultStream stream;
+  private final ResultStream stream;
   private final boolean isBinary;
   private final boolean isCsv;
   private final byte[] nullBytes;
@@ -39,7 +39,9 @@ private final ResultStream stream;
   private int columnCount;
   private boolean isBinaryHeaderPending;
 
-  CopyWriter(MessageWriter writer, CopyOptions options, ResultStream stream) { this.writer = writer; this.stream = stream;
+  CopyWriter(MessageWriter writer, CopyOptions options, ResultStream stream) {
+    this.writer = writer;
+    this.stream = stream;
     this.options = options;
     this.isBinary = options.format() == CopyOptions.Format.BINARY;
     this.isCsv = options.format() == CopyOptions.Format.CSV;
@@ -51,7 +53,8 @@ private final ResultStream stream;
   }
 
   /** Writes CopyOutResponse, and the header line if there is one. */
-  @Override public void beginCopy(List<Column> columns) {
+  @Override
+  public void beginCopy(List<Column> columns) {
     columnCount = columns.size();
     resolveQuotedColumns(columns.stream().map(Column::name).toList());
     writer.writeCopyOutResponse(columnCount, isBinary);
@@ -72,7 +75,8 @@ private final ResultStream stream;
    * Returns one CopyData for each of the {@code rowCount} DataRows in {@code input}, reserved by
    * {@code stream}.
    */
-  @Override public ByteBuf convertRows(ByteBuf input, int rowCount) {
+  @Override
+  public ByteBuf convertRows(ByteBuf input, int rowCount) {
     // An escape doubles a byte. A field's length, which is dropped, pays for quotes and a
     // delimiter.
     long maxBytes =
@@ -104,7 +108,8 @@ private final ResultStream stream;
   }
 
   /** Writes the binary format's trailer, and CopyDone. */
-  @Override public void endCopy() {
+  @Override
+  public void endCopy() {
     if (isBinary) {
       int start = beginData(writer.socket().getBuffer());
       writer.socket().getBuffer().writeShort(-1);

@@ -1,13 +1,14 @@
 package io.sluice.server.postgres;
+
 import io.netty.buffer.ByteBuf;
-import org.jspecify.annotations.Nullable;
+import io.netty.buffer.Unpooled;
+import io.sluice.columnar.Column;
 import io.sluice.execution.result.ResultFormat;
 import io.sluice.server.session.FileFramer;
+import io.sluice.server.session.ResultStream;
 import java.util.List;
 import java.util.Objects;
-import io.sluice.server.session.ResultStream;
-import io.sluice.columnar.Column;
-import io.netty.buffer.Unpooled;
+import org.jspecify.annotations.Nullable;
 
 /** Sends an Arrow or Parquet file, with one CopyData for each piece. */
 final class FileCopyWriter implements CopyOutput {
@@ -40,7 +41,10 @@ final class FileCopyWriter implements CopyOutput {
   }
 
   private static ByteBuf wrapPiece(ByteBuf piece) {
-    ByteBuf prefix = Unpooled.buffer(1 + Integer.BYTES).writeByte('d').writeInt(Integer.BYTES + piece.readableBytes());
+    ByteBuf prefix =
+        Unpooled.buffer(1 + Integer.BYTES)
+            .writeByte('d')
+            .writeInt(Integer.BYTES + piece.readableBytes());
     return Unpooled.wrappedBuffer(prefix, piece);
   }
 }

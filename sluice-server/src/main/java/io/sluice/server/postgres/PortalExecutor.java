@@ -81,7 +81,12 @@ final class PortalExecutor {
       Portal portal, Statement statement, long rowLimit, boolean isSimple) {
     // The query may read pg_stat_activity as soon as it starts.
     session.setRunningPortal(portal);
-    RowSender rows = openRows(portal, statement instanceof Statement.CopyOut copy ? findCopyFormat(copy, portal) : portal.getFormat());
+    RowSender rows =
+        openRows(
+            portal,
+            statement instanceof Statement.CopyOut copy
+                ? findCopyFormat(copy, portal)
+                : portal.getFormat());
     rows.beginRun(isSimple);
     return runRows(
         portal,
@@ -113,8 +118,11 @@ final class PortalExecutor {
     };
   }
 
-  private CopyOutput createCopyOutput(CopyOptions options, ResultStream stream, ResultFormat format) {
-    return format.protocol().isFile() ? new FileCopyWriter(writer, stream, format) : new CopyWriter(writer, options, stream);
+  private CopyOutput createCopyOutput(
+      CopyOptions options, ResultStream stream, ResultFormat format) {
+    return format.protocol().isFile()
+        ? new FileCopyWriter(writer, stream, format)
+        : new CopyWriter(writer, options, stream);
   }
 
   private Operation fetchFromCursor(

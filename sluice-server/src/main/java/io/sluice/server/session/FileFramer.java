@@ -1,19 +1,21 @@
 package io.sluice.server.session;
+
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.sluice.execution.result.ResultFile;
+import io.sluice.execution.result.ResultFormat;
 import io.sluice.runtime.error.QueryException;
 import java.util.Map;
-import io.sluice.execution.result.ResultFormat;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import java.util.TreeMap;
-import io.netty.buffer.Unpooled;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Frames the chunks of a stream as the pieces of an Arrow or Parquet file.
  *
  * <p>Arrow's stream readers accept an end of input between two messages. The last byte of each
- * piece therefore leaves only with the next one: wherever the result stops, a message is incomplete.
+ * piece therefore leaves only with the next one: wherever the result stops, a message is
+ * incomplete.
  */
 public final class FileFramer {
   private final ResultStream stream;
@@ -39,7 +41,9 @@ public final class FileFramer {
     long previousBytes = file.estimateRetainedBytes();
     int length = file.addChunk(chunk.array(), chunk.readableBytes());
     stream.reserveBytes(file.estimateRetainedBytes() - previousBytes);
-    ByteBuf piece = Unpooled.wrappedBuffer(Unpooled.wrappedBuffer(pendingBytes), chunk.retainedSlice(0, length - 1));
+    ByteBuf piece =
+        Unpooled.wrappedBuffer(
+            Unpooled.wrappedBuffer(pendingBytes), chunk.retainedSlice(0, length - 1));
     pendingBytes = new byte[] {chunk.getByte(length - 1)};
     return piece;
   }
@@ -53,6 +57,9 @@ public final class FileFramer {
       marker.put(ResultFile.WARNING_KEY, warning);
     }
     byte[] trailer = file.createTrailer(marker);
-    return stream.allocateBuffer(pendingBytes.length + trailer.length).writeBytes(pendingBytes).writeBytes(trailer);
+    return stream
+        .allocateBuffer(pendingBytes.length + trailer.length)
+        .writeBytes(pendingBytes)
+        .writeBytes(trailer);
   }
 }

@@ -1,5 +1,4 @@
 package io.sluice.server.session;
-import io.sluice.execution.result.ChunkEncoder;
 
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.Future;
@@ -14,8 +13,8 @@ import io.sluice.columnar.BatchBuilder;
 import io.sluice.columnar.Column;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Value;
+import io.sluice.execution.result.ChunkEncoder;
 import io.sluice.execution.result.ResultChunk;
-import io.sluice.execution.result.ResultEncoder;
 import io.sluice.execution.result.ResultFormat;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.server.monitoring.QueryLog;

@@ -75,7 +75,7 @@ public final class ResultStream implements QueryListener {
   private long checksum;
   private boolean isComplete;
   private boolean isClosed;
-private long reservedBytes;
+  private long reservedBytes;
 
   ResultStream(
       EventExecutor eventLoop,
@@ -150,7 +150,9 @@ private long reservedBytes;
     return ReservedBuffer.allocateBuffer(memory, capacity);
   }
 
-  /** Reserves {@code byteCount} bytes until the stream ends, or cancels the query and throws 53200. */
+  /**
+   * Reserves {@code byteCount} bytes until the stream ends, or cancels the query and throws 53200.
+   */
   void reserveBytes(long byteCount) {
     if (isClosed) {
       return;
@@ -296,6 +298,9 @@ private long reservedBytes;
       observer.recordOutcome(handle, rowCount, failure);
     }
     isClosed = true;
-if (reservedBytes > 0) { memory.addBytes(-reservedBytes); reservedBytes = 0; }
+    if (reservedBytes > 0) {
+      memory.addBytes(-reservedBytes);
+      reservedBytes = 0;
+    }
   }
 }

@@ -19,7 +19,13 @@ public record CopyOptions(
   public enum Format {
     TEXT,
     CSV,
-    BINARY, ARROW, ARROW_FILE, PARQUET;
+    BINARY,
+    ARROW,
+    ARROW_FILE,
+    PARQUET;
 
- public boolean isTextual() { return this == TEXT || this == CSV; } }
+    public boolean isTextual() {
+      return this == TEXT || this == CSV;
+    }
+  }
 }

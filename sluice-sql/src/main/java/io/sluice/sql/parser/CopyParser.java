@@ -130,7 +130,9 @@ final class CopyParser {
   }
 
   private CopyOptions buildOptions() {
-    Format format = Format.valueOf(readKeyword("format", "TEXT", "CSV", "BINARY", "ARROW", "ARROW_FILE", "PARQUET"));
+    Format format =
+        Format.valueOf(
+            readKeyword("format", "TEXT", "CSV", "BINARY", "ARROW", "ARROW_FILE", "PARQUET"));
     readKeyword("encoding", "UTF8", "UTF-8", "UNICODE");
     boolean hasHeader =
         Set.of("TRUE", "ON", "1")
