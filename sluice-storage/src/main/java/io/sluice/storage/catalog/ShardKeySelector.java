@@ -25,19 +25,31 @@ final class ShardKeySelector {
   private static final long MIN_DISTINCT_COUNT = 4096;
 
   private static final long MAX_ROWS_PER_VALUE = 256;
+ private static final long MIN_OWN_DISTINCT_COUNT = 256;
 
   /** The rows of the tables that have each identifier column. */
   private final Map<Column, Long> rowCountsByColumn = new HashMap<>();
 
+  /**
+   * The most distinct values that any table has in each identifier column. A fact table's own
+   * estimate is that of one row group, and so of a few tenants in a short time.
+   */
+  private final Map<Column, Long> distinctCountsByColumn = new HashMap<>();
+
   private ShardKeySelector(List<TableSnapshot> tables) {
     for (TableSnapshot table : tables) {
-      listQualifiedColumns(table).stream()
-          .filter(column -> TableLayout.isIdentifierName(column.name()))
-          .forEach(column -> rowCountsByColumn.merge(column, table.getRowCount(), Long::sum));
+      List<Column> columns = listQualifiedColumns(table);
+      for (int index = 0; index < columns.size(); index++) {
+        Column column = columns.get(index);
+        if (TableLayout.isIdentifierName(column.name())) {
+          rowCountsByColumn.merge(column, table.getRowCount(), Long::sum);
+          distinctCountsByColumn.merge(column, table.getStatistics(index).distinctCount(), Math::max);
+        }
+      }
     }
   }
 
-  /**
+/**
    * Returns the key's column index by table name, for the tables that are divided. A declared
    * column that a table lacks, or whose type cannot be hashed, is ignored.
    */
@@ -76,7 +88,7 @@ final class ShardKeySelector {
   /** Prefers the identifier that most rows of all tables have, and then one that repeats. */
   private int selectOwnKey(TableSnapshot table, List<Column> columns) {
     return IntStream.range(0, columns.size())
-        .filter(index -> dividesEvenly(table, index))
+        .filter(index -> dividesEvenly(table, index, columns.get(index)))
         .boxed()
         .max(
             Comparator.<Integer>comparingLong(
@@ -93,13 +105,19 @@ final class ShardKeySelector {
         && column.nestedType() == null;
   }
 
-  private static boolean dividesEvenly(TableSnapshot table, int columnIndex) {
+  private boolean dividesEvenly(TableSnapshot table, int columnIndex, Column column) {
 
     ColumnStatistics statistics = table.getStatistics(columnIndex);
     return isHashable(table, columnIndex)
         && statistics.nullFraction() <= MAX_NULL_FRACTION
-        && statistics.distinctCount()
-            >= Math.min(MIN_DISTINCT_COUNT, table.getRowCount() / MAX_ROWS_PER_VALUE);
+        && estimateDistinctCount(statistics, column) >= Math.min(MIN_DISTINCT_COUNT, table.getRowCount() / MAX_ROWS_PER_VALUE);
+  }
+
+  /** A column that has few values even for one row group does not use those of another table. */
+  private long estimateDistinctCount(ColumnStatistics statistics, Column column) {
+    return statistics.distinctCount() < MIN_OWN_DISTINCT_COUNT
+        ? statistics.distinctCount()
+        : distinctCountsByColumn.getOrDefault(column, statistics.distinctCount());
   }
 
   /** Returns the columns under the names that other tables give them: users.id is user_id. */

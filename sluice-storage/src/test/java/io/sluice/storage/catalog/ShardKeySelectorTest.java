@@ -1,5 +1,6 @@
 package io.sluice.storage.catalog;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.columnar.Column;
@@ -32,6 +33,23 @@ class ShardKeySelectorTest {
   void usesADeclaredKeyUnlessItIsUnusable() {
     assertThat(selectKeys(Map.of("events", "event_id", "logs", "tenant_id", "users", "absent")))
         .isEqualTo(Map.of("events", 1, "logs", 2));
+  }
+
+  /** Each row group of the events has 300 of the 20,000 users. */
+  @Test
+  void takesTheDistinctCountOfASharedIdentifierFromItsOwnTable() {
+    List<Column> columns =
+        Stream.of("tenant_id", "session_id", "user_id")
+            .map(column -> new Column(column, DataType.BIGINT))
+            .toList();
+    List<List<Value>> rows =
+        IntStream.range(0, 120_000)
+            .mapToObj(row -> Stream.of(1, row % 1_000, row * 7 % 300).map(Value::fromLong).toList())
+            .toList();
+    catalog.putTable("events", columns, rows, 10_000);
+    putTable("users", 20_000, "tenant_id", "age", "id");
+
+    assertThat(selectKeys(Map.of())).containsEntry("events", 2);
   }
 
   private Map<String, Integer> selectKeys(Map<String, String> declaredKeys) {
