@@ -144,59 +144,32 @@ public final class RowKernels {
 
   /** Writes {@code table[indexes[row]]} for each row. {@code target} is not the table. */
   public static void gatherInts(int[] table, int[] indexes, int rowCount, int[] target) {
-    gatherInts(table, indexes, 0, rowCount, target);
+    for (int row = 0; row < rowCount; row++) {
+ target[row] = table[indexes[row]];
+}
   }
 
   /** Writes {@code table[indexes[offset + row]]} for each row. */
   static void gatherInts(int[] table, int[] indexes, int offset, int rowCount, int[] target) {
-    int row = 0;
-    for (; IS_ENABLED && row <= rowCount - LANES; row += LANES) {
-      IntVector.fromArray(INTS, table, 0, indexes, offset + row).intoArray(target, row);
-    }
-    for (; row < rowCount; row++) {
+    for (int row = 0; row < rowCount; row++) {
       target[row] = table[indexes[offset + row]];
     }
   }
 
   private static void gatherBiasedInts(
       int[] table, int[] indexes, int bias, int addend, int startRow, int endRow, int[] target) {
-    int row = startRow;
-    for (; IS_ENABLED && row <= endRow - LANES; row += LANES) {
-      IntVector.fromArray(INTS, table, -bias, indexes, row).add(addend).intoArray(target, row);
+    if (bias == 0) {
+      for (int row = startRow; row < endRow; row++) {
+        target[row] = table[indexes[row]] + addend;
+      }
+      return;
     }
-    for (; row < endRow; row++) {
+    for (int row = startRow; row < endRow; row++) {
       target[row] = table[indexes[row] - bias] + addend;
     }
   }
 
-  /**
-   * Writes {@code addend} plus the field at each row's index. The fields fill {@code words} from
-   * their lowest bits, and {@code bitCount} is a power of two below 32. {@code target} is no other
-   * argument.
-   */
-  public static void gatherBitFields(
-      int[] words, int bitCount, int[] indexes, int rowCount, int addend, int[] target) {
-    int shift = Integer.numberOfTrailingZeros(bitCount);
-    int mask = (1 << bitCount) - 1;
-    for (int row = 0; row < rowCount; row++) {
-      target[row] = indexes[row] >>> (5 - shift);
-    }
-    int row = 0;
-    for (; IS_ENABLED && row <= rowCount - LANES; row += LANES) {
-      IntVector.fromArray(INTS, words, 0, target, row)
-          .lanewise(
-              VectorOperators.LSHR,
-              IntVector.fromArray(INTS, indexes, row).lanewise(VectorOperators.LSHL, shift))
-          .and(mask)
-          .add(addend)
-          .intoArray(target, row);
-    }
-    for (; row < rowCount; row++) {
-      target[row] = ((words[target[row]] >>> (indexes[row] << shift)) & mask) + addend;
-    }
-  }
-
-  private static int permuteInts(
+private static int permuteInts(
       int[] table, int[] indexes, int bias, int addend, int rowCount, int[] target) {
 
     int row = 0;
@@ -218,18 +191,24 @@ public final class RowKernels {
 
   /** Returns whether any row is negative. */
   public static boolean hasNegativeRow(int[] values, int rowCount) {
-    int count = 0;
-    int row = 0;
-    for (; IS_ENABLED && row <= rowCount - LANES; row += LANES) {
-      count += IntVector.fromArray(INTS, values, row).lt(0).trueCount();
-    }
-    for (; row < rowCount; row++) {
-      count += values[row] >>> 31;
-    }
-    return count > 0;
+    return combineBits(values, rowCount) < 0;
   }
 
-  /** Writes {@code first}, {@code first + 1} and so on for at most a batch of rows. */
+  /** Returns the OR of the rows. */
+  public static int combineBits(int[] values, int rowCount) {
+    IntVector lanes = IntVector.zero(INTS);
+    int row = 0;
+    for (int end = IS_ENABLED ? INTS.loopBound(rowCount) : 0; row < end; row += LANES) {
+      lanes = lanes.or(IntVector.fromArray(INTS, values, row));
+    }
+    int bits = lanes.reduceLanes(VectorOperators.OR);
+    for (; row < rowCount; row++) {
+      bits |= values[row];
+    }
+    return bits;
+  }
+
+/** Writes {@code first}, {@code first + 1} and so on for at most a batch of rows. */
   public static void fillAscending(int first, int rowCount, int[] target) {
     for (int row = 0; row < rowCount; row++) {
       target[row] = first + IDENTITY[row];

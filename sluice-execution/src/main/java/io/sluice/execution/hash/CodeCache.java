@@ -114,10 +114,7 @@ public final class CodeCache {
   public void stampSlots(int[] rowSlots, int[] groupIds, int rowCount, int[] flags) {
     int bias = getSlotBias();
     int[] stamps = entries;
-    if (slotCount > MAX_CACHED_SLOT_COUNT) {
-      // This short loop has more cache misses in flight than the next one could.
-      readEntries(rowSlots, rowCount, 0, flags);
-    }
+    prefetchEntries(rowSlots, rowCount, flags);
     for (int row = 0; row < rowCount; row++) {
       int slot = rowSlots[row] - bias;
       int stamp = groupIds[row] + 1;
@@ -131,6 +128,16 @@ public final class CodeCache {
    */
   public void readEntries(int[] rowSlots, int rowCount, int addend, int[] target) {
     RowKernels.lookUpInts(entries, slotCount, rowSlots, getSlotBias(), addend, rowCount, target);
+  }
+
+  /**
+   * Reads the entries of {@code rowSlots} into {@code scratch} if the last covered batch spans more
+   * than the cache holds. That short loop has more misses in flight than one that updates them.
+   */
+  public void prefetchEntries(int[] rowSlots, int rowCount, int[] scratch) {
+    if (batchLayout != null && batchLayout.getSlotCount() > MAX_CACHED_SLOT_COUNT) {
+      readEntries(rowSlots, rowCount, 0, scratch);
+    }
   }
 
   public int getSlotBias() {

@@ -44,7 +44,6 @@ final class InlineWordIndex implements SlotIndex {
             new NarrowCodeColumn(
                 (DictionaryVector) template.getColumn(index),
                 wordCount + 1,
-                table.isConcurrent(),
                 table.getArena()));
     this.presentRows = new PagedBits(table.getArena(), table.isConcurrent());
     this.isFull = isFull;

@@ -9,60 +9,45 @@ import io.sluice.execution.state.StateArena;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 
-/**
- * Dictionary codes in 1, 2, 4, 8 or 16 bits each, which several threads may write at different
- * rows.
- */
+/** Dictionary codes in one or two bytes each, which several threads may write at different rows. */
 final class NarrowCodeColumn implements ReadableColumn {
-  private static final VarHandle WORDS = MethodHandles.arrayElementVarHandle(int[].class);
-
   private final Dictionary dictionary;
   private final int minCode;
   private final int maxCode;
-  private final boolean isConcurrent;
-  private final int bitCount;
 
-  /** The codes are packed into ints, because vectors gather nothing narrower. */
-  private final int[] words;
+  // One of these has each row's offset from minCode, and the other is empty.
+  private final byte[] bytes;
+  private final char[] chars;
 
   /** Creates a column for codes with the dictionary and the bounds of {@code template}. */
-  NarrowCodeColumn(
-      DictionaryVector template, int rowCount, boolean isConcurrent, StateArena arena) {
+  NarrowCodeColumn(DictionaryVector template, int rowCount, StateArena arena) {
     this.dictionary = template.getDictionary();
     this.minCode = template.getMinCode();
     this.maxCode = template.getMaxCode();
-    this.isConcurrent = isConcurrent;
-    this.bitCount =
-        Integer.highestOneBit(
-            2 * (Integer.SIZE - Integer.numberOfLeadingZeros((maxCode - minCode) | 1)) - 1);
-    int wordCount = Math.ceilDiv(rowCount, Integer.SIZE / bitCount);
-    arena.reserveBytes((long) Integer.BYTES * wordCount);
-    this.words = new int[wordCount];
+    boolean fitsInByte = maxCode - minCode < 1 << Byte.SIZE;
+    arena.reserveBytes((long) (fitsInByte ? Byte.BYTES : Character.BYTES) * rowCount);
+    this.bytes = new byte[fitsInByte ? rowCount : 0];
+    this.chars = new char[fitsInByte ? 0 : rowCount];
   }
 
-  static boolean canStore(ColumnVector template) {
+static boolean canStore(ColumnVector template) {
     return template instanceof DictionaryVector encoded
         && encoded.getMaxCode() - encoded.getMinCode() <= Character.MAX_VALUE;
   }
 
-  /**
-   * Writes the codes of {@code source} to the rows {@code rows[0, count)}. A row that is written
-   * twice becomes invalid.
-   */
+  /** Writes the codes of {@code source} to the rows {@code rows[0, count)}. */
   void scatterCodes(DictionaryVector source, int[] rows, int count) {
     int[] codes = source.getCodes();
     for (int index = 0; index < count; index++) {
-      int position = rows[index] * bitCount;
-      int bits = (codes[index] - minCode) << position;
-      if (isConcurrent) {
-        WORDS.getAndBitwiseOr(words, position / Integer.SIZE, bits);
+      if (chars.length == 0) {
+        bytes[rows[index]] = (byte) (codes[index] - minCode);
       } else {
-        words[position / Integer.SIZE] |= bits;
+        chars[rows[index]] = (char) (codes[index] - minCode);
       }
     }
   }
 
-  @Override
+@Override
   public boolean mayHaveNulls() {
     return dictionary.getValues().mayHaveNulls();
   }
@@ -77,6 +62,25 @@ final class NarrowCodeColumn implements ReadableColumn {
     DictionaryVector encoded = (DictionaryVector) target;
     int[] codes = encoded.resetRows(dictionary, count);
     encoded.setCodeBounds(minCode, maxCode);
-    RowKernels.gatherBitFields(words, bitCount, rows, count, minCode, codes);
+    if (chars.length == 0) {
+      gatherBytes(bytes, rows, count, codes);
+    } else {
+      gatherChars(chars, rows, count, codes);
+    }
+    for (int index = 0, offset = minCode; offset != 0 && index < count; index++) {
+      codes[index] += offset;
+    }
+  }
+
+  private static void gatherBytes(byte[] source, int[] rows, int count, int[] target) {
+    for (int index = 0; index < count; index++) {
+      target[index] = Byte.toUnsignedInt(source[rows[index]]);
+    }
+  }
+
+  private static void gatherChars(char[] source, int[] rows, int count, int[] target) {
+    for (int index = 0; index < count; index++) {
+      target[index] = source[rows[index]];
+    }
   }
 }

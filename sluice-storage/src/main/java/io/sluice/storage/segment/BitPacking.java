@@ -137,7 +137,9 @@ final class BitPacking {
     int vectorStart = IS_ENABLED ? Math.min(end, (start + LANES - 1) & -LANES) : end;
     int vectorEnd = Math.max(vectorStart, end & -LANES);
     unpackScalars(bytes, position, width, base, slope, start, vectorStart, target, shift);
-    if (vectorStart < vectorEnd) {
+    if (vectorStart < vectorEnd && slope == 0) {
+      unpackFrame(bytes, position, width, base, vectorStart, vectorEnd, target, shift);
+    } else if (vectorStart < vectorEnd) {
       unpackVectors(bytes, position, width, base, slope, vectorStart, vectorEnd, target, shift);
     }
     unpackScalars(bytes, position, width, base, slope, vectorEnd, end, target, shift);
@@ -306,6 +308,27 @@ final class BitPacking {
           .and(mask)
           .add(base + (int) computeTrend(slope, index))
           .intoArray(target, shift + index);
+    }
+  }
+
+  /** Like {@link #unpackVectors} without a slope, whose trend takes a third of that loop. */
+  private static void unpackFrame(
+      byte[] bytes, int position, int width, int base, int start, int end, int[] target, int shift) {
+    IntVector bits = IntVector.fromArray(INTS, LANE_INDEXES, 0).mul(width);
+    IntVector lowWords = bits.lanewise(LSHR, 5);
+    IntVector highWords = bits.add(Integer.SIZE - 1).lanewise(LSHR, 5);
+    IntVector highShifts = bits.neg();
+    int mask = (int) ((1L << width) - 1);
+    int next = position + (start >>> 3) * width;
+    for (int index = shift + start; index < shift + end; index += LANES, next += LANES / Byte.SIZE * width) {
+      IntVector words = ByteVector.fromArray(BYTES, bytes, next).reinterpretAsInts();
+      lowWords
+          .selectFrom(words)
+          .lanewise(LSHR, bits)
+          .or(highWords.selectFrom(words).lanewise(LSHL, highShifts))
+          .and(mask)
+          .add(base)
+          .intoArray(target, index);
     }
   }
 

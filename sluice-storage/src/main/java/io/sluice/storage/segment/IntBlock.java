@@ -27,7 +27,7 @@ final class IntBlock {
   /**
    * Rows of a LINEAR block that are further apart on average are gathered faster than compressed.
    */
-  private static final double MAX_LINEAR_ROW_DISTANCE = VectorKernels.LANES / 6.0;
+  private static final double MAX_LINEAR_ROW_DISTANCE = VectorKernels.LANES / 4.0;
 
   private IntBlock() {}
 

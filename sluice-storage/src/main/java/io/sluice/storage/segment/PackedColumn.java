@@ -81,7 +81,8 @@ final class PackedColumn extends EncodedColumn {
     if (selection.isRange()) {
       rows.deferRows(summedCodes, firstRow, count);
     } else if (isSorted && count >= ColumnBuffer.MIN_DEFERRED_ROW_COUNT) {
-      rows.deferRows(new SelectedCodes(codes, buffer.copySelection(selection)), 0, count);
+      ColumnCounters.DEFERRED_SORTED_ROWS.increment();
+ rows.deferRows(new SelectedCodes(codes, buffer.copySelection(selection)), 0, count);
     } else {
       codes.readCodes(selection, 0, rows.resetRows(count));
     }

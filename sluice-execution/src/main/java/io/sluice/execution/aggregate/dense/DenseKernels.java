@@ -17,36 +17,33 @@ import jdk.incubator.vector.VectorSpecies;
  */
 final class DenseKernels {
   private static final VectorSpecies<Long> LONGS = LongVector.SPECIES_PREFERRED;
-  private static final VectorSpecies<Integer> INTS = IntVector.SPECIES_PREFERRED;
+  
   private static final VectorSpecies<Integer> HALF_INTS =
       VectorSpecies.of(int.class, VectorShape.forBitSize(Math.max(64, LONGS.vectorBitSize() / 2)));
 
   private static final boolean IS_ENABLED = LONGS.vectorBitSize() >= 256;
   private static final int LANES = LONGS.length();
   private static final int[] IDENTITY = VectorRows.getIdentity();
-  private static final int SLOTS_PER_MASKED_PASS = 4;
+  
 
-  /** Up to this many slots, {@link #addMaskedIncrements} is faster than one scalar pass. */
-  static final int MAX_MASKED_SLOT_COUNT = IS_ENABLED ? LANES : 0;
+private DenseKernels() {}
 
-  private DenseKernels() {}
-
-  /** Returns the OR of the updated words. */
-  static long addConstant(long[] words, int[] slots, int rowCount, long increment) {
-    long bits = 0;
+  static void addConstant(long[] words, int[] slots, int rowCount, long increment) {
     for (int row = 0; row < rowCount; row++) {
-      long word = words[slots[row]] + increment;
-      words[slots[row]] = word;
-      bits |= word;
+      words[slots[row]] += increment;
     }
-    return bits;
   }
 
-  /** Returns the OR of the updated words. */
-  static long addIncrements(
-      long[] words, int[] slots, int startRow, int endRow, long[] increments) {
+  static void addIncrements(long[] words, int[] slots, int rowCount, long[] increments) {
+    for (int row = 0; row < rowCount; row++) {
+      words[slots[row]] += increments[row];
+    }
+  }
+
+  /** Returns the OR of the updated words, which takes a third longer than {@link #addIncrements}. */
+  static long addAndCombineWords(long[] words, int[] slots, int rowCount, long[] increments) {
     long bits = 0;
-    for (int row = startRow; row < endRow; row++) {
+    for (int row = 0; row < rowCount; row++) {
       long word = words[slots[row]] + increments[row];
       words[slots[row]] = word;
       bits |= word;
@@ -54,43 +51,31 @@ final class DenseKernels {
     return bits;
   }
 
-  /** Sums each slot's increments in a vector register, under a mask of its rows. */
-  static void addMaskedIncrements(
-      long[] words, int slotCount, int[] slots, int rowCount, long[] increments) {
-    int endRow = LONGS.loopBound(rowCount);
-    for (int slot = 0; slot < slotCount; slot += SLOTS_PER_MASKED_PASS) {
-      addToFourSlots(words, slot, slotCount - 1, slots, endRow, increments);
+  /** Returns the OR of the first {@code count} words. */
+  static long combineWords(long[] words, int count) {
+    long bits = 0;
+    for (int index = 0; index < count; index++) {
+      bits |= words[index];
     }
-    addIncrements(words, slots, endRow, rowCount, increments);
+    return bits;
   }
 
-  /** A slot after {@code lastSlot} has no rows, so its sum of 0 may go anywhere. */
-  private static void addToFourSlots(
-      long[] words, int firstSlot, int lastSlot, int[] slots, int endRow, long[] increments) {
-    LongVector first = LongVector.zero(LONGS);
-    LongVector second = first;
-    LongVector third = first;
-    LongVector fourth = first;
-    for (int row = 0; row < endRow; row += LANES) {
-      LongVector keys =
-          (LongVector) IntVector.fromArray(HALF_INTS, slots, row).convertShape(I2L, LONGS, 0);
-      LongVector addends = LongVector.fromArray(LONGS, increments, row);
-      first = first.add(addends, keys.eq(firstSlot));
-      second = second.add(addends, keys.eq(firstSlot + 1L));
-      third = third.add(addends, keys.eq(firstSlot + 2L));
-      fourth = fourth.add(addends, keys.eq(firstSlot + 3L));
+  /** Sets the word of each listed row's slot to 1. */
+  static void markSlots(long[] words, int[] slots, int[] rows, int count) {
+    for (int index = 0; index < count; index++) {
+      words[slots[rows[index]]] = 1;
     }
-    long firstSum = first.reduceLanes(VectorOperators.ADD);
-    long secondSum = second.reduceLanes(VectorOperators.ADD);
-    long thirdSum = third.reduceLanes(VectorOperators.ADD);
-    long fourthSum = fourth.reduceLanes(VectorOperators.ADD);
-    words[firstSlot] += firstSum;
-    words[Math.min(firstSlot + 1, lastSlot)] += secondSum;
-    words[Math.min(firstSlot + 2, lastSlot)] += thirdSum;
-    words[Math.min(firstSlot + 3, lastSlot)] += fourthSum;
   }
 
-  /** Raises the word of each listed row's slot to {@code value ^ complement}. */
+/** Raises the word of each row's slot to the row's value. */
+  static void keepGreatest(
+      long[] words, int[] slots, int rowCount, long[] values, boolean isPredictable) {
+    for (int row = 0; row < rowCount; row++) {
+      raiseWord(words, slots[row], values[row], isPredictable);
+    }
+  }
+
+/** Raises the word of each listed row's slot to {@code value ^ complement}. */
   static void keepGreatest(
       long[] words,
       int[] slots,
@@ -130,62 +115,49 @@ final class DenseKernels {
     }
   }
 
-  /**
-   * Lists the rows whose {@code base + code * step} exceeds their slot's word, and returns their
-   * number.
-   */
-  static int listGreaterRows(
-      long[] words, int[] slots, int rowCount, int[] rows, int[] codes, long base, long step) {
-    int count = 0;
-    int row = 0;
-    for (; IS_ENABLED && row <= rowCount - LANES; row += LANES) {
-      LongVector wideCodes =
-          (LongVector) IntVector.fromArray(HALF_INTS, codes, row).convertShape(I2L, LONGS, 0);
-      VectorMask<Integer> isGreater =
-          LongVector.fromArray(LONGS, words, 0, slots, row)
-              .lt(wideCodes.mul(step).add(base))
-              .cast(HALF_INTS);
-      IntVector.fromArray(HALF_INTS, IDENTITY, row).compress(isGreater).intoArray(rows, count);
-      count += isGreater.trueCount();
+  /** Makes {@code target[index]} nonzero if slot {@code startSlot + index} has an extremum. */
+  static void includeExtrema(long[] extrema, int startSlot, int count, long[] target) {
+    int index = 0;
+    for (; IS_ENABLED && index <= count - LANES; index += LANES) {
+      LongVector.fromArray(LONGS, extrema, startSlot + index)
+          .lanewise(VectorOperators.XOR, DenseTable.NO_EXTREMUM)
+          .or(LongVector.fromArray(LONGS, target, index))
+          .intoArray(target, index);
     }
-    for (; row < rowCount; row++) {
-      if (base + codes[row] * step > words[slots[row]]) {
-        rows[count++] = row;
-      }
+    for (; index < count; index++) {
+      target[index] |= extrema[startSlot + index] ^ DenseTable.NO_EXTREMUM;
     }
-    return count;
   }
 
-  /**
-   * Appends the slots in {@code [startSlot, endSlot)} whose word is not 0 to the first {@code
-   * listedCount} of {@code slots}, which has room for the whole range. Returns the new count.
+/**
+   * Appends {@code bias + index} for each index in {@code [start, end)} whose word is not 0 to the
+   * first {@code listedCount} of {@code slots}, which has room for the whole range. Returns the new
+   * count.
    */
-  static int listUsedSlots(long[] words, int startSlot, int endSlot, int[] slots, int listedCount) {
+  static int listUsedSlots(
+      long[] words, int start, int end, int bias, int[] slots, int listedCount) {
     int count = listedCount;
-    int slot = startSlot;
-    for (; IS_ENABLED && slot <= endSlot - LANES; slot += LANES) {
+    int index = start;
+    for (; IS_ENABLED && index <= end - LANES; index += LANES) {
       VectorMask<Integer> isUsed =
-          LongVector.fromArray(LONGS, words, slot).compare(NE, 0).cast(HALF_INTS);
+          LongVector.fromArray(LONGS, words, index).compare(NE, 0).cast(HALF_INTS);
       IntVector.fromArray(HALF_INTS, IDENTITY, 0)
-          .add(slot)
+          .add(bias + index)
           .compress(isUsed)
           .intoArray(slots, count);
       count += isUsed.trueCount();
     }
-    for (; slot < endSlot; slot++) {
-      slots[count] = slot;
-      count += (int) ((words[slot] | -words[slot]) >>> 63);
+    for (; index < end; index++) {
+      slots[count] = bias + index;
+      count += (int) ((words[index] | -words[index]) >>> 63);
     }
     return count;
   }
 
-  static void gatherWords(long[] words, int[] slots, int count, long[] target) {
-    int index = 0;
-    for (; IS_ENABLED && index <= count - LANES; index += LANES) {
-      LongVector.fromArray(LONGS, words, 0, slots, index).intoArray(target, index);
-    }
-    for (; index < count; index++) {
-      target[index] = words[slots[index]];
+static void gatherWords(long[] words, int[] slots, int count, long[] target) {
+    for (int index = 0; index < count; index++) {
+
+target[index] = words[slots[index]];
     }
   }
 
@@ -203,21 +175,9 @@ final class DenseKernels {
     return runCount <= maxRunCount;
   }
 
-  /** Returns the OR of the codes. */
-  static int combineBits(int[] codes, int rowCount) {
-    IntVector lanes = IntVector.zero(INTS);
-    int row = 0;
-    for (; IS_ENABLED && row <= rowCount - INTS.length(); row += INTS.length()) {
-      lanes = lanes.or(IntVector.fromArray(INTS, codes, row));
-    }
-    int bits = lanes.reduceLanes(VectorOperators.OR);
-    for (; row < rowCount; row++) {
-      bits |= codes[row];
-    }
-    return bits;
-  }
+  
 
-  static void addProducts(long[] addends, int[] codes, long factor, int rowCount, long[] target) {
+static void addProducts(long[] addends, int[] codes, long factor, int rowCount, long[] target) {
     int shift = Long.numberOfTrailingZeros(factor);
     int row = 0;
     for (int end = IS_ENABLED && factor == 1L << shift ? rowCount - LANES : -1;
@@ -254,6 +214,12 @@ final class DenseKernels {
   static void applyMask(long[] values, int[] mask, int rowCount, long[] target) {
     for (int row = 0; row < rowCount; row++) {
       target[row] = values[row] & mask[row];
+    }
+  }
+
+  static void clearMaskedRows(int[] mask, int rowCount, int[] target) {
+    for (int row = 0; row < rowCount; row++) {
+      target[row] &= ~mask[row];
     }
   }
 

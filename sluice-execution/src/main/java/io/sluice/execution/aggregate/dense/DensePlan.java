@@ -75,6 +75,16 @@ public final class DensePlan {
     return plan;
   }
 
+  /** Returns whether no call reads the weight, which then only marks groups without extrema. */
+  boolean hasOnlyExtrema() {
+    for (Call call : calls) {
+      if (call.countIndex() != Measure.NONE) {
+        return false;
+      }
+    }
+    return !calls.isEmpty();
+  }
+
   private boolean tryAddCall(AggregateCall call, AggregateSpec spec, int stateIndex) {
     List<Expression> arguments = call.arguments();
     if (AggregateCatalog.removesDuplicates(call)

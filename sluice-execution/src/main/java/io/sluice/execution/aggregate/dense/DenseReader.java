@@ -42,7 +42,8 @@ public final class DenseReader {
   private final CallReader[] callReaders;
   private int[] slots = {};
   private int[] scratch = {};
-  private int groupCount;
+  private long[] usedWords = {};
+ private int groupCount;
   private int nextSlot;
   private long outputBytes;
 
@@ -117,9 +118,21 @@ public final class DenseReader {
     while (nextSlot < endSlot && 4 * groupCount < 3 * maxGroupCount) {
       int startSlot = nextSlot;
       nextSlot = Math.min(endSlot, startSlot + maxGroupCount - groupCount);
-      groupCount = DenseKernels.listUsedSlots(weights, startSlot, nextSlot, slots, groupCount);
+      groupCount =
+          plan.hasOnlyExtrema()
+              ? listSlotsWithExtrema(weights, startSlot, nextSlot - startSlot)
+              : DenseKernels.listUsedSlots(weights, startSlot, nextSlot, 0, slots, groupCount);
     }
     return groupCount;
+  }
+
+  private int listSlotsWithExtrema(long[] weights, int startSlot, int slotCount) {
+    usedWords = arena.ensureBuffer(usedWords, slotCount);
+    System.arraycopy(weights, startSlot, usedWords, 0, slotCount);
+    for (int word = 0; word < content.fields.getWeightWordIndex(); word++) {
+      DenseKernels.includeExtrema(content.getArray(word), startSlot, slotCount, usedWords);
+    }
+    return DenseKernels.listUsedSlots(usedWords, 0, slotCount, startSlot, slots, groupCount);
   }
 
   private List<ColumnVector> readKeys() {

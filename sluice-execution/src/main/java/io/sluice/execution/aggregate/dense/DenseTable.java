@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Groups whose state is indexed by the codes of their keys, so that a row needs no lookup. A {@link
  * SlotLayout} numbers the keys, a {@link FieldLayout} packs the measures of a slot into words, and
- * each word has an array. A slot whose weight is 0 is no group.
+ * each word has an array. A slot without a weight or an extremum is no group.
  *
  * <p>Before a batch that does not fit them, both layouts are widened, and the arrays are rebuilt.
  * If that is impossible or too costly, the table refuses the batch and keeps its content.
@@ -92,7 +92,7 @@ public final class DenseTable {
     this.divisors = new long[inputs.length];
     this.bounds = new FieldBounds(plan.measures);
     Arrays.setAll(inputs, _ -> new MeasureInput(arena));
-    this.updater = new WordUpdater(plan.measures, inputs, arena);
+    this.updater = new WordUpdater(plan, inputs, arena);
   }
 
   /** Returns the number of rows and states that have been added. */
@@ -150,8 +150,8 @@ public final class DenseTable {
     }
     SlotWords target = requireNonNull(content);
     bounds.recordWeight(
-        updater.addRows(target, target.slots.computeSlots(keys, count, slotBuffer), count));
-    rowCount += count;
+        updater.addRows(target, target.slots.computeSlots(keys, count, slotBuffer), count, bounds.measuresWeights()));
+ rowCount += count;
     usedPaths.recordUse(hasStates ? FastPath.DENSE_STATES : FastPath.DENSE_ROWS);
     return Outcome.ADDED;
   }
@@ -224,10 +224,15 @@ public final class DenseTable {
       }
       divisors[index] = inputs[index].divisor;
     }
-    return bounds.tryIncludeBatch(
+    boolean fits = bounds.tryIncludeBatch(
         inputs,
         batch.getRowCount(),
         index -> hasStates ? canUseWeight(batch, index) : inputs[index].mask == null);
+    if (content == null || bounds.measuresWeights() || (fits && bounds.fitsLayout(content.fields))) {
+      return fits;
+    }
+    FastPath.DENSE_MEASURED_WEIGHTS.recordUse();
+    return bounds.tryStartMeasuring(content.measureWeights());
   }
 
   /** Returns whether each state has a positive weight, and counts and sums of one word. */

@@ -9,6 +9,9 @@ import java.util.function.IntPredicate;
  * Bounds the counts and sums of a {@link DenseTable} before each batch, so that no loop checks for
  * overflow. A slot's sum is at most the sum of all magnitudes so far, and at most the greatest
  * magnitude times the slot's weight.
+ *
+ * <p>At first, one slot is assumed to have all rows, which costs the update loop nothing. Only once
+ * the fields are too narrow for that, weights are <em>measured</em>.
  */
 final class FieldBounds {
   private final List<Measure> measures;
@@ -19,7 +22,9 @@ final class FieldBounds {
   /** The counts that have equaled the weight in every batch. */
   private final BitSet aliases = new BitSet();
 
-  private long maxWeight;
+  private boolean measuresWeights;
+ private long maxWeight;
+ private double batchWeight;
 
   FieldBounds(List<Measure> measures) {
     this.measures = measures;
@@ -33,8 +38,7 @@ final class FieldBounds {
 
   /** Includes a batch that is about to be added. Returns false if a sum could outgrow any field. */
   boolean tryIncludeBatch(MeasureInput[] inputs, int rowCount, IntPredicate equalsWeight) {
-    double batchWeight = inputs[DensePlan.WEIGHT].magnitude * rowCount;
-    boolean fits = true;
+    batchWeight = inputs[DensePlan.WEIGHT].magnitude * rowCount;
     for (int index = 0; index < bounds.length; index++) {
       boolean isWeight =
           index == DensePlan.WEIGHT || (aliases.get(index) && equalsWeight.test(index));
@@ -43,15 +47,25 @@ final class FieldBounds {
       }
       maxMagnitudes[index] = Math.max(maxMagnitudes[index], isWeight ? 1 : inputs[index].magnitude);
       totalMagnitudes[index] += isWeight ? batchWeight : inputs[index].magnitude * rowCount;
-      bounds[index] =
-          Math.min(
-              totalMagnitudes[index], maxMagnitudes[index] * ((double) maxWeight + batchWeight));
-      fits &= bounds[index] < (double) DecimalFractions.MAX_SUM;
-    }
-    return fits;
+      }
+    return computeBounds();
   }
 
-  /** Records a bound on the weights of the slots that a batch has updated. */
+  boolean measuresWeights() {
+    return measuresWeights;
+  }
+
+  /**
+   * Tightens the bounds of the last batch, given the greatest {@code weight} of a slot before it.
+   * Returns false if a sum could outgrow any field.
+   */
+  boolean tryStartMeasuring(long weight) {
+    measuresWeights = true;
+    maxWeight = weight;
+    return computeBounds();
+  }
+
+/** Records a bound on the weights of the slots that a batch has updated. */
   void recordWeight(long weight) {
     maxWeight = Math.max(maxWeight, weight);
   }
@@ -68,5 +82,15 @@ final class FieldBounds {
 
   FieldLayout createLayout() {
     return new FieldLayout(measures, bounds, aliases);
+  }
+
+  private boolean computeBounds() {
+    double weight = measuresWeights ? (double) maxWeight + batchWeight : totalMagnitudes[DensePlan.WEIGHT];
+    boolean fits = true;
+    for (int index = 0; index < bounds.length; index++) {
+      bounds[index] = Math.min(totalMagnitudes[index], maxMagnitudes[index] * weight);
+      fits &= bounds[index] < (double) DecimalFractions.MAX_SUM;
+    }
+    return fits;
   }
 }

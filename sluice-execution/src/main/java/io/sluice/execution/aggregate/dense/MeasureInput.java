@@ -78,6 +78,11 @@ final class MeasureInput {
     };
   }
 
+  /** Returns a bound on the codes of a sum's rows that count. */
+  double getMaxCode() {
+    return (magnitude + Math.abs((double) base)) / Math.abs((double) step) + 1;
+  }
+
   private void loadFilter(ColumnVector condition) {
     int rowCount = condition.getRowCount();
     maskBuffer = arena.ensureBuffer(maskBuffer, rowCount);
@@ -159,7 +164,7 @@ final class MeasureInput {
     divisor = rows.getStep();
     magnitude =
         getMagnitude(
-            rows.getBase(), rows.getBase() + DenseKernels.combineBits(rows.getCodes(), rowCount));
+            rows.getBase(), rows.getBase() + RowKernels.combineBits(rows.getCodes(), rowCount));
     if (kind == Kind.DIGIT_SUM) {
       codes = rows.getCodes();
       base = rows.getBase();

@@ -28,6 +28,14 @@ final class SlotWords {
     return arrays[wordIndex];
   }
 
+  /** Returns a bound on the weight of any slot, which is below twice the greatest. */
+  long measureWeights() {
+    return fields
+        .getField(DensePlan.WEIGHT)
+        .extractValue(
+            DenseKernels.combineWords(arrays[fields.getWeightWordIndex()], slots.getSlotCount()));
+  }
+
   boolean isComplete() {
     return builtCount == arrays.length;
   }

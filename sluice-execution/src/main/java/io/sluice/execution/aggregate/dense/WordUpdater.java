@@ -17,36 +17,31 @@ import org.jspecify.annotations.Nullable;
  * word, with their filters and NULLs, into one increment for each row. Only its addition is scalar.
  */
 final class WordUpdater {
-  /** If most rows change an extremum, this many batches omit the vector test for such rows. */
-  private static final int TEST_INTERVAL = 3;
+  
 
-  /** Several arrays of this length stay in the L2 cache. */
-  private static final int MAX_CACHED_WORD_COUNT = 1 << 15;
-
-  /** In groups of this mean size, either hardly any row changes an extremum, or nearly all do. */
+/** In groups of this mean size, either hardly any row changes an extremum, or nearly all do. */
   private static final int MIN_LARGE_GROUP_SIZE = 32;
 
   private final List<Measure> measures;
   private final MeasureInput[] inputs;
   private final StateArena arena;
   private final UsedPaths usedPaths = new UsedPaths();
-  private final int[] untestedBatchCounts;
+  private final boolean hasOnlyExtrema;
+  private @Nullable MaskedSums maskedSums;
   private long[] operands = {};
   private int[] scratch = {};
-  private int[] selectedSlots = {};
-  private int[] selectedCodes = {};
   private long addedRowCount;
   private boolean hasLargeGroups;
 
-  WordUpdater(List<Measure> measures, MeasureInput[] inputs, StateArena arena) {
-    this.measures = measures;
+  WordUpdater(DensePlan plan, MeasureInput[] inputs, StateArena arena) {
+    this.measures = plan.measures;
+    this.hasOnlyExtrema = plan.hasOnlyExtrema();
     this.inputs = inputs;
     this.arena = arena;
-    this.untestedBatchCounts = new int[inputs.length];
   }
 
-  /** Returns a bound on the weights of the updated slots. */
-  long addRows(SlotWords target, int[] slots, int rowCount) {
+  /** Returns a bound on the weights of the updated slots if {@code measuresWeights}, or else 0. */
+  long addRows(SlotWords target, int[] slots, int rowCount, boolean measuresWeights) {
     FieldLayout fields = target.fields;
     addedRowCount += rowCount;
     hasLargeGroups = addedRowCount > (long) MIN_LARGE_GROUP_SIZE * target.slots.getSlotCount();
@@ -60,15 +55,51 @@ final class WordUpdater {
         updateExtremum(index, target.getArray(fields.getField(index).wordIndex()), slots, rowCount);
       }
     }
-    long weightBits = updateSums(target, fields.getWeightWordIndex(), slots, rowCount);
+    if (hasOnlyExtrema) {
+      markRowsWithoutExtrema(target.getArray(fields.getWeightWordIndex()), slots, rowCount);
+      return 1;
+    }
+    if (target.slots.getSlotCount() <= MaskedSums.MAX_SLOT_COUNT) {
+      addMaskedSums(target, slots, rowCount);
+      return measuresWeights ? target.measureWeights() : 0;
+    }
+    long weightBits =
+        updateSums(target, fields.getWeightWordIndex(), slots, rowCount, measuresWeights);
     for (int word = fields.getWeightWordIndex() + 1; word < fields.getWordCount(); word++) {
-      updateSums(target, word, slots, rowCount);
+      updateSums(target, word, slots, rowCount, false);
     }
     return fields.getField(DensePlan.WEIGHT).extractValue(weightBits);
   }
 
-  /** Returns the OR of the updated words. */
-  private long updateSums(SlotWords target, int wordIndex, int[] slots, int rowCount) {
+  /** An extremum shows that its group exists, so only the other rows need a weight. */
+  private void markRowsWithoutExtrema(long[] weights, int[] slots, int rowCount) {
+    usedPaths.recordUse(FastPath.DENSE_OMITTED_WEIGHTS);
+    scratch = arena.ensureBuffer(scratch, rowCount);
+    Arrays.fill(scratch, 0, rowCount, -1);
+    for (int index = DensePlan.WEIGHT + 1; index < inputs.length; index++) {
+      if (!(inputs[index].mask instanceof int[] mask)) {
+        return;
+      }
+      DenseKernels.clearMaskedRows(mask, rowCount, scratch);
+    }
+    DenseKernels.markSlots(
+        weights, slots, scratch, RowKernels.listNegativeRows(scratch, rowCount, scratch));
+  }
+
+  private void addMaskedSums(SlotWords target, int[] slots, int rowCount) {
+    maskedSums = maskedSums == null ? new MaskedSums(arena) : maskedSums;
+    maskedSums.startBatch(slots, target.slots.getSlotCount(), rowCount);
+    for (int index = 0; index < inputs.length; index++) {
+      if (!measures.get(index).isExtremum() && !target.fields.isAlias(index)) {
+        FieldLayout.Field field = target.fields.getField(index);
+        maskedSums.addField(inputs[index], field.shift(), target.getArray(field.wordIndex()));
+      }
+    }
+  }
+
+  /** Returns the OR of the updated words if {@code combinesWords}, or else 0. */
+  private long updateSums(
+      SlotWords target, int wordIndex, int[] slots, int rowCount, boolean combinesWords) {
     long constant = 0;
     for (int index = 0; index < inputs.length; index++) {
       if (target.fields.isStoredIn(index, wordIndex) && inputs[index].mask == null) {
@@ -88,26 +119,23 @@ final class WordUpdater {
       }
     }
     long[] words = target.getArray(wordIndex);
-    int slotCount = target.slots.getSlotCount();
-    if (slotCount > DenseKernels.MAX_MASKED_SLOT_COUNT) {
-      return increments == null
-          ? DenseKernels.addConstant(words, slots, rowCount, constant)
-          : DenseKernels.addIncrements(words, slots, 0, rowCount, increments);
+    if (combinesWords) {
+      if (increments == null) {
+        operands = arena.ensureBuffer(operands, rowCount);
+        Arrays.fill(operands, 0, rowCount, constant);
+      }
+      return DenseKernels.addAndCombineWords(
+          words, slots, rowCount, increments == null ? operands : increments);
     }
-    usedPaths.recordUse(FastPath.DENSE_MASKED_SUMS);
-    if (increments != null) {
-      DenseKernels.addMaskedIncrements(words, slotCount, slots, rowCount, increments);
+    if (increments == null) {
+      DenseKernels.addConstant(words, slots, rowCount, constant);
+    } else {
+      DenseKernels.addIncrements(words, slots, rowCount, increments);
     }
-    long bits = 0;
-    for (int slot = 0; slot < slotCount; slot++) {
-      words[slot] +=
-          increments == null ? constant * RowKernels.countEqualRows(slots, rowCount, slot) : 0;
-      bits |= words[slot];
-    }
-    return bits;
+    return 0;
   }
 
-  /**
+/**
    * Adds what varies of a field to {@code increments}, which is null while all are {@code
    * constant}.
    */
@@ -168,35 +196,13 @@ final class WordUpdater {
     }
     long base = input.base ^ complement;
     long step = complement == 0 ? input.step : -input.step;
-    if (count == rowCount) {
-      keepGreatestCodes(measureIndex, words, slots, codes, count, base, step);
+    if (count < rowCount) {
+      DenseKernels.keepGreatest(words, slots, rows, count, codes, base, step, hasLargeGroups);
       return;
     }
-    selectedSlots = arena.ensureBuffer(selectedSlots, count);
-    selectedCodes = arena.ensureBuffer(selectedCodes, count);
-    RowKernels.gatherInts(slots, rows, count, selectedSlots);
-    RowKernels.gatherInts(codes, rows, count, selectedCodes);
-    keepGreatestCodes(measureIndex, words, selectedSlots, selectedCodes, count, base, step);
+    operands = arena.ensureBuffer(operands, rowCount);
+    PackedKernels.decodeIntegers(codes, rowCount, base, step, operands);
+    DenseKernels.keepGreatest(words, slots, rowCount, operands, hasLargeGroups);
   }
 
-  /** The vector test also has more cache misses in flight than the scalar loop. */
-  private void keepGreatestCodes(
-      int measureIndex,
-      long[] words,
-      int[] slots,
-      int[] codes,
-      int rowCount,
-      long base,
-      long step) {
-    int[] rows = VectorRows.getIdentity();
-    int count = rowCount;
-    if (untestedBatchCounts[measureIndex]-- == 0) {
-      usedPaths.recordUse(FastPath.DENSE_TESTED_EXTREMA);
-      rows = scratch;
-      count = DenseKernels.listGreaterRows(words, slots, rowCount, rows, codes, base, step);
-      untestedBatchCounts[measureIndex] =
-          count > rowCount / 2 && words.length <= MAX_CACHED_WORD_COUNT ? TEST_INTERVAL : 0;
-    }
-    DenseKernels.keepGreatest(words, slots, rows, count, codes, base, step, hasLargeGroups);
-  }
 }

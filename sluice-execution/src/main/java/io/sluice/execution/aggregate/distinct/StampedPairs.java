@@ -24,8 +24,7 @@ final class StampedPairs extends LoggedPairs {
 
   private int[] rowBuffer = {};
   private int[] flagBuffer = {};
-  private int[] listedCodes = {};
-  private int[] listedIds = {};
+  
 
   StampedPairs(StateArena arena) {
     super(arena);
@@ -41,8 +40,7 @@ final class StampedPairs extends LoggedPairs {
             && (stamps.coverBatch(new ColumnVector[] {column}, groups.getRowCount())
                 || (isFirstBatch && stamps.resetForBatch()));
     if (isCovered) {
-      logRows(
-          column.getCodes(), groups.getGroupIds(), listUnstampedRows(column.getCodes(), groups));
+      logRows(column.getCodes(), groups.getGroupIds(), groups.getRowCount());
     }
     return isCovered;
   }
@@ -64,42 +62,21 @@ final class StampedPairs extends LoggedPairs {
     return false;
   }
 
-  /**
-   * Lists the rows whose code lacks their group's stamp. This short loop also takes the cache
-   * misses.
-   */
-  private int listUnstampedRows(int[] rowCodes, GroupAssignment groups) {
-    int rowCount = groups.getRowCount();
-    rowBuffer = arena.ensureBuffer(rowBuffer, rowCount);
-    int[] rows = rowBuffer;
-    int[] ids = groups.getGroupIds();
-    stamps.readEntries(rowCodes, rowCount, -1, rows);
-    for (int row = 0; row < rowCount; row++) {
-      int difference = rows[row] ^ ids[row];
-      rows[row] = difference | -difference;
-    }
-    return RowKernels.listNegativeRows(rows, rowCount, rows);
-  }
-
-  /** Logs the first {@code count} rows of {@link #rowBuffer}. */
-  private void logRows(int[] rowCodes, int[] ids, int count) {
-    listedCodes = arena.ensureBuffer(listedCodes, count);
-    listedIds = arena.ensureBuffer(listedIds, count);
+  private void logRows(int[] rowCodes, int[] groups, int count) {
+    rowBuffer = arena.ensureBuffer(rowBuffer, count);
     flagBuffer = arena.ensureBuffer(flagBuffer, count);
-    RowKernels.gatherInts(rowCodes, rowBuffer, count, listedCodes);
-    RowKernels.gatherInts(ids, rowBuffer, count, listedIds);
-    int[] groups = listedIds;
     int[] firstGroups = rowBuffer;
     int[] otherFlags = flagBuffer;
-    stampCodes(stamps.getEntries(), stamps.getSlotBias(), listedCodes, groups, count, firstGroups);
+    stamps.prefetchEntries(rowCodes, count, firstGroups);
+    stampCodes(stamps.getEntries(), stamps.getSlotBias(), rowCodes, groups, count, firstGroups);
     for (int index = 0; index < count; index++) {
       otherFlags[index] = -(firstGroups[index] ^ groups[index]);
     }
-    uniquePairs.appendFlaggedPairs(groups, listedCodes, firstGroups, count);
-    otherPairs.appendFlaggedPairs(groups, listedCodes, otherFlags, count);
+    uniquePairs.appendFlaggedPairs(groups, rowCodes, firstGroups, count);
+    otherPairs.appendFlaggedPairs(groups, rowCodes, otherFlags, count);
   }
 
-  /** Stamps the codes that have no stamp. Writes the first group of the others, and else -1. */
+/** Stamps the codes that have no stamp. Writes the first group of the others, and else -1. */
   private static void stampCodes(
       int[] entries, int bias, int[] codes, int[] groups, int count, int[] firstGroups) {
     for (int index = 0; index < count; index++) {
