@@ -145,8 +145,8 @@ public final class RowKernels {
   /** Writes {@code table[indexes[row]]} for each row. {@code target} is not the table. */
   public static void gatherInts(int[] table, int[] indexes, int rowCount, int[] target) {
     for (int row = 0; row < rowCount; row++) {
- target[row] = table[indexes[row]];
-}
+      target[row] = table[indexes[row]];
+    }
   }
 
   /** Writes {@code table[indexes[offset + row]]} for each row. */
@@ -169,7 +169,7 @@ public final class RowKernels {
     }
   }
 
-private static int permuteInts(
+  private static int permuteInts(
       int[] table, int[] indexes, int bias, int addend, int rowCount, int[] target) {
 
     int row = 0;
@@ -208,7 +208,7 @@ private static int permuteInts(
     return bits;
   }
 
-/** Writes {@code first}, {@code first + 1} and so on for at most a batch of rows. */
+  /** Writes {@code first}, {@code first + 1} and so on for at most a batch of rows. */
   public static void fillAscending(int first, int rowCount, int[] target) {
     for (int row = 0; row < rowCount; row++) {
       target[row] = first + IDENTITY[row];

@@ -16,9 +16,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Aggregates in a {@link DenseTable} for as long as that accepts the input.
  *
- * <p>If the table has all rows at the end, and the step yields results, it emits them itself. In
- * every other case it is <em>flushed</em>: its groups become states in the input of the general
- * operator, which hashes, merges and spills. That also happens when memory is short, in any phase.
+ * <p>If the table has all rows at the end, and the step yields results, it emits them itself. A
+ * PARTIAL step takes such a table over. In every other case it is <em>flushed</em>: its groups
+ * become states in the input of the general operator, which hashes, merges and spills. That also
+ * happens when memory is short, in any phase.
  */
 final class DenseAggregateOperator implements MergingAggregation {
   /** Another table follows one that had this many rows for each group, and this many more. */
@@ -50,6 +51,7 @@ final class DenseAggregateOperator implements MergingAggregation {
   private @Nullable Batch output;
 
   private @Nullable TopGroupFilter topGroupFilter;
+  private boolean ownsArena = true;
   private boolean inputHasStates;
   private boolean isInputFinished;
   private boolean isFlushing;
@@ -93,6 +95,20 @@ final class DenseAggregateOperator implements MergingAggregation {
       FastPath.DENSE_RESULTS.recordUse();
       hasStartedResults = true;
       reader = table.createReader(0, context.getQuery());
+    } else if (general instanceof PartialAggregateOperator partial
+        && !hasGeneralInput
+        && table.hasUniqueKeys()) {
+      memory.markUnspillable();
+      partial.addDenseStates(
+          new DenseStates(
+              table.createReader(0, context.getQuery()),
+              table.estimateGroupCount(),
+              arena,
+              memory));
+      ownsArena = false;
+      table = null;
+      isGeneralInputFinished = true;
+      general.finishInput();
     } else {
       startFlush();
     }
@@ -145,7 +161,9 @@ final class DenseAggregateOperator implements MergingAggregation {
 
   @Override
   public void close() {
-    releaseTable();
+    if (ownsArena) {
+      releaseTable();
+    }
     general.close();
   }
 
@@ -216,7 +234,7 @@ final class DenseAggregateOperator implements MergingAggregation {
   }
 
   private void flushIfMemoryIsShort() {
-    if (isFlushing || arena.getReservedBytes() < MIN_FLUSH_BYTES) {
+    if (isFlushing || !ownsArena || arena.getReservedBytes() < MIN_FLUSH_BYTES) {
       return;
     }
     memory.markSpillable(context.getWaker());

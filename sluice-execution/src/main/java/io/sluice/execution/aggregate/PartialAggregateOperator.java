@@ -2,8 +2,10 @@ package io.sluice.execution.aggregate;
 
 import io.sluice.columnar.Batch;
 import io.sluice.execution.aggregate.grouping.KeyClustering;
+import io.sluice.execution.operator.FastPath;
 import io.sluice.execution.operator.OperatorContext;
 import io.sluice.execution.operator.OperatorStatus;
+import io.sluice.execution.operator.UsedPaths;
 import io.sluice.execution.state.StateArena;
 import io.sluice.runtime.memory.QueryMemory;
 import java.util.Objects;
@@ -43,10 +45,14 @@ final class PartialAggregateOperator implements MergingAggregation {
   private final OperatorContext context;
   private final TableCombiner combiner;
   private final KeyClustering clustering;
+  private final UsedPaths usedPaths = new UsedPaths();
   private @Nullable PartialTable table;
 
   /** Another instance's table, which is being merged into {@link #table}. */
   private @Nullable PartialTable inputTable;
+
+  /** A dense table of this or another instance, which is being emitted or merged. */
+  private @Nullable DenseStates denseStates;
 
   private @Nullable Batch input;
   private @Nullable StateBatch inputState;
@@ -57,6 +63,9 @@ final class PartialAggregateOperator implements MergingAggregation {
 
   /** Whether the flush has all rows of the exchange, as states that need no merge. */
   private boolean flushesUniqueKeys;
+
+  /** Whether {@link #denseStates} have every input row of this node. */
+  private boolean hasAllDenseRows;
 
   private int emittedGroupCount;
   private long tableRowCount;
@@ -108,6 +117,9 @@ final class PartialAggregateOperator implements MergingAggregation {
       tableRowCount += (long) StateBatch.MIN_REDUCTION * inputState.rows().getRowCount();
       inputState = null;
     }
+    if (denseStates != null) {
+      return readDenseStates(denseStates);
+    }
     if (inputFinished) {
       return inputTable == null ? combineTables() : mergeTable(inputTable);
     }
@@ -132,6 +144,12 @@ final class PartialAggregateOperator implements MergingAggregation {
     inputState = state;
   }
 
+  /** Takes ownership of {@code states}, which are the only input. */
+  void addDenseStates(DenseStates states) {
+    recordInput();
+    denseStates = combiner.tryDeposit(states) ? null : states;
+  }
+
   @Override
   public void finishInput() {
     inputFinished = true;
@@ -147,6 +165,9 @@ final class PartialAggregateOperator implements MergingAggregation {
     releaseTable();
     if (inputTable != null) {
       inputTable.close();
+    }
+    if (denseStates != null) {
+      denseStates.close();
     }
     combiner.closeInstance();
   }
@@ -183,10 +204,33 @@ final class PartialAggregateOperator implements MergingAggregation {
                 && context.getInstanceId().isOnOnlyProducerNode()
                 && getTable().tryComplete();
       }
+      case TableCombiner.TakeDense(DenseStates states, boolean hasAllRows) -> {
+        denseStates = states;
+        hasAllDenseRows = hasAllRows;
+      }
       case TableCombiner.Finish _ -> {
         table = null;
         return OperatorStatus.FINISHED;
       }
+    }
+    return OperatorStatus.IN_PROGRESS;
+  }
+
+  /** The groups enter a table only if they may then merge with those of other instances. */
+  private OperatorStatus readDenseStates(DenseStates states) {
+    if (!states.reader().hasSlots()) {
+      states.close();
+      denseStates = null;
+    } else if (states.reader().readStates() instanceof Batch rows) {
+      if (hasAllDenseRows || states.estimatedGroupCount() > PartialTable.MAX_MERGED_GROUP_COUNT) {
+        usedPaths.recordUse(
+            hasAllDenseRows ? FastPath.DENSE_COMPLETE_STATES : FastPath.DENSE_UNMERGED_STATES);
+        rows.setUniqueKeys(hasAllDenseRows && context.getInstanceId().isOnOnlyProducerNode());
+        output = rows;
+        combiner.recordOutput();
+        return OperatorStatus.HAS_OUTPUT;
+      }
+      inputState = new StateBatch(StateBatch.CALL_STATES, rows);
     }
     return OperatorStatus.IN_PROGRESS;
   }

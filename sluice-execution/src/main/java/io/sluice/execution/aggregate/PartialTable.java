@@ -25,7 +25,7 @@ final class PartialTable extends AggregationTable {
   private static final int MAX_BITMAP_GROUP_COUNT = 1024;
 
   /** One thread merges larger tables more slowly than several emit them. */
-  private static final int MAX_MERGED_GROUP_COUNT = 1 << 15;
+  static final int MAX_MERGED_GROUP_COUNT = 1 << 15;
 
   private final MemoryAccount memory;
 

@@ -26,6 +26,13 @@ final class TableCombiner {
    */
   record Emit(boolean hasAllRows) implements Action {}
 
+  /**
+   * It emits or merges {@code states}, which it now owns, and asks again.
+   *
+   * @param hasAllRows whether they have every input row of this node
+   */
+  record TakeDense(DenseStates states, boolean hasAllRows) implements Action {}
+
   /** It finishes, and no longer owns its table. */
   record Finish() implements Action {}
 
@@ -44,6 +51,9 @@ final class TableCombiner {
   @GuardedBy("this")
   private @Nullable PartialTable deposit;
 
+  @GuardedBy("this")
+  private @Nullable DenseStates denseDeposit;
+
   TableCombiner(int instanceCount) {
     this.unfinishedCount = instanceCount;
     this.openCount = instanceCount;
@@ -58,9 +68,24 @@ final class TableCombiner {
     hasEmitted = true;
   }
 
+  /**
+   * Takes {@code states} if no other instance has had input. The last instance then gets them, and
+   * knows whether that remained so.
+   */
+  synchronized boolean tryDeposit(DenseStates states) {
+    if (nonEmptyCount == 1) {
+      denseDeposit = states;
+    }
+    return nonEmptyCount == 1;
+  }
+
   /** Decides for an instance whose input has ended. {@code table} is null if it has no rows. */
   synchronized Action chooseAction(@Nullable PartialTable table) {
     boolean isLast = unfinishedCount == 1;
+    if (isLast && denseDeposit instanceof DenseStates states) {
+      denseDeposit = null;
+      return new TakeDense(states, nonEmptyCount == 1);
+    }
     PartialTable other = deposit;
     if (other != null
         && (table == null ? isLast : table.isCheapToMerge() && other.isCheapToMerge())) {
@@ -83,9 +108,16 @@ final class TableCombiner {
 
   /** Called once by each instance, when it closes. */
   synchronized void closeInstance() {
-    if (--openCount == 0 && deposit != null) {
+    if (--openCount > 0) {
+      return;
+    }
+    if (deposit != null) {
       deposit.close();
       deposit = null;
+    }
+    if (denseDeposit != null) {
+      denseDeposit.close();
+      denseDeposit = null;
     }
   }
 }

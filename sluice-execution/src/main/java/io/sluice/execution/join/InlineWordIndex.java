@@ -42,9 +42,7 @@ final class InlineWordIndex implements SlotIndex {
         columns,
         index ->
             new NarrowCodeColumn(
-                (DictionaryVector) template.getColumn(index),
-                wordCount + 1,
-                table.getArena()));
+                (DictionaryVector) template.getColumn(index), wordCount + 1, table.getArena()));
     this.presentRows = new PagedBits(table.getArena(), table.isConcurrent());
     this.isFull = isFull;
     presentRows.scheduleAllocation(schedule, wordCount / Long.SIZE + 1);

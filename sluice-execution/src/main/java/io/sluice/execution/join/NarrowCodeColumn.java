@@ -3,11 +3,8 @@ package io.sluice.execution.join;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.Dictionary;
 import io.sluice.columnar.DictionaryVector;
-import io.sluice.columnar.RowKernels;
 import io.sluice.execution.rows.ReadableColumn;
 import io.sluice.execution.state.StateArena;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 
 /** Dictionary codes in one or two bytes each, which several threads may write at different rows. */
 final class NarrowCodeColumn implements ReadableColumn {
@@ -30,7 +27,7 @@ final class NarrowCodeColumn implements ReadableColumn {
     this.chars = new char[fitsInByte ? 0 : rowCount];
   }
 
-static boolean canStore(ColumnVector template) {
+  static boolean canStore(ColumnVector template) {
     return template instanceof DictionaryVector encoded
         && encoded.getMaxCode() - encoded.getMinCode() <= Character.MAX_VALUE;
   }
@@ -47,7 +44,7 @@ static boolean canStore(ColumnVector template) {
     }
   }
 
-@Override
+  @Override
   public boolean mayHaveNulls() {
     return dictionary.getValues().mayHaveNulls();
   }

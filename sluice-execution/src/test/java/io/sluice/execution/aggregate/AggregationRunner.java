@@ -43,6 +43,7 @@ final class AggregationRunner {
   private final List<AggregateCall> calls;
   private long memoryBytes = 1L << 30;
   private long queryLimitBytes = Long.MAX_VALUE;
+  private int maxReaderCount = Integer.MAX_VALUE;
   private long peakBytes;
   private long spilledBytes;
   private DisturbedAggregation.Disturbance disturbance = DisturbedAggregation.Disturbance.NONE;
@@ -61,6 +62,12 @@ final class AggregationRunner {
 
   AggregationRunner limitQueryMemory(long bytes) {
     queryLimitBytes = bytes;
+    return this;
+  }
+
+  /** Gives the input of a stage only to its first {@code count} instances. */
+  AggregationRunner limitReaders(int count) {
+    maxReaderCount = count;
     return this;
   }
 
@@ -153,7 +160,9 @@ final class AggregationRunner {
                     ? context ->
                         createSource(
                             selectShare(
-                                input, context.getInstanceId().localIndex(), instances.size()),
+                                input,
+                                context.getInstanceId().localIndex(),
+                                Math.min(maxReaderCount, instances.size())),
                             context)
                     : context -> new DisturbedAggregation(plan, context, disturbance)),
         instances);

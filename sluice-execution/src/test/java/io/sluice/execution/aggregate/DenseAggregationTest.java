@@ -26,6 +26,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -56,6 +57,9 @@ final class DenseAggregationTest {
       try {
         assertSameRows(runner.runSingle(scan.createBatches()), expected);
         assertSameRows(runner.runFinal(runner.runPartialStage(scan.createBatches(), 2)), expected);
+        assertSameRows(
+            runner.runFinal(runner.runPartialStage(scan.createBatches(), 1 + 11 * (seed % 2))),
+            expected);
         if (calls.stream().allMatch(AggregateCatalog::isDecomposable)) {
           assertSameRows(
               runner.setDisturbance(Disturbance.STATES).runSingle(scan.createBatches()), expected);
@@ -101,9 +105,31 @@ final class DenseAggregationTest {
     assertThat(runner.getSpilledBytes()).isPositive();
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 1", "1, 5", "2, 2", "3, 7"})
+  void emitsPartialStatesWithoutAnotherTable(int readerCount, int instanceCount) {
+    List<Batch> batches =
+        createPairs(240_000, row -> row * 7919 % 70_000, row -> row % 1_000 - 500);
+    List<AggregateCall> calls =
+        List.of(ROW_COUNT, createCall("min", 1, PAIR_TYPES), createCall("avg", 1, PAIR_TYPES));
+    AggregationRunner runner = new AggregationRunner(PAIR_TYPES, List.of(0), calls);
+    FastPath path =
+        readerCount == 1 ? FastPath.DENSE_COMPLETE_STATES : FastPath.DENSE_UNMERGED_STATES;
+    long initialCount = path.getUseCount();
+
+    List<Batch> states = runner.limitReaders(readerCount).runPartialStage(batches, instanceCount);
+
+    assertThat(path.getUseCount()).isGreaterThan(initialCount);
+    assertThat(states).allMatch(batch -> batch.hasUniqueKeys() == (readerCount == 1));
+    assertSameRows(
+        runner.runFinal(states),
+        ReferenceAggregates.aggregateRows(AggregationRunner.listRows(batches), List.of(0), calls));
+  }
+
   private static Map<FastPath, Long> readCounts() {
     return EnumSet.range(FastPath.DENSE_ROWS, FastPath.DECIMAL_FRACTION_RUNS).stream()
-        .filter(path -> path != FastPath.DENSE_FLUSH_FOR_MEMORY)
+        .filter(path ->
+            path != FastPath.DENSE_FLUSH_FOR_MEMORY && path != FastPath.DENSE_UNMERGED_STATES)
         .collect(Collectors.toMap(path -> path, FastPath::getUseCount));
   }
 

@@ -25,7 +25,7 @@ final class ShardKeySelector {
   private static final long MIN_DISTINCT_COUNT = 4096;
 
   private static final long MAX_ROWS_PER_VALUE = 256;
- private static final long MIN_OWN_DISTINCT_COUNT = 256;
+  private static final long MIN_OWN_DISTINCT_COUNT = 256;
 
   /** The rows of the tables that have each identifier column. */
   private final Map<Column, Long> rowCountsByColumn = new HashMap<>();
@@ -43,13 +43,14 @@ final class ShardKeySelector {
         Column column = columns.get(index);
         if (TableLayout.isIdentifierName(column.name())) {
           rowCountsByColumn.merge(column, table.getRowCount(), Long::sum);
-          distinctCountsByColumn.merge(column, table.getStatistics(index).distinctCount(), Math::max);
+          distinctCountsByColumn.merge(
+              column, table.getStatistics(index).distinctCount(), Math::max);
         }
       }
     }
   }
 
-/**
+  /**
    * Returns the key's column index by table name, for the tables that are divided. A declared
    * column that a table lacks, or whose type cannot be hashed, is ignored.
    */
@@ -110,7 +111,8 @@ final class ShardKeySelector {
     ColumnStatistics statistics = table.getStatistics(columnIndex);
     return isHashable(table, columnIndex)
         && statistics.nullFraction() <= MAX_NULL_FRACTION
-        && estimateDistinctCount(statistics, column) >= Math.min(MIN_DISTINCT_COUNT, table.getRowCount() / MAX_ROWS_PER_VALUE);
+        && estimateDistinctCount(statistics, column)
+            >= Math.min(MIN_DISTINCT_COUNT, table.getRowCount() / MAX_ROWS_PER_VALUE);
   }
 
   /** A column that has few values even for one row group does not use those of another table. */

@@ -313,14 +313,23 @@ final class BitPacking {
 
   /** Like {@link #unpackVectors} without a slope, whose trend takes a third of that loop. */
   private static void unpackFrame(
-      byte[] bytes, int position, int width, int base, int start, int end, int[] target, int shift) {
+      byte[] bytes,
+      int position,
+      int width,
+      int base,
+      int start,
+      int end,
+      int[] target,
+      int shift) {
     IntVector bits = IntVector.fromArray(INTS, LANE_INDEXES, 0).mul(width);
     IntVector lowWords = bits.lanewise(LSHR, 5);
     IntVector highWords = bits.add(Integer.SIZE - 1).lanewise(LSHR, 5);
     IntVector highShifts = bits.neg();
     int mask = (int) ((1L << width) - 1);
     int next = position + (start >>> 3) * width;
-    for (int index = shift + start; index < shift + end; index += LANES, next += LANES / Byte.SIZE * width) {
+    for (int index = shift + start;
+        index < shift + end;
+        index += LANES, next += LANES / Byte.SIZE * width) {
       IntVector words = ByteVector.fromArray(BYTES, bytes, next).reinterpretAsInts();
       lowWords
           .selectFrom(words)

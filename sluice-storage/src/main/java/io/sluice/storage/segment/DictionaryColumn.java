@@ -114,7 +114,7 @@ final class DictionaryColumn extends EncodedColumn {
       return new EntryLookupFilter(codes, entries, firstCode, constraint.getOperands());
     }
     if (DecodingFilter.comparesBits(constraint) && isSearchable() && !entries.mayHaveNulls()) {
- ColumnCounters.EXCLUDED_ENTRY_LOOKUPS.increment();
+      ColumnCounters.EXCLUDED_ENTRY_LOOKUPS.increment();
       return new EntryLookupFilter(codes, entries, firstCode, constraint.getOperands())
           ::removeMatchingRows;
     }

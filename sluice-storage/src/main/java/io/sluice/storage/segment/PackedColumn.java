@@ -82,7 +82,7 @@ final class PackedColumn extends EncodedColumn {
       rows.deferRows(summedCodes, firstRow, count);
     } else if (isSorted && count >= ColumnBuffer.MIN_DEFERRED_ROW_COUNT) {
       ColumnCounters.DEFERRED_SORTED_ROWS.increment();
- rows.deferRows(new SelectedCodes(codes, buffer.copySelection(selection)), 0, count);
+      rows.deferRows(new SelectedCodes(codes, buffer.copySelection(selection)), 0, count);
     } else {
       codes.readCodes(selection, 0, rows.resetRows(count));
     }

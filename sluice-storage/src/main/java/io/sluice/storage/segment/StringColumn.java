@@ -93,8 +93,8 @@ final class StringColumn extends EncodedColumn {
     vector.clear();
     int count = selection.getRowCount();
     appendLengths(readLengths(selection, 0), count, vector);
- ColumnCounters.DEFERRED_STRINGS.increment();
- int[] positions =
+    ColumnCounters.DEFERRED_STRINGS.increment();
+    int[] positions =
         buffer
             .getStoredStrings()
             .deferRows(this, selection.isRange() && selection.findBlockEnd(0) == count);

@@ -90,7 +90,7 @@ final class WideColumn extends EncodedColumn {
     boolean isDeferred = isSorted && selection.getRowCount() >= ColumnBuffer.MIN_DEFERRED_ROW_COUNT;
     boolean hasCodes = (selection.isRange() || !isDeferred) && tryReadCodes(selection, buffer);
     if (!hasCodes && isDeferred) {
- ColumnCounters.DEFERRED_SORTED_ROWS.increment();
+      ColumnCounters.DEFERRED_SORTED_ROWS.increment();
       ((Int64Vector) buffer.getFlatVector())
           .deferRows(
               selection.getRowCount(), new SortedWords(buffer.copySelection(selection), buffer));

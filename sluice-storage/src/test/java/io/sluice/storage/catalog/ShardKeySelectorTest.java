@@ -1,12 +1,12 @@
 package io.sluice.storage.catalog;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.columnar.Column;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Value;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;

@@ -17,16 +17,15 @@ import jdk.incubator.vector.VectorSpecies;
  */
 final class DenseKernels {
   private static final VectorSpecies<Long> LONGS = LongVector.SPECIES_PREFERRED;
-  
+
   private static final VectorSpecies<Integer> HALF_INTS =
       VectorSpecies.of(int.class, VectorShape.forBitSize(Math.max(64, LONGS.vectorBitSize() / 2)));
 
   private static final boolean IS_ENABLED = LONGS.vectorBitSize() >= 256;
   private static final int LANES = LONGS.length();
   private static final int[] IDENTITY = VectorRows.getIdentity();
-  
 
-private DenseKernels() {}
+  private DenseKernels() {}
 
   static void addConstant(long[] words, int[] slots, int rowCount, long increment) {
     for (int row = 0; row < rowCount; row++) {
@@ -40,7 +39,9 @@ private DenseKernels() {}
     }
   }
 
-  /** Returns the OR of the updated words, which takes a third longer than {@link #addIncrements}. */
+  /**
+   * Returns the OR of the updated words, which takes a third longer than {@link #addIncrements}.
+   */
   static long addAndCombineWords(long[] words, int[] slots, int rowCount, long[] increments) {
     long bits = 0;
     for (int row = 0; row < rowCount; row++) {
@@ -67,7 +68,7 @@ private DenseKernels() {}
     }
   }
 
-/** Raises the word of each row's slot to the row's value. */
+  /** Raises the word of each row's slot to the row's value. */
   static void keepGreatest(
       long[] words, int[] slots, int rowCount, long[] values, boolean isPredictable) {
     for (int row = 0; row < rowCount; row++) {
@@ -75,7 +76,7 @@ private DenseKernels() {}
     }
   }
 
-/** Raises the word of each listed row's slot to {@code value ^ complement}. */
+  /** Raises the word of each listed row's slot to {@code value ^ complement}. */
   static void keepGreatest(
       long[] words,
       int[] slots,
@@ -129,7 +130,7 @@ private DenseKernels() {}
     }
   }
 
-/**
+  /**
    * Appends {@code bias + index} for each index in {@code [start, end)} whose word is not 0 to the
    * first {@code listedCount} of {@code slots}, which has room for the whole range. Returns the new
    * count.
@@ -154,10 +155,10 @@ private DenseKernels() {}
     return count;
   }
 
-static void gatherWords(long[] words, int[] slots, int count, long[] target) {
+  static void gatherWords(long[] words, int[] slots, int count, long[] target) {
     for (int index = 0; index < count; index++) {
 
-target[index] = words[slots[index]];
+      target[index] = words[slots[index]];
     }
   }
 
@@ -175,9 +176,7 @@ target[index] = words[slots[index]];
     return runCount <= maxRunCount;
   }
 
-  
-
-static void addProducts(long[] addends, int[] codes, long factor, int rowCount, long[] target) {
+  static void addProducts(long[] addends, int[] codes, long factor, int rowCount, long[] target) {
     int shift = Long.numberOfTrailingZeros(factor);
     int row = 0;
     for (int end = IS_ENABLED && factor == 1L << shift ? rowCount - LANES : -1;

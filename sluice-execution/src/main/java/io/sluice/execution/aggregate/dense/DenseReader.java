@@ -43,7 +43,7 @@ public final class DenseReader {
   private int[] slots = {};
   private int[] scratch = {};
   private long[] usedWords = {};
- private int groupCount;
+  private int groupCount;
   private int nextSlot;
   private long outputBytes;
 

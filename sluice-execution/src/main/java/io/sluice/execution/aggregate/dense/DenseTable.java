@@ -100,6 +100,11 @@ public final class DenseTable {
     return rowCount;
   }
 
+  /** Estimates the groups without reading the slots. The table must have rows. */
+  public long estimateGroupCount() {
+    return Math.min(rowCount, requireNonNull(content).slots.getSlotCount()) / 2;
+  }
+
   /** Returns whether each key has one slot. The table must have rows. */
   public boolean hasUniqueKeys() {
     return requireNonNull(content).slots.isInjective();
@@ -150,8 +155,12 @@ public final class DenseTable {
     }
     SlotWords target = requireNonNull(content);
     bounds.recordWeight(
-        updater.addRows(target, target.slots.computeSlots(keys, count, slotBuffer), count, bounds.measuresWeights()));
- rowCount += count;
+        updater.addRows(
+            target,
+            target.slots.computeSlots(keys, count, slotBuffer),
+            count,
+            bounds.measuresWeights()));
+    rowCount += count;
     usedPaths.recordUse(hasStates ? FastPath.DENSE_STATES : FastPath.DENSE_ROWS);
     return Outcome.ADDED;
   }
@@ -224,11 +233,14 @@ public final class DenseTable {
       }
       divisors[index] = inputs[index].divisor;
     }
-    boolean fits = bounds.tryIncludeBatch(
-        inputs,
-        batch.getRowCount(),
-        index -> hasStates ? canUseWeight(batch, index) : inputs[index].mask == null);
-    if (content == null || bounds.measuresWeights() || (fits && bounds.fitsLayout(content.fields))) {
+    boolean fits =
+        bounds.tryIncludeBatch(
+            inputs,
+            batch.getRowCount(),
+            index -> hasStates ? canUseWeight(batch, index) : inputs[index].mask == null);
+    if (content == null
+        || bounds.measuresWeights()
+        || (fits && bounds.fitsLayout(content.fields))) {
       return fits;
     }
     FastPath.DENSE_MEASURED_WEIGHTS.recordUse();

@@ -23,8 +23,8 @@ final class FieldBounds {
   private final BitSet aliases = new BitSet();
 
   private boolean measuresWeights;
- private long maxWeight;
- private double batchWeight;
+  private long maxWeight;
+  private double batchWeight;
 
   FieldBounds(List<Measure> measures) {
     this.measures = measures;
@@ -47,7 +47,7 @@ final class FieldBounds {
       }
       maxMagnitudes[index] = Math.max(maxMagnitudes[index], isWeight ? 1 : inputs[index].magnitude);
       totalMagnitudes[index] += isWeight ? batchWeight : inputs[index].magnitude * rowCount;
-      }
+    }
     return computeBounds();
   }
 
@@ -65,7 +65,7 @@ final class FieldBounds {
     return computeBounds();
   }
 
-/** Records a bound on the weights of the slots that a batch has updated. */
+  /** Records a bound on the weights of the slots that a batch has updated. */
   void recordWeight(long weight) {
     maxWeight = Math.max(maxWeight, weight);
   }
@@ -85,7 +85,8 @@ final class FieldBounds {
   }
 
   private boolean computeBounds() {
-    double weight = measuresWeights ? (double) maxWeight + batchWeight : totalMagnitudes[DensePlan.WEIGHT];
+    double weight =
+        measuresWeights ? (double) maxWeight + batchWeight : totalMagnitudes[DensePlan.WEIGHT];
     boolean fits = true;
     for (int index = 0; index < bounds.length; index++) {
       bounds[index] = Math.min(totalMagnitudes[index], maxMagnitudes[index] * weight);

@@ -1,21 +1,19 @@
 package io.sluice.execution.aggregate.dense;
 
-import static jdk.incubator.vector.VectorOperators.LSHR;
-import static jdk.incubator.vector.VectorOperators.LSHL;
-import static jdk.incubator.vector.VectorOperators.GE;
 import static jdk.incubator.vector.VectorOperators.ADD;
-import java.util.Arrays;
+import static jdk.incubator.vector.VectorOperators.GE;
 import static jdk.incubator.vector.VectorOperators.I2L;
 import static jdk.incubator.vector.VectorOperators.L2I;
+import static jdk.incubator.vector.VectorOperators.LSHL;
+import static jdk.incubator.vector.VectorOperators.LSHR;
 
 import io.sluice.columnar.PackedKernels;
-import io.sluice.columnar.RowKernels;
 import io.sluice.execution.operator.FastPath;
 import io.sluice.execution.operator.UsedPaths;
 import io.sluice.execution.state.StateArena;
+import java.util.Arrays;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
-import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorShape;
 import jdk.incubator.vector.VectorSpecies;
 
@@ -30,7 +28,8 @@ final class MaskedSums {
       VectorSpecies.of(int.class, VectorShape.forBitSize(Math.max(64, LONGS.vectorBitSize() / 2)));
 
   /** Up to this many slots, masked sums are faster than one scalar pass. */
-  static final int MAX_SLOT_COUNT = LONGS.vectorBitSize() >= 256 ? Math.min(LONGS.length(), 2 * Integer.BYTES) : 0;
+  static final int MAX_SLOT_COUNT =
+      LONGS.vectorBitSize() >= 256 ? Math.min(LONGS.length(), 2 * Integer.BYTES) : 0;
 
   private static final int SLOTS_PER_PASS = 4;
 
@@ -39,7 +38,7 @@ final class MaskedSums {
 
   private static final int ALTERNATE_BYTES = 0x00FF00FF;
 
- private final StateArena arena;
+  private final StateArena arena;
   private final UsedPaths usedPaths = new UsedPaths();
   private final int[] rowCounts = new int[2 * Integer.BYTES];
   private final long[] sums = new long[MAX_SLOT_COUNT];
@@ -68,7 +67,7 @@ final class MaskedSums {
     }
   }
 
-/** Adds each row's value, shifted left by {@code shift}, to the word of its slot. */
+  /** Adds each row's value, shifted left by {@code shift}, to the word of its slot. */
   void addField(MeasureInput input, int shift, long[] words) {
     if (input.values instanceof long[] values) {
       if (fitsInIntSum(input.magnitude)) {
@@ -151,9 +150,11 @@ final class MaskedSums {
     }
     IntVector lowCounts = allCounts.sub(highCounts);
     addPairOfCounts(lowCounts.and(ALTERNATE_BYTES).reduceLanes(ADD), 0, counts);
-    addPairOfCounts(lowCounts.lanewise(LSHR, Byte.SIZE).and(ALTERNATE_BYTES).reduceLanes(ADD), 1, counts);
+    addPairOfCounts(
+        lowCounts.lanewise(LSHR, Byte.SIZE).and(ALTERNATE_BYTES).reduceLanes(ADD), 1, counts);
     addPairOfCounts(highCounts.and(ALTERNATE_BYTES).reduceLanes(ADD), 4, counts);
-    addPairOfCounts(highCounts.lanewise(LSHR, Byte.SIZE).and(ALTERNATE_BYTES).reduceLanes(ADD), 5, counts);
+    addPairOfCounts(
+        highCounts.lanewise(LSHR, Byte.SIZE).and(ALTERNATE_BYTES).reduceLanes(ADD), 5, counts);
   }
 
   private static void addPairOfCounts(int pair, int firstSlot, int[] counts) {

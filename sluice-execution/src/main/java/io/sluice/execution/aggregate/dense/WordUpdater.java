@@ -17,9 +17,8 @@ import org.jspecify.annotations.Nullable;
  * word, with their filters and NULLs, into one increment for each row. Only its addition is scalar.
  */
 final class WordUpdater {
-  
 
-/** In groups of this mean size, either hardly any row changes an extremum, or nearly all do. */
+  /** In groups of this mean size, either hardly any row changes an extremum, or nearly all do. */
   private static final int MIN_LARGE_GROUP_SIZE = 32;
 
   private final List<Measure> measures;
@@ -135,7 +134,7 @@ final class WordUpdater {
     return 0;
   }
 
-/**
+  /**
    * Adds what varies of a field to {@code increments}, which is null while all are {@code
    * constant}.
    */
@@ -204,5 +203,4 @@ final class WordUpdater {
     PackedKernels.decodeIntegers(codes, rowCount, base, step, operands);
     DenseKernels.keepGreatest(words, slots, rowCount, operands, hasLargeGroups);
   }
-
 }

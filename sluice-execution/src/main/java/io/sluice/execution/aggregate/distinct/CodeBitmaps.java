@@ -22,7 +22,7 @@ public final class CodeBitmaps extends CodePairs {
   private final GroupWords bitmaps;
 
   private int[] positions = {};
- private int wordsPerGroup;
+  private int wordsPerGroup;
   private int wordCount;
   private long maxWordCount;
 
@@ -92,7 +92,7 @@ public final class CodeBitmaps extends CodePairs {
     }
   }
 
-/** Returns how many of {@code count} groups, at least one, have the words of one step. */
+  /** Returns how many of {@code count} groups, at least one, have the words of one step. */
   public int limitGroupCount(int startGroup, int count) {
     return hasBitmap(startGroup)
         ? Math.clamp(COUNTED_WORDS_PER_STEP / wordsPerGroup, 1, count)

@@ -24,7 +24,6 @@ final class StampedPairs extends LoggedPairs {
 
   private int[] rowBuffer = {};
   private int[] flagBuffer = {};
-  
 
   StampedPairs(StateArena arena) {
     super(arena);
@@ -76,7 +75,7 @@ final class StampedPairs extends LoggedPairs {
     otherPairs.appendFlaggedPairs(groups, rowCodes, otherFlags, count);
   }
 
-/** Stamps the codes that have no stamp. Writes the first group of the others, and else -1. */
+  /** Stamps the codes that have no stamp. Writes the first group of the others, and else -1. */
   private static void stampCodes(
       int[] entries, int bias, int[] codes, int[] groups, int count, int[] firstGroups) {
     for (int index = 0; index < count; index++) {
