@@ -3,9 +3,11 @@ package io.sluice.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.simulation.SeedSweep;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Runs random clusters, queries and faults, and checks results, the cap, leaks and progress. */
+@Tag("slow")
 class ClusterSimulationTest {
   @Test
   void everyQueryIsCorrectOrFailsExplicitly() {

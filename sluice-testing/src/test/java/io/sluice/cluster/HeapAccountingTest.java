@@ -8,10 +8,12 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Compares, between the steps of a query, the nodes' live objects with their reservations. */
+@Tag("slow")
 class HeapAccountingTest {
   /** Plans, streams and small buffers, of which a query has a bounded number. */
   private static final long SLACK_BYTES = 3 << 20;

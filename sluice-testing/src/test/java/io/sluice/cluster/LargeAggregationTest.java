@@ -14,11 +14,13 @@ import io.sluice.storage.catalog.MemoryCatalog;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares the paths that need many groups with equivalent queries that avoid them. */
+@Tag("slow")
 class LargeAggregationTest {
   @ParameterizedTest
   @ValueSource(

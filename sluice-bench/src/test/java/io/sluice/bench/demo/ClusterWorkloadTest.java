@@ -20,10 +20,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.assertj.core.api.SoftAssertions;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Runs whole workloads on real processes, against DuckDB and against one single-threaded node. */
+@Tag("slow")
 class ClusterWorkloadTest {
   private static final DuckDb.Limits LIMITS = new DuckDb.Limits(2, "1GB", "1GB");
 

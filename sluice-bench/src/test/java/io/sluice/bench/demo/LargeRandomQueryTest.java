@@ -13,10 +13,12 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A short run of the large mode of the random-query check, on a node whose queries spill. */
+@Tag("slow")
 class LargeRandomQueryTest {
   private static final DuckDb.Limits LIMITS = new DuckDb.Limits(2, "2GB", "2GB");
 

@@ -12,10 +12,12 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A short run of {@code bench reuse} on two workers. */
+@Tag("slow")
 class PartialResultsTest {
   private static final Pattern REUSED_ROWS = Pattern.compile("reused_rows=(\\d+)");
   private static final String WINDOW = " WHERE f.tenant_id = 1 AND time >= '2026-03-02'";

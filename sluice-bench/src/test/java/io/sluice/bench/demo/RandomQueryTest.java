@@ -9,10 +9,12 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A short run of the random-query check, on two workers and against DuckDB and PostgreSQL. */
+@Tag("slow")
 class RandomQueryTest {
   private static final DuckDb.Limits LIMITS = new DuckDb.Limits(1, "1GB", "1GB");
   private static final int QUERY_COUNT = 400;

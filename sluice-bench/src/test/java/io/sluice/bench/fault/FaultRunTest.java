@@ -5,10 +5,12 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.sluice.bench.BenchMain;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A short run of {@code bench faults} on real processes in network namespaces, with TLS. */
+@Tag("slow")
 class FaultRunTest {
   @Test
   void keepsGuaranteesWhileNodesAndLinksFail(@TempDir Path directory) throws InterruptedException {

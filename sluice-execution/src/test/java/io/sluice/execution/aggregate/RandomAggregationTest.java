@@ -31,6 +31,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -38,6 +39,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares random aggregations, over random encodings, with {@link ReferenceAggregates}. */
+@Tag("slow")
 final class RandomAggregationTest {
   private static final int SMALL_KEY = 0;
   private static final int WIDE_KEY = 1;

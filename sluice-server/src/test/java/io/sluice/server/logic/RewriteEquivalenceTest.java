@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -23,6 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Compares rewritten plans with those of {@code sluice.optimizer_rewrites = off}, in several
  * partition counts, and asserts from EXPLAIN that each statement reaches its rewrite.
  */
+@Tag("slow")
 class RewriteEquivalenceTest {
   private static final String MEMORY_FLAG = "--max-query-memory=32MB";
   private static final String TABLES_SQL =

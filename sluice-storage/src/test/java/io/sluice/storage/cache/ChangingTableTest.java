@@ -45,6 +45,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -55,6 +56,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * seed determines. Two coordinators divide the same files differently, and scans may use old
  * snapshots.
  */
+@Tag("slow")
 class ChangingTableTest {
   private static final int POOL_BYTES = 6 << 20;
   private static final int TENANT_COUNT = 600;

@@ -37,12 +37,14 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Workers fill their disk tiers one after another, and lose their memory in between. */
+@Tag("slow")
 class ClusterFillTest {
   private static final int WORKER_COUNT = 3;
   private static final int POOL_BYTES = 128 << 20;

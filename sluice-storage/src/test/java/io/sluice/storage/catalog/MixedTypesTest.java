@@ -26,9 +26,11 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Whichever types the files give a column, each value is read exactly or its scan fails. */
+@Tag("slow")
 class MixedTypesTest extends CatalogFixture {
   /** A type, an expression for ordinary values from the integer {@code n}, and extreme values. */
   private static final String TYPES =

@@ -18,10 +18,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Changes a local table while it is listed under a watch. A file's size identifies its version. */
+@Tag("slow")
 class WatchedUpdateTest extends CatalogFixture {
   private static final int DIRECTORY_COUNT = 20;
   private static final int FILE_COUNT = 600;
