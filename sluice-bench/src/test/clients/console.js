@@ -48,6 +48,8 @@ async function checkEditor(page) {
   assert.equal(await page.innerText("#error-location"), "Line 2, column 3:\n  missing FROM events\n  ^");
   assert.equal(await page.$eval("#sql", (input) => input.value.slice(input.selectionStart, input.selectionEnd)), "missing");
 
+  await page.locator("#nodes tbody tr", { hasText: /worker.*\d+%.*B\/s.*B\/s\s*\d+%/s }).first().waitFor();
+
   await runStatement("SELECT repeat('x', 20000)", "checksum");
   assert.ok((await page.innerText("#result td")).length < 1000);
   await page.locator("#result").getByRole("link").click();

@@ -1,4 +1,5 @@
 // Shows the cluster's health, nodes and tenants.
+import { CounterRates } from "./counter-rates.js";
 import { createElement, createProgressBar, formatBytes, formatCount, formatMillis, formatQuantity, formatTime, showText } from "./elements.js";
 import { createLink } from "./links.js";
 import { LiveTable } from "./live-table.js";
@@ -7,6 +8,14 @@ const MAX_NAMED_NODE_COUNT = 4;
 
 /** A lost node has no usage. */
 const renderUsage = (render) => (node) => (node.lost_time ? "" : render(node));
+
+/** Only nodes that scan have a cache. */
+const renderWorkerUsage = (render) => renderUsage((node) => (node.role === "coordinator" ? "" : render(node)));
+
+/** Renders the growth of a node's `counter` in a second, once that is known. */
+const renderRate = (counter, format) => renderWorkerUsage((node) => (node.rates ? format(node.rates[counter], node) : ""));
+
+const nodeRates = new CounterRates(["disk_read_bytes", "source_read_bytes", "cpu_wait_millis"]);
 
 const nodeTable = new LiveTable(
   document.getElementById("nodes"),
@@ -18,6 +27,10 @@ const nodeTable = new LiveTable(
     { title: "Memory", width: 135, render: renderUsage(renderMemory) },
     { title: "In queries", className: "number", width: 82, render: renderUsage((node) => formatBytes(node.query_memory_bytes)) },
     { title: "Instances", className: "number", width: 78, render: renderUsage((node) => formatCount(node.live_instance_count)) },
+    { title: "Filled", className: "number", width: 56, render: renderWorkerUsage((node) => `${node.fill_percent}%`) },
+    { title: "Disk reads", className: "number", width: 90, render: renderRate("disk_read_bytes", formatByteRate) },
+    { title: "File reads", className: "number", width: 90, render: renderRate("source_read_bytes", formatByteRate) },
+    { title: "CPU wait", className: "number", width: 76, render: renderRate("cpu_wait_millis", (millis, node) => `${Math.round(millis / 10 / node.thread_count)}%`) },
   ],
   (node) => node.node_id,
 );
@@ -39,7 +52,7 @@ const tenantTable = new LiveTable(
 
 /** @param {object} status the body of GET /v1/status */
 export function showCluster(status) {
-  const nodes = [...status.lost_nodes, ...status.nodes].toSorted((left, right) => isActive(left) - isActive(right));
+  const nodes = [...status.lost_nodes, ...nodeRates.addRates(status.nodes)].toSorted((left, right) => isActive(left) - isActive(right));
   nodeTable.showItems(nodes);
   tenantTable.showItems(status.tenants);
   showText("node-count", `${nodes.filter(isActive).length} of ${nodes.length} active`);
@@ -86,6 +99,10 @@ function renderState(node) {
 
 function renderMemory(node) {
   return createElement("span", "", createProgressBar(node.memory_used_bytes, node.memory_limit_bytes), ` ${formatBytes(node.memory_used_bytes)}`);
+}
+
+function formatByteRate(bytes) {
+  return `${formatBytes(Math.round(bytes))}/s`;
 }
 
 function renderHitRate(usage) {

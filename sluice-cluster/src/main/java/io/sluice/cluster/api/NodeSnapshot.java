@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * @param peerCount the nodes to which it has an open link
  * @param fillPercent how far a worker has loaded the hot columns of its units
  * @param slowResource what makes a worker much slower than most others, or null
+ * @param diskReadBytes what a worker has read from its disk tier since it started
+ * @param sourceReadBytes what it has read from the tables' files
+ * @param cpuWaitMillis the time for which its running light tasks have had no core
  */
 public record NodeSnapshot(
     String nodeId,
@@ -29,4 +32,7 @@ public record NodeSnapshot(
     long sentMessageCount,
     int fillPercent,
     String failureDomain,
-    @Nullable String slowResource) {}
+    @Nullable String slowResource,
+    long diskReadBytes,
+    long sourceReadBytes,
+    double cpuWaitMillis) {}

@@ -18,6 +18,7 @@ import io.sluice.cluster.protocol.NodeUsage;
 import io.sluice.cluster.protocol.Procedure;
 import io.sluice.cluster.protocol.RemoteCalls;
 import io.sluice.execution.reuse.FragmentUsage;
+import io.sluice.runtime.scheduler.RunTimes;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
@@ -238,6 +239,7 @@ final class ClusterInspector {
 
   private static NodeSnapshot describeNode(Member member, NodeUsage usage) {
     NodeDescription node = member.getDescription();
+    RunTimes runs = usage.serviceTimes().runs();
     return new NodeSnapshot(
         node.nodeId(),
         node.role().toString(),
@@ -254,6 +256,9 @@ final class ClusterInspector {
         usage.process().sentMessageCount(),
         usage.getFillPercent(),
         node.failureDomain(),
-        Objects.toString(member.getSlowResource(), null));
+        Objects.toString(member.getSlowResource(), null),
+        usage.diskReadBytes(),
+        usage.sourceReadBytes(),
+        Math.max(0, runs.elapsedNanos() - runs.cpuNanos()) / 1e6);
   }
 }

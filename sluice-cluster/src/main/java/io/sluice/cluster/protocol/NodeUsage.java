@@ -15,10 +15,12 @@ public record NodeUsage(
     long queryBytes,
     long liveInstanceCount,
     double fillShare,
+    long diskReadBytes,
+    long sourceReadBytes,
     ProcessUsage process,
     ServiceTimes serviceTimes) {
   public static final NodeUsage NONE =
-      new NodeUsage(0, 0, 0, 0, 0, ProcessUsage.NONE, ServiceTimes.NONE);
+      new NodeUsage(0, 0, 0, 0, 0, 0, 0, ProcessUsage.NONE, ServiceTimes.NONE);
 
   public int getFillPercent() {
     return (int) (100 * fillShare);
@@ -31,6 +33,8 @@ public record NodeUsage(
         input.readLong(),
         input.readLong(),
         input.readDouble(),
+        input.readLong(),
+        input.readLong(),
         ProcessUsage.decode(input),
         ServiceTimes.decode(input));
   }
@@ -41,7 +45,9 @@ public record NodeUsage(
         .writeLong(peakBytes)
         .writeLong(queryBytes)
         .writeLong(liveInstanceCount)
-        .writeDouble(fillShare);
+        .writeDouble(fillShare)
+        .writeLong(diskReadBytes)
+        .writeLong(sourceReadBytes);
     process.encode(output);
     serviceTimes.encode(output);
   }

@@ -130,6 +130,8 @@ public final class SessionManager {
         pool.getQueryBytes(),
         liveInstanceCount.sum(),
         segmentCache == null ? 1 : segmentCache.getWarmUp().getFillShare(),
+        segmentCache == null ? 0 : segmentCache.getDiskReadBytes(),
+        segmentCache == null ? 0 : segmentCache.getReadBytes(),
         runtime.processUsage().get(),
         serviceTimes.get());
   }

@@ -48,7 +48,8 @@ public final class TestMembers {
 
   public static void setUptime(Member worker, long uptimeMillis) {
     NodeUsage usage =
-        new NodeUsage(0, 0, 0, 0, 1, new ProcessUsage(uptimeMillis, 0, 0, 0, 0), ServiceTimes.NONE);
+        new NodeUsage(
+            0, 0, 0, 0, 1, 0, 0, new ProcessUsage(uptimeMillis, 0, 0, 0, 0), ServiceTimes.NONE);
     worker.recordStatus(
         new StatusMessage(
             worker.getSessionId(),
