@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SegmentCodec {
   /** Changes with these encodings, {@link BatchCodec}, and the division and order of rows. */
-  public static final int FORMAT_VERSION = 16;
+  public static final int FORMAT_VERSION = 17;
 
   private static final int HEADER_BYTES = 64;
   private static final byte PACKED_KIND = 0;

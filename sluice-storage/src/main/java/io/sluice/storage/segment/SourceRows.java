@@ -6,51 +6,50 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The source row of each row of a segment, which lets columns be loaded one at a time. Rows from
- * sorted files form a few runs and take almost no memory.
+ * sorted files form a few runs and take almost no memory. Those of a shard take about a byte each.
  */
 public final class SourceRows {
-  private final int rowCount;
+  private static final int VARINT_BITS = 7;
 
-  /** Pairs of a first row and a length if shorter than the row count, else the rows themselves. */
-  private final int[] entries;
+  private final int rowCount;
+  private final int runCount;
+  private final int firstRow;
+
+  /**
+   * For each run, a varint with its zigzag distance from the end of the previous run, above a bit
+   * that is set if a varint with its length follows.
+   */
+  private final byte[] runs;
 
   /** Copies {@code rows[start, end)}. */
   SourceRows(int[] rows, int start, int end) {
-    this.rowCount = end - start;
-    int runCount = Math.min(1, rowCount);
+    int count = Math.min(1, end - start);
     for (int index = start + 1; index < end; index++) {
-      runCount += rows[index] == rows[index - 1] + 1 ? 0 : 1;
+      count += rows[index] == rows[index - 1] + 1 ? 0 : 1;
     }
-    if (2L * runCount >= rowCount) {
-      this.entries = Arrays.copyOfRange(rows, start, end);
-      return;
-    }
-    this.entries = new int[2 * runCount];
-    for (int run = 0, index = start; run < entries.length; run += 2) {
-      int runStart = index++;
-      while (index < end && rows[index] == rows[index - 1] + 1) {
-        index++;
-      }
-      entries[run] = rows[runStart];
-      entries[run + 1] = index - runStart;
-    }
+    this.rowCount = end - start;
+    this.runCount = count;
+    this.firstRow = start < end ? rows[start] : 0;
+    this.runs = new byte[writeRuns(rows, start, end, null)];
+    writeRuns(rows, start, end, runs);
   }
 
-  private SourceRows(int rowCount, int[] entries) {
+  private SourceRows(int rowCount, int runCount, int firstRow, byte[] runs) {
     this.rowCount = rowCount;
-    this.entries = entries;
+    this.runCount = runCount;
+    this.firstRow = firstRow;
+    this.runs = runs;
   }
 
   static SourceRows decode(ByteBuffer input) {
-    int rowCount = input.getInt();
-    int[] entries = new int[input.remaining() / Integer.BYTES];
-    input.asIntBuffer().get(entries);
-    return new SourceRows(rowCount, entries);
+    SourceRows rows =
+        new SourceRows(input.getInt(), input.getInt(), input.getInt(), new byte[input.remaining()]);
+    input.get(rows.runs);
+    return rows;
   }
 
   void encode(ByteBuffer output) {
-    output.putInt(rowCount).asIntBuffer().put(entries);
-    output.position(output.position() + Integer.BYTES * entries.length);
+    output.putInt(rowCount).putInt(runCount).putInt(firstRow).put(runs);
   }
 
   public int getRowCount() {
@@ -58,31 +57,25 @@ public final class SourceRows {
   }
 
   public long getRetainedBytes() {
-    return (long) Integer.BYTES * entries.length;
+    return runs.length;
   }
 
   /** Returns these rows with {@code offset} added to each. */
   SourceRows addOffset(int offset) {
-    int[] moved = entries.clone();
-    for (int index = 0, step = entries.length == rowCount ? 1 : 2;
-        index < moved.length;
-        index += step) {
-      moved[index] += offset;
-    }
-    return new SourceRows(rowCount, moved);
+    return rowCount == 0 ? this : new SourceRows(rowCount, runCount, firstRow + offset, runs);
   }
 
   @Override
   public boolean equals(@Nullable Object other) {
     return other instanceof SourceRows rows
-        && rowCount == rows.rowCount
-        && Arrays.equals(entries, rows.entries);
+        && firstRow == rows.firstRow
+        && Arrays.equals(runs, rows.runs);
   }
 
   /** The segments of a group have different first rows. */
   @Override
   public int hashCode() {
-    return rowCount == 0 ? 0 : entries[0];
+    return firstRow;
   }
 
   /** Receives runs of consecutive source rows. */
@@ -93,13 +86,12 @@ public final class SourceRows {
 
   /** Returns how many runs {@link #visitRuns} reports. */
   int countRuns() {
-    return entries.length == rowCount ? rowCount : entries.length / 2;
+    return runCount;
   }
 
   void visitRuns(RunVisitor visitor) {
-    int step = entries.length == rowCount ? 1 : 2;
-    for (int index = 0; index < entries.length; index += step) {
-      visitor.visitRun(entries[index], step == 1 ? 1 : entries[index + 1]);
+    for (RunReader reader = new RunReader(); reader.advance(); ) {
+      visitor.visitRun(reader.start, reader.length);
     }
   }
 
@@ -110,13 +102,66 @@ public final class SourceRows {
   }
 
   public void expandInto(int[] target, int offset) {
-    if (entries.length == rowCount) {
-      System.arraycopy(entries, 0, target, offset, rowCount);
-      return;
+    for (RunReader reader = new RunReader(); reader.advance(); offset += reader.length) {
+      target[offset] = reader.start;
+      if (reader.length > 1) {
+        RowPlacement.fillAscending(target, offset, reader.start, reader.length);
+      }
     }
-    for (int run = 0; run < entries.length; run += 2) {
-      RowPlacement.fillAscending(target, offset, entries[run], entries[run + 1]);
-      offset += entries[run + 1];
+  }
+
+  /** Returns the size of the runs, and writes them unless {@code target} is null. */
+  private static int writeRuns(int[] rows, int start, int end, byte @Nullable [] target) {
+    int position = 0;
+    for (int index = start; index < end; ) {
+      int distance = index == start ? 0 : rows[index] - rows[index - 1] - 1;
+      int runStart = index++;
+      while (index < end && rows[index] == rows[index - 1] + 1) {
+        index++;
+      }
+      long zigzag = Integer.toUnsignedLong((distance << 1) ^ (distance >> 31));
+      position = writeVarint((zigzag << 1) | (index - runStart > 1 ? 1 : 0), target, position);
+      if (index - runStart > 1) {
+        position = writeVarint(index - runStart, target, position);
+      }
+    }
+    return position;
+  }
+
+  private static int writeVarint(long value, byte @Nullable [] target, int position) {
+    int end = position + (Long.SIZE - 1 - Long.numberOfLeadingZeros(value | 1)) / VARINT_BITS + 1;
+    for (int index = position; target != null && index < end; index++, value >>>= VARINT_BITS) {
+      target[index] = (byte) (index + 1 < end ? value | 0x80 : value);
+    }
+    return end;
+  }
+
+  private final class RunReader {
+    int start = firstRow;
+    int length;
+    private int position;
+
+    /** Moves to the next run, and returns false if there is none. */
+    boolean advance() {
+      if (position == runs.length) {
+        return false;
+      }
+      long token = readVarint();
+      int zigzag = (int) (token >>> 1);
+      start += length + ((zigzag >>> 1) ^ -(zigzag & 1));
+      length = (token & 1) == 0 ? 1 : (int) readVarint();
+      return true;
+    }
+
+    private long readVarint() {
+      long value = 0;
+      for (int shift = 0; ; shift += VARINT_BITS) {
+        byte next = runs[position++];
+        value |= (next & 0x7FL) << shift;
+        if (next >= 0) {
+          return value;
+        }
+      }
     }
   }
 }
