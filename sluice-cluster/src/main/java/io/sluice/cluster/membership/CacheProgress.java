@@ -1,7 +1,9 @@
 package io.sluice.cluster.membership;
 
 import io.sluice.cluster.protocol.StatusMessage;
+import io.sluice.storage.cache.OwnedRows;
 import io.sluice.storage.cache.PreloadState;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +17,8 @@ public final class CacheProgress {
 
   private volatile PreloadState currentState = PreloadState.MEMORY_LOADED;
   private volatile boolean hasFilledCache;
+  private OwnedRows.Units heldUnits = OwnedRows.Units.createEmpty();
+  private volatile Set<Long> heldKeys = Set.of();
 
   /** The last time at which the worker was loading its own rows; null before it began. */
   private @Nullable Long loadingNanos;
@@ -36,7 +40,16 @@ public final class CacheProgress {
     return hasReachedState(PreloadState.STORED);
   }
 
-  boolean hasReachedState(PreloadState expected) {
+  /** Returns the placement keys of the units that the worker has caught up on. Immutable. */
+  Set<Long> getHeldKeys() {
+    return heldKeys;
+  }
+
+  OwnedRows.Units getHeldUnits() {
+    return heldUnits;
+  }
+
+  private boolean hasReachedState(PreloadState expected) {
     return reachedState.compareTo(expected) >= 0;
   }
 
@@ -45,6 +58,10 @@ public final class CacheProgress {
   }
 
   void recordStatus(StatusMessage status, long nanos) {
+    if (!status.heldUnits().equals(heldUnits)) {
+      heldUnits = status.heldUnits();
+      heldKeys = heldUnits.listPlacementKeys();
+    }
     currentState = status.preloadState();
     if (!status.isLoading() && !hasReachedState(currentState)) {
       reachedState = currentState;

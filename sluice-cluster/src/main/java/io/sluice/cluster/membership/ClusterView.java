@@ -10,8 +10,8 @@ import java.util.Set;
  *
  * @param members all nodes that have answered a probe
  * @param workers the workers for new attempts: the active ones or, if there is none, the suspected.
- *     Those that are loading their caches are left out, unless they are the majority, and so are
- *     those of {@code ejections}
+ *     Those that hold no unit yet are left out, unless they are the majority, and so are those of
+ *     {@code ejections}
  * @param connectedWorkers the subset of {@code workers} for attempts that span several of them
  */
 public record ClusterView(
@@ -31,11 +31,10 @@ public record ClusterView(
       return this;
     }
     WorkerRing ring =
-        new WorkerRing(
+        workers.withWorkers(
             connectedWorkers.listWorkers().stream()
                 .filter(worker -> !excluded.contains(worker))
-                .toList(),
-            workers.getMap());
+                .toList());
     return ring.getWorkerCount() == 0
         ? this
         : new ClusterView(members, ring, ring, ejections, coordinatorCount);
@@ -56,7 +55,10 @@ public record ClusterView(
   }
 
   static ClusterView createView(
-      Collection<Member> allMembers, FailedLinks failedLinks, PlacementMap map) {
+      Collection<Member> allMembers,
+      FailedLinks failedLinks,
+      PlacementMap map,
+      PlacementMap nextMap) {
     List<Member> members =
         allMembers.stream().filter(member -> member.state != Member.State.JOINING).toList();
     List<Member> workers = selectWorkers(members, Member.State.ACTIVE);
@@ -65,15 +67,15 @@ public record ClusterView(
     }
     List<Member> loadedWorkers = workers.stream().filter(worker -> !worker.isLoading).toList();
     workers = 2 * loadedWorkers.size() >= workers.size() ? loadedWorkers : workers;
-    Ejections ejections = Ejections.selectWorkers(new WorkerRing(workers, map));
+    Ejections ejections = Ejections.selectWorkers(new WorkerRing(workers, map, nextMap));
     workers = workers.stream().filter(worker -> !ejections.workers().contains(worker)).toList();
     WorkerRing ring =
-        ejections.workers().isEmpty() ? ejections.ring() : new WorkerRing(workers, map);
+        ejections.workers().isEmpty() ? ejections.ring() : ejections.ring().withWorkers(workers);
     List<Member> connected = failedLinks.selectConnectedWorkers(workers);
     return new ClusterView(
         members,
         ring,
-        connected.size() == workers.size() ? ring : new WorkerRing(connected, map),
+        connected.size() == workers.size() ? ring : ring.withWorkers(connected),
         ejections,
         (int)
             members.stream()

@@ -1,8 +1,8 @@
 package io.sluice.cluster.membership;
 
-import io.sluice.cluster.protocol.PlacementMap;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -50,15 +50,18 @@ public record Ejections(List<Member> workers, WorkerRing ring) {
             .collect(Collectors.toSet());
     return ring.listWorkers().stream()
         .filter(isCandidate)
-        .filter(worker ->
-            !fastHashes.isEmpty()
-                && hasFastOwners(worker.getPlacementHash(), fastHashes, ring.getMap()));
+        .filter(worker -> !fastHashes.isEmpty() && hasFastOwners(worker, fastHashes, ring));
   }
 
-  private static boolean hasFastOwners(long hash, Set<Long> fastHashes, PlacementMap map) {
-    return map.getEntries().stream()
-        .filter(entry -> entry.firstOwner() == hash || entry.secondOwner() == hash)
-        .allMatch(entry ->
-            fastHashes.contains(entry.firstOwner()) || fastHashes.contains(entry.secondOwner()));
+  private static boolean hasFastOwners(Member worker, Set<Long> fastHashes, WorkerRing ring) {
+    IntPredicate isFast = index -> fastHashes.contains(ring.getWorker(index).getPlacementHash());
+    return ring.getMap().getEntries().stream()
+        .map(entry -> ring.findOwners(entry.unit().getKey()))
+        .filter(owners ->
+            ring.getWorker(owners.firstIndex()) == worker
+                || (owners.hasStandby() && ring.getWorker(owners.secondIndex()) == worker))
+        .allMatch(owners ->
+            isFast.test(owners.firstIndex())
+                || (owners.hasStandby() && isFast.test(owners.secondIndex())));
   }
 }

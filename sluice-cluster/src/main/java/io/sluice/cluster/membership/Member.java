@@ -19,7 +19,6 @@ import io.sluice.runtime.transport.Message;
 import io.sluice.runtime.transport.NodeAddress;
 import io.sluice.runtime.transport.Transport;
 import io.sluice.storage.cache.OwnedRows;
-import io.sluice.storage.cache.PreloadState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -91,6 +90,7 @@ public final class Member {
 
   private int backlogTickCount;
   private volatile boolean hasCompiled;
+  private volatile boolean isCatchingUp;
 
   private volatile NodeUsage usage = NodeUsage.NONE;
   private volatile long lastStatusNanos;
@@ -363,6 +363,7 @@ public final class Member {
                 && usage.serviceTimes().runs().cpuNanos() >= MIN_COMPILING_CPU_NANOS);
     isCompiling = status.isCompiling();
     cacheProgress.recordStatus(status, nowNanos);
+    isCatchingUp = !holdsRows(sentRows);
     mapVersion = status.mapVersion();
   }
 
@@ -371,8 +372,14 @@ public final class Member {
     return ownedRows != null && !ownedRows.equals(sentRows);
   }
 
-  boolean hasReachedState(@Nullable OwnedRows ownedRows, PreloadState expected) {
-    return ownedRows == null || (cacheProgress.hasReachedState(expected) && !needsRows(ownedRows));
+  /** Returns whether the worker lacks any of the units that it was last told to load. */
+  public boolean isCatchingUp() {
+    return isCatchingUp;
+  }
+
+  boolean holdsRows(@Nullable OwnedRows ownedRows) {
+    return ownedRows == null
+        || cacheProgress.getHeldUnits().containsUnits(ownedRows.listAllUnits());
   }
 
   /** Sends a probe. {@code ownedRows} is null if the node is not among the current workers. */

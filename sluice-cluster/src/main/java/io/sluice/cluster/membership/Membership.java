@@ -49,8 +49,12 @@ public final class Membership {
   private int linkReportCount;
 
   private boolean isViewRefreshPending;
+
+  /** Whether a worker's held units differ from those in the view. Many changes share a refresh. */
+  private boolean hasNewHoldings;
+
   private volatile ClusterView view =
-      ClusterView.createView(List.of(), failedLinks, PlacementMap.EMPTY);
+      ClusterView.createView(List.of(), failedLinks, PlacementMap.EMPTY, PlacementMap.EMPTY);
   private volatile boolean hasData;
   private volatile boolean isClosed;
 
@@ -140,6 +144,7 @@ public final class Membership {
       outliers.recordAnswer(
           member, nowNanos - member.lastProbeNanos, status.usage().serviceTimes());
     }
+    hasNewHoldings |= !status.heldUnits().equals(member.getCacheProgress().getHeldUnits());
     member.recordStatus(status, nowNanos);
     if (status.map() instanceof PlacementMap map) {
       offerMap(map);
@@ -209,7 +214,7 @@ public final class Membership {
     List<Member> rejudgedWorkers = outliers.recordTick(view.listJoinedWorkers());
     if (ownership.tryActivateMap(view)
         || !rejudgedWorkers.isEmpty()
-        || (tickCount % IDLE_PROBE_TICKS == 0 && view.ejections().isOutdated())
+        || (tickCount % IDLE_PROBE_TICKS == 0 && (hasNewHoldings || view.ejections().isOutdated()))
         || hasExpiredLinks
         || linkReportCount > 1
         || !newSuspects.isEmpty()) {
@@ -259,7 +264,10 @@ public final class Membership {
   }
 
   private void refreshView() {
-    view = ClusterView.createView(members.values(), failedLinks, ownership.getActiveMap());
+    view =
+        ClusterView.createView(
+            members.values(), failedLinks, ownership.getActiveMap(), ownership.getLatestMap());
+    hasNewHoldings = false;
     view.workers().listWorkers().forEach(worker -> worker.hasServed = true);
     ownership.handleViewChange();
     listener.handleViewChange(view);

@@ -3,7 +3,6 @@ package io.sluice.cluster.membership;
 import io.sluice.cluster.protocol.PlacementMap;
 import io.sluice.cluster.protocol.PlacementUnit;
 import io.sluice.storage.cache.OwnedRows;
-import io.sluice.storage.cache.PreloadState;
 import io.sluice.storage.source.Shard;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -21,8 +20,9 @@ import org.slf4j.LoggerFactory;
  * Tells workers which rows to load, and decides when queries follow a new placement map. Confined
  * to the membership's event loop.
  *
- * <p>While the latest map is not yet active, workers own their rows of both maps. It becomes active
- * once all of them have loaded those, so a move causes no cache miss.
+ * <p>While the latest map is not yet active, workers own their rows of both maps. Each unit's
+ * queries move once its new owner holds it, and the map becomes active once all workers hold their
+ * rows. So a move causes no cache miss.
  */
 final class OwnershipTracker {
   private static final Logger LOGGER = LoggerFactory.getLogger(OwnershipTracker.class);
@@ -70,8 +70,7 @@ final class OwnershipTracker {
     }
     List<Member> loadingWorkers =
         view.members().stream()
-            .filter(
-                member -> !member.hasReachedState(findOwnedRows(member, view), getRequiredState()))
+            .filter(member -> !member.holdsRows(findOwnedRows(member, view)))
             .toList();
     double fillShare =
         loadingWorkers.stream().mapToDouble(worker -> worker.getUsage().fillShare()).sum();
@@ -127,7 +126,12 @@ final class OwnershipTracker {
       PlacementUnit unit = entry.unit();
       IntFunction<OwnedRows> rowsByIndex =
           index -> Objects.requireNonNull(rows.get(ring.getWorker(index)));
-      WorkerRing.Owners owners = ring.findOwners(unit.getKey());
+      WorkerRing.Owners owners = ring.findAssignedOwners(unit.getKey());
+      // A substitute keeps a unit until the returning owners have copied it.
+      int holderIndex = ring.findOwners(unit.getKey()).firstIndex();
+      if (holderIndex != owners.firstIndex()) {
+        addUnit(unit, rowsByIndex.apply(holderIndex).second());
+      }
       addUnit(unit, rowsByIndex.apply(owners.firstIndex()).first());
       // An absent owner soon returns or leaves the map. Until then, no substitute copies its units.
       if (owners.secondIndex() != owners.firstIndex() && owners.hasStandby()) {
@@ -145,12 +149,5 @@ final class OwnershipTracker {
     } else {
       units.buckets().set(unit.bucket());
     }
-  }
-
-  /** A new worker is idle until the map is active, so it does not wait for second owners. */
-  private PreloadState getRequiredState() {
-    return latestMap.getWorkerHashes().size() > activeMap.getWorkerHashes().size()
-        ? PreloadState.LOADING_SECOND
-        : PreloadState.MEMORY_LOADED;
   }
 }

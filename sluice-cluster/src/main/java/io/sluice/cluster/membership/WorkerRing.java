@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -15,9 +16,10 @@ import org.jspecify.annotations.Nullable;
  * An immutable set of workers in the order of their placement hashes.
  *
  * <p>The placement map gives each key a first and a second owner, and a lost first owner is
- * replaced by the second. Rendezvous hashing supplies the owners that the map lacks. Work that
- * needs more workers takes the first owner's successors on the ring, which bounds the peers of a
- * worker whatever the size of the cluster.
+ * replaced by the second. Rendezvous hashing supplies the owners that the map lacks. Workers that
+ * <em>hold</em> a unit, because they have caught up on its rows, precede those that do not. Work
+ * that needs more workers takes the first owner's successors on the ring, which bounds the peers of
+ * a worker whatever the size of the cluster.
  */
 public final class WorkerRing {
   private static final int CACHE_SIZE = 1 << 12;
@@ -25,8 +27,8 @@ public final class WorkerRing {
   /**
    * The positions of a key's owners. They are equal only in a ring of one worker.
    *
-   * @param hasStandby whether the second owner is that of the map, and no substitute that has yet
-   *     to load the key's rows
+   * @param hasStandby whether the second owner has the key's rows too. If no worker holds them,
+   *     whether it is that of the map
    * @param isReplicable whether other workers may cache the key's rows too
    * @param copyCount how many workers have loaded them ahead: the owners, and then the replicas
    */
@@ -42,24 +44,46 @@ public final class WorkerRing {
   private final long[] hashes;
   private final int threadCount;
   private final PlacementMap map;
+  private final PlacementMap nextMap;
+
+  /** By worker index, the placement keys that it held when the ring was created. */
+  private final List<Set<Long>> heldKeys;
 
   /** For each hot key, the indexes of the workers besides its owners, by descending score. */
-  private final Map<Long, int[]> replicaIndexes = new ConcurrentHashMap<>();
+  private final Map<Owners, int[]> replicaIndexes = new ConcurrentHashMap<>();
 
   /** Direct-mapped. Its entries are immutable, so a race costs only a repeated computation. */
   private final @Nullable Owners[] cachedOwners;
 
   public WorkerRing(List<Member> members, PlacementMap map) {
+    this(members, map, map);
+  }
+
+  /** Creates a ring in which the first owners of {@code nextMap} take the units that they hold. */
+  WorkerRing(List<Member> members, PlacementMap map, PlacementMap nextMap) {
     this.map = map;
+    this.nextMap = nextMap;
     workers = members.toArray(Member[]::new);
     Arrays.sort(workers, Comparator.comparingLong(Member::getPlacementHash));
     hashes = Arrays.stream(workers).mapToLong(Member::getPlacementHash).toArray();
+    heldKeys =
+        Arrays.stream(workers).map(worker -> worker.getCacheProgress().getHeldKeys()).toList();
     threadCount = members.stream().mapToInt(member -> member.getDescription().threadCount()).sum();
     cachedOwners = new Owners[workers.length > 1 ? CACHE_SIZE : 1];
   }
 
   public PlacementMap getMap() {
     return map;
+  }
+
+  /** Returns a ring of the same maps, with other {@code members}. */
+  WorkerRing withWorkers(List<Member> members) {
+    return new WorkerRing(members, map, nextMap);
+  }
+
+  /** Returns whether the worker at {@code index}, which wraps around, holds the unit of a key. */
+  public boolean holdsUnit(int index, long key) {
+    return heldKeys.get(index % workers.length).contains(key);
   }
 
   public List<Member> listWorkers() {
@@ -83,12 +107,13 @@ public final class WorkerRing {
   public int findReplica(Owners owners, int rank) {
     return replicaIndexes
         .computeIfAbsent(
-            owners.key,
-            key ->
+            owners,
+            _ ->
                 IntStream.range(0, workers.length)
                     .filter(index -> index != owners.firstIndex && index != owners.secondIndex)
                     .boxed()
-                    .sorted(Comparator.comparingLong(index -> ~computeScore(key, hashes[index])))
+                    .sorted(
+                        Comparator.comparingLong(index -> ~computeScore(owners.key, hashes[index])))
                     .mapToInt(Integer::intValue)
                     .toArray())[rank];
   }
@@ -140,6 +165,39 @@ public final class WorkerRing {
   }
 
   private Owners computeOwners(long key) {
+    Owners assigned = findAssignedOwners(key);
+    if (map.findEntry(key) == null) {
+      return assigned;
+    }
+    int nextIndex =
+        nextMap.findEntry(key) instanceof PlacementMap.Entry next
+            ? Arrays.binarySearch(hashes, next.firstOwner())
+            : -1;
+    int[] holderIndexes =
+        IntStream.concat(
+                IntStream.of(nextIndex, assigned.firstIndex, assigned.secondIndex),
+                IntStream.range(0, workers.length))
+            .filter(index -> index >= 0 && holdsUnit(index, key))
+            .distinct()
+            .limit(2)
+            .toArray();
+    if (holderIndexes.length == 0) {
+      return assigned;
+    }
+    int firstIndex = holderIndexes[0];
+    boolean hasStandby = holderIndexes.length > 1;
+    int otherIndex = firstIndex == assigned.firstIndex ? assigned.secondIndex : assigned.firstIndex;
+    return new Owners(
+        key,
+        firstIndex,
+        hasStandby ? holderIndexes[1] : otherIndex,
+        hasStandby,
+        assigned.isReplicable,
+        assigned.copyCount);
+  }
+
+  /** Returns the owners of {@code key} by the map alone. They are the ones that load its rows. */
+  Owners findAssignedOwners(long key) {
     PlacementMap.Entry entry = map.findEntry(key);
     int firstIndex = findOwnerExcept(key, entry, -1);
     int secondIndex = workers.length == 1 ? 0 : findOwnerExcept(key, entry, firstIndex);

@@ -6,12 +6,14 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 
 /**
  * Divides the splits of a query among consecutive workers of a ring, by rendezvous hashing with
  * bounded loads: a split goes to its owner, which has it cached, unless that would exceed the
- * owner's share of the scan. The result depends only on the splits and the workers.
+ * owner's share of the scan. A scan of all tenants on all workers keeps each bucket on the workers
+ * that hold it, since any other would read the files.
  */
 final class SplitAssigner {
   /** A worker may get this many times the mean rows of a scan. */
@@ -67,7 +69,13 @@ final class SplitAssigner {
     long maxSplitRowCount = Math.max(MIN_WORKER_ROW_COUNT, (long) (MAX_SPLIT_SHARE * meanRowCount));
     long[] rowCounts = new long[workerCount];
     List<Split> overflow = new ArrayList<>();
-    for (Split split : divideLargeSplits(splits, maxSplitRowCount)) {
+    for (Split split :
+        divideLargeSplits(
+            splits,
+            split ->
+                isHeld(split)
+                    ? Math.max(maxSplitRowCount, (long) meanRowCount)
+                    : maxSplitRowCount)) {
       int index = ring.findOwnerOffset(split.placementKey(), startIndex, workerCount);
       if (hasCapacity(rowCounts[index], split, maxRowCount)) {
         rowCounts[index] += split.estimatedRowCount();
@@ -105,10 +113,12 @@ final class SplitAssigner {
   }
 
   /** The parts come last, so that they fill the space that the undivided splits leave. */
-  private static List<Split> divideLargeSplits(List<Split> splits, long maxRowCount) {
+  private static List<Split> divideLargeSplits(
+      List<Split> splits, ToLongFunction<Split> rowLimits) {
     List<Split> result = new ArrayList<>(splits.size());
     List<Split> parts = new ArrayList<>();
     for (Split split : splits) {
+      long maxRowCount = rowLimits.applyAsLong(split);
       if (split.estimatedRowCount() > maxRowCount) {
         int partCount =
             (int) Math.min(MAX_PART_COUNT, Math.ceilDiv(split.estimatedRowCount(), maxRowCount));
@@ -121,8 +131,19 @@ final class SplitAssigner {
     return result;
   }
 
-  /** Returns the highest-ranking worker that has room, or else the least loaded. */
+  /**
+   * Returns the less loaded holder, or else the highest-ranking worker with room, or the least
+   * loaded.
+   */
   private int chooseOtherWorker(Split split, long[] rowCounts, double maxRowCount) {
+    if (isHeld(split)) {
+      WorkerRing.Owners owners = ring.findOwners(split.placementKey());
+      int firstOffset = Math.floorMod(owners.firstIndex() - startIndex, workerCount);
+      int secondOffset = Math.floorMod(owners.secondIndex() - startIndex, workerCount);
+      return owners.hasStandby() && rowCounts[secondOffset] < rowCounts[firstOffset]
+          ? secondOffset
+          : firstOffset;
+    }
     int index =
         ring.findOwnerOffset(
             split.placementKey(),
@@ -135,6 +156,13 @@ final class SplitAssigner {
             .boxed()
             .min(Comparator.comparingLong(offset -> rowCounts[offset]))
             .orElseThrow();
+  }
+
+  private boolean isHeld(Split split) {
+    long key = split.placementKey();
+    return split.tenant() == null
+        && workerCount == ring.getWorkerCount()
+        && ring.holdsUnit(ring.findOwners(key).firstIndex(), key);
   }
 
   private static boolean hasCapacity(long rowCount, Split split, double maxRowCount) {

@@ -96,6 +96,7 @@ final class WorkerRangeChooser {
               && sumLoad(ring, chosenIndex, 1)
                   > OVERLOAD_FACTOR * (second.getWorkPerThread() + rowCount);
       return isOverloaded
+              && owners.hasStandby()
               && second.getCacheProgress().hasStoredStandbyRows()
               && !isSlowAndBusy(second, ring.getWorker(chosenIndex))
           ? owners.secondIndex()
@@ -108,6 +109,7 @@ final class WorkerRangeChooser {
         Math.min(
             ringSize - 2,
             requiredCount > 2 * Math.max(0, loadedCount) + 1 ? requiredCount : loadedCount);
+    boolean isHeld = ring.holdsUnit(owners.firstIndex(), key);
     long chosenLoad = sumLoad(ring, chosenIndex, workerCount);
     int sampleCount = Math.min(replicaCount, SAMPLED_RANGE_COUNT);
     for (int sample = 0; sample <= sampleCount; sample++) {
@@ -122,6 +124,7 @@ final class WorkerRangeChooser {
       long load = sumLoad(ring, index, workerCount);
       if (load < chosenLoad
           && !worker.getCacheProgress().isFillingCache()
+          && (ring.holdsUnit(index, key) || (sample > 0 && !worker.isCatchingUp()) || !isHeld)
           && !isSlowAndBusy(worker, ring.getWorker(chosenIndex))) {
         chosenIndex = index % ringSize;
         chosenLoad = load;

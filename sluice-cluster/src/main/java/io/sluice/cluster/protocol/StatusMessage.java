@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.sluice.columnar.wire.WirePrimitives;
 import io.sluice.runtime.transport.Message;
 import io.sluice.runtime.transport.MessageType;
+import io.sluice.storage.cache.OwnedRows;
 import io.sluice.storage.cache.PreloadState;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  *     its cache, or its disk does not answer
  * @param isCompiling whether the worker has loaded its cache, and needs attempts to compile its
  *     code
+ * @param heldUnits the owned units whose hot columns the worker has caught up on
  * @param mapVersion that of the node's placement map
  * @param map that map, if it is newer than the coordinator's
  * @param attempts the session's attempts that have run since the previous status
@@ -26,6 +28,7 @@ public record StatusMessage(
     boolean isLoading,
     boolean isCompiling,
     PreloadState preloadState,
+    OwnedRows.Units heldUnits,
     long mapVersion,
     @Nullable PlacementMap map,
     NodeUsage usage,
@@ -43,7 +46,8 @@ public record StatusMessage(
   public void encode(ByteBuf output) {
     output.writeLong(sessionId).writeBoolean(isDraining).writeBoolean(isLoading);
     output.writeBoolean(isCompiling);
-    PlacementMap.encode(output.writeByte(preloadState.ordinal()).writeLong(mapVersion), map);
+    heldUnits.encode(output.writeByte(preloadState.ordinal()));
+    PlacementMap.encode(output.writeLong(mapVersion), map);
     usage.encode(output);
     WirePrimitives.writeList(output, attempts, attempt -> attempt.encode(output));
   }
@@ -55,6 +59,7 @@ public record StatusMessage(
         input.readBoolean(),
         input.readBoolean(),
         PreloadState.values()[input.readByte()],
+        OwnedRows.Units.decode(input),
         input.readLong(),
         PlacementMap.decode(input),
         NodeUsage.decode(input),

@@ -16,6 +16,7 @@ import io.sluice.runtime.io.DiskProbe;
 import io.sluice.runtime.memory.MemoryPool;
 import io.sluice.runtime.transport.NodeAddress;
 import io.sluice.runtime.transport.Transport;
+import io.sluice.storage.cache.OwnedRows;
 import io.sluice.storage.cache.PreloadState;
 import io.sluice.storage.cache.SegmentCache;
 import java.time.Duration;
@@ -245,6 +246,7 @@ public final class SessionManager {
                 || (segmentCache != null && segmentCache.getWarmUp().isLoading()),
             segmentCache != null && segmentCache.getWarmUp().isCompiling(),
             segmentCache == null ? PreloadState.STORED : segmentCache.getPreloadState(),
+            segmentCache == null ? OwnedRows.Units.createEmpty() : segmentCache.listHeldUnits(),
             map.getVersion(),
             map.getVersion() > coordinatorMapVersion ? map : null,
             measureUsage(),

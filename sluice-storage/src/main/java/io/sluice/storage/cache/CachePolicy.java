@@ -1,6 +1,7 @@
 package io.sluice.storage.cache;
 
 import io.sluice.storage.source.FilePart;
+import io.sluice.storage.source.Manifest;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -28,6 +29,9 @@ public final class CachePolicy {
 
   private static final int UNSORTED_GROUP_ROW_COUNT = 768 * 1024;
   private static final int POOL_BYTES_PER_UNSORTED_ROW = 512;
+
+  /** A load takes at most half of the pool, and up to 128 bytes for each row of a manifest. */
+  private static final int POOL_BYTES_PER_TENANT_ROW = 256;
 
   private CachePolicy() {}
 
@@ -95,28 +99,38 @@ public final class CachePolicy {
   }
 
   /**
-   * Divides parts that have no group yet into groups. One thread loads a group of unsorted files,
-   * all tenants at once, so those groups start small and are merged once they are loaded.
+   * Divides parts of {@code manifest} that have no group yet into groups. One thread loads a group
+   * of unsorted files, all tenants at once, so those groups start small and are merged once they
+   * are loaded. A group of sorted files ends before its largest tenant would exceed a load.
    *
-   * @param formsOneGroup whether the files are sorted by tenant, and are expected to stay
+   * @param isLasting whether the files are expected to stay
    */
   static List<List<FilePart>> divideNewParts(
-      List<FilePart> parts, boolean formsOneGroup, long poolBytes) {
-    long targetRowCount =
-        formsOneGroup
-            ? Long.MAX_VALUE
+      List<FilePart> parts, Manifest manifest, boolean isLasting, long poolBytes) {
+    boolean isSorted = manifest.isClustered() && isLasting;
+    double targetRowCount =
+        isSorted
+            ? (double) countRows(manifest.parts())
+                * poolBytes
+                / POOL_BYTES_PER_TENANT_ROW
+                / manifest.largestTenantRowCount()
             : Math.min(UNSORTED_GROUP_ROW_COUNT, poolBytes / POOL_BYTES_PER_UNSORTED_ROW);
     List<List<FilePart>> groups = new ArrayList<>();
     long rowCount = 0;
     for (int start = 0, end = 1; end <= parts.size(); end++) {
       rowCount += parts.get(end - 1).rowCount();
-      if (rowCount >= targetRowCount || end == parts.size()) {
+      if (end == parts.size()
+          || rowCount + (isSorted ? parts.get(end).rowCount() : 0) >= targetRowCount) {
         groups.add(List.copyOf(parts.subList(start, end)));
         start = end;
         rowCount = 0;
       }
     }
     return groups;
+  }
+
+  private static long countRows(List<FilePart> parts) {
+    return parts.stream().mapToLong(FilePart::rowCount).sum();
   }
 
   /**

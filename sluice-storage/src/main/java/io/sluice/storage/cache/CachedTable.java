@@ -500,9 +500,7 @@ public final class CachedTable {
     List<List<FilePart>> partLists = resources.storedGroups().extractGroups(newParts);
     partLists.addAll(
         CachePolicy.divideNewParts(
-            newParts,
-            manifest.isClustered() && !isLosingLargeFiles(),
-            resources.queue().getCapacityBytes()));
+            newParts, manifest, !isLosingLargeFiles(), resources.queue().getCapacityBytes()));
     for (List<FilePart> parts : partLists) {
       partsByGroup.put(createGroup(parts, manifest.key(), partLists.size() > 1), parts);
     }

@@ -121,10 +121,11 @@ public final class DiskFill {
     return copiedBytes.sum();
   }
 
-  /** Returns whether {@code stage} of {@code bucket} has yet to end for any target. */
-  synchronized boolean isPending(FillStage stage, int bucket) {
-    return targets.values().stream()
-        .anyMatch(target -> target.listUnstoredBuckets(stage).get(bucket));
+  /** Returns the buckets for which {@code stage} has yet to end in any target. */
+  synchronized BitSet listUnstoredBuckets(FillStage stage) {
+    BitSet buckets = new BitSet();
+    targets.values().forEach(target -> buckets.or(target.listUnstoredBuckets(stage)));
+    return buckets;
   }
 
   synchronized boolean hasRunningBatch() {

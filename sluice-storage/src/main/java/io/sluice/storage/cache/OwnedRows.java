@@ -4,10 +4,13 @@ import io.netty.buffer.ByteBuf;
 import io.sluice.columnar.wire.WirePrimitives;
 import io.sluice.storage.source.Shard;
 import io.sluice.storage.source.ShardKeys;
+import io.sluice.storage.source.TenantBuckets;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The rows that a worker loads ahead of their queries. Nobody may modify the collections once they
@@ -23,13 +26,58 @@ public record OwnedRows(Units first, Units second, ShardKeys shardKeys) {
       this(buckets, new LinkedHashSet<>());
     }
 
-    private static Units decode(ByteBuf input) {
+    public static Units createEmpty() {
+      return new Units(new BitSet());
+    }
+
+    public int countUnits() {
+      return buckets.cardinality() + shards.size();
+    }
+
+    public boolean containsUnits(Units other) {
+      return intersectUnits(other).equals(other);
+    }
+
+    public Set<Long> listPlacementKeys() {
+      return Stream.concat(
+              buckets.stream().mapToObj(TenantBuckets::getPlacementKey),
+              shards.stream().map(Shard::getPlacementKey))
+          .collect(Collectors.toUnmodifiableSet());
+    }
+
+    Units uniteUnits(Units other) {
+      Units union = copyUnits();
+      union.buckets.or(other.buckets);
+      union.shards.addAll(other.shards);
+      return union;
+    }
+
+    Units intersectUnits(Units other) {
+      Units intersection = copyUnits();
+      intersection.buckets.and(other.buckets);
+      intersection.shards.retainAll(other.shards);
+      return intersection;
+    }
+
+    /** Returns the units without {@code excluded} and their shards. */
+    Units excludeBuckets(BitSet excluded) {
+      Units remaining = copyUnits();
+      remaining.buckets.andNot(excluded);
+      remaining.shards.removeIf(shard -> excluded.get(shard.getBucket()));
+      return remaining;
+    }
+
+    private Units copyUnits() {
+      return new Units((BitSet) buckets.clone(), new LinkedHashSet<>(shards));
+    }
+
+    public static Units decode(ByteBuf input) {
       return new Units(
           BitSet.valueOf(WirePrimitives.readBytes(input)),
           new LinkedHashSet<>(WirePrimitives.readList(input, () -> Shard.decode(input))));
     }
 
-    private void encode(ByteBuf output) {
+    public void encode(ByteBuf output) {
       WirePrimitives.writeBytes(output, buckets.toByteArray());
       WirePrimitives.writeList(output, List.copyOf(shards), shard -> shard.encode(output));
     }
@@ -37,6 +85,10 @@ public record OwnedRows(Units first, Units second, ShardKeys shardKeys) {
 
   public OwnedRows(BitSet firstBuckets, BitSet secondBuckets) {
     this(new Units(firstBuckets), new Units(secondBuckets), ShardKeys.NONE);
+  }
+
+  public Units listAllUnits() {
+    return first.uniteUnits(second);
   }
 
   public static OwnedRows decode(ByteBuf input) {

@@ -26,6 +26,10 @@ final class Ownership {
     return hasChanged;
   }
 
+  OwnedRows getRows() {
+    return rows;
+  }
+
   boolean hasRows() {
     OwnedRows.Units units = rows.first();
     return !units.buckets().isEmpty() || !units.shards().isEmpty();

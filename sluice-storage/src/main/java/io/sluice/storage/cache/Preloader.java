@@ -237,6 +237,10 @@ public final class Preloader {
     manifest.ifPresent(table::findCover);
   }
 
+  synchronized boolean hasTargets() {
+    return !targets.isEmpty();
+  }
+
   /** Forgets the passes that ended because the worker had no units yet. */
   synchronized void resetProgress() {
     targets.values().forEach(target -> target.progress.clear());

@@ -36,7 +36,8 @@ final class RecordExporter {
     } else if (request.awaitedStage() >= 0
         && cache
             .getDiskFill()
-            .isPending(FillStage.values()[request.awaitedStage()], request.bucket())
+            .listUnstoredBuckets(FillStage.values()[request.awaitedStage()])
+            .get(request.bucket())
         && !keys.stream().allMatch(diskTier::hasRecord)) {
       return PeerReplies.createPending();
     } else if (keys.stream().noneMatch(diskTier::hasRecord)) {

@@ -44,6 +44,7 @@ public final class SegmentCache {
   private final DiskFill diskFill;
   private final MergeScheduler merges;
   private final GroupReplacer replacer;
+  private final HeldUnits heldUnits;
   private final WarmUp warmUp;
 
   private final AtomicInteger coldScanCount = new AtomicInteger();
@@ -85,7 +86,13 @@ public final class SegmentCache {
     this.loader = new SegmentLoader(queue, extractServer, steps, ownership, getStallMonitor());
     this.diskFill = new DiskFill(this, resources, steps, ownership);
     this.preloader = new Preloader(this, loader, steps, ownership, diskFill);
-    this.warmUp = new WarmUp(steps, clock, preloader::computeFillShare);
+    this.heldUnits = new HeldUnits(this, ownership, steps);
+    this.warmUp =
+        new WarmUp(
+            steps,
+            clock,
+            preloader::computeFillShare,
+            () -> heldUnits.listUnits().countUnits() > 0);
     this.replacer = new GroupReplacer(this, resources, steps, ownership);
     this.merges = new MergeScheduler(this, resources, steps, ownership);
   }
@@ -174,20 +181,18 @@ public final class SegmentCache {
    * Sets the rows that are loaded ahead of their queries. They do not limit what a scan may read.
    */
   public void setOwnership(OwnedRows rows) {
-    boolean hadRows = ownership.hasRows();
-    if (ownership.setRows(rows)) {
-      if (!hadRows) {
-        preloader.resetProgress();
-      }
-
-      preloader.repeatPasses();
-    }
+    heldUnits.setOwnership(rows);
     warmUp.recordBuckets();
   }
 
   /** Returns a new set of the buckets of {@code table} whose queries are placed on this worker. */
   public BitSet listOwnedBuckets(CachedTable table) {
     return ownership.listBuckets(table.getDefinition(), false);
+  }
+
+  /** Returns the {@linkplain HeldUnits units that the worker has caught up on}. */
+  public OwnedRows.Units listHeldUnits() {
+    return warmUp.isAdvised() ? heldUnits.listUnits() : OwnedRows.Units.createEmpty();
   }
 
   public PreloadState getPreloadState() {

@@ -2,9 +2,12 @@ package io.sluice.storage.cache;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.runtime.io.Clock;
+import io.sluice.storage.cache.BackgroundQueue.LoadPriority;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.DoubleSupplier;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 
 /**
  * Tells when a starting worker should get queries, and when it is ready. Thread-safe. A cache
@@ -22,14 +25,13 @@ public final class WarmUp {
 
   private enum State {
     /**
-     * Waits for the worker's buckets and a coordinator's advice, and then until the units of which
-     * it is the first owner are in memory or on disk.
+     * Waits for the worker's buckets and a coordinator's advice, and then until it holds a unit.
      */
     LOADING,
     /** Runs queries, since only they make the JVM compile the operators. */
     COMPILING,
 
-    /** Stores its other units, so that a rolling restart may then stop their first owners. */
+    /** Stores its remaining units, so that a rolling restart may then stop their first owners. */
     REPLICATING,
 
     READY
@@ -38,6 +40,7 @@ public final class WarmUp {
   private final BackgroundQueue steps;
   private final Clock clock;
   private final DoubleSupplier fillShare;
+  private final BooleanSupplier holdsUnit;
 
   @GuardedBy("this")
   private double previousFillShare;
@@ -69,7 +72,8 @@ public final class WarmUp {
   @GuardedBy("this")
   private int intervalCount;
 
-  WarmUp(BackgroundQueue steps, Clock clock, DoubleSupplier fillShare) {
+  WarmUp(BackgroundQueue steps, Clock clock, DoubleSupplier fillShare, BooleanSupplier holdsUnit) {
+    this.holdsUnit = holdsUnit;
     this.fillShare = fillShare;
     this.steps = steps;
     this.clock = clock;
@@ -96,6 +100,11 @@ public final class WarmUp {
     return state == State.LOADING && !(hasAdvice && hasBuckets) ? 0 : fillShare.getAsDouble();
   }
 
+  /** Returns whether the worker knows what it has to load. */
+  synchronized boolean isAdvised() {
+    return state != State.LOADING || hasAdvice;
+  }
+
   public synchronized boolean isLoading() {
     return advanceState() == State.LOADING;
   }
@@ -120,12 +129,7 @@ public final class WarmUp {
     }
     long elapsedNanos = clock.getNanos() - stateStartNanos;
     boolean isLoaded =
-        hasAdvice
-            && (!hasHotColumns
-                || (hasBuckets
-                    && !steps.isBusy(BackgroundQueue.LoadPriority.OWNED)
-                    && !steps.isBusy(BackgroundQueue.LoadPriority.OVERFLOW)
-                    && !steps.isBusy(BackgroundQueue.LoadPriority.STANDBY)));
+        hasAdvice && (!hasHotColumns || (hasBuckets && (holdsUnit.getAsBoolean() || !isFilling())));
     boolean isStalled = checkStalled();
     if (state == State.LOADING && (isLoaded || isStalled)) {
       state = hasHotColumns ? State.COMPILING : State.READY;
@@ -143,12 +147,20 @@ public final class WarmUp {
       stateStartNanos += elapsedNanos;
       previousCompilationMillis += addedMillis;
     }
-    if (state == State.REPLICATING
-        && (isStalled || !steps.isBusy(BackgroundQueue.LoadPriority.STANDBY_OVERFLOW))) {
+    if (state == State.REPLICATING && (isStalled || !isFilling())) {
       state = State.READY;
     }
     steps.setUnrestricted(state != State.READY);
     return state;
+  }
+
+  private boolean isFilling() {
+    return Stream.of(
+            LoadPriority.OWNED,
+            LoadPriority.OVERFLOW,
+            LoadPriority.STANDBY,
+            LoadPriority.STANDBY_OVERFLOW)
+        .anyMatch(steps::isBusy);
   }
 
   @GuardedBy("this")

@@ -275,7 +275,13 @@ final class ManifestPacker {
       }
       openManifest.summary =
           new ManifestSummary(
-              Manifest.createManifest(openManifest.key, table, parts, index.isClustered()), index);
+              Manifest.createManifest(
+                  openManifest.key,
+                  table,
+                  parts,
+                  index.isClustered(),
+                  index.estimateLargestTenantRows()),
+              index);
       openManifest.index = openManifest.summary.getIndex();
       openManifest.indexedCount = parts.size();
     }

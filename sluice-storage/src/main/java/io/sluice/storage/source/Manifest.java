@@ -11,9 +11,15 @@ import org.jspecify.annotations.Nullable;
  * @param id a hash of the versions of all parts
  * @param key stays the same from one version of the manifest to the next
  * @param isClustered whether a tenant's rows can be read without reading most others
+ * @param largestTenantRowCount an estimate for the largest tenant, or 0 if none fills a row group
  */
 public record Manifest(
-    long id, long key, TableDefinition table, List<FilePart> parts, boolean isClustered) {
+    long id,
+    long key,
+    TableDefinition table,
+    List<FilePart> parts,
+    boolean isClustered,
+    int largestTenantRowCount) {
   public long estimateRetainedBytes() {
     return parts.stream().mapToLong(FilePart::estimateRetainedBytes).sum();
   }
@@ -27,15 +33,25 @@ public record Manifest(
     long idChange = table.getId() ^ selected.getId();
     return selected == table
         ? this
-        : new Manifest(id ^ idChange, key ^ idChange, selected, parts, isClustered);
+        : new Manifest(
+            id ^ idChange, key ^ idChange, selected, parts, isClustered, largestTenantRowCount);
   }
 
   public static Manifest createManifest(
       long key, TableDefinition table, List<FilePart> parts, boolean isClustered) {
+    return createManifest(key, table, parts, isClustered, 0);
+  }
+
+  public static Manifest createManifest(
+      long key,
+      TableDefinition table,
+      List<FilePart> parts,
+      boolean isClustered,
+      int largestTenantRowCount) {
     long id = table.getId();
     for (FilePart part : parts) {
       id = VectorHasher.hashWords(id, part.versionId());
     }
-    return new Manifest(id, key, table, parts, isClustered);
+    return new Manifest(id, key, table, parts, isClustered, largestTenantRowCount);
   }
 }

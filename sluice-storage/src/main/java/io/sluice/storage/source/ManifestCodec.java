@@ -80,7 +80,7 @@ public final class ManifestCodec {
       table.encode(output);
     }
     encodeParts(output, base == null ? List.of() : base.parts(), manifest.parts());
-    output.writeBoolean(manifest.isClustered());
+    output.writeBoolean(manifest.isClustered()).writeInt(manifest.largestTenantRowCount());
     putManifest(manifest);
   }
 
@@ -98,7 +98,8 @@ public final class ManifestCodec {
             key,
             table,
             decodeParts(input, base == null ? List.of() : base.parts()),
-            input.readBoolean());
+            input.readBoolean(),
+            input.readInt());
     if (manifest.id() != id) {
       throw new IllegalArgumentException(
           "decoded manifest has id=%x, expected_id=%x".formatted(manifest.id(), id));

@@ -5,9 +5,11 @@ import static java.util.Objects.requireNonNull;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Layout;
+import io.sluice.columnar.Value;
 import io.sluice.columnar.order.ValueOrder;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntConsumer;
@@ -186,6 +188,28 @@ public final class RowGroupIndex {
   /** Returns how many rows of other tenants a typical tenant's row groups hold. */
   public long estimateNeighborRowCount() {
     return (long) (tenantReadShare * getRowCount());
+  }
+
+  /**
+   * Estimates the rows of the tenant that fills the most row groups, or returns 0 if none fills
+   * any. Each of its ranges also has half of a row group at either end.
+   */
+  public int estimateLargestTenantRows() {
+    Map<Value, Long> rowCounts = new HashMap<>();
+    Value previous = null;
+    for (int rowGroup = 0;
+        layout.tenantColumnIndex() >= 0 && rowGroup < getRowGroupCount();
+        rowGroup++) {
+      ColumnBounds tenantBounds = getTenantBounds();
+      Value tenant =
+          tenantBounds.isConstant(rowGroup) ? tenantBounds.getMins().getValue(rowGroup) : null;
+      if (tenant != null) {
+        rowCounts.merge(
+            tenant, getRowCount(rowGroup) * (tenant.equals(previous) ? 1L : 2L), Long::sum);
+      }
+      previous = tenant;
+    }
+    return (int) Math.min(getRowCount(), rowCounts.values().stream().reduce(0L, Math::max));
   }
 
   /** Returns the number of rows in {@code rowGroups}. */

@@ -29,18 +29,22 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Workers fill their disk tiers one after another, and lose their memory in between. */
@@ -152,6 +156,98 @@ class ClusterFillTest {
     assertThat(secondOwner.getCache().getDiskFill().getCopiedBytes())
         .isGreaterThan(workers.getFirst().getCache().getDiskBytes() / 10);
     assertThat(sumSourceBytes() > sourceBytes).isEqualTo(isDiskDamaged);
+  }
+
+  /** The first owner has an older version of the file, or its replies are lost, cut or changed. */
+  @ParameterizedTest
+  @CsvSource({"1, false", "2, false", "3, true"})
+  void storesOnlyCurrentRowsWhateverOtherWorkersReply(int seed, boolean isOwnerOutdated)
+      throws Exception {
+    startCluster(isOwnerOutdated ? "tenant_id, page" : "tenant_id, event_time");
+    OwnedRows.Units units = selectUnits(0);
+    loadUnits(workers.getFirst(), units, NO_UNITS);
+    workers.forEach(TestWorker::runOperations);
+    if (isOwnerOutdated) {
+      workers
+          .getLast()
+          .getCache()
+          .getPreloader()
+          .removeTarget(TestWorker.listManifests(table).getFirst().key());
+      startCluster("tenant_id, event_time LIMIT 290000");
+    }
+    Random random = new Random(seed);
+    TestWorker secondOwner = workers.getLast();
+    secondOwner
+        .getCache()
+        .getLoader()
+        .setPeers(
+            (request, _) ->
+                sendRequest(secondOwner, request)
+                    .thenApply(reply -> reply.map(bytes -> damageReply(bytes, random))),
+            WORKER_COUNT);
+
+    secondOwner.getPool().createQueryMemory().createAccount().reserve(POOL_BYTES / 8 * 5);
+    loadUnits(secondOwner, NO_UNITS, units);
+    secondOwner.runOperations();
+    secondOwner.evictBytes(POOL_BYTES);
+    Files.delete(directory.resolve("data/events/a.parquet"));
+
+    assertThat(secondOwner.getCache().getDiskFill().getCopiedBytes() > fileBytes / 100)
+        .isEqualTo(!isOwnerOutdated);
+    List<Split> splits =
+        table.selectSplits(List.of()).stream()
+            .filter(split -> units.buckets().get(split.bucket()))
+            .toList();
+    TestWorker.assertSameRows(
+        secondOwner.readRows(splits, table.getColumns(), List.of()),
+        expectedRows.stream()
+            .filter(row -> units.buckets().get(TenantBuckets.getBucket(row.getFirst())))
+            .toList());
+  }
+
+  private static byte @Nullable [] damageReply(byte[] reply, Random random) {
+    if (reply.length == 0 || random.nextInt(8) > 0) {
+      return reply;
+    }
+    byte[] changed = reply.clone();
+    changed[random.nextInt(changed.length)] ^= 1;
+    return switch (random.nextInt(3)) {
+      case 0 -> null;
+      case 1 -> Arrays.copyOf(reply, random.nextInt(reply.length));
+      default -> changed;
+    };
+  }
+
+  @Test
+  void storesATenantThatExceedsALoadInAllSortedFilesTogether() throws Exception {
+    TestWorker worker =
+        new TestWorker(
+            TestWorker.configureDisk(
+                directory.resolve("data").toString(), directory.resolve("cache"), 1 << 30),
+            16 << 20);
+    List<Path> paths = new ArrayList<>();
+    try (DuckDbFiles files = new DuckDbFiles(directory)) {
+      for (int index = 0; index < 6; index++) {
+        paths.add(
+            files.writeFile(
+                "data/events/" + index + ".parquet",
+                "SELECT greatest(i // 2048, 20) AS tenant_id, i + %d AS amount FROM range(50000) t(i)"
+                    .formatted(index),
+                "ROW_GROUP_SIZE 2048"));
+      }
+    }
+    table = worker.getStorage().openCatalog("tenant_id").getSnapshot().findTable("events");
+
+    worker
+        .getCache()
+        .getPreloader()
+        .addTargets(TestWorker.listManifests(table), BitSet.valueOf(new long[] {0b11}));
+    worker.runOperations();
+    for (Path path : paths) {
+      Files.delete(path);
+    }
+
+    assertThat(worker.readTable(table)).hasSize(300_000);
   }
 
   @Test

@@ -15,6 +15,8 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -35,13 +37,19 @@ class WarmUpTest {
   }
 
   @Test
-  void getsNoQueriesUntilItsDiskTierIsFilledHoweverLongThatTakes(@TempDir Path directory) {
+  void holdsOnlyStoredUnitsHoweverLongTheFillTakes(@TempDir Path directory) {
     TestWorker slowWorker = startSlowWorker(directory);
     WarmUp slowWarmUp = slowWorker.getCache().getWarmUp();
     Random random = new Random(1);
     List<Double> shares = new ArrayList<>(List.of(0.0));
-    while (slowWarmUp.isLoading()) {
+    Set<Integer> heldCounts = new TreeSet<>();
+    while (slowWorker.getCache().getPreloadState() != PreloadState.STORED) {
       slowWorker.runRandomOperation(random);
+      BitSet heldBuckets = slowWorker.getCache().listHeldUnits().buckets();
+      assertThat(slowWarmUp.isLoading()).isEqualTo(heldBuckets.isEmpty());
+      if (heldCounts.add(heldBuckets.cardinality())) {
+        assertStored(slowWorker.getCache(), heldBuckets);
+      }
       if (slowWarmUp.getFillShare() > shares.getLast()) {
         shares.add(slowWarmUp.getFillShare());
         slowWorker.advanceTime(Duration.ofSeconds(100));
@@ -49,7 +57,7 @@ class WarmUpTest {
     }
 
     assertThat(shares).hasSizeGreaterThan(5);
-    assertThat(slowWorker.getCache().getPreloadState()).isNotEqualTo(PreloadState.LOADING_FIRST);
+    assertThat(heldCounts).contains(0, TenantBuckets.COUNT).hasSizeGreaterThan(2);
     while (!slowWarmUp.isReady()) {
       slowWorker.runRandomOperation(random);
       slowWorker.advanceTime(Duration.ofSeconds(5));
@@ -97,6 +105,18 @@ class WarmUpTest {
 
     worker.advanceTime(Duration.ofSeconds(20));
     assertThat(warmUp.isReady()).isTrue();
+  }
+
+  private static void assertStored(SegmentCache cache, BitSet buckets) {
+    for (CachedTable table : cache.streamTables().toList()) {
+      for (FileGroup group : table.listGroups()) {
+        assertThat(
+                cache
+                    .getLoader()
+                    .planUnstoredLoads(group, buckets, List.of(table.getColumn(1)), _ -> false))
+            .isEmpty();
+      }
+    }
   }
 
   /** Returns a starting worker with an empty disk tier. */

@@ -11,8 +11,10 @@ import io.sluice.cluster.protocol.StatusMessage;
 import io.sluice.runtime.transport.NodeAddress;
 import io.sluice.runtime.transport.Transport;
 import io.sluice.simulation.Simulation;
+import io.sluice.storage.cache.OwnedRows;
 import io.sluice.storage.cache.PreloadState;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 
 /** Creates members and views without a coordinator. */
@@ -47,6 +49,14 @@ public final class TestMembers {
   }
 
   public static void setUptime(Member worker, long uptimeMillis) {
+    recordStatus(worker, uptimeMillis, OwnedRows.Units.createEmpty());
+  }
+
+  public static void setHeldBuckets(Member worker, BitSet buckets) {
+    recordStatus(worker, Long.MAX_VALUE / 2, new OwnedRows.Units(buckets));
+  }
+
+  private static void recordStatus(Member worker, long uptimeMillis, OwnedRows.Units heldUnits) {
     NodeUsage usage =
         new NodeUsage(
             0, 0, 0, 0, 1, 0, 0, new ProcessUsage(uptimeMillis, 0, 0, 0, 0), ServiceTimes.NONE);
@@ -57,6 +67,7 @@ public final class TestMembers {
             false,
             false,
             PreloadState.STORED,
+            heldUnits,
             0,
             null,
             usage,
@@ -69,6 +80,6 @@ public final class TestMembers {
   }
 
   public static ClusterView createView(List<Member> workers, PlacementMap map) {
-    return ClusterView.createView(workers, new FailedLinks(), map);
+    return ClusterView.createView(workers, new FailedLinks(), map, map);
   }
 }

@@ -310,6 +310,30 @@ class QueryPlacerTest {
     assertThat(listWorkers(placeQuery(query, 0, view))).containsExactly(owner);
   }
 
+  @Test
+  void usesABusyHolderRatherThanAnIdleOwnerThatLacksTheUnit() {
+    List<Member> workers = TestMembers.createWorkers(2, 1);
+    PlacementMap.Entry entry =
+        new PlacementMap.Entry(
+            new PlacementUnit(1, null, true, 0),
+            1,
+            workers.getFirst().getPlacementHash(),
+            workers.getLast().getPlacementHash());
+    List<Long> hashes = workers.stream().map(Member::getPlacementHash).sorted().toList();
+    PlacementMap map = new PlacementMap(1, false, hashes, List.of(entry), ShardKeys.NONE);
+    PrunedQuery query = createTenantQuery(1, 1_000);
+    TestMembers.setHeldBuckets(workers.getFirst(), new BitSet());
+    TestMembers.setHeldBuckets(workers.getLast(), TenantBuckets.selectAllBuckets());
+    workers.getLast().addInteractiveLoad(0, 100, 100);
+
+    assertThat(listWorkers(placeQuery(query, 0, TestMembers.createView(workers, map))))
+        .containsExactly(workers.getLast());
+
+    TestMembers.setHeldBuckets(workers.getFirst(), TenantBuckets.selectAllBuckets());
+    assertThat(listWorkers(placeQuery(query, 0, TestMembers.createView(workers, map))))
+        .containsExactly(workers.getFirst());
+  }
+
   @ParameterizedTest
   @CsvSource({"0, 1", "1, 0"})
   void keepsQueriesOnAColdOwnerWhileTheOtherOwnerIsAbsent(int firstIndex, int secondIndex) {

@@ -1,0 +1,61 @@
+package io.sluice.storage.cache;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.sluice.storage.cache.BackgroundQueue.LoadPriority;
+
+/**
+ * The owned units whose hot columns a worker has caught up on. Coordinators route a unit's queries
+ * to such a worker. Thread-safe.
+ *
+ * <p>A unit stays held for as long as it is owned: all owners load later files and columns at the
+ * same time, so those are no reason to prefer another one.
+ */
+final class HeldUnits {
+  private final SegmentCache cache;
+  private final Ownership ownership;
+  private final BackgroundQueue steps;
+
+  @GuardedBy("this")
+  private OwnedRows.Units held = OwnedRows.Units.createEmpty();
+
+  HeldUnits(SegmentCache cache, Ownership ownership, BackgroundQueue steps) {
+    this.cache = cache;
+    this.ownership = ownership;
+    this.steps = steps;
+  }
+
+  /** Sets the owned rows and queues their loads, so that no new unit appears to have none. */
+  synchronized void setOwnership(OwnedRows rows) {
+    boolean hadRows = ownership.hasRows();
+    if (ownership.setRows(rows)) {
+      held = held.intersectUnits(rows.listAllUnits());
+      if (!hadRows) {
+        cache.getPreloader().resetProgress();
+      }
+      cache.getPreloader().repeatPasses();
+    }
+  }
+
+  /** Without hot columns there is nothing to catch up on, and this returns all owned units. */
+  synchronized OwnedRows.Units listUnits() {
+    OwnedRows rows = ownership.getRows();
+    OwnedRows.Units owned = rows.listAllUnits();
+    if (!cache.getPreloader().hasTargets()) {
+      // Both owners fill their memory at the same time, but a second disk tier follows the first.
+      held = cache.hasDiskTier() ? held : owned;
+      return owned;
+    } else if (!held.equals(owned)) {
+      held =
+          held.uniteUnits(selectLoaded(rows.first(), FillStage.FIRST_HOT, LoadPriority.OWNED))
+              .uniteUnits(selectLoaded(rows.second(), FillStage.SECOND_HOT, LoadPriority.STANDBY));
+    }
+    return held;
+  }
+
+  private OwnedRows.Units selectLoaded(OwnedRows.Units units, FillStage stage, LoadPriority pass) {
+    if (cache.hasDiskTier()) {
+      return units.excludeBuckets(cache.getDiskFill().listUnstoredBuckets(stage));
+    }
+    return steps.isBusy(pass) ? OwnedRows.Units.createEmpty() : units;
+  }
+}
