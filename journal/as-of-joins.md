@@ -25,3 +25,11 @@ a row comparison such as `(t, id) < (...)`, and any other correlated conjunct st
 
 **Forms that the first version missed.** It estimated the join's result, but a hash join visits all pairs with equal keys. Counting those, each device's state on each of 30 days takes 222 ms of CPU time instead of 549, and
 the latest reading at each hour 180 instead of 2,148. A `timestamp` that is compared with a `timestamptz` keeps the pairs, since that cast is not monotonic.
+
+**A small outer table with repeated keys.** Orders are 5% of the events, so they were taken for a dimension, and the latest event before each order compared 200 million pairs. Footers do not tell whether a key is unique.
+Sorting always is no answer either. A small table is now a dimension only if a key is its leading column, where primary keys conventionally are. A wrong guess costs time, not correctness.
+
+| Seconds, a tenant with 3.5 million events, 2 busy cores, 3 runs | Pairs | Sort |
+|---|---|---|
+| Latest event before each order | 5.3 to 6.7 | 0.6 to 0.9 |
+| First event after each user's signup | 0.12 to 0.16 | 0.6 to 0.9 |

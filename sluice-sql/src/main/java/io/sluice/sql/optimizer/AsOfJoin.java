@@ -40,7 +40,7 @@ final class AsOfJoin {
   /** Sorting a row costs about as much as comparing and discarding this many pairs. */
   private static final double PAIRS_PER_SORTED_ROW = 8;
 
-  /** An outer table with a smaller share of the inner table's rows is taken for a dimension. */
+  /** An outer table with a smaller share of the inner table's rows may be a dimension. */
   private static final double MIN_OUTER_TABLE_SHARE = 0.25;
 
   private final Join join;
@@ -175,8 +175,23 @@ final class AsOfJoin {
                     new Join(JoinType.INNER, outer, inner, combineConjuncts(keyConjuncts)))
                 >= PAIRS_PER_SORTED_ROW * (outerRowCount + estimator.estimateRowCount(inner))
             || estimator.estimateBaseRowCount(outer)
-                >= MIN_OUTER_TABLE_SHARE * estimator.estimateBaseRowCount(inner));
-  }
+                >= MIN_OUTER_TABLE_SHARE * estimator.estimateBaseRowCount(inner) || hasForeignKeys(outerKeys, estimator)); }
+
+/**
+ * Returns whether one of {@code outerKeys} is a column of a table, and none has the conventional position of a
+ * primary key: the first one, apart from the tenant column.
+ */
+private boolean hasForeignKeys(List<ColumnReference> outerKeys, CardinalityEstimator estimator) {
+Map<ColumnReference, ScanColumn> sources = ScanColumn.collectColumns(outer);
+boolean hasTableKey = false;
+for (ColumnReference key : outerKeys) {
+if (sources.get(key) instanceof ScanColumn(LogicalPlan.Scan scan, _) && !estimator.isTenantColumn(scan, key)) {
+if (scan.outputs().stream().takeWhile(column -> !column.equals(key)).allMatch(column -> estimator.isTenantColumn(scan, column))) { return false; }
+hasTableKey = true;
+}
+}
+return hasTableKey;
+}
 
   private LogicalPlan addNearestKey(Inequality bound) {
     List<Expression> innerSortValues = new ArrayList<>();
