@@ -31,7 +31,8 @@ final class BindContext {
   private final TypeResolver types;
   private final NestedValues nestedValues;
 
-  private final ViewBinder views = new ViewBinder(this);
+  private final StoredDocuments storedDocuments = new StoredDocuments();
+private final ViewBinder views = new ViewBinder(this);
   private final ColumnAllocator allocator = new ColumnAllocator();
   private final IdentityHashMap<NamedQuery, Integer> withQueryIds = new IdentityHashMap<>();
   private final Map<ColumnReference, Expression> mergedColumns = new HashMap<>();
@@ -68,7 +69,9 @@ final class BindContext {
     return nestedValues;
   }
 
-  ColumnAllocator getAllocator() {
+  StoredDocuments getStoredDocuments() { return storedDocuments; }
+
+ColumnAllocator getAllocator() {
     return allocator;
   }
 

@@ -125,6 +125,7 @@ final class FromBinder {
           .declareTableColumn(columns.get(index), table.columns().get(index).nestedType());
       context.getTypes().getPrecisions().declarePrecision(columns.get(index));
       context.getTypes().getPaddedText().declareTableColumn(columns.get(index));
+context.getStoredDocuments().declareColumn(columns.get(index), table.getSqlType(index));
     }
     LogicalPlan plan =
         table.isVirtual()
@@ -140,19 +141,7 @@ final class FromBinder {
           new LogicalPlan.Filter(
               plan, Expressions.createPredicate(FunctionNames.EQUAL, column, tenant));
     }
-    PlanBuilder builder = new PlanBuilder(context, plan);
-    List<ColumnReference> outputs = new ArrayList<>(columns);
-    for (int index = 0; index < columns.size(); index++) {
-      if (!table.getSqlType(index).equals(columns.get(index).type())) {
-        outputs.set(
-            index,
-            builder.projectExpression(
-                Expressions.convertType(columns.get(index), table.getSqlType(index))));
-      }
-    }
-    return nameRelation(
-        new Relation(
-            builder.buildPlan(), outputs, table.columns().stream().map(Column::name).toList()),
+    return nameRelation(new Relation(plan, columns, table.columns().stream().map(Column::name).toList()),
         table.schemaName(),
         named);
   }

@@ -299,7 +299,7 @@ final class FunctionBinder {
     }
     if (call.name().equals("count") && !call.modifiers().distinct()) {
       return listArguments(call).stream()
-          .map(new ColumnResolver(operandBinder)::resolveCountArgument)
+          .map(new ColumnResolver(operandBinder)::resolveCountArgument).map(operandBinder.getContext().getStoredDocuments()::removeConversion)
           .toList();
     }
     return call.name().startsWith("json")

@@ -1,5 +1,6 @@
 package io.sluice.sql.binder;
 
+import java.util.stream.Stream;
 import static io.sluice.sql.binder.BindErrors.createUnsupported;
 
 import io.sluice.columnar.DataType;
@@ -143,7 +144,7 @@ final class JoinBinder {
       Scope.Field leftField = findUsingField(left.scope(), name, "left");
       Scope.Field rightField = findUsingField(right.scope(), name, "right");
       hiddenFields.addAll(List.of(leftField, rightField));
-      List<Expression> pair = List.of(leftField.column(), rightField.column());
+      List<Expression> pair = Stream.of(leftField, rightField).map(field -> context.getStoredDocuments().convertColumn(field.column())).toList();
       List<Expression> unified = context.getTypes().unifyTypes("JOIN/USING", pair);
       unifiedPairs.add(unified);
       equalities.add(context.getTypes().resolveCall(FunctionNames.EQUAL, pair));

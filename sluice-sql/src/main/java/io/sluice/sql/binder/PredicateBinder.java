@@ -89,7 +89,9 @@ final class PredicateBinder {
     List<Expression> tests = new ArrayList<>();
     List<Expression> columns = new ColumnResolver(binder).resolveRowColumns(test.operand());
     for (Expression field : columns != null ? columns : bindFields(test.operand())) {
-      tests.add(Expressions.createPredicate(name, types.resolveUntyped(field)));
+      // After grouping, only the converted value exists.
+Expression value = binder.getClause().followsGrouping() ? field : context.getStoredDocuments().removeConversion(field);
+tests.add(Expressions.createPredicate(name, types.resolveUntyped(value)));
     }
     return Expressions.combineConjuncts(tests);
   }

@@ -112,7 +112,12 @@ final class SelectBinder {
     }
     boolean combinesRows = grouped || block.windowCalls().hasCalls();
     block.windowCalls().addNodes(orderExpressions);
-    SetReturningCalls functions = block.setReturningCalls();
+    StoredDocuments documents = context.getStoredDocuments();
+if (!grouped && !select.distinct()) {
+// Only the rows that remain after the limit are converted.
+outputs.replaceAll(documents::removeConversion);
+}
+SetReturningCalls functions = block.setReturningCalls();
     boolean sortsBeforeFunctions =
         !order.isEmpty()
             && !select.distinct()
@@ -145,7 +150,8 @@ final class SelectBinder {
               .toList();
     }
     addSortAndLimit(sortKeys, columns, sortsBeforeFunctions);
-    columns = selectList.applyCastPrecisions(columns);
+    columns = columns.stream().map(column -> documents.convertColumn(column) instanceof Expression.Call value ? builder.projectExpression(value) : column).toList();
+columns = selectList.applyCastPrecisions(columns);
     LogicalPlan plan = builder.buildPlan();
     if (combinesRows && sortKeys.isEmpty() && Plans.isVolatile(plan) && Plans.isCorrelated(plan)) {
       // PostgreSQL runs this whole SELECT for each outer row. OFFSET 0 distinguishes its own
