@@ -19,5 +19,5 @@ Milliseconds on a million documents of 100 bytes, 2 busy cores, the best of 5 ru
 | `IS NOT NULL` | 17 | 432 | 10 |
 | `payload::text LIKE` | 50 | 457 | 327 |
 
-The last row is the price: the text of `jsonb` is the canonical one. So is the conversion of all rows of a derived table that selects the column, when the outer query needs more than its members.
+The last row is the price: the text of `jsonb` is the canonical one.  Derived tables, views and `WITH` queries pass the stored column on.
 Structs and maps stay `json`, which keeps the order of their fields.

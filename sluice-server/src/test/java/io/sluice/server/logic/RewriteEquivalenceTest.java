@@ -144,19 +144,25 @@ class RewriteEquivalenceTest {
   }
 
   @Test
-void sortsForSmallOuterTableUnlessItsKeyIsLeading() throws SQLException {
-String sql = "SELECT o.product, (SELECT r.label FROM numbers r WHERE r.n = o.%s AND r.remainder <= o.tenant_id ORDER BY r.remainder DESC LIMIT 1) FROM purchases o";
-assertRewrite("Union", sql.formatted("person_id"));
-assertThat(explainQuery(sql.formatted("purchase_id"))).doesNotContain("Union");
-}
+  void sortsForSmallOuterTableUnlessItsKeyIsLeading() throws SQLException {
+    String sql =
+        "SELECT o.product, (SELECT r.label FROM numbers r WHERE r.n = o.%s AND r.remainder <= o.tenant_id ORDER BY r.remainder DESC LIMIT 1) FROM purchases o";
+    assertRewrite("Union", sql.formatted("person_id"));
+    assertThat(explainQuery(sql.formatted("purchase_id"))).doesNotContain("Union");
+  }
 
-@Test
-void convertsStoredDocumentsAfterLimit() throws SQLException {
-assertThat(explainQuery("SELECT * FROM documents WHERE body IS NOT NULL ORDER BY id LIMIT 1")).containsOnlyOnce("::jsonb").containsSubsequence("::jsonb", "Limit");
-assertRewrite("body->'plan'", "SELECT body ->> 'plan' FROM (SELECT * FROM documents) d");
-}
+  @Test
+  void convertsStoredDocumentsAfterLimit() throws SQLException {
+    assertThat(
+            explainQuery(
+                "WITH w AS (TABLE documents) SELECT * FROM (TABLE w) d WHERE body IS NOT NULL ORDER BY id LIMIT 1"))
+        .containsOnlyOnce("::jsonb")
+        .containsSubsequence("::jsonb", "Limit");
+    assertRewrite(
+        "body->'plan'", "SELECT copy ->> 'plan' FROM (SELECT body, body AS copy FROM documents) d");
+  }
 
-private static String defineAsOfInputs(String type, int innerRowCount, int outerRowCount) {
+  private static String defineAsOfInputs(String type, int innerRowCount, int outerRowCount) {
     return """
     WITH r AS (SELECT n, nullif(remainder, 2) k, label, nullif(n %% 31, 5)::%1$s t FROM numbers WHERE n <= %2$d),
       o AS (SELECT n, nullif(n %% 9, 3)::bigint k, label, nullif(n %% 37, 7)::%1$s t FROM numbers WHERE n <= %3$d)

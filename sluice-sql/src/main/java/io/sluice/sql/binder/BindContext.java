@@ -32,7 +32,7 @@ final class BindContext {
   private final NestedValues nestedValues;
 
   private final StoredDocuments storedDocuments = new StoredDocuments();
-private final ViewBinder views = new ViewBinder(this);
+  private final ViewBinder views = new ViewBinder(this);
   private final ColumnAllocator allocator = new ColumnAllocator();
   private final IdentityHashMap<NamedQuery, Integer> withQueryIds = new IdentityHashMap<>();
   private final Map<ColumnReference, Expression> mergedColumns = new HashMap<>();
@@ -69,9 +69,11 @@ private final ViewBinder views = new ViewBinder(this);
     return nestedValues;
   }
 
-  StoredDocuments getStoredDocuments() { return storedDocuments; }
+  StoredDocuments getStoredDocuments() {
+    return storedDocuments;
+  }
 
-ColumnAllocator getAllocator() {
+  ColumnAllocator getAllocator() {
     return allocator;
   }
 
@@ -118,7 +120,7 @@ ColumnAllocator getAllocator() {
       throw QueryException.createUnsupported("mutual recursion between WITH queries")
           .withPosition(definition.position());
     }
-    Relation relation = binder.get();
+    Relation relation = storedDocuments.restoreColumns(binder.get());
     activeWithQueries.remove(definition);
 
     int queryId = withQueryIds.computeIfAbsent(definition, _ -> withQueryIds.size());

@@ -189,7 +189,10 @@ final class ColumnResolver {
         if (binder.getClause().followsGrouping()) {
           block.grouping().recordUse(column, name);
         }
-        return selectFields(binder.getContext().getStoredDocuments().convertColumn(column), parts.subList(columnIndex + 1, parts.size()), asText);
+        return selectFields(
+            binder.getContext().getStoredDocuments().convertColumn(column),
+            parts.subList(columnIndex + 1, parts.size()),
+            asText);
       }
       Scope tableScope = tableName == null ? null : findScope(tableName);
       if (tableScope != null
@@ -256,7 +259,9 @@ final class ColumnResolver {
     if (binder.getClause().followsGrouping()) {
       block
           .grouping()
-          .recordUse(column, new ColumnName(List.of(tableName, field.name()), position)); } return binder.getContext().getStoredDocuments().convertColumn(column);
+          .recordUse(column, new ColumnName(List.of(tableName, field.name()), position));
+    }
+    return binder.getContext().getStoredDocuments().convertColumn(column);
   }
 
   private Expression selectFields(Expression struct, List<String> fieldNames, boolean asText) {

@@ -66,8 +66,11 @@ final class FromBinder {
         case NamedTable named -> bindNamedTable(named);
         case DerivedTable derived ->
             applyAlias(
-                new QueryBinder(derived.lateral() ? lateralEnvironment : environment)
-                    .bindQuery(derived.query()),
+                context
+                    .getStoredDocuments()
+                    .restoreColumns(
+                        new QueryBinder(derived.lateral() ? lateralEnvironment : environment)
+                            .bindQuery(derived.query())),
                 null,
                 derived.alias());
         case TableNode.TableFunction function when !function.columnTypes().isEmpty() ->
@@ -109,7 +112,9 @@ final class FromBinder {
     View view = context.getCatalog().findView(named.parts());
     if (view != null) {
       return nameRelation(
-          context.getViews().bindView(view), context.getCatalog().findSchema(view), named);
+          context.getStoredDocuments().restoreColumns(context.getViews().bindView(view)),
+          context.getCatalog().findSchema(view),
+          named);
     }
     CatalogTable table = context.getCatalog().findTable(named.parts());
     if (table == null) {
@@ -125,7 +130,7 @@ final class FromBinder {
           .declareTableColumn(columns.get(index), table.columns().get(index).nestedType());
       context.getTypes().getPrecisions().declarePrecision(columns.get(index));
       context.getTypes().getPaddedText().declareTableColumn(columns.get(index));
-context.getStoredDocuments().declareColumn(columns.get(index), table.getSqlType(index));
+      context.getStoredDocuments().declareColumn(columns.get(index), table.getSqlType(index));
     }
     LogicalPlan plan =
         table.isVirtual()
@@ -141,7 +146,8 @@ context.getStoredDocuments().declareColumn(columns.get(index), table.getSqlType(
           new LogicalPlan.Filter(
               plan, Expressions.createPredicate(FunctionNames.EQUAL, column, tenant));
     }
-    return nameRelation(new Relation(plan, columns, table.columns().stream().map(Column::name).toList()),
+    return nameRelation(
+        new Relation(plan, columns, table.columns().stream().map(Column::name).toList()),
         table.schemaName(),
         named);
   }

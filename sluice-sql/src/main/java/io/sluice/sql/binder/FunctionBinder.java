@@ -299,7 +299,8 @@ final class FunctionBinder {
     }
     if (call.name().equals("count") && !call.modifiers().distinct()) {
       return listArguments(call).stream()
-          .map(new ColumnResolver(operandBinder)::resolveCountArgument).map(operandBinder.getContext().getStoredDocuments()::removeConversion)
+          .map(new ColumnResolver(operandBinder)::resolveCountArgument)
+          .map(operandBinder.getContext().getStoredDocuments()::removeConversion)
           .toList();
     }
     return call.name().startsWith("json")

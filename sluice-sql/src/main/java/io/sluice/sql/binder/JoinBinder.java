@@ -1,6 +1,5 @@
 package io.sluice.sql.binder;
 
-import java.util.stream.Stream;
 import static io.sluice.sql.binder.BindErrors.createUnsupported;
 
 import io.sluice.columnar.DataType;
@@ -23,6 +22,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Joins two bound FROM items. */
 final class JoinBinder {
@@ -144,7 +144,10 @@ final class JoinBinder {
       Scope.Field leftField = findUsingField(left.scope(), name, "left");
       Scope.Field rightField = findUsingField(right.scope(), name, "right");
       hiddenFields.addAll(List.of(leftField, rightField));
-      List<Expression> pair = Stream.of(leftField, rightField).map(field -> context.getStoredDocuments().convertColumn(field.column())).toList();
+      List<Expression> pair =
+          Stream.of(leftField, rightField)
+              .map(field -> context.getStoredDocuments().convertColumn(field.column()))
+              .toList();
       List<Expression> unified = context.getTypes().unifyTypes("JOIN/USING", pair);
       unifiedPairs.add(unified);
       equalities.add(context.getTypes().resolveCall(FunctionNames.EQUAL, pair));

@@ -90,8 +90,11 @@ final class PredicateBinder {
     List<Expression> columns = new ColumnResolver(binder).resolveRowColumns(test.operand());
     for (Expression field : columns != null ? columns : bindFields(test.operand())) {
       // After grouping, only the converted value exists.
-Expression value = binder.getClause().followsGrouping() ? field : context.getStoredDocuments().removeConversion(field);
-tests.add(Expressions.createPredicate(name, types.resolveUntyped(value)));
+      Expression value =
+          binder.getClause().followsGrouping()
+              ? field
+              : context.getStoredDocuments().removeConversion(field);
+      tests.add(Expressions.createPredicate(name, types.resolveUntyped(value)));
     }
     return Expressions.combineConjuncts(tests);
   }

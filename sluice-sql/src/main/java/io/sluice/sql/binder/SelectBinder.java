@@ -113,11 +113,10 @@ final class SelectBinder {
     boolean combinesRows = grouped || block.windowCalls().hasCalls();
     block.windowCalls().addNodes(orderExpressions);
     StoredDocuments documents = context.getStoredDocuments();
-if (!grouped && !select.distinct()) {
-// Only the rows that remain after the limit are converted.
-outputs.replaceAll(documents::removeConversion);
-}
-SetReturningCalls functions = block.setReturningCalls();
+    if (!grouped && !select.distinct()) {
+      outputs.replaceAll(output -> documents.postponeConversion(output, builder));
+    }
+    SetReturningCalls functions = block.setReturningCalls();
     boolean sortsBeforeFunctions =
         !order.isEmpty()
             && !select.distinct()
@@ -150,8 +149,8 @@ SetReturningCalls functions = block.setReturningCalls();
               .toList();
     }
     addSortAndLimit(sortKeys, columns, sortsBeforeFunctions);
-    columns = columns.stream().map(column -> documents.convertColumn(column) instanceof Expression.Call value ? builder.projectExpression(value) : column).toList();
-columns = selectList.applyCastPrecisions(columns);
+    columns = columns.stream().map(column -> documents.projectColumn(column, builder)).toList();
+    columns = selectList.applyCastPrecisions(columns);
     LogicalPlan plan = builder.buildPlan();
     if (combinesRows && sortKeys.isEmpty() && Plans.isVolatile(plan) && Plans.isCorrelated(plan)) {
       // PostgreSQL runs this whole SELECT for each outer row. OFFSET 0 distinguishes its own

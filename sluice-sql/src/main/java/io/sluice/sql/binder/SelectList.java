@@ -225,7 +225,9 @@ final class SelectList {
       ColumnName name = new ColumnName(List.of(field.name()), star.position());
       block.environment().context().countExpression();
       block.grouping().recordUse(field.column(), name);
-      expressions.put(names.size(), block.environment().context().getStoredDocuments().convertColumn(field.column()));
+      expressions.put(
+          names.size(),
+          block.environment().context().getStoredDocuments().convertColumn(field.column()));
       names.add(field.name());
       nodes.add(name);
     }

@@ -175,23 +175,30 @@ final class AsOfJoin {
                     new Join(JoinType.INNER, outer, inner, combineConjuncts(keyConjuncts)))
                 >= PAIRS_PER_SORTED_ROW * (outerRowCount + estimator.estimateRowCount(inner))
             || estimator.estimateBaseRowCount(outer)
-                >= MIN_OUTER_TABLE_SHARE * estimator.estimateBaseRowCount(inner) || hasForeignKeys(outerKeys, estimator)); }
+                >= MIN_OUTER_TABLE_SHARE * estimator.estimateBaseRowCount(inner)
+            || hasForeignKeys(outerKeys, estimator));
+  }
 
-/**
- * Returns whether one of {@code outerKeys} is a column of a table, and none has the conventional position of a
- * primary key: the first one, apart from the tenant column.
- */
-private boolean hasForeignKeys(List<ColumnReference> outerKeys, CardinalityEstimator estimator) {
-Map<ColumnReference, ScanColumn> sources = ScanColumn.collectColumns(outer);
-boolean hasTableKey = false;
-for (ColumnReference key : outerKeys) {
-if (sources.get(key) instanceof ScanColumn(LogicalPlan.Scan scan, _) && !estimator.isTenantColumn(scan, key)) {
-if (scan.outputs().stream().takeWhile(column -> !column.equals(key)).allMatch(column -> estimator.isTenantColumn(scan, column))) { return false; }
-hasTableKey = true;
-}
-}
-return hasTableKey;
-}
+  /**
+   * Returns whether one of {@code outerKeys} is a column of a table, and none has the conventional
+   * position of a primary key: the first one, apart from the tenant column.
+   */
+  private boolean hasForeignKeys(List<ColumnReference> outerKeys, CardinalityEstimator estimator) {
+    Map<ColumnReference, ScanColumn> sources = ScanColumn.collectColumns(outer);
+    boolean hasTableKey = false;
+    for (ColumnReference key : outerKeys) {
+      if (sources.get(key) instanceof ScanColumn(LogicalPlan.Scan scan, _)
+          && !estimator.isTenantColumn(scan, key)) {
+        if (scan.outputs().stream()
+            .takeWhile(column -> !column.equals(key))
+            .allMatch(column -> estimator.isTenantColumn(scan, column))) {
+          return false;
+        }
+        hasTableKey = true;
+      }
+    }
+    return hasTableKey;
+  }
 
   private LogicalPlan addNearestKey(Inequality bound) {
     List<Expression> innerSortValues = new ArrayList<>();
