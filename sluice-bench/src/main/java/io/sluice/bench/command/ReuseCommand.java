@@ -1,4 +1,6 @@
 package io.sluice.bench.command;
+import io.sluice.bench.reuse.WorkerFaults;
+import org.jspecify.annotations.Nullable;
 
 import io.sluice.bench.duckdb.DuckDb;
 import io.sluice.bench.oracle.Oracle;
@@ -29,6 +31,11 @@ final class ReuseCommand implements Callable<Integer> {
   @Option(names = "--url", description = "A JDBC URL or http://HOST:PORT.")
   String url = "jdbc:postgresql://localhost:5433/sluice";
 
+  @Option(
+      names = "--state-directory",
+      description = "That of a local cluster, whose workers are then killed and restarted.")
+  @Nullable Path stateDirectory;
+
   @Option(names = "--seed", description = "Seed of the tables, their changes and the queries.")
   long seed = 1;
 
@@ -46,8 +53,9 @@ final class ReuseCommand implements Callable<Integer> {
     var random = new SplittableRandom(seed);
     try (DuckDb writer = DuckDb.openInMemory(duckDb.createLimits())) {
       var tables = new ChangingTables(dataDirectory, writer, random.split());
+      WorkerFaults faults = stateDirectory == null ? null : new WorkerFaults(stateDirectory, random.split());
       List<String> mismatches =
-          new ReuseChecker(url, tables, new Oracle(writer), random)
+          new ReuseChecker(url, tables, new Oracle(writer), faults, random)
               .checkSequences(sequenceCount, clientCount);
       mismatches.stream().limit(20).forEach(mismatch -> IO.println("MISMATCH " + mismatch));
       IO.println("%d mismatches in %d sequences".formatted(mismatches.size(), sequenceCount));

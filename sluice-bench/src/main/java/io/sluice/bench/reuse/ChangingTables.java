@@ -40,6 +40,16 @@ public final class ChangingTables {
       FROM (SELECT write_id * 1000000 + range AS n, write_id FROM range(%d), writes)
       """;
 
+  /** Select lists that add, omit, widen, reorder or rename columns of the facts. */
+  private static final List<String> OTHER_SCHEMAS =
+      List.of(
+          "amount AS added, *",
+          "* EXCLUDE (kind)",
+          "* REPLACE (amount::BIGINT AS amount)",
+          "* REPLACE (price::DECIMAL(32, 3) AS price)",
+          "write_id, page, kind, * EXCLUDE (write_id, page, kind)",
+          "* RENAME (kind AS page, page AS kind)");
+
   private final Path directory;
   private final DuckDb database;
   private final RandomGenerator random;
@@ -68,18 +78,19 @@ public final class ChangingTables {
     replaceAccounts();
     for (String table : List.of("facts", "members", "accounts")) {
       database.executeScript(
-          "CREATE VIEW %s AS FROM read_parquet(%s)"
+          "CREATE VIEW %s AS SELECT write_id FROM read_parquet(%s, union_by_name = true)"
               .formatted(table, DuckDb.quoteLiteral(directory.resolve(table) + "/*.parquet")));
     }
   }
 
-  /** Adds recent or late rows, deletes rows or a file, compacts files, or changes the members. */
+  /** Adds recent or late rows, deletes rows or a file, compacts files, or changes a schema or the members. */
   void applyRandomChange() throws IOException, SQLException {
-    switch (factFiles.size() == MAX_FILE_COUNT ? 0 : random.nextInt(10)) {
+    switch (factFiles.size() == MAX_FILE_COUNT ? 0 : random.nextInt(11)) {
       case 0 -> compactFiles();
       case 1 -> deleteRows();
       case 2 -> deleteFile();
       case 3, 4 -> replaceMembers(1 + random.nextInt(3), random.nextInt(1, 100));
+      case 8 -> changeSchema();
       case 7 -> replaceAccounts();
       case 5, 6 -> addFacts(FACTS_SQL.formatted(DAY_COUNT - 1, 1, random.nextInt(1, 8_000)));
       default -> addFacts(FACTS_SQL.formatted(0, DAY_COUNT, random.nextInt(1, 2_000)));
@@ -90,7 +101,7 @@ public final class ChangingTables {
     if (factFiles.size() > INITIAL_FILE_COUNT) {
       Path source = factFiles.removeLast();
       Path target = chooseFile();
-      writeFile(formatRewrite(source) + " UNION ALL " + formatRewrite(target), target);
+      writeFile(formatRewrite(source) + " UNION ALL BY NAME " + formatRewrite(target), target);
       Files.delete(source);
     }
   }
@@ -98,6 +109,19 @@ public final class ChangingTables {
   private void deleteRows() throws IOException, SQLException {
     Path file = chooseFile();
     writeFile(formatRewrite(file) + " WHERE member_id % 50 <> " + random.nextInt(50), file);
+  }
+
+  /** Adds or removes a file that changes the table's schema, and leaves all other files as they are. */
+  private void changeSchema() throws IOException, SQLException {
+    Path file = directory.resolve("facts/other-schema.parquet");
+    if (!Files.deleteIfExists(file)) {
+      writeFile(
+          "SELECT %s FROM (%s)"
+              .formatted(
+                  OTHER_SCHEMAS.get(random.nextInt(OTHER_SCHEMAS.size())),
+                  FACTS_SQL.formatted(0, DAY_COUNT, random.nextInt(1, 2_000))),
+          file);
+    }
   }
 
   private void deleteFile() throws IOException {

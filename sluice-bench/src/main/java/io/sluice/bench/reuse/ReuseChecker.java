@@ -1,4 +1,5 @@
 package io.sluice.bench.reuse;
+import org.jspecify.annotations.Nullable;
 
 import io.sluice.bench.client.ClientSettings;
 import io.sluice.bench.client.Credentials;
@@ -28,10 +29,11 @@ import java.util.stream.Stream;
 
 /**
  * Runs each query of random sequences without reuse, and at the same time from several clients with
- * it. The tables change in the middle of each sequence.
+ * it. The tables change in the middle of each sequence, and in some a worker is killed too.
  */
 public final class ReuseChecker {
   private static final int SEQUENCES_PER_ROUND = 100;
+  private static final int ROUNDS_PER_FAULT = 20;
   private static final int MAX_PRINTED_BYTES = 512;
   private static final int STEPS_PER_STATE = 2;
   private static final int REUSING_CLIENT_COUNT = 3;
@@ -57,12 +59,14 @@ public final class ReuseChecker {
   private final String url;
   private final ChangingTables tables;
   private final Oracle oracle;
+  private final @Nullable WorkerFaults faults;
   private final SplittableRandom random;
   private final Map<Session, Queue<QueryClient>> idleClients = new ConcurrentHashMap<>();
   private final List<String> mismatches = new ArrayList<>();
 
   /** {@code url} and {@code oracle} serve {@code tables}. */
-  public ReuseChecker(String url, ChangingTables tables, Oracle oracle, SplittableRandom random) {
+  public ReuseChecker(String url, ChangingTables tables, Oracle oracle, @Nullable WorkerFaults faults, SplittableRandom random) {
+    this.faults = faults;
     this.url = url;
     this.tables = tables;
     this.oracle = oracle;
@@ -84,7 +88,16 @@ public final class ReuseChecker {
           tables.applyRandomChange();
         }
         awaitCurrentTables();
-        checkSteps(sequences, executor);
+        if (faults != null && count / SEQUENCES_PER_ROUND % ROUNDS_PER_FAULT == 1) {
+          faults.killWorker();
+          checkSteps(sequences, executor);
+          faults.restartKilledWorker();
+          IO.println(
+              "sequence_count=%d mismatch_count=%d %s"
+                  .formatted(count + sequences.size(), mismatches.size(), faults.describeCounts()));
+        } else {
+          checkSteps(sequences, executor);
+        }
       }
     } finally {
       for (Queue<QueryClient> clients : idleClients.values()) {
