@@ -77,6 +77,8 @@ class CachedResultsTest {
                 FastPath.JOIN_TABLE_HITS,
                 FastPath.SWAPPED_JOINS,
                 FastPath.TOP_N_SKIPPED_GROUPS,
+                FastPath.JOINED_STATES,
+                FastPath.EXTENDED_STATES,
                 FastPath.BASE_STATE_GROUPS,
                 FastPath.BASE_STATE_PAIRS)
             .collect(Collectors.toMap(counter -> counter, FastPath::getUseCount));
@@ -98,6 +100,30 @@ class CachedResultsTest {
       initialCounts.forEach((counter, initialCount) ->
           assertThat(counter.getUseCount()).as(counter.name()).isGreaterThan(initialCount));
     }
+  }
+
+  @Test
+  void mergesOnlyTheDistinctValuesOfBucketsThatTheEdgeHas() {
+    Random random = new Random(7);
+    ChangingCatalog tables = new ChangingCatalog(random);
+    SimulatedCluster cluster =
+        new SimulatedCluster(7)
+            .setCatalog(tables.getCatalog())
+            .setRowsPerPartition(100_000)
+            .startNodes(1, 0);
+    long initialCount = FastPath.BASE_STATE_KEY_RANGES.getUseCount();
+    for (int step = 0; step < 40; step++) {
+      checkStatement(
+          cluster,
+          "SELECT date_trunc('hour', event_time), count(DISTINCT user_id) FILTER (WHERE amount > 30) FROM e GROUP BY 1 ORDER BY 1",
+          "tenant_id = 1",
+          "event_time >= '1970-01-01T00:%02d'".formatted(random.nextInt(10)),
+          () -> {});
+      if (step > 30) {
+        tables.changeEvents();
+      }
+    }
+    assertThat(FastPath.BASE_STATE_KEY_RANGES.getUseCount()).isGreaterThan(initialCount);
   }
 
   @Test
@@ -279,12 +305,20 @@ class CachedResultsTest {
       Random random,
       Runnable preparation) {
     LocalDateTime epoch = LocalDate.EPOCH.atStartOfDay();
-    String tenant = "tenant_id = " + tenantId;
     String window =
         "event_time >= '%s' AND event_time < '%s'"
             .formatted(
                 epoch.plusMinutes(random.nextInt(40)),
                 epoch.plusMinutes(ChangingCatalog.MINUTE_COUNT - random.nextInt(40)));
+    checkStatement(cluster, statement, "tenant_id = " + tenantId, window, preparation);
+  }
+
+  private static void checkStatement(
+      SimulatedCluster cluster,
+      String statement,
+      String tenant,
+      String window,
+      Runnable preparation) {
     var session =
         new SessionState(
             "sluice",

@@ -1,15 +1,15 @@
 package io.sluice.bench.command;
-import io.sluice.bench.reuse.WorkerFaults;
-import org.jspecify.annotations.Nullable;
 
 import io.sluice.bench.duckdb.DuckDb;
 import io.sluice.bench.oracle.Oracle;
 import io.sluice.bench.reuse.ChangingTables;
 import io.sluice.bench.reuse.ReuseChecker;
+import io.sluice.bench.reuse.WorkerFaults;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -53,7 +53,8 @@ final class ReuseCommand implements Callable<Integer> {
     var random = new SplittableRandom(seed);
     try (DuckDb writer = DuckDb.openInMemory(duckDb.createLimits())) {
       var tables = new ChangingTables(dataDirectory, writer, random.split());
-      WorkerFaults faults = stateDirectory == null ? null : new WorkerFaults(stateDirectory, random.split());
+      WorkerFaults faults =
+          stateDirectory == null ? null : new WorkerFaults(stateDirectory, random.split());
       List<String> mismatches =
           new ReuseChecker(url, tables, new Oracle(writer), faults, random)
               .checkSequences(sequenceCount, clientCount);

@@ -83,7 +83,10 @@ public final class ChangingTables {
     }
   }
 
-  /** Adds recent or late rows, deletes rows or a file, compacts files, or changes a schema or the members. */
+  /**
+   * Adds recent or late rows, deletes rows or a file, compacts files, or changes a schema or the
+   * members.
+   */
   void applyRandomChange() throws IOException, SQLException {
     switch (factFiles.size() == MAX_FILE_COUNT ? 0 : random.nextInt(11)) {
       case 0 -> compactFiles();
@@ -111,7 +114,9 @@ public final class ChangingTables {
     writeFile(formatRewrite(file) + " WHERE member_id % 50 <> " + random.nextInt(50), file);
   }
 
-  /** Adds or removes a file that changes the table's schema, and leaves all other files as they are. */
+  /**
+   * Adds or removes a file that changes the table's schema, and leaves all other files as they are.
+   */
   private void changeSchema() throws IOException, SQLException {
     Path file = directory.resolve("facts/other-schema.parquet");
     if (!Files.deleteIfExists(file)) {

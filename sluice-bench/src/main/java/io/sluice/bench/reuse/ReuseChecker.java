@@ -1,5 +1,4 @@
 package io.sluice.bench.reuse;
-import org.jspecify.annotations.Nullable;
 
 import io.sluice.bench.client.ClientSettings;
 import io.sluice.bench.client.Credentials;
@@ -26,6 +25,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs each query of random sequences without reuse, and at the same time from several clients with
@@ -65,7 +65,12 @@ public final class ReuseChecker {
   private final List<String> mismatches = new ArrayList<>();
 
   /** {@code url} and {@code oracle} serve {@code tables}. */
-  public ReuseChecker(String url, ChangingTables tables, Oracle oracle, @Nullable WorkerFaults faults, SplittableRandom random) {
+  public ReuseChecker(
+      String url,
+      ChangingTables tables,
+      Oracle oracle,
+      @Nullable WorkerFaults faults,
+      SplittableRandom random) {
     this.faults = faults;
     this.url = url;
     this.tables = tables;

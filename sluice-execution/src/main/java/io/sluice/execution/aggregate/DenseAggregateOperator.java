@@ -60,6 +60,7 @@ final class DenseAggregateOperator implements MergingAggregation {
   private boolean hasGeneralInput;
   private boolean isGeneralInputFinished;
   private long flushedGroupCount;
+  private long omittedRowCount;
 
   DenseAggregateOperator(
       DensePlan plan, boolean emitsResults, MergingAggregation general, OperatorContext context) {
@@ -150,6 +151,11 @@ final class DenseAggregateOperator implements MergingAggregation {
   }
 
   @Override
+  public void setOmittedRowCount(long rowCount) {
+    omittedRowCount = rowCount;
+  }
+
+  @Override
   public void finishInput() {
     isInputFinished = true;
   }
@@ -204,7 +210,10 @@ final class DenseAggregateOperator implements MergingAggregation {
     }
     // The estimate is that of the whole input, so only the first table may spend it.
     DenseTable.Outcome outcome =
-        table.addBatch(batch, inputHasStates, hasGeneralInput ? 0 : context.getExpectedRowCount());
+        table.addBatch(
+            batch,
+            inputHasStates,
+            hasGeneralInput ? 0 : Math.max(0, context.getExpectedRowCount() - omittedRowCount));
     if (outcome == DenseTable.Outcome.ADDED) {
       input = null;
       flushIfMemoryIsShort();

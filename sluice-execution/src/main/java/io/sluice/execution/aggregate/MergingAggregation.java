@@ -17,4 +17,7 @@ public interface MergingAggregation extends Operator {
 
   /** Before any input, permits omitting the results that {@code filter} rejects. */
   default void setTopGroupFilter(TopGroupFilter filter) {}
+
+  /** Before any input, declares that about {@code rowCount} of the scan's rows never arrive. */
+  default void setOmittedRowCount(long rowCount) {}
 }

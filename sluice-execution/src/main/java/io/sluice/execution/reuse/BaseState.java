@@ -2,6 +2,7 @@ package io.sluice.execution.reuse;
 
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.DictionaryVector;
+import io.sluice.columnar.Layout;
 import io.sluice.execution.aggregate.StateBatch;
 import io.sluice.execution.aggregate.StateConverter;
 import io.sluice.execution.state.StateArena;
@@ -16,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The largest cached state of an execution, divided by one column of dictionary codes: a key, or
  * the value of a count of DISTINCT values. A row is <em>touched</em> if the execution's other input
- * has its code. The state has each group and each pair once, so only touched rows need merging.
+ * has its code, and for a DISTINCT value may have its group's last integer key. The state has each
+ * group and each pair once, so only touched rows need merging.
  */
 final class BaseState {
   /** Merging fewer rows costs less than dividing them. */
@@ -28,9 +30,16 @@ final class BaseState {
   private final int stateColumn;
   private final int inputColumn;
   private final TouchedCodes touchedCodes;
+  private final TouchedRanges touchedKeys = new TouchedRanges();
+
+  /** The column of {@link #touchedKeys} in states and in input rows, or -1. */
+  private final int stateKeyColumn;
+
+  private final int inputKeyColumn;
   private boolean isCounted;
 
   private BaseState(
+      PlanNode.Aggregate node,
       PartialState state,
       StateReader reader,
       int distinctIndex,
@@ -43,6 +52,14 @@ final class BaseState {
     this.stateColumn = stateColumn;
     this.inputColumn = inputColumn;
     this.touchedCodes = touchedCodes;
+    int key = state.isCounted() ? node.keyIndexes().size() - 1 : -1;
+    while (key >= 0
+        && (node.types().get(key).getLayout() != Layout.INT64
+            || node.types().get(key).isFloatingPoint())) {
+      key--;
+    }
+    this.stateKeyColumn = key;
+    this.inputKeyColumn = key < 0 ? -1 : node.keyIndexes().get(key);
   }
 
   /** Returns null if the caller must merge all rows of {@code state}. */
@@ -83,7 +100,8 @@ final class BaseState {
         state.isCounted()
             ? fragment.getAggregation().findCountedColumn()
             : node.keyIndexes().get(stateColumn);
-    return new BaseState(state, reader, distinctIndex, stateColumn, inputColumn, touchedCodes);
+    return new BaseState(
+        node, state, reader, distinctIndex, stateColumn, inputColumn, touchedCodes);
   }
 
   List<PartialState.Part> getParts() {
@@ -101,11 +119,17 @@ final class BaseState {
 
   void recordInput(Batch rows) {
     touchedCodes.addValues(rows.getColumn(inputColumn), rows.getRowCount());
+    if (inputKeyColumn >= 0) {
+      touchedKeys.addValues(rows.getColumn(inputKeyColumn));
+    }
   }
 
   void recordState(StateBatch state) {
     if (state.distinctIndex() == distinctIndex) {
       touchedCodes.addValues(state.rows().getColumn(stateColumn), state.rows().getRowCount());
+      if (stateKeyColumn >= 0) {
+        touchedKeys.addValues(state.rows().getColumn(stateKeyColumn));
+      }
     }
   }
 
@@ -149,6 +173,8 @@ final class BaseState {
   }
 
   private boolean mayBeTouched(PartialState.Part part) {
-    return touchedCodes.mayIntersect((CompactVector.Codes) part.columns().get(stateColumn));
+    return touchedCodes.mayIntersect((CompactVector.Codes) part.columns().get(stateColumn))
+        && (stateKeyColumn < 0
+            || touchedKeys.mayIntersect(part.columns().get(stateKeyColumn), part.rowCount()));
   }
 }

@@ -6,6 +6,11 @@ sealed interface CachedResult
   /** Returns the rows that a scan would visit instead. */
   long getSourceRowCount();
 
+  /** Returns the cost of one of those rows, as a multiple of that of aggregating a row. */
+  default int getRowWeight() {
+    return 1;
+  }
+
   long getRetainedBytes();
 
   /** Returns whether this only marks a result that is not worth computing again. */

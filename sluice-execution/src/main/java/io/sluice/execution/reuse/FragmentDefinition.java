@@ -2,13 +2,14 @@ package io.sluice.execution.reuse;
 
 import com.github.benmanes.caffeine.cache.Interner;
 import io.sluice.columnar.Column;
+import io.sluice.columnar.DataType;
 import io.sluice.columnar.Value;
 import io.sluice.execution.operator.OperatorTree;
 import io.sluice.plan.AggregateCall;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expressions;
 import io.sluice.plan.PlanNode;
-import io.sluice.plan.TableScope;
+import io.sluice.plan.RuntimeFilter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
@@ -62,18 +63,24 @@ final class FragmentDefinition {
 
   /** Returns the definition of the table of {@code node}, whatever its left input computes. */
   static FragmentDefinition internDefinition(PlanNode.Join node) {
-    PlanNode left = new PlanNode.ValuesList(node.left().getOutputTypes(), List.of());
-    PlanNode root =
-        new PlanNode.Join(
-            node.type(),
-            left,
+    List<DataType> leftTypes = node.left().getOutputTypes();
+    return INTERNER.intern(
+        new FragmentDefinition(
             node.right(),
-            node.keys(),
-            node.condition(),
-            node.outputIndexes(),
-            TableScope.INSTANCE,
-            node.runtimeFilters());
-    return INTERNER.intern(new FragmentDefinition(root, List.of(root)));
+            List.of(
+                node.type(),
+                node.right(),
+                // An index reads the left keys at these positions.
+                node.keys(),
+                node.keys().stream().map(key -> leftTypes.get(key.leftIndex())).toList(),
+                node.condition() == null ? List.of() : List.of(leftTypes, node.condition()),
+                node.outputIndexes().stream()
+                    .map(index -> index - leftTypes.size())
+                    .filter(index -> index >= 0)
+                    .distinct()
+                    .sorted()
+                    .toList(),
+                node.runtimeFilters().stream().map(RuntimeFilter::index).toList())));
   }
 
   byte[] getDigest() {

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -97,7 +98,12 @@ record JoinSplit(PlanNode.Aggregate lower, PlanNode joinedStates) {
         return null;
       }
 
-      int rightOffset = stateTypes.size() - leftColumns.size();
+      // With the right columns and the filters of the plan's join, both share a cached table.
+      List<Integer> rightIndexes =
+          join.outputIndexes().stream()
+              .filter(index -> index >= leftColumns.size())
+              .distinct()
+              .toList();
       List<Expression> outputs = new ArrayList<>();
       for (Expression key : keys) {
         outputs.add(
@@ -105,10 +111,13 @@ record JoinSplit(PlanNode.Aggregate lower, PlanNode joinedStates) {
                 ? addLowerInput(key)
                 : Expressions.replaceColumns(
                     key,
-                    column -> new ColumnReference(column.index() + rightOffset, column.type())));
+                    column ->
+                        new ColumnReference(
+                            stateTypes.size() + rightIndexes.indexOf(column.index()),
+                            column.type())));
       }
       outputs.addAll(listColumns(stateTypes).subList(keyCount, stateTypes.size()));
-      int rightCount = join.type().outputsRightColumns() ? join.right().getOutputTypes().size() : 0;
+      int rightOffset = stateTypes.size() - leftColumns.size();
       return new JoinSplit(
           new PlanNode.Aggregate(
               new PlanNode.Project(join.left(), lowerInputs),
@@ -123,9 +132,12 @@ record JoinSplit(PlanNode.Aggregate lower, PlanNode joinedStates) {
                   join.right(),
                   joinKeys,
                   null,
-                  IntStream.range(0, stateTypes.size() + rightCount).boxed().toList(),
+                  Stream.concat(
+                          IntStream.range(0, stateTypes.size()).boxed(),
+                          rightIndexes.stream().map(index -> index + rightOffset))
+                      .toList(),
                   TableScope.INSTANCE,
-                  List.of()),
+                  join.runtimeFilters()),
               outputs));
     }
 

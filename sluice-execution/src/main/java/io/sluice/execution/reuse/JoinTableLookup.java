@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 public final class JoinTableLookup {
   private static final int ESTIMATED_BYTES_PER_ROW = 16;
   private static final int BYTES_PER_VERSION = 64;
+  private static final int BUILD_ROW_WEIGHT = 4;
 
   /** The immutable rows and indexes of a join. */
   public interface Table {
@@ -30,6 +31,11 @@ public final class JoinTableLookup {
     @Override
     public long getSourceRowCount() {
       return sourceRowCount;
+    }
+
+    @Override
+    public int getRowWeight() {
+      return BUILD_ROW_WEIGHT;
     }
 
     @Override
@@ -126,8 +132,7 @@ public final class JoinTableLookup {
 
     private void replaceTable(@Nullable Table table) {
       cache.resetRequests(hashVersionedKey());
-      cache.removeResult(key);
-      cache.addResult(
+      cache.replaceResult(
           key, new VersionedTable(found.versions(), table, found.sourceRowCount()), tenant);
     }
 

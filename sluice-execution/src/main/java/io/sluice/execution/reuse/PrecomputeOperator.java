@@ -14,6 +14,7 @@ import io.sluice.storage.scan.MorselCursor;
 import io.sluice.storage.scan.RowRun;
 import io.sluice.storage.scan.TableScan;
 import io.sluice.storage.segment.DictionaryDomain;
+import io.sluice.storage.segment.Interval;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -145,7 +146,7 @@ final class PrecomputeOperator implements Operator {
 
   /** A last child may be too short to have a state, so its rows are read again. */
   private StateComputation createComputation(Span span) {
-    Map<Long, DictionaryDomain> domains = TaskQueue.collectDomains(span.run());
+    Map<Long, DictionaryDomain> domains = TaskQueue.collectDomains(List.of(span));
     StateReader children =
         new StateReader(
             domains, context.getQuery().getService(ScanInputs.class).getDictionaryVersions());
@@ -162,9 +163,17 @@ final class PrecomputeOperator implements Operator {
         startRow == endRow
             ? new BatchListSource(List.of())
             : fragment.createStateSource(
-                context, scan.createRangeScan(span.run(), startRow, endRow));
+                context,
+                scan.createRangeScan(Map.of(span.run(), List.of(new Interval(startRow, endRow)))));
     return new StateComputation(
-        fragment.getAggregation(), context, children, rows, domains, span.getRowCount(), cache);
+        fragment.getAggregation(),
+        context,
+        children,
+        new BatchListSource(List.of()),
+        rows,
+        domains,
+        span.getRowCount(),
+        cache);
   }
 
   private void finishSpan(Span span, PartialState state) {

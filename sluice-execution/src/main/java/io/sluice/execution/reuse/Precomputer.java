@@ -107,21 +107,17 @@ public final class Precomputer {
     addCredit(key, description, fragment, rowCount, false);
   }
 
-  /**
-   * Records that {@code query} has reused small states of {@code rowCount} rows of the fragment's
-   * facts.
-   */
-  void recordReuse(Fragment fragment, QueryContext query, int timePosition, long rowCount) {
-    FragmentKey key = fragment.createKey(query, timePosition);
+  /** Records that {@code query} has reused small, storable states of {@code rowCount} rows. */
+  void recordReuse(Fragment fragment, FragmentKey key, QueryContext query, long rowCount) {
     List<Split> splits = fragment.getFactSplits(query);
     for (Split split : splits) {
-      if (key.isStorable() && split.tenant() instanceof Value tenant) {
+      if (split.tenant() instanceof Value tenant) {
         var description =
             new RecurringFragment(
                 fragment.getNode(),
                 query.getParameters(),
                 query.getFormatSettings(),
-                timePosition,
+                key.timePosition(),
                 split.getTable().getId(),
                 tenant,
                 split.placementKey(),

@@ -7,8 +7,10 @@ import io.sluice.columnar.VectorHasher;
  * Threads share it without a lock: a collision or a lost update only changes when a state is built.
  */
 final class RequestCounter {
+  static final int MAX_COUNT = 15;
+
   private static final int SLOT_COUNT = 1 << 16;
-  private static final int COUNT_MASK = 0xF;
+  private static final int COUNT_MASK = MAX_COUNT;
 
   /** The upper bits of a hash, and a count that saturates. */
   private final int[] slots = new int[SLOT_COUNT];

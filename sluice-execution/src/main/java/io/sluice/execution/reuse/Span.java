@@ -1,9 +1,13 @@
 package io.sluice.execution.reuse;
 
 import io.sluice.storage.scan.RowRun;
+import io.sluice.storage.scan.TableScan;
 import io.sluice.storage.segment.Interval;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The rows {@code [startRow, endRow)} of a run. A span starts at a multiple of its level's size,
@@ -35,6 +39,38 @@ record Span(RowRun run, StateKey.Rows rows) {
       spans.add(new Span(run, new StateKey.Rows(identity, domainsHash, (int) startRow, row)));
       startRow = row;
     }
+  }
+
+  static long countRows(List<Span> spans) {
+    long rowCount = 0;
+    for (Span span : spans) {
+      rowCount += span.getRowCount();
+    }
+    return rowCount;
+  }
+
+  /** Returns the rows of the disjoint {@code intervals} as maximal ones, in ascending order. */
+  static List<Interval> uniteIntervals(List<Interval> intervals) {
+    List<Interval> united = new ArrayList<>(intervals);
+    united.removeIf(interval -> interval.getLength() == 0);
+    united.sort(Comparator.comparingInt(Interval::start));
+    for (int index = united.size() - 1; index > 0; index--) {
+      Interval previous = united.get(index - 1);
+      if (previous.end() == united.get(index).start()) {
+        united.set(index - 1, new Interval(previous.start(), united.remove(index).end()));
+      }
+    }
+    return united;
+  }
+
+  /** Creates a scan of {@code spans}, whose runs {@code scan} has taken. */
+  static TableScan createScan(List<Span> spans, TableScan scan) {
+    Map<RowRun, List<Interval>> rangesByRun = new LinkedHashMap<>();
+    for (Span span : spans) {
+      rangesByRun.computeIfAbsent(span.run(), _ -> new ArrayList<>()).add(span.getInterval());
+    }
+    rangesByRun.replaceAll((_, ranges) -> uniteIntervals(ranges));
+    return scan.createRangeScan(rangesByRun);
   }
 
   int getRowCount() {

@@ -34,6 +34,9 @@ public final class StateCache {
   /** Up to this fraction of the pool, states use free memory. */
   private static final int MAX_SHARE_DIVISOR = 4;
 
+  /** One result has at most this fraction of the pool. */
+  private static final int STATE_SHARE_DIVISOR = 64;
+
   private static final long SHORTAGE_NANOS = Duration.ofSeconds(5).toNanos();
 
   /** A state that a query is computing. The future completes whatever the outcome. */
@@ -50,6 +53,7 @@ public final class StateCache {
     // Hints for eviction. A lost update only changes which entry is evicted.
     double priority;
     long useCount;
+    long inheritedUseCount;
 
     Entry(StateKey key, CachedResult result, String tenant) {
       this.tenant = tenant;
@@ -147,7 +151,7 @@ public final class StateCache {
   }
 
   long getMaxStateBytes() {
-    return getGuaranteedBytes() / 4;
+    return pool.getCapacityBytes() / STATE_SHARE_DIVISOR;
   }
 
   void addReusedRows(long rowCount) {
@@ -189,7 +193,23 @@ public final class StateCache {
 
   /** Adds {@code result}, unless its key exists or no memory can be found for it. */
   void addResult(StateKey key, CachedResult result, String tenant) {
+    addEntry(new Entry(key, result, tenant));
+  }
+
+  /**
+   * Like {@link #addResult}, for a successor that is as likely to be used as the present result.
+   */
+  void replaceResult(StateKey key, CachedResult result, String tenant) {
     Entry entry = new Entry(key, result, tenant);
+    entry.inheritedUseCount =
+        entries.get(key) instanceof Entry previous
+            ? (previous.inheritedUseCount + previous.useCount) / 2
+            : 0;
+    removeResult(key);
+    addEntry(entry);
+  }
+
+  private void addEntry(Entry entry) {
     long limitBytes =
         pool.hasSpareBytes(entry.byteCount)
             ? pool.getCapacityBytes() / MAX_SHARE_DIVISOR
@@ -232,7 +252,10 @@ public final class StateCache {
   private void recordUse(Entry entry) {
     entry.priority =
         evictedPriority
-            + (double) ++entry.useCount * entry.result.getSourceRowCount() / entry.byteCount;
+            + (double) (entry.inheritedUseCount + ++entry.useCount)
+                * entry.result.getRowWeight()
+                * entry.result.getSourceRowCount()
+                / entry.byteCount;
   }
 
   private long getGuaranteedBytes() {

@@ -36,6 +36,7 @@ final class StateComputation {
 
   private final StateBuilder builder;
   private final StateReader inputStates;
+  private final Operator joinedStates;
   private final Operator inputRows;
   private final Map<Long, DictionaryDomain> domains;
   private final long sourceRowCount;
@@ -48,17 +49,20 @@ final class StateComputation {
 
   private long stateRowCount;
   private long computeNanos;
+  private boolean hasJoinedStates = true;
   private boolean isAbandoned;
 
   /**
-   * Takes ownership of {@code inputRows}.
+   * Takes ownership of both operators.
    *
+   * @param joinedStates a source of {@link StateBatch#CALL_STATES}
    * @param domains those whose codes the state may keep, which every reader of its key must have
    */
   StateComputation(
       AggregationPlan aggregation,
       OperatorContext context,
       StateReader inputStates,
+      Operator joinedStates,
       Operator inputRows,
       Map<Long, DictionaryDomain> domains,
       long sourceRowCount,
@@ -67,6 +71,7 @@ final class StateComputation {
     this.computeNanos = inputStates.getSourceNanos();
     this.builder = new StateBuilder(aggregation, context);
     this.inputStates = inputStates;
+    this.joinedStates = joinedStates;
     this.inputRows = inputRows;
     this.domains = domains;
     this.sourceRowCount = sourceRowCount;
@@ -83,6 +88,11 @@ final class StateComputation {
    */
   static boolean isLimitedByPool(long rowCount, StateCache cache) {
     return MAX_BYTES_PER_SOURCE_ROW * rowCount > cache.getMaxStateBytes();
+  }
+
+  /** Adds the time that the rows of {@code joinedStates} took. */
+  void addSourceNanos(long nanos) {
+    computeNanos += nanos;
   }
 
   /** Returns IN_PROGRESS, BLOCKED or FINISHED. */
@@ -114,7 +124,11 @@ final class StateComputation {
   void close() {
     builder.close();
     memory.releaseAll();
-    inputRows.close();
+    try {
+      joinedStates.close();
+    } finally {
+      inputRows.close();
+    }
   }
 
   private OperatorStatus advanceBuilder() {
@@ -130,6 +144,14 @@ final class StateComputation {
     if (state != null) {
       builder.addState(state);
       return OperatorStatus.IN_PROGRESS;
+    }
+    if (hasJoinedStates) {
+      status = joinedStates.advance();
+      if (status == OperatorStatus.HAS_OUTPUT) {
+        builder.addState(new StateBatch(StateBatch.CALL_STATES, joinedStates.getOutput()));
+      }
+      hasJoinedStates = status != OperatorStatus.FINISHED;
+      return status == OperatorStatus.BLOCKED ? status : OperatorStatus.IN_PROGRESS;
     }
     status = inputRows.advance();
     if (status == OperatorStatus.HAS_OUTPUT) {

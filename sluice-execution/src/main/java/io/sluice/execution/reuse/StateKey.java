@@ -1,11 +1,29 @@
 package io.sluice.execution.reuse;
 
+import io.sluice.columnar.VectorHasher;
 import java.util.List;
 
 /** Identifies the state of a fragment over some spans. */
 final class StateKey {
   /** The rows {@code [startRow, endRow)} of a run, whose codes {@code domainsHash} identifies. */
-  record Rows(Object runIdentity, long domainsHash, int startRow, int endRow) {}
+  record Rows(Object runIdentity, long domainsHash, int startRow, int endRow, int hash) {
+    Rows(Object runIdentity, long domainsHash, int startRow, int endRow) {
+      this(
+          runIdentity,
+          domainsHash,
+          startRow,
+          endRow,
+          Long.hashCode(
+              VectorHasher.hashWords(
+                  domainsHash + runIdentity.hashCode(), (long) startRow << Integer.SIZE | endRow)));
+    }
+
+    /** Sorting and several keys use it, so it is computed once. */
+    @Override
+    public int hashCode() {
+      return hash;
+    }
+  }
 
   private static final int BYTES_PER_SPAN = 128;
 

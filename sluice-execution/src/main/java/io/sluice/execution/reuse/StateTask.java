@@ -1,31 +1,26 @@
 package io.sluice.execution.reuse;
 
 import java.util.List;
+import java.util.stream.Stream;
 
-/** Rows that were taken out of a scan, with the way to their state. */
-sealed interface StateTask {
-  record Cached(PartialState state) implements StateTask {}
-
-  /** A state that the cache lacked when the task was planned. */
-  sealed interface Missing extends StateTask {
-    StateKey key();
-
-    long getSourceRowCount();
+/**
+ * The computation of the state of {@code spans}, which the cache lacked when the task was planned.
+ * Each of their rows is in exactly one of the three inputs.
+ *
+ * @param states cached states of the same fragment
+ * @param lowerStates cached states of the {@linkplain Fragment#getLowestFragment lowest fragment}
+ */
+record StateTask(
+    StateKey key,
+    List<Span> spans,
+    List<PartialState> states,
+    List<PartialState> lowerStates,
+    List<Span> scannedSpans) {
+  long getSourceRowCount() {
+    return Span.countRows(spans);
   }
 
-  /** A state to compute from the rows of {@code span}. */
-  record FromRows(StateKey key, Span span) implements Missing {
-    @Override
-    public long getSourceRowCount() {
-      return span.getRowCount();
-    }
-  }
-
-  /** A state to compute by merging cached {@code parts}. */
-  record FromStates(StateKey key, List<PartialState> parts) implements Missing {
-    @Override
-    public long getSourceRowCount() {
-      return parts.stream().mapToLong(PartialState::getSourceRowCount).sum();
-    }
+  Stream<PartialState> streamInputStates() {
+    return Stream.concat(states.stream(), lowerStates.stream());
   }
 }

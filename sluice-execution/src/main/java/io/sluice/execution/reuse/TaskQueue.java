@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.execution.operator.OperatorContext;
 import io.sluice.execution.operator.QueryContext;
-import io.sluice.execution.reuse.StateTask.FromRows;
 import io.sluice.execution.scan.ScanInputs;
 import io.sluice.runtime.memory.MemoryAccount;
 import io.sluice.storage.scan.MorselCursor;
@@ -32,7 +31,7 @@ final class TaskQueue {
   private record Planning(SpanPlanner planner, List<RowRun> runs, CompletableFuture<?> reads) {}
 
   @GuardedBy("this")
-  private final Deque<FromRows> sharedTasks = new ArrayDeque<>();
+  private final Deque<StateTask> sharedTasks = new ArrayDeque<>();
 
   @GuardedBy("this")
   private @Nullable Map<Long, DictionaryDomain> domains;
@@ -50,12 +49,12 @@ final class TaskQueue {
 
   /**
    * Plans the tasks if the caller is the first, which precedes any read of {@code scan}. Returns
-   * those that only merge states: dividing them would only add partial results to merge. Returns
-   * null while {@code cursor} waits for the disk tier.
+   * the cached states: dividing them would only add partial results to merge. Returns null while
+   * {@code cursor} waits for the disk tier.
    *
    * @param unpinActions receives what the caller runs once it has merged its states
    */
-  synchronized @Nullable List<StateTask> planTasks(
+  synchronized @Nullable List<PartialState> planTasks(
       Fragment fragment,
       OperatorContext context,
       StateCache cache,
@@ -79,28 +78,21 @@ final class TaskQueue {
     }
     planning = null;
     domains = new HashMap<>();
-    List<StateTask> tasks = current.planner().planTasks(context, scan);
-    if (tasks.isEmpty()) {
+    SpanPlanner.Plan plan = current.planner().planTasks(context, scan);
+    if (plan.states.isEmpty() && plan.tasks.isEmpty()) {
       scan.releaseTakenRuns();
-      return tasks;
+      return List.of();
     }
     for (RowRun run : current.runs()) {
-      domains.putAll(collectDomains(run));
+      addDomains(run, domains);
     }
-    List<StateTask> ownTasks = new ArrayList<>();
-    for (StateTask task : tasks) {
-      if (task instanceof FromRows span) {
-        sharedTasks.add(span);
-      } else {
-        ownTasks.add(task);
-      }
-    }
+    sharedTasks.addAll(plan.tasks);
     if (sharedTasks.isEmpty()) {
       // Cached states need only the dictionaries of their runs.
       unpinActions.addAll(pinDictionaries(domains.values()));
       scan.releaseTakenRuns();
     }
-    return ownTasks;
+    return plan.states;
   }
 
   /**
@@ -161,15 +153,19 @@ final class TaskQueue {
     return unpinActions;
   }
 
-  /** Returns the dictionaries of the columns of {@code run}, by id. */
-  static Map<Long, DictionaryDomain> collectDomains(RowRun run) {
-    Map<Long, DictionaryDomain> runDomains = new HashMap<>();
+  /** Returns the dictionaries of the columns of {@code spans}, by id. */
+  static Map<Long, DictionaryDomain> collectDomains(List<Span> spans) {
+    Map<Long, DictionaryDomain> spanDomains = new HashMap<>();
+    spans.forEach(span -> addDomains(span.run(), spanDomains));
+    return spanDomains;
+  }
+
+  private static void addDomains(RowRun run, Map<Long, DictionaryDomain> target) {
     for (EncodedColumn column : run.getColumns()) {
       if (column.getDomain() instanceof DictionaryDomain domain) {
-        runDomains.put(domain.getId(), domain);
+        target.put(domain.getId(), domain);
       }
     }
-    return runDomains;
   }
 
   /** Returns the dictionaries to which the states of the planned tasks refer, by id. */
@@ -182,7 +178,7 @@ final class TaskQueue {
     return requireNonNull(stateFragment);
   }
 
-  synchronized @Nullable FromRows pollTask() {
+  synchronized @Nullable StateTask pollTask() {
     return sharedTasks.poll();
   }
 }

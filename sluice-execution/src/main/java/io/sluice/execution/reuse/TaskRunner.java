@@ -5,16 +5,13 @@ import static java.util.Objects.requireNonNull;
 import io.sluice.execution.aggregate.MergingAggregation;
 import io.sluice.execution.aggregate.StateBatch;
 import io.sluice.execution.operator.BatchListSource;
+import io.sluice.execution.operator.FastPath;
 import io.sluice.execution.operator.InputDictionaries;
 import io.sluice.execution.operator.Operator;
 import io.sluice.execution.operator.OperatorContext;
 import io.sluice.execution.operator.OperatorStatus;
 import io.sluice.execution.operator.QueryContext;
 import io.sluice.execution.reuse.StateCache.PendingState;
-import io.sluice.execution.reuse.StateTask.Cached;
-import io.sluice.execution.reuse.StateTask.FromRows;
-import io.sluice.execution.reuse.StateTask.FromStates;
-import io.sluice.execution.reuse.StateTask.Missing;
 import io.sluice.execution.scan.ScanInputs;
 import io.sluice.execution.state.StateArena;
 import io.sluice.expression.CompiledExpression;
@@ -55,7 +52,7 @@ final class TaskRunner {
   private final TaskQueue queue;
   private final List<Runnable> unpinActions = new ArrayList<>(0);
   private @Nullable StateFilter filter;
-  private final Deque<Missing> deferredTasks = new ArrayDeque<>(0);
+  private final Deque<StateTask> deferredTasks = new ArrayDeque<>(0);
 
   /** Keeps the scan open, and with it the rows of the tasks. */
   private final MorselCursor cursor;
@@ -66,14 +63,14 @@ final class TaskRunner {
   /** The rows of a span that gets no state. */
   private @Nullable Operator rowSource;
 
-  /** The join of all states, if they are those of a fragment below it. */
+  /** The join of states of a fragment below it. */
   private @Nullable Operator stateJoin;
 
   private Fragment stateFragment;
 
   private @Nullable RunningTask running;
 
-  private record RunningTask(Missing task, PendingState claim, StateComputation computation) {}
+  private record RunningTask(StateTask task, PendingState claim, StateComputation computation) {}
 
   TaskRunner(
       Fragment fragment,
@@ -100,20 +97,13 @@ final class TaskRunner {
    * Returns null if the instance must wait for storage.
    */
   @Nullable MergingAggregation planTasks() {
-    List<StateTask> ownTasks =
+    List<PartialState> states =
         queue.planTasks(fragment, context, cache, scan, cursor, unpinActions);
-    if (ownTasks == null) {
+    if (states == null) {
       return null;
     }
     reader = createReader();
     stateFragment = queue.getStateFragment();
-    List<PartialState> states = new ArrayList<>(ownTasks.size());
-    for (StateTask task : ownTasks) {
-      switch (task) {
-        case Cached(PartialState state) -> states.add(state);
-        case Missing missing -> startTask(missing);
-      }
-    }
     if (!states.isEmpty()) {
       PartialState largest =
           Collections.max(states, Comparator.comparingLong(PartialState::getRowCount));
@@ -140,7 +130,7 @@ final class TaskRunner {
       return advanceTask(running);
     } else if (rowSource != null) {
       return passRows(rowSource);
-    } else if (queue.pollTask() instanceof FromRows task) {
+    } else if (queue.pollTask() instanceof StateTask task) {
       startTask(task);
     } else if (!deferredTasks.isEmpty()) {
       return resumeDeferredTask();
@@ -148,6 +138,7 @@ final class TaskRunner {
       return OperatorStatus.FINISHED;
     } else {
       stateJoin = fragment.joinStates(context, stateFragment, getReader().createSource());
+      reader = createReader();
     }
     return OperatorStatus.IN_PROGRESS;
   }
@@ -181,6 +172,7 @@ final class TaskRunner {
     if (stateFragment == fragment
         && BaseState.tryDivideState(fragment, state, createReader(), cache, arena)
             instanceof BaseState base) {
+      aggregation.setOmittedRowCount(state.getSourceRowCount());
       aggregation =
           new BaseStateAggregation(fragment.getAggregation(), aggregation, base, arena, query);
       // The operator filters the results instead, of which a top-N drops most first.
@@ -191,7 +183,7 @@ final class TaskRunner {
   }
 
   /** Starts {@code task}, or defers it and returns the computation of another query. */
-  private @Nullable PendingState startTask(Missing task) {
+  private @Nullable PendingState startTask(StateTask task) {
     PartialState state = cache.findState(task.key());
     if (state != null) {
       if (state.isRejected()) {
@@ -225,27 +217,32 @@ final class TaskRunner {
     return context.blockOn(WaitReason.PARTIAL_RESULT);
   }
 
-  private StateComputation createComputation(Missing task) {
+  private StateComputation createComputation(StateTask task) {
     StateReader parts = createReader();
-    Operator rows =
-        switch (task) {
-          case FromRows span -> stateFragment.createStateSource(context, createRangeScan(span));
-          case FromStates core -> {
-            core.parts().forEach(parts::addState);
-            yield new BatchListSource(List.of());
-          }
-        };
-    return new StateComputation(
-        stateFragment.getAggregation(),
-        context,
-        parts,
-        rows,
-        // Merged states have no codes but those of their own runs. Joined rows may have any.
-        task instanceof FromRows(var _, Span span)
-            ? TaskQueue.collectDomains(span.run())
-            : queue.getDomains(),
-        task.getSourceRowCount(),
-        cache);
+    task.states().forEach(parts::addState);
+    StateComputation computation =
+        new StateComputation(
+            stateFragment.getAggregation(),
+            context,
+            parts,
+            task.lowerStates().isEmpty()
+                ? new BatchListSource(List.of())
+                : joinLowerStates(stateFragment, task),
+            task.scannedSpans().isEmpty()
+                ? new BatchListSource(List.of())
+                : stateFragment.createStateSource(
+                    context, Span.createScan(task.scannedSpans(), scan)),
+            TaskQueue.collectDomains(task.spans()),
+            task.getSourceRowCount(),
+            cache);
+    task.lowerStates().forEach(state -> computation.addSourceNanos(state.getSourceNanos()));
+    return computation;
+  }
+
+  private Operator joinLowerStates(Fragment target, StateTask task) {
+    StateReader states = createReader();
+    task.lowerStates().forEach(states::addState);
+    return target.joinStates(context, target.getLowestFragment(), states.createSource());
   }
 
   private OperatorStatus advanceTask(RunningTask current) {
@@ -254,37 +251,43 @@ final class TaskRunner {
       return status;
     }
     PartialState state = current.computation().getState();
+    StateTask task = current.task();
     stateFragment.getBenefit().recordComputation();
     // If the state is evicted, it must be requested as often again.
-    cache.resetRequests(current.task().key().hashCode());
-    cache.addResult(current.task().key(), state, query.getTaskGroup().getTenant());
-    if (current.task() instanceof FromRows(StateKey key, Span span)) {
-      var _ = new StoredStates(cache, key.getFragmentKey(), query).startWrite(span, state);
+    cache.resetRequests(task.key().hashCode());
+    cache.addResult(task.key(), state, query.getTaskGroup().getTenant());
+    if (task.spans().size() == 1) {
+      var _ =
+          new StoredStates(cache, task.key().getFragmentKey(), query)
+              .startWrite(task.spans().getFirst(), state);
     }
     (state.isRejected() ? ReuseOutcome.STATE_TOO_LARGE : ReuseOutcome.COMPUTED)
         .recordOutcome(context);
     endRunningTask();
     if (state.isRejected()) {
-      skipTask(current.task());
-    } else if (current.task() instanceof FromStates) {
-      reuseState(state);
-    } else {
-      getReader().addState(state);
+      skipTask(task);
+      return OperatorStatus.IN_PROGRESS;
     }
+    if (!task.lowerStates().isEmpty()) {
+      FastPath.JOINED_STATES.recordUse();
+    } else if (!task.states().isEmpty() && !task.scannedSpans().isEmpty()) {
+      FastPath.EXTENDED_STATES.recordUse();
+    }
+    task.streamInputStates().forEach(this::recordReuse);
+    getReader().addState(state);
     return OperatorStatus.IN_PROGRESS;
   }
 
   /** Passes the input of {@code task} to the aggregation without computing its state. */
-  private void skipTask(Missing task) {
-    switch (task) {
-      case FromRows span -> rowSource = fragment.createSource(context, createRangeScan(span));
-      case FromStates core -> core.parts().forEach(this::reuseState);
+  private void skipTask(StateTask task) {
+    task.streamInputStates().forEach(this::recordReuse);
+    task.states().forEach(getReader()::addState);
+    if (!task.lowerStates().isEmpty()) {
+      stateJoin = joinLowerStates(fragment, task);
     }
-  }
-
-  private TableScan createRangeScan(FromRows task) {
-    Span span = task.span();
-    return scan.createRangeScan(span.run(), span.rows().startRow(), span.rows().endRow());
+    if (!task.scannedSpans().isEmpty()) {
+      rowSource = fragment.createSource(context, Span.createScan(task.scannedSpans(), scan));
+    }
   }
 
   private OperatorStatus passRows(Operator source) {
@@ -313,9 +316,8 @@ final class TaskRunner {
       return OperatorStatus.IN_PROGRESS;
     }
     if (status == OperatorStatus.FINISHED) {
-      // A join with an empty table reads none of the states.
-      reader = createReader();
       closeStateJoin();
+      return OperatorStatus.IN_PROGRESS;
     }
     return status;
   }

@@ -77,7 +77,7 @@ public final class TableScan {
 
   /** The rows of a range scan until it has a cursor, without which nothing would end their read. */
   @GuardedBy("this")
-  private @Nullable RowRun unopenedRange;
+  private List<RowRun> unopenedRanges = List.of();
 
   @GuardedBy("this")
   private boolean isClosed;
@@ -135,7 +135,7 @@ public final class TableScan {
     this.morsels = new MorselQueue(finder, conditions, isDescending);
   }
 
-  private TableScan(TableScan parent, CachedRunFinder emptyFinder, RowRun run) {
+  private TableScan(TableScan parent, CachedRunFinder emptyFinder, List<RowRun> ranges) {
     cache = parent.cache;
     conditions = parent.conditions;
     hints = new ReadHints(conditions.getColumns().size());
@@ -145,8 +145,8 @@ public final class TableScan {
 
     isDescending = false;
 
-    estimatedRowCount = run.getRowCount();
-    unopenedRange = run;
+    estimatedRowCount = ranges.stream().mapToLong(RowRun::getRowCount).sum();
+    unopenedRanges = ranges;
     finder = emptyFinder;
     morsels = new MorselQueue(finder, conditions, false);
   }
@@ -174,10 +174,10 @@ public final class TableScan {
 
   /** Opens the cursor of one instance, which must close it. */
   public synchronized MorselCursor openCursor(Waker waker) {
-    if (unopenedRange != null) {
-      returnRows(unopenedRange, unopenedRange.startRow, unopenedRange.endRow);
-      unopenedRange = null;
+    for (RowRun range : unopenedRanges) {
+      returnRows(range, range.startRow, range.endRow);
     }
+    unopenedRanges = List.of();
     return morsels.openCursor(waker);
   }
 
@@ -321,12 +321,19 @@ public final class TableScan {
     reads.getScheduler().queueTask(new StoredReadTask(reads, location, rows));
   }
 
-  /** Creates a scan of some rows of a taken run, which must end before this one. */
-  public synchronized TableScan createRangeScan(RowRun run, int startRow, int endRow) {
-    RowRun range = new RowRun(run.getRows(), endRow, () -> {});
-    range.startRow = startRow;
-    range.location = run.location;
-    return new TableScan(this, finder.createEmptyCopy(), range);
+  /** Creates a scan of some rows of taken runs, which must end before this one. */
+  public synchronized TableScan createRangeScan(Map<RowRun, List<Interval>> rangesByRun) {
+    List<RowRun> ranges = new ArrayList<>();
+    rangesByRun.forEach((run, intervals) -> {
+      for (Interval rows : intervals) {
+        RowRun range = new RowRun(run.getRows(), run.getSegmentRowCount(), () -> {});
+        range.startRow = rows.start();
+        range.endRow = rows.end();
+        range.location = run.location;
+        ranges.add(range);
+      }
+    });
+    return new TableScan(this, finder.createEmptyCopy(), ranges);
   }
 
   /** Drops the rows of the cursor's run that no morsel has covered yet. */

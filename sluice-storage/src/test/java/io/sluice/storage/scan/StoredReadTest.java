@@ -17,6 +17,7 @@ import io.sluice.storage.disk.ReadBuffer;
 import io.sluice.storage.segment.ColumnBuffer;
 import io.sluice.storage.segment.DictionaryDomain;
 import io.sluice.storage.segment.EncodedColumn;
+import io.sluice.storage.segment.Interval;
 import io.sluice.storage.segment.RowSelection;
 import io.sluice.storage.source.ColumnConstraint;
 import io.sluice.storage.source.Int64Range;
@@ -26,6 +27,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -138,7 +140,7 @@ class StoredReadTest {
     RowRun run = runs.getFirst();
     assertThat(run.isLocated()).isTrue();
     // A range scan that gets no cursor must hold nothing.
-    reader.scan.createRangeScan(run, 0, 100);
+    reader.scan.createRangeScan(Map.of(run, List.of(new Interval(0, 100))));
     reader.scan.returnRows(run, TENANT_ROW_COUNT - 100, TENANT_ROW_COUNT);
     reader.scan.releaseTakenRuns();
     for (int step = 0; step < MAX_STEP_COUNT && !reader.isFinished; step++) {
