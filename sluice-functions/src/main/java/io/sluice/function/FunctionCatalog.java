@@ -3,6 +3,7 @@ package io.sluice.function;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.Value;
+import io.sluice.function.aggregate.PercentileSketch;
 import io.sluice.function.array.ArrayFunctions;
 import io.sluice.function.array.SeriesFunctions;
 import io.sluice.function.cast.Casts;
@@ -59,6 +60,7 @@ public final class FunctionCatalog {
   static {
     ComparisonFunctions.registerFunctions(REGISTRY);
     RowCounts.registerFunctions(REGISTRY);
+    PercentileSketch.registerFunctions(REGISTRY);
     RangeBounds.registerFunctions(REGISTRY);
     KeyNormalization.registerFunctions(REGISTRY);
     BitEncoding.registerFunctions(REGISTRY);

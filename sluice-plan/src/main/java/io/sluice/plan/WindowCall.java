@@ -20,6 +20,12 @@ public record WindowCall(
     Frame frame,
     DataType type) {
 
+  /**
+   * The first argument in the partition's latest row whose second argument is true, or NULL. SQL
+   * cannot call it.
+   */
+  public static final String LAST_MARKED = "last_marked";
+
   /** Returns this call with {@code mapper}, which maps columns to columns, on each expression. */
   public WindowCall mapExpressions(UnaryOperator<Expression> mapper) {
     return new WindowCall(

@@ -9,6 +9,7 @@ import io.sluice.columnar.Layout;
 import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.decimal.DecimalTypes;
 import io.sluice.function.aggregate.AggregateFunction.Family;
+import io.sluice.function.kernel.TypeCoercion;
 import io.sluice.plan.AggregateCall;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.ColumnReference;
@@ -38,6 +39,8 @@ public final class AggregateCatalog {
 
   /** {@code json_agg} of whole rows, which it receives as JSON objects. */
   public static final String JSON_ROW_AGG = "json_row_agg";
+
+  public static final String WINDOW_FUNNEL = "window_funnel";
 
   private AggregateCatalog() {}
 
@@ -115,7 +118,7 @@ public final class AggregateCatalog {
                   Stream.of(DataType.BOOLEAN),
                   listSelectionKeys(call).stream().map(Expression::type))
               .toList();
-      case EXTREMUM, BOOLEAN, BITWISE -> List.of(call.type());
+      case EXTREMUM, BOOLEAN, BITWISE, SKETCH -> List.of(call.type());
       case SUM -> getSumStateTypes(call.arguments().getFirst().type());
       case UNIVARIATE -> getVarianceStateTypes(call.arguments().getFirst().type());
       case SPLIT_SUM, BIVARIATE -> List.of(BIGINT, DataType.BYTEA);
@@ -195,6 +198,7 @@ public final class AggregateCatalog {
     DataType type = replaceUnknown(argument, TEXT);
     return switch (function.getFamily()) {
       case COUNT, CARDINALITY -> createSignature(BIGINT, type);
+      case SKETCH -> convertsToDouble(argument) ? createSignature(DataType.BYTEA, DOUBLE) : null;
       case SUM -> resolveSum(function == AggregateFunction.AVG, replaceUnknown(argument, DOUBLE));
       case EXTREMUM ->
           function == AggregateFunction.ANY_VALUE || isOrderable(type)
@@ -276,6 +280,9 @@ public final class AggregateCatalog {
 
   private static @Nullable AggregateSignature resolveOrderedSet(
       AggregateFunction function, List<DataType> arguments, List<DataType> keys) {
+    if (function == AggregateFunction.WINDOW_FUNNEL) {
+      return resolveFunnel(arguments, keys);
+    }
     boolean continuous = function == AggregateFunction.PERCENTILE_CONT;
     DataType key = keys.getFirst();
     key = continuous && convertsToDouble(key) ? DOUBLE : replaceUnknown(key, TEXT);
@@ -296,6 +303,19 @@ public final class AggregateCatalog {
     return convertsToDouble(fraction)
         ? new AggregateSignature(List.of(DOUBLE), List.of(key), key)
         : null;
+  }
+
+  private static AggregateSignature resolveFunnel(List<DataType> arguments, List<DataType> keys) {
+    DataType time = keys.getFirst().equals(DataType.DATE) ? DataType.TIMESTAMP : keys.getFirst();
+    DataType window = time.isInteger() ? BIGINT : DataType.INTERVAL;
+    if (!(time.isInteger() || time.isDateOrTimestamp())
+        || !TypeCoercion.canCastImplicitly(arguments.getFirst(), window)) {
+      throw new QueryException(
+          SqlState.UNDEFINED_FUNCTION,
+          "window_funnel needs an interval and a timestamp or date, or two integers, but has the types %s"
+              .formatted(Stream.concat(arguments.stream(), Stream.of(keys.getFirst())).toList()));
+    }
+    return new AggregateSignature(List.of(window), List.of(time, BIGINT), DataType.INTEGER);
   }
 
   private static boolean isOrderable(DataType type) {

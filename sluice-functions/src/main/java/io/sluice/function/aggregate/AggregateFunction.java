@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 public enum AggregateFunction {
   COUNT(Family.COUNT),
   APPROX_COUNT_DISTINCT(Family.CARDINALITY),
+  /** The state of {@code approx_percentile}, in the form of {@link PercentileSketch}. */
+  PERCENTILE_SKETCH(Family.SKETCH),
   SUM(Family.SUM),
   AVG(Family.SUM),
   UNROUNDED_SUM(Family.SPLIT_SUM),
@@ -47,6 +49,8 @@ public enum AggregateFunction {
   PERCENTILE_CONT(Family.ORDERED_SET),
   PERCENTILE_DISC(Family.ORDERED_SET),
   MODE(Family.ORDERED_SET),
+  /** Takes the window, and sorts by the time and by a bit for each step that the row satisfies. */
+  WINDOW_FUNNEL(Family.ORDERED_SET),
   STRING_AGG(Family.COLLECTION),
   ARRAY_AGG(Family.COLLECTION),
   JSON_AGG(Family.COLLECTION),
@@ -59,6 +63,7 @@ public enum AggregateFunction {
   public enum Family {
     COUNT,
     CARDINALITY,
+    SKETCH,
     SUM,
     /**
      * The two levels of a floating-point sum that the optimizer has split. SQL cannot call them.

@@ -26,8 +26,35 @@ public sealed interface QueryBody
       boolean distinctSets,
       @Nullable ExpressionNode having,
       Map<String, WindowNode> windows,
+      @Nullable ExpressionNode qualify,
       int position)
       implements QueryBody {
+    /** Creates a block without QUALIFY. */
+    public Select(
+        boolean distinct,
+        List<ExpressionNode> distinctOn,
+        List<SelectItem> items,
+        List<TableNode> from,
+        @Nullable ExpressionNode where,
+        List<List<ExpressionNode>> groupingSets,
+        boolean distinctSets,
+        @Nullable ExpressionNode having,
+        Map<String, WindowNode> windows,
+        int position) {
+      this(
+          distinct,
+          distinctOn,
+          items,
+          from,
+          where,
+          groupingSets,
+          distinctSets,
+          having,
+          windows,
+          null,
+          position);
+    }
+
     public Select withItems(List<SelectItem> newItems) {
       return new Select(
           distinct,
@@ -39,6 +66,7 @@ public sealed interface QueryBody
           distinctSets,
           having,
           windows,
+          qualify,
           position);
     }
 

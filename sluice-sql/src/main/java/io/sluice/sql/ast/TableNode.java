@@ -43,6 +43,7 @@ public sealed interface TableNode {
       @Nullable ExpressionNode condition,
       List<String> usingColumns,
       boolean natural,
+      boolean asOf,
       int position)
       implements TableNode {}
 }

@@ -35,7 +35,9 @@ final class ColumnResolver {
   }
 
   Expression resolveName(ColumnName name) {
-    return resolvePath(name, true);
+    return block.itemAliases().findItem(binder, name) instanceof Expression item
+        ? item
+        : resolvePath(name, true);
   }
 
   Expression resolveField(FieldAccess access) {

@@ -58,6 +58,15 @@ final class FunctionBinder {
       throw new QueryException(
           SqlState.WRONG_OBJECT_TYPE, "function " + name + " does not allow IGNORE NULLS");
     }
+    if (name.equals(EventAggregates.APPROX_PERCENTILE)) {
+      return EventAggregates.bindPercentile(binder, call);
+    }
+    if (name.equals(AggregateCatalog.WINDOW_FUNNEL)) {
+      return types.resolveCall(
+          FunctionNames.COALESCE,
+          bindAggregate(EventAggregates.lowerFunnel(call), false),
+          TypeResolver.createInteger(0));
+    }
     if (call.modifiers().window() != null) {
       requireClause(
           binder.getClause() == Clause.SELECT, SqlState.WINDOWING_ERROR, "window functions");
@@ -234,13 +243,16 @@ final class FunctionBinder {
         throw QueryException.createUnsupported(
             "a direct argument of " + call.name() + " that is not constant");
       }
-      BoundSortItem key = order.getFirst();
-      order =
-          List.of(
-              new BoundSortItem(
-                  types.convertType(key.expression(), signature.withinGroupTypes().getFirst()),
-                  key.descending(),
-                  key.nullsFirst()));
+      order = new ArrayList<>(order);
+      for (int index = 0; index < order.size(); index++) {
+        BoundSortItem key = order.get(index);
+        order.set(
+            index,
+            new BoundSortItem(
+                types.convertType(key.expression(), signature.withinGroupTypes().get(index)),
+                key.descending(),
+                key.nullsFirst()));
+      }
     } else if (!AggregateCatalog.isOrderSensitive(name)) {
       order = List.of();
     }

@@ -47,6 +47,9 @@ final class JoinBinder {
   }
 
   FromItem bindJoin(Join join) {
+    if (join.asOf()) {
+      return new AsOfBinder(environment, left, right).bindJoin(join, lateral);
+    }
     if (join.condition() != null) {
       return joinOnCondition(join.condition());
     }
@@ -132,10 +135,7 @@ final class JoinBinder {
 
   /** Joins on equal columns, each pair of which merges into one. No names give a cross join. */
   FromItem joinOnColumns(List<String> names) {
-    if (Set.copyOf(names).size() < names.size()) {
-      throw new QueryException(
-          SqlState.DUPLICATE_COLUMN, "a column name appears more than once in USING clause");
-    }
+    checkUsingNames(names);
     Set<Scope.Field> hiddenFields = new HashSet<>();
     List<Expression> equalities = new ArrayList<>();
     List<Expression> mergedValues = new ArrayList<>();
@@ -252,7 +252,14 @@ final class JoinBinder {
         .toList();
   }
 
-  private static Scope.Field findUsingField(Scope scope, String name, String side) {
+  static void checkUsingNames(List<String> names) {
+    if (Set.copyOf(names).size() < names.size()) {
+      throw new QueryException(
+          SqlState.DUPLICATE_COLUMN, "a column name appears more than once in USING clause");
+    }
+  }
+
+  static Scope.Field findUsingField(Scope scope, String name, String side) {
     Scope.Field field = scope.findField(null, name, false);
     field = field != null ? field : scope.findField(null, name, true);
     if (field == null) {

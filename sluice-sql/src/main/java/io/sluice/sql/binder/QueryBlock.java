@@ -17,7 +17,8 @@ record QueryBlock(
     Grouping grouping,
     WindowCalls windowCalls,
     SetReturningCalls setReturningCalls,
-    Set<Expression> volatileOperands) {
+    Set<Expression> volatileOperands,
+    ItemAliases itemAliases) {
 
   static QueryBlock createBlock(
       Environment environment, FromItem input, Map<String, WindowNode> windows) {
@@ -30,7 +31,8 @@ record QueryBlock(
         new Grouping(context, builder),
         new WindowCalls(context, builder, windows),
         new SetReturningCalls(context, builder),
-        new HashSet<>());
+        new HashSet<>(),
+        new ItemAliases());
   }
 
   /** Creates a block for expressions that see only the columns of enclosing queries. */

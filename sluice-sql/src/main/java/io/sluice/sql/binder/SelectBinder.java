@@ -33,8 +33,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Binds one SELECT with its ORDER BY and row limit. Nodes are added in the order of evaluation:
- * WHERE, grouping, HAVING, windows, set-returning functions, DISTINCT, ORDER BY, LIMIT. As in
- * PostgreSQL, set-returning functions follow an ORDER BY and a DISTINCT ON that do not read them.
+ * WHERE, grouping, HAVING, windows, QUALIFY, set-returning functions, DISTINCT, ORDER BY, LIMIT. As
+ * in PostgreSQL, set-returning functions follow an ORDER BY and a DISTINCT ON that do not read
+ * them.
  */
 final class SelectBinder {
   private final QueryBlock block;
@@ -90,6 +91,10 @@ final class SelectBinder {
         select.having() == null
             ? null
             : block.createBinder(Clause.HAVING).bindCondition(select.having(), "HAVING");
+    Expression qualify =
+        select.qualify() == null
+            ? null
+            : block.itemAliases().bindQualify(block, selectList, select.qualify());
     List<BoundSortItem> order = bindOrder();
     List<Expression> distinctOn =
         select.distinctOn().stream()
@@ -112,6 +117,9 @@ final class SelectBinder {
     }
     boolean combinesRows = grouped || block.windowCalls().hasCalls();
     block.windowCalls().addNodes(orderExpressions);
+    if (qualify != null) {
+      builder.addFilter(qualify);
+    }
     StoredDocuments documents = context.getStoredDocuments();
     if (!grouped && !select.distinct()) {
       outputs.replaceAll(output -> documents.postponeConversion(output, builder));

@@ -51,6 +51,7 @@ final class SettingChanges {
             && query.limit() == null
             && query.offset() == null
             && select.having() == null
+            && select.qualify() == null
             && ((select.from().isEmpty() && select.where() == null)
                 || findSettingName(query, select) != null)
             && select.items().stream().filter(item -> findCall(item) != null).count() == changeCount

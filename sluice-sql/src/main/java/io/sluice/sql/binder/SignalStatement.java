@@ -55,6 +55,7 @@ public record SignalStatement(
         && select.distinctOn().isEmpty()
         && select.groupingSets().isEmpty()
         && select.having() == null
+        && select.qualify() == null
         && select.items().size() == 1
         && select.items().getFirst().expression() instanceof FunctionCall call
         && isSignalFunction(call.name())

@@ -59,6 +59,8 @@ final class PredicatePushdown {
       case Union union -> pushIntoUnion(union, conjuncts);
       case Aggregate aggregate when !aggregate.keys().isEmpty() ->
           pushOnColumns(aggregate, conjuncts, getBitwiseColumns(aggregate.keys()));
+      case Window window when AsOfMerge.isMergeWindow(window) ->
+          AsOfMerge.pushConjuncts(window, conjuncts);
       case Window window when !window.assignsRowPositions() ->
           pushOnColumns(window, conjuncts, getBitwiseColumns(window.partitionKeys()));
       case TableFunction function
@@ -225,7 +227,7 @@ final class PredicatePushdown {
   }
 
   /** Returns the keys on which no predicate can tell two rows of one group apart. */
-  private static Set<ColumnReference> getBitwiseColumns(List<ColumnReference> keys) {
+  static Set<ColumnReference> getBitwiseColumns(List<ColumnReference> keys) {
     return keys.stream().filter(key -> key.type().hasBitwiseEquality()).collect(Collectors.toSet());
   }
 

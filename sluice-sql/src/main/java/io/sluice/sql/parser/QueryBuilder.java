@@ -182,6 +182,7 @@ final class QueryBuilder {
         context.groupQuantifier != null && context.groupQuantifier.getType() == SqlParser.DISTINCT,
         expressions.buildOptional(context.having),
         windows,
+        expressions.buildOptional(context.qualify),
         findPosition(context));
   }
 
@@ -211,6 +212,7 @@ final class QueryBuilder {
           case "full", "fullouter" -> JoinKind.FULL;
           default -> JoinKind.INNER;
         };
+    boolean isAsOf = AsOfKeyword.resolveKeyword(context);
     return new TableNode.Join(
         kind,
         buildTable(context.table(0)),
@@ -220,6 +222,7 @@ final class QueryBuilder {
         expressions.buildOptional(context.expression()),
         Identifiers.listNames(context.identifierList()),
         context.NATURAL() != null,
+        isAsOf,
         findPosition(context.JOIN().getSymbol()));
   }
 

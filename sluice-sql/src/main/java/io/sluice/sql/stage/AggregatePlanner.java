@@ -118,6 +118,7 @@ final class AggregatePlanner {
    */
   private static boolean collectsWords(AggregateCall call) {
     return AggregateCatalog.isOrderedSet(call.name())
+        && call.orderKeys().size() == 1
         && call.orderKeys().getFirst().column().type().getLayout() == Layout.INT64;
   }
 

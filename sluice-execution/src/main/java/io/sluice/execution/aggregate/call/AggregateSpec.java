@@ -16,6 +16,7 @@ import io.sluice.execution.aggregate.accumulator.IntegerVarianceAccumulator;
 import io.sluice.execution.aggregate.accumulator.IntervalSumAccumulator;
 import io.sluice.execution.aggregate.accumulator.MomentAccumulator;
 import io.sluice.execution.aggregate.accumulator.NumericAccumulator;
+import io.sluice.execution.aggregate.accumulator.SketchAccumulator;
 import io.sluice.execution.operator.QueryContext;
 import io.sluice.execution.state.StateArena;
 import io.sluice.expression.ConstantContext;
@@ -70,7 +71,7 @@ public final class AggregateSpec {
         strictValues.clear();
       }
     } else if (function.getFamily() == Family.ORDERED_SET) {
-      values = List.of(call.orderKeys().getFirst().column());
+      values = call.orderKeys().stream().<Expression>map(SortKey::column).toList();
       strictValues = values;
     } else if (function.getFamily() == Family.COLLECTION) {
       call.orderKeys().stream().map(SortKey::column).forEach(values::add);
@@ -100,6 +101,7 @@ public final class AggregateSpec {
     return switch (function.getFamily()) {
       case COUNT -> (_, arena) -> new CountAccumulator(arena);
       case CARDINALITY -> (_, arena) -> new CardinalityAccumulator(getInputType(call), arena);
+      case SKETCH -> (_, arena) -> new SketchAccumulator(arena);
       case SUM -> createSumFactory(function, call);
       case EXTREMUM, BOOLEAN ->
           createExtremumFactory(
@@ -109,7 +111,10 @@ public final class AggregateSpec {
       case BITWISE -> (_, arena) -> new BitwiseAccumulator(function, arena);
       case SPLIT_SUM -> (_, arena) -> new FloatSumAccumulator(false, call.type(), arena);
       case UNIVARIATE, BIVARIATE -> createMomentFactory(function, getInputType(call));
-      case ORDERED_SET -> OrderedSetFunctions.createFactory(function, call);
+      case ORDERED_SET ->
+          function == AggregateFunction.WINDOW_FUNNEL
+              ? Funnel.createFactory(call)
+              : OrderedSetFunctions.createFactory(function, call);
       case COLLECTION -> CollectionFunctions.createFactory(function, call);
     };
   }

@@ -18,12 +18,11 @@ import io.sluice.execution.aggregate.holistic.RowElements;
 import io.sluice.execution.aggregate.holistic.WordElements;
 import io.sluice.execution.sort.SortOrder;
 import io.sluice.function.aggregate.AggregateFunction;
+import io.sluice.function.aggregate.PercentileSketch;
 import io.sluice.function.time.IntervalFunctions;
 import io.sluice.plan.AggregateCall;
 import io.sluice.plan.Expression.ColumnReference;
 import io.sluice.plan.SortKey;
-import io.sluice.runtime.error.QueryException;
-import io.sluice.runtime.error.SqlState;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -165,10 +164,8 @@ final class OrderedSetFunctions {
       this.ranks = new long[2 * fractions.size()];
       this.results = type.createVector();
       for (Value fraction : fractions) {
-        if (!fraction.isNull() && !(fraction.toDouble() >= 0 && fraction.toDouble() <= 1)) {
-          throw new QueryException(
-              SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
-              "percentile value %s is not between 0 and 1".formatted(fraction.toDouble()));
+        if (!fraction.isNull()) {
+          PercentileSketch.checkFraction(fraction.toDouble());
         }
       }
     }

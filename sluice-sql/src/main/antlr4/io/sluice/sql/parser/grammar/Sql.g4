@@ -8,7 +8,7 @@ tokens {
   UNKNOWN_SYMBOL,
 
   // Every token from here on is a keyword with the token's name.
-  ABORT, ALL, ANALYZE, AND, ANY, ARRAY, AS, ASC, AT, BEGIN, BETWEEN, BOTH, BY, CASE, CAST,
+  ABORT, ALL, ANALYZE, AND, ANY, ARRAY, AS, ASC, ASOF, AT, BEGIN, BETWEEN, BOTH, BY, CASE, CAST,
   CHARACTERISTICS, CLOSE, COLLATE, COMMIT, CROSS, CUBE, CURRENT, CURRENT_CATALOG, CURRENT_DATE,
   CURRENT_ROLE, CURRENT_SCHEMA, CURRENT_TIME, CURRENT_TIMESTAMP, CURRENT_USER, CURSOR, DAY,
   DEALLOCATE, DECLARE, DEFAULT, DESC, DISCARD, DISTINCT, DOUBLE, ELSE, END, ESCAPE, EXCEPT, EXCLUDE,
@@ -17,7 +17,7 @@ tokens {
   JOIN, LAST, LATERAL, LEADING, LEFT, LIKE, LIMIT, LOCAL, LOCALTIME, LOCALTIMESTAMP, MATERIALIZED,
   MINUTE, MONTH, MOVE, NATURAL, NEXT, NO, NOT, NOTNULL, NULL, NULLS, OFFSET, ON, ONLY, OPERATOR,
   OR, ORDER, ORDINALITY, OTHERS, OUTER, OVER, OVERLAPS, OVERLAY, PARTITION, PLACING, POSITION,
-  PRECEDING, PRECISION, PREPARE, RANGE, RECURSIVE, RELEASE, RESET, RESPECT, RIGHT, ROLLBACK, ROLLUP, ROW,
+  PRECEDING, PRECISION, PREPARE, QUALIFY, RANGE, RECURSIVE, RELEASE, RESET, RESPECT, RIGHT, ROLLBACK, ROLLUP, ROW,
   ROWS, SAVEPOINT, SECOND, SELECT, SESSION, SESSION_USER, SET, SETS, SHOW, SIMILAR, SOME, START,
   SUBSTRING, SYMMETRIC, TABLE, TABLESAMPLE, THEN, TIES, TIME, TIMESTAMP, TO, TRAILING, TRANSACTION,
   TRIM, TRUE, UNBOUNDED, UNION, UNKNOWN, USER, USING, VALUES, VARIADIC, VARYING, WHEN, WHERE, WINDOW, WITH,
@@ -99,7 +99,8 @@ queryBody
     (WHERE where=expression)?
     (GROUP BY groupQuantifier=(ALL | DISTINCT)? groupingElement (',' groupingElement)*)?
     (HAVING having=expression)?
-    (WINDOW namedWindow (',' namedWindow)*)?                           #select
+    (WINDOW namedWindow (',' namedWindow)*)?
+    (QUALIFY qualify=expression)?                                      #select
   | VALUES '(' expressionList ')' (',' '(' expressionList ')')*        #values
   | TABLE qualifiedName                                                #tableQuery
   | '(' query ')'                                                      #nestedQuery
@@ -135,7 +136,7 @@ frameBound: CURRENT ROW | (UNBOUNDED | expression) (PRECEDING | FOLLOWING);
 table
   : table CROSS JOIN tablePrimary                                              #join
   | table NATURAL joinType JOIN tablePrimary                                   #join
-  | table joinType JOIN right=table (ON expression | USING identifierList (AS identifier)?)  #join
+  | table ASOF? joinType JOIN right=table (ON expression | USING identifierList (AS identifier)?)  #join
   | tablePrimary                                                               #singleTable
   ;
 
@@ -264,11 +265,11 @@ identifierList: '(' identifier (',' identifier)* ')';
 
 identifier
   : IDENTIFIER | QUOTED_IDENTIFIER
-  | ABORT | AT | BEGIN | BY | CHARACTERISTICS | CLOSE | COMMIT | CUBE | CURRENT | CURSOR | DAY
+  | ABORT | ASOF | AT | BEGIN | BY | CHARACTERISTICS | CLOSE | COMMIT | CUBE | CURRENT | CURSOR | DAY
   | DEALLOCATE | DECLARE | DISCARD | DOUBLE | ESCAPE | EXCLUDE | EXISTS | EXPLAIN | EXTRACT
   | FILTER | FIRST | FOLLOWING | GROUPING | GROUPS | HOLD | HOUR | IGNORE | INTERVAL | LAST | LOCAL
   | MATERIALIZED | MINUTE | MONTH | MOVE | NEXT | NO | NULLS | OPERATOR | ORDINALITY | OTHERS
-  | OVER | OVERLAY | PARTITION | POSITION | PRECEDING | PRECISION | PREPARE | RANGE | RECURSIVE
+  | OVER | OVERLAY | PARTITION | POSITION | PRECEDING | PRECISION | PREPARE | QUALIFY | RANGE | RECURSIVE
   | RELEASE | RESET | RESPECT | ROLLBACK | ROLLUP | ROW | ROWS | SAVEPOINT | SECOND | SESSION | SET | SETS
   | SHOW | START | SUBSTRING | TIES | TIME | TIMESTAMP | TRANSACTION | TRIM | UNBOUNDED | UNKNOWN
   | VALUES | VARYING | WITHIN | WITHOUT | WORK | YEAR | ZONE
