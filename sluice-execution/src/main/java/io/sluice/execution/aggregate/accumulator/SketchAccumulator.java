@@ -1,32 +1,38 @@
 package io.sluice.execution.aggregate.accumulator;
-
+import org.jspecify.annotations.Nullable;
 import io.sluice.columnar.Batch;
-import io.sluice.columnar.BytesVector;
-import io.sluice.columnar.ColumnVector;
-import io.sluice.columnar.FlatVector;
-import io.sluice.columnar.LittleEndian;
 import io.sluice.execution.aggregate.grouping.GroupAssignment;
-import io.sluice.execution.state.PagedObjects;
-import io.sluice.execution.state.StateArena;
 import io.sluice.function.aggregate.PercentileSketch;
-import io.sluice.runtime.memory.HeapRegions;
 import java.util.Arrays;
+import io.sluice.execution.state.PagedObjects;
+import io.sluice.columnar.LittleEndian;
+import io.sluice.runtime.memory.HeapRegions;
+import io.sluice.columnar.ColumnVector;
+import io.sluice.execution.state.StateArena;
+import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.BytesVector;
 
 /**
- * Builds a {@link PercentileSketch} for each group. A group is an open-addressing table of entries,
- * in which 0 is a free slot, followed by the number of used slots.
+ * Builds a {@link PercentileSketch} for each group. A group is a list of entries after their count.
+ * Rows are appended, which touches one cache line of each group, and equal buckets are combined when
+ * the list is full.
  */
 public final class SketchAccumulator extends Accumulator {
-  private static final int MIN_SLOT_COUNT = 4;
+  private static final int MIN_LIST_LENGTH = 4;
   private static final int ARRAY_HEADER_BYTES = 16;
   private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
-  private final PagedObjects<long[]> tables;
-  private long[] sortedEntries = {};
+  /** A shorter list grows without an attempt to combine its entries. */
+  private static final int MIN_COMBINED_LENGTH = 64;
+
+  private final PagedObjects<long[]> lists;
+
+  /** An open-addressing table of entries, in which 0 is a free slot. */
+  private long[] slots = {};
 
   public SketchAccumulator(StateArena arena) {
     super(arena);
-    this.tables = new PagedObjects<>(arena);
+    this.lists = new PagedObjects<>(arena);
   }
 
   @Override
@@ -35,9 +41,9 @@ public final class SketchAccumulator extends Accumulator {
   @Override
   public void clearGroups(int groupCount) {
     for (int group = 0; group < groupCount; group++) {
-      if (tables.getElement(group) instanceof long[] table) {
-        arena.reserveBytes(-measureTable(table.length - 1));
-        tables.setElement(group, null);
+      if (lists.getElement(group) instanceof long[] list) {
+        arena.reserveBytes(-measureList(list.length));
+        lists.setElement(group, null);
       }
     }
   }
@@ -47,7 +53,7 @@ public final class SketchAccumulator extends Accumulator {
     long[] values = decodeWords(inputs[0]);
     int[] ids = groups.getGroupIds();
     for (int row = 0, rowCount = groups.getRowCount(); row < rowCount; row++) {
-      addEntry(ids[row], PercentileSketch.findBucket(values[row]) + 1);
+      appendEntry(ids[row], PercentileSketch.findBucket(values[row]) + 1);
     }
   }
 
@@ -57,10 +63,8 @@ public final class SketchAccumulator extends Accumulator {
     byte[] data = encoded.getData();
     int[] ids = groups.getGroupIds();
     for (int row = 0; row < groups.getRowCount(); row++) {
-      for (int offset = encoded.getOffset(row);
-          offset < encoded.getOffset(row + 1);
-          offset += Long.BYTES) {
-        addEntry(ids[row], LittleEndian.readLong(data, offset));
+      for (int offset = encoded.getOffset(row), end = encoded.getOffset(row + 1); offset < end; offset += Long.BYTES) {
+        appendEntry(ids[row], LittleEndian.readLong(data, offset));
       }
     }
   }
@@ -70,96 +74,92 @@ public final class SketchAccumulator extends Accumulator {
     long remainingBytes = Batch.TARGET_BYTE_COUNT;
     int groupCount = 0;
     while (groupCount < count && remainingBytes > 0) {
-      remainingBytes -=
-          tables.getElement(startGroup + groupCount++) instanceof long[] table
-              ? Long.BYTES * table[table.length - 1]
-              : 0;
+      remainingBytes -= lists.getElement(startGroup + groupCount++) instanceof long[] list ? Long.BYTES * list[0] : 0;
     }
     return groupCount;
   }
 
   @Override
   public void appendStates(int startGroup, int count, FlatVector[] targets) {
-    appendResults(startGroup, count, targets[0]);
+    appendLists(startGroup, count, false, (BytesVector) targets[0]);
   }
 
   @Override
   public void appendResults(int startGroup, int count, FlatVector target) {
+    appendLists(startGroup, count, true, (BytesVector) target);
+  }
+
+  private void appendLists(int startGroup, int count, boolean isResult, BytesVector target) {
     for (int group = startGroup; group < startGroup + count; group++) {
-      if (tables.getElement(group) instanceof long[] table) {
-        appendSketch(table, (BytesVector) target);
-      } else {
+      if (!(lists.getElement(group) instanceof long[] list)) {
         target.appendNull();
+        continue;
+      }
+      combineEntries(list);
+      int entryCount = (int) list[0];
+      if (isResult) {
+        Arrays.sort(list, 1, entryCount + 1);
+      }
+      byte[] data = target.reserveData((long) Long.BYTES * entryCount);
+      for (int index = 0, offset = target.getDataLength(); index < entryCount; index++) {
+        LittleEndian.writeLong(data, offset + Long.BYTES * index, list[index + 1]);
+      }
+      target.appendReserved(Long.BYTES * entryCount);
+    }
+  }
+
+  private void appendEntry(int group, long entry) {
+    long[] list = lists.getElement(group);
+    if (list == null || list[0] == list.length - 1) {
+      list = freeCapacity(group, list);
+    }
+    list[(int) ++list[0]] = entry;
+  }
+
+  /** Returns the group's list with about half of its capacity free, or more. */
+  private long[] freeCapacity(int group, long @Nullable [] list) {
+    if (list != null && list.length >= MIN_COMBINED_LENGTH) {
+      combineEntries(list);
+      if (list[0] < list.length / 2) {
+        return list;
       }
     }
+    int length = list == null ? MIN_LIST_LENGTH : 2 * list.length;
+    arena.reserveBytes(measureList(length) - (list == null ? 0 : measureList(list.length)));
+    long[] grown = list == null ? new long[length] : Arrays.copyOf(list, length);
+    lists.setElement(group, grown);
+    return grown;
   }
 
-  private void appendSketch(long[] table, BytesVector target) {
-    sortedEntries = arena.ensureBuffer(sortedEntries, table.length);
-    int entryCount = 0;
-    for (int slot = 0; slot < table.length - 1; slot++) {
-      sortedEntries[entryCount] = table[slot];
-      entryCount += table[slot] == 0 ? 0 : 1;
-    }
-    Arrays.sort(sortedEntries, 0, entryCount);
-    byte[] data = target.reserveData((long) Long.BYTES * entryCount);
-    for (int index = 0; index < entryCount; index++) {
-      LittleEndian.writeLong(
-          data, target.getDataLength() + Long.BYTES * index, sortedEntries[index]);
-    }
-    target.appendReserved(Long.BYTES * entryCount);
-  }
-
-  private void addEntry(int group, long entry) {
-    long[] table = tables.getElement(group);
-    if (table == null) {
-      table = createTable(group, MIN_SLOT_COUNT);
-    }
-    int slot = findSlot(table, entry);
-    if (table[slot] != 0) {
-      table[slot] += entry & PercentileSketch.COUNT_MASK;
-      return;
-    }
-    table[slot] = entry;
-    int slotCount = table.length - 1;
-    if (++table[slotCount] > slotCount / 2) {
-      growTable(group, table);
-    }
-  }
-
-  /** Returns the slot that has the bucket of {@code entry}, or the free one that should. */
-  private static int findSlot(long[] table, long entry) {
-    int mask = table.length - 2;
-    int slot =
-        (int)
-            ((entry >> PercentileSketch.COUNT_BITS) * HASH_MULTIPLIER
-                >>> Long.numberOfLeadingZeros(mask));
-    while (table[slot] != 0 && (table[slot] ^ entry) >>> PercentileSketch.COUNT_BITS != 0) {
-      slot = (slot + 1) & mask;
-    }
-    return slot;
-  }
-
-  private void growTable(int group, long[] table) {
-    int slotCount = table.length - 1;
-    long[] grown = createTable(group, 2 * slotCount);
-    for (int slot = 0; slot < slotCount; slot++) {
-      if (table[slot] != 0) {
-        grown[findSlot(grown, table[slot])] = table[slot];
+  /** Leaves one entry for each bucket. */
+  private void combineEntries(long[] list) {
+    int entryCount = (int) list[0];
+    int slotCount = 4 * Integer.highestOneBit(entryCount);
+    int shift = Long.numberOfLeadingZeros(slotCount - 1);
+    slots = arena.ensureBuffer(slots, slotCount);
+    long[] table = slots;
+    Arrays.fill(table, 0, slotCount, 0);
+    int keptCount = 0;
+    for (int index = 1; index <= entryCount; index++) {
+      long entry = list[index];
+      int slot = (int) ((entry >> PercentileSketch.COUNT_BITS) * HASH_MULTIPLIER >>> shift);
+      long known = table[slot];
+      // One test, which rarely holds, for a slot that is neither free nor the bucket's own.
+      while (Math.min(known & PercentileSketch.COUNT_MASK, (known ^ entry) >>> PercentileSketch.COUNT_BITS) != 0) {
+        slot = (slot + 1) & (slotCount - 1);
+        known = table[slot];
       }
+      table[slot] = entry + (known & PercentileSketch.COUNT_MASK);
+      list[keptCount + 1] = slot;
+      keptCount += (int) (((known & PercentileSketch.COUNT_MASK) - 1) >>> 63);
     }
-    grown[2 * slotCount] = table[slotCount];
-    arena.reserveBytes(-measureTable(slotCount));
+    for (int index = 1; index <= keptCount; index++) {
+      list[index] = table[(int) list[index]];
+    }
+    list[0] = keptCount;
   }
 
-  private long[] createTable(int group, int slotCount) {
-    arena.reserveBytes(measureTable(slotCount));
-    long[] table = new long[slotCount + 1];
-    tables.setElement(group, table);
-    return table;
-  }
-
-  private static long measureTable(int slotCount) {
-    return ARRAY_HEADER_BYTES + HeapRegions.measureArray(Long.BYTES * (slotCount + 1));
+  private static long measureList(int length) {
+    return ARRAY_HEADER_BYTES + HeapRegions.measureArray(Long.BYTES * length);
   }
 }

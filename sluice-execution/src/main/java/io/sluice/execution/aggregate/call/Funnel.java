@@ -1,4 +1,5 @@
 package io.sluice.execution.aggregate.call;
+import io.sluice.execution.aggregate.holistic.PairElements;
 
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
@@ -31,7 +32,7 @@ final class Funnel implements Finisher {
   /** For each reached step, the latest start of a chain that reaches it. */
   private final long[] startTimes = new long[Long.SIZE];
 
-  private final Int64Vector fields = new Int64Vector();
+  
   private int reachedCount;
   private long pendingTime;
   private long pendingSteps;
@@ -41,13 +42,9 @@ final class Funnel implements Finisher {
   }
 
   static AccumulatorFactory createFactory(AggregateCall call) {
-    SortOrder order =
-        new SortOrder(
-            List.of(DataType.BIGINT, DataType.BIGINT),
-            List.of(SortKey.createAscending(new ColumnReference(0, DataType.BIGINT))));
     return (query, arena) ->
         new HolisticAccumulator(
-            new RowElements(order, arena),
+            new PairElements(arena),
             new Funnel(
                 convertWindow(AggregateSpec.evaluateConstant(call.arguments().getFirst(), query))),
             call.type(),
@@ -63,15 +60,14 @@ final class Funnel implements Finisher {
 
   @Override
   public void addElements(ElementStore store, long[] elements, int start, int end, long firstRank) {
+    PairElements rows = (PairElements) store;
     for (int index = start; index < end; index++) {
-      fields.clear();
-      store.appendValue(elements[index], 0, fields);
-      store.appendValue(elements[index], 1, fields);
-      if (fields.getLong(0) != pendingTime) {
+      long time = rows.getWord(elements[index], 0);
+      if (time != pendingTime) {
         applyPendingSteps();
-        pendingTime = fields.getLong(0);
+        pendingTime = time;
       }
-      pendingSteps |= fields.getLong(1);
+      pendingSteps |= rows.getWord(elements[index], 1);
     }
   }
 

@@ -8,7 +8,7 @@ import io.sluice.execution.sort.SortOrder;
 import java.util.List;
 
 /** Represents each input row of a {@link HolisticAccumulator} by one long, its element. */
-public sealed interface ElementStore permits WordElements, RowElements {
+public sealed interface ElementStore permits WordElements, PairElements, RowElements {
   List<DataType> getColumnTypes();
 
   /** Writes the element of each row to {@code elements}. */
