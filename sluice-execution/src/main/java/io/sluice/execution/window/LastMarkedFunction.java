@@ -1,23 +1,23 @@
 package io.sluice.execution.window;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import io.sluice.columnar.Batch;
-import io.sluice.columnar.DictionaryVector;
-import io.sluice.columnar.Int64Vector;
-import io.sluice.columnar.ColumnVector;
-import io.sluice.columnar.BytesVector;
-import io.sluice.columnar.VectorRows;
 
+import io.sluice.columnar.Batch;
+import io.sluice.columnar.BytesVector;
+import io.sluice.columnar.ColumnVector;
+import io.sluice.columnar.DictionaryVector;
 import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.Int64Vector;
+import io.sluice.columnar.VectorRows;
 import io.sluice.execution.operator.QueryContext;
 import io.sluice.execution.window.WindowBlock.Position;
 import io.sluice.plan.WindowCall;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** {@link WindowCall#LAST_MARKED}. It keeps one value from earlier blocks, and so none of them. */
 final class LastMarkedFunction implements WindowFunction {
   private static final int MAX_SHORT_STRING_BYTES = Batch.TARGET_BYTE_COUNT / Batch.MAX_ROW_COUNT;
 
-private final Argument value;
+  private final Argument value;
   private final Argument mark;
 
   /** The value of {@link #markedRow} if that is in an earlier block. Results may refer to it. */
@@ -43,8 +43,8 @@ private final Argument value;
       hasNextCarried = false;
     }
     ColumnVector shortValues = findShortValues(block);
-long[] partitionStarts = block.getPositions(Position.PARTITION_START);
-for (int offset = target.getEndOffset(); target.needsResult(block); offset++) {
+    long[] partitionStarts = block.getPositions(Position.PARTITION_START);
+    for (int offset = target.getEndOffset(); target.needsResult(block); offset++) {
       markedRow = mark.getLong(block, offset) != 0 ? block.startRow + offset : markedRow;
       if (markedRow < partitionStarts[offset]) {
         target.appendNull();
@@ -73,7 +73,8 @@ for (int offset = target.getEndOffset(); target.needsResult(block); offset++) {
   /** Returns the values in {@code block} if a copy of any one for each row fits in a batch. */
   private @Nullable ColumnVector findShortValues(WindowBlock block) {
     ColumnVector column = value.findColumn(block);
-    int maxLength = column instanceof DictionaryVector codes ? codes.getDictionary().getMaxStringBytes() : 0;
+    int maxLength =
+        column instanceof DictionaryVector codes ? codes.getDictionary().getMaxStringBytes() : 0;
     if (column instanceof BytesVector strings) {
       for (int row = 0; row < strings.getRowCount(); row++) {
         maxLength = Math.max(maxLength, strings.getLength(row));
@@ -83,7 +84,8 @@ for (int offset = target.getEndOffset(); target.needsResult(block); offset++) {
   }
 
   /** Appends the results from {@code start} on, given that {@link #markedRow} is in the block. */
-  private void appendRemainingRows(WindowBlock block, int start, ColumnVector column, WindowResults target) {
+  private void appendRemainingRows(
+      WindowBlock block, int start, ColumnVector column, WindowResults target) {
     long[] partitionStarts = block.getPositions(Position.PARTITION_START);
     long[] marks = ((Int64Vector) mark.getValues(block)).getValues();
     int[] markIndexes = VectorRows.getIndexes(Objects.requireNonNull(mark.findColumn(block)));
@@ -93,7 +95,8 @@ for (int offset = target.getEndOffset(); target.needsResult(block); offset++) {
     for (int offset = start; offset < block.getRowCount(); offset++) {
       // Masks take the place of branches, which alternating inputs would make unpredictable.
       markedOffset = Math.max(markedOffset, offset & (int) -marks[markIndexes[offset]]);
-      sources[offset - start] = markedOffset | (int) ((block.startRow + markedOffset - partitionStarts[offset]) >> 63);
+      sources[offset - start] =
+          markedOffset | (int) ((block.startRow + markedOffset - partitionStarts[offset]) >> 63);
     }
     markedRow = block.startRow + markedOffset;
     target.appendRows(column, count);

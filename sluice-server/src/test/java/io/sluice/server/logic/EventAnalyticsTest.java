@@ -3,6 +3,7 @@ package io.sluice.server.logic;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.sluice.server.node.TestNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -31,6 +32,7 @@ class EventAnalyticsTest {
         (hash(range, 4) % 1000000)::double ** 2 / 7 - 1e9 AS amount FROM range(200000);
       CREATE TABLE markers AS SELECT owner, t, min(id) AS id, nullif('label ' || min(id) % 50, 'label 3') AS label
       FROM events WHERE id % 97 = 0 GROUP BY ALL;
+      CREATE TABLE revisions AS FROM (VALUES (1, '{"b":1,"a":2}'::json), (2, '{"a":2, "b":1}'::json)) v (t, content);
       """;
 
   private static final String FUNNEL_SQL =
@@ -84,6 +86,17 @@ class EventAnalyticsTest {
   @Test
   void roundsExactPercentile() throws SQLException {
     compareResults(PERCENTILE_SQL, PERCENTILE_ORACLE_SQL);
+  }
+
+  @Test
+  void convertsStoredDocumentsOfBothInputs() throws SQLException {
+    try (Connection connection = node.openConnection("simple")) {
+      assertThat(
+              TestNode.runStatement(
+                  connection,
+                  "SELECT concat(a.content, b.content, b.t) FROM revisions a ASOF JOIN (TABLE revisions LIMIT 2) b USING (content, t) WHERE a.t = 1"))
+          .isEqualTo("{\"a\": 2, \"b\": 1}".repeat(2) + "1");
+    }
   }
 
   @Test

@@ -1,21 +1,22 @@
 package io.sluice.execution.aggregate.accumulator;
-import org.jspecify.annotations.Nullable;
+
 import io.sluice.columnar.Batch;
-import io.sluice.execution.aggregate.grouping.GroupAssignment;
-import io.sluice.function.aggregate.PercentileSketch;
-import java.util.Arrays;
-import io.sluice.execution.state.PagedObjects;
-import io.sluice.columnar.LittleEndian;
-import io.sluice.runtime.memory.HeapRegions;
-import io.sluice.columnar.ColumnVector;
-import io.sluice.execution.state.StateArena;
-import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.BytesVector;
+import io.sluice.columnar.ColumnVector;
+import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.LittleEndian;
+import io.sluice.execution.aggregate.grouping.GroupAssignment;
+import io.sluice.execution.state.PagedObjects;
+import io.sluice.execution.state.StateArena;
+import io.sluice.function.aggregate.PercentileSketch;
+import io.sluice.runtime.memory.HeapRegions;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Builds a {@link PercentileSketch} for each group. A group is a list of entries after their count.
- * Rows are appended, which touches one cache line of each group, and equal buckets are combined when
- * the list is full.
+ * Rows are appended, which touches one cache line of each group, and equal buckets are combined
+ * when the list is full.
  */
 public final class SketchAccumulator extends Accumulator {
   private static final int MIN_LIST_LENGTH = 4;
@@ -63,7 +64,9 @@ public final class SketchAccumulator extends Accumulator {
     byte[] data = encoded.getData();
     int[] ids = groups.getGroupIds();
     for (int row = 0; row < groups.getRowCount(); row++) {
-      for (int offset = encoded.getOffset(row), end = encoded.getOffset(row + 1); offset < end; offset += Long.BYTES) {
+      for (int offset = encoded.getOffset(row), end = encoded.getOffset(row + 1);
+          offset < end;
+          offset += Long.BYTES) {
         appendEntry(ids[row], LittleEndian.readLong(data, offset));
       }
     }
@@ -74,7 +77,10 @@ public final class SketchAccumulator extends Accumulator {
     long remainingBytes = Batch.TARGET_BYTE_COUNT;
     int groupCount = 0;
     while (groupCount < count && remainingBytes > 0) {
-      remainingBytes -= lists.getElement(startGroup + groupCount++) instanceof long[] list ? Long.BYTES * list[0] : 0;
+      remainingBytes -=
+          lists.getElement(startGroup + groupCount++) instanceof long[] list
+              ? Long.BYTES * list[0]
+              : 0;
     }
     return groupCount;
   }
@@ -142,10 +148,12 @@ public final class SketchAccumulator extends Accumulator {
     int keptCount = 0;
     for (int index = 1; index <= entryCount; index++) {
       long entry = list[index];
-      int slot = (int) ((entry >> PercentileSketch.COUNT_BITS) * HASH_MULTIPLIER >>> shift);
+      int slot = (int) (((entry >> PercentileSketch.COUNT_BITS) * HASH_MULTIPLIER) >>> shift);
       long known = table[slot];
       // One test, which rarely holds, for a slot that is neither free nor the bucket's own.
-      while (Math.min(known & PercentileSketch.COUNT_MASK, (known ^ entry) >>> PercentileSketch.COUNT_BITS) != 0) {
+      while (Math.min(
+              known & PercentileSketch.COUNT_MASK, (known ^ entry) >>> PercentileSketch.COUNT_BITS)
+          != 0) {
         slot = (slot + 1) & (slotCount - 1);
         known = table[slot];
       }
@@ -160,6 +168,6 @@ public final class SketchAccumulator extends Accumulator {
   }
 
   private static long measureList(int length) {
-    return ARRAY_HEADER_BYTES + HeapRegions.measureArray(Long.BYTES * length);
+    return ARRAY_HEADER_BYTES + HeapRegions.measureArray((long) Long.BYTES * length);
   }
 }

@@ -1,7 +1,5 @@
 package io.sluice.execution.aggregate.call;
-import io.sluice.execution.aggregate.holistic.PairElements;
 
-import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.Intervals;
@@ -10,15 +8,11 @@ import io.sluice.execution.aggregate.call.AggregateSpec.AccumulatorFactory;
 import io.sluice.execution.aggregate.holistic.ElementStore;
 import io.sluice.execution.aggregate.holistic.Finisher;
 import io.sluice.execution.aggregate.holistic.HolisticAccumulator;
-import io.sluice.execution.aggregate.holistic.RowElements;
-import io.sluice.execution.sort.SortOrder;
+import io.sluice.execution.aggregate.holistic.PairElements;
 import io.sluice.plan.AggregateCall;
-import io.sluice.plan.Expression.ColumnReference;
-import io.sluice.plan.SortKey;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import java.math.BigInteger;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +26,6 @@ final class Funnel implements Finisher {
   /** For each reached step, the latest start of a chain that reaches it. */
   private final long[] startTimes = new long[Long.SIZE];
 
-  
   private int reachedCount;
   private long pendingTime;
   private long pendingSteps;

@@ -1,16 +1,17 @@
 package io.sluice.execution.aggregate.holistic;
+
 import io.sluice.columnar.Batch;
-import io.sluice.execution.sort.SortOrder;
-import io.sluice.columnar.DataType;
-import io.sluice.columnar.Int64Vector;
-import java.util.List;
-import java.util.Arrays;
-import io.sluice.plan.SortKey;
 import io.sluice.columnar.ColumnVector;
-import io.sluice.execution.state.StateArena;
+import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.VectorRows;
+import io.sluice.execution.sort.SortOrder;
+import io.sluice.execution.state.StateArena;
 import io.sluice.plan.Expression.ColumnReference;
+import io.sluice.plan.SortKey;
+import java.util.Arrays;
+import java.util.List;
 
 /**
  * Rows of two non-NULL 64-bit values, in their signed order. An element is the index of its pair,
@@ -48,8 +49,8 @@ public final class PairElements implements ElementStore {
 
   @Override
   public void encodeRows(ColumnVector[] columns, int rowCount, long[] elements) {
-    while ((long) pageCount << PAGE_SHIFT < pairCount + rowCount) {
-      arena.reserveBytes(2L * Long.BYTES << PAGE_SHIFT);
+    while (((long) pageCount << PAGE_SHIFT) < pairCount + rowCount) {
+      arena.reserveBytes((2L * Long.BYTES) << PAGE_SHIFT);
       pages = pageCount < pages.length ? pages : Arrays.copyOf(pages, 2 * pageCount);
       pages[pageCount++] = new long[2 << PAGE_SHIFT];
     }
@@ -58,7 +59,8 @@ public final class PairElements implements ElementStore {
       int[] indexes = VectorRows.getIndexes(columns[column]);
       for (int row = 0; row < rowCount; row++) {
         long element = pairCount + row;
-        pages[(int) (element >>> PAGE_SHIFT)][2 * ((int) element & PAGE_MASK) + column] = values[indexes[row]];
+        pages[(int) (element >>> PAGE_SHIFT)][2 * ((int) element & PAGE_MASK) + column] =
+            values[indexes[row]];
         elements[row] = element;
       }
     }
@@ -104,6 +106,7 @@ public final class PairElements implements ElementStore {
   @Override
   public void loadSpilledRows(Batch rows, long[] elements) {
     pairCount = 0;
-    encodeRows(new ColumnVector[] {rows.getColumn(0), rows.getColumn(1)}, rows.getRowCount(), elements);
+    encodeRows(
+        new ColumnVector[] {rows.getColumn(0), rows.getColumn(1)}, rows.getRowCount(), elements);
   }
 }
