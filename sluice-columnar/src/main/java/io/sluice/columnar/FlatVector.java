@@ -171,7 +171,11 @@ public abstract sealed class FlatVector extends ColumnVector
       if (endRow > nulls.length) {
         nulls = Arrays.copyOf(nulls, getCapacity());
       }
-      Arrays.fill(nulls, firstRow, endRow, false);
+      if (count == 1) {
+        nulls[firstRow] = false;
+      } else {
+        Arrays.fill(nulls, firstRow, endRow, false);
+      }
     }
     rowCount = endRow;
     return firstRow;

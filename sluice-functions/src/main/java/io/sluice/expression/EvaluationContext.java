@@ -52,6 +52,9 @@ public final class EvaluationContext implements CallBudget {
   private @Nullable ExpressionEnvironment environment;
   private long cacheBytes;
 
+  /** False once a {@link NumericEvaluator} has failed, whose operands would then fail in turn. */
+  boolean unpacksNumerics = true;
+
   /**
    * The size of {@link #buffers} when they were last measured, plus their strings' later growth.
    */

@@ -21,6 +21,7 @@ public abstract class Evaluator {
   final CompiledExpression expression;
   final EvaluationContext context;
   private @Nullable FlatVector flatBuffer;
+  private @Nullable NumericRows loadedNumbers;
   private @Nullable Batch subset;
   private RowSelector[] selectors = {};
 
@@ -82,6 +83,17 @@ public abstract class Evaluator {
   /** Like {@link #evaluateFlat}, but a scalar expression returns only one row. */
   public FlatVector evaluateOperand(Batch batch) {
     return evaluateFlat(batch);
+  }
+
+  /** Evaluates an integer, decimal or {@code numeric} expression. */
+  NumericRows evaluateNumbers(Batch batch) {
+    if (loadedNumbers == null) {
+      loadedNumbers = new NumericRows(context);
+    }
+    if (!expression.isScalar() || loadedNumbers.getRowCount() < batch.getRowCount()) {
+      loadedNumbers.loadColumn(evaluate(batch), expression.getType(), batch.getRowCount());
+    }
+    return loadedNumbers;
   }
 
   /** Returns whether {@code count} rows are best computed by evaluating all of {@code batch}. */

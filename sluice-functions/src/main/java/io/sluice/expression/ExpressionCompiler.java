@@ -1,5 +1,6 @@
 package io.sluice.expression;
 
+import io.sluice.function.comparison.Comparison;
 import static io.sluice.plan.Expressions.convertType;
 
 import io.sluice.columnar.DataType;
@@ -96,6 +97,9 @@ public final class ExpressionCompiler {
       CompiledExpression inner = compileCall(call, columns, Scope.SCALAR);
       return new CompiledExpression(
           call, columns, true, true, (self, context) -> new ScalarEvaluator(self, context, inner));
+    }
+    if (NumericEvaluator.isLinearArithmetic(call) && NumericEvaluator.isCheap(call)) {
+      return compileCall(call, columns, scope);
     }
     CompiledExpression inner = compileCall(call, columns, Scope.CODES);
     if (scope == Scope.CODES || inner.getSource() instanceof ColumnReference) {
@@ -219,11 +223,7 @@ public final class ExpressionCompiler {
             && results.size() <= MAX_BLENDED_BRANCHES
             && parts.stream()
                 .allMatch(part -> part.isSpeculable() || isArithmetic(part.getSource()));
-    return new CompiledExpression(
-        call,
-        columns,
-        false,
-        blends && areSpeculable(parts) && !hasConditionalScalarCall(call),
+    CompiledExpression general = new CompiledExpression( call, columns, false, blends && areSpeculable(parts) && !hasConditionalScalarCall(call),
         (self, context) -> {
           Supplier<Evaluator> branching =
               () -> new BranchingEvaluator(self, context, conditions, results);
@@ -233,8 +233,11 @@ public final class ExpressionCompiler {
                   context,
                   new BlendingEvaluator(self, context, conditions, results),
                   branching)
-              : branching.get();
-        });
+              : branching.get(); });
+    return parts.stream().allMatch(part -> part.isSpeculable() || NumericEvaluator.isCheap(part.getSource()))
+            && !results.stream().allMatch(CompiledExpression::isScalar)
+        ? NumericEvaluator.accelerateCall(general, conditions, results)
+        : general;
   }
 
   private static CompiledExpression compileFunction(Call call, int[] columns, Scope scope) {
@@ -245,18 +248,23 @@ public final class ExpressionCompiler {
       case Implementation.Scalar function -> {
         CallSite site =
             new CallSite(arguments, binding.argumentTypes(), call.type(), function.strict());
-        yield new CompiledExpression(
-            call,
-            columns,
-            false,
-            function.speculable() && areSpeculable(arguments),
+        CompiledExpression general = new CompiledExpression( call, columns, false, function.speculable() && areSpeculable(arguments),
             (self, context) ->
                 new CallEvaluator(self, context, site, function.kernelFactory().get()));
+ yield NumericEvaluator.accelerateCall(general, List.of(), arguments);
       }
       case Implementation.SetReturning _ ->
           throw QueryException.createUnsupported(
               "set-returning function " + call.name() + " in this position");
     };
+  }
+
+  /** Returns whether {@code call} is a cheap operator on values of a fixed size. */
+  static boolean isCheapOperator(Call call) {
+    return (CHEAP_OPERATORS.contains(call.name()) || call.name().equals(FunctionNames.IS_NULL)
+            || Comparison.findBySymbol(call.name()) != null)
+        && call.type().getLayout() != Layout.BYTES
+        && call.arguments().stream().allMatch(each -> each.type().getLayout() != Layout.BYTES);
   }
 
   /** Returns whether {@code expression} is cheap arithmetic on columns, although it may fail. */

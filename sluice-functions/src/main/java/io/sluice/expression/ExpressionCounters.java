@@ -9,5 +9,8 @@ public final class ExpressionCounters {
   public static final LongAdder DICTIONARY_MAPPING_HITS = new LongAdder();
   public static final LongAdder REJECTED_DICTIONARY_MAPPINGS = new LongAdder();
 
+  public static final LongAdder UNPACKED_NUMERIC_BATCHES = new LongAdder();
+  public static final LongAdder REJECTED_NUMERIC_BATCHES = new LongAdder();
+
   private ExpressionCounters() {}
 }

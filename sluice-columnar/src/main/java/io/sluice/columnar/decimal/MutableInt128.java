@@ -1,5 +1,6 @@
 package io.sluice.columnar.decimal;
 
+import java.util.Arrays;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int128Vector;
@@ -19,7 +20,15 @@ public final class MutableInt128 {
   private static final long[] POWER_HIGH_WORDS = new long[DataType.MAX_DECIMAL_PRECISION + 1];
   private static final long[] POWER_LOW_WORDS = new long[DataType.MAX_DECIMAL_PRECISION + 1];
 
+  /** A value of up to 104 bits is divided into two doubles at this bit. */
+  private static final int LOWER_BITS = 52;
+
+  private static final int SPLIT_BITS = 2 * LOWER_BITS - Long.SIZE;
+  private static final int MAX_EXACT_DOUBLE_DIGITS = 22;
+  private static final double[] DOUBLE_POWERS = new double[MAX_EXACT_DOUBLE_DIGITS + 1];
+
   static {
+    Arrays.setAll(DOUBLE_POWERS, exponent -> BigInteger.TEN.pow(exponent).doubleValue());
     for (int exponent = 0; exponent < POWER_LOW_WORDS.length; exponent++) {
       BigInteger power = BigInteger.TEN.pow(exponent);
       POWER_HIGH_WORDS[exponent] = power.shiftRight(Long.SIZE).longValue();
@@ -210,13 +219,25 @@ public final class MutableInt128 {
         : Long.compareUnsigned(magnitudeLow, POWER_LOW_WORDS[precision]) >= 0;
   }
 
-  /** Returns the value divided by ten to the power of {@code scale}, within two ulps. */
+  /** Returns the double nearest to the value divided by ten to the power of {@code scale}. */
   public double toDouble(int scale) {
     if (fitsInLong() && scale <= MAX_WORD_DIGITS && low > -(1L << 53) && low < 1L << 53) {
       return (double) low / Decimals.getPowerOfTen(scale);
     }
-    return toBigDecimal(scale).doubleValue();
-  }
+    if (scale <= MAX_EXACT_DOUBLE_DIGITS && high >> SPLIT_BITS == high >> 63) {
+      // The value is the exact sum of two doubles, and so is the remainder of their division.
+      double upper = (double) (high << (Long.SIZE - LOWER_BITS) | low >>> LOWER_BITS) * (1L << LOWER_BITS);
+      double lower = (double) (low & ((1L << LOWER_BITS) - 1));
+      double sum = upper + lower;
+      double power = DOUBLE_POWERS[scale];
+      double quotient = sum / power;
+      double correction = (Math.fma(-quotient, power, sum) + ((upper - sum) + lower)) / power;
+      double nearest = quotient + correction * (1 + 0x1p-30);
+      if (nearest == quotient + correction * (1 - 0x1p-30)) {
+        return nearest;
+      }
+    }
+    return toBigDecimal(scale).doubleValue(); }
 
   public BigDecimal toBigDecimal(int scale) {
     return fitsInLong()

@@ -52,8 +52,8 @@ public final class NumericRounding {
     if (dividend == Long.MIN_VALUE || divisor == Long.MIN_VALUE) {
       return -1;
     }
-    int dividendWeight = getUnscaledWeight(dividend, dividendScale, quotient);
-    int divisorWeight = getUnscaledWeight(divisor, divisorScale, quotient);
+    int dividendWeight = getUnscaledWeight(dividend, dividendScale);
+    int divisorWeight = getUnscaledWeight(divisor, divisorScale);
     int scale =
         chooseQuotientScale(
             dividendWeight - divisorWeight,
@@ -92,9 +92,12 @@ public final class NumericRounding {
         GROUP_DIGITS * (weightDifference - (dividendGroup <= divisorGroup ? 1 : 0)), operandScale);
   }
 
-  private static int getUnscaledWeight(long unscaled, int scale, MutableInt128 scratch) {
-    scratch.set(unscaled);
-    return unscaled == 0 ? 0 : Math.floorDiv(scratch.countDigits() - scale - 1, GROUP_DIGITS);
+  private static int getUnscaledWeight(long unscaled, int scale) {
+    long magnitude = Math.abs(unscaled);
+    // 1233 / 4096 approximates log10(2), so the estimate is the digit count or one less.
+    int estimate = ((Long.SIZE - Long.numberOfLeadingZeros(magnitude)) * 1233) >> 12;
+    int exponent = estimate + (int) ((magnitude - Decimals.getPowerOfTen(estimate)) >> 63);
+    return unscaled == 0 ? 0 : (exponent - scale) >> Integer.numberOfTrailingZeros(GROUP_DIGITS);
   }
 
   /** Removes the last {@code digitCount} digits, or appends zeros if that is negative. */

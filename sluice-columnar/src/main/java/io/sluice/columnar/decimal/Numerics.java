@@ -86,36 +86,47 @@ public final class Numerics {
       return;
     }
     byte[] digits = unscaled.toByteArray();
-    int length = startValue(digits.length, number.scale(), number.signum() < 0, target);
-    System.arraycopy(
-        digits,
-        0,
-        target.getData(),
-        target.getDataLength() + length - digits.length,
-        digits.length);
-    target.appendReserved(length);
+    int start = target.getDataLength();
+    byte[] data = target.reserveData((long) digits.length + getMaxWrittenLength(number.scale()));
+    int end = startValue(digits.length, number.scale(), number.signum() < 0, data, start);
+    System.arraycopy(digits, 0, data, end - digits.length, digits.length);
+    target.appendReserved(end - start);
   }
 
   /** Appends {@code unscaled} divided by ten to the power of {@code scale}. */
   public static void appendUnscaled(long unscaled, int scale, BytesVector target) {
-    int byteCount = countBytes(unscaled);
-    int length = startValue(byteCount, scale, unscaled < 0, target);
-    writeBytes(unscaled, byteCount, target.getData(), target.getDataLength() + length);
-    target.appendReserved(length);
+    appendUnscaled(unscaled >> 63, unscaled, scale, target);
   }
 
   /** Like {@link #appendUnscaled(long, int, BytesVector)}, for 128 bits. */
   public static void appendUnscaled(MutableInt128 unscaled, int scale, BytesVector target) {
-    if (unscaled.fitsInLong()) {
-      appendUnscaled(unscaled.getLow(), scale, target);
-      return;
+    appendUnscaled(unscaled.getHigh(), unscaled.getLow(), scale, target);
+  }
+
+  /** Returns the room that {@link #writeUnscaled} needs. */
+  public static int getMaxWrittenLength(int scale) {
+    return HEADER_BYTES + Math.max(2 * Long.BYTES, scale / MAX_FRACTION_DIGITS_PER_BYTE) + Long.BYTES;
+  }
+
+  /** Writes an unscaled value of two words at {@code start}, and returns the end of its encoding. */
+  public static int writeUnscaled(long high, long low, int scale, byte[] data, int start) {
+    if (high == low >> 63) {
+      int byteCount = countBytes(low);
+      int end = startValue(byteCount, scale, low < 0, data, start);
+      writeBytes(low, byteCount, data, end);
+      return end;
     }
-    int highByteCount = countBytes(unscaled.getHigh());
-    int length = startValue(highByteCount + Long.BYTES, scale, unscaled.isNegative(), target);
-    int end = target.getDataLength() + length;
-    writeBytes(unscaled.getHigh(), highByteCount, target.getData(), end - Long.BYTES);
-    writeBytes(unscaled.getLow(), Long.BYTES, target.getData(), end);
-    target.appendReserved(length);
+    int highByteCount = countBytes(high);
+    int end = startValue(highByteCount + Long.BYTES, scale, high < 0, data, start);
+    writeBytes(high, highByteCount, data, end - Long.BYTES);
+    writeBytes(low, Long.BYTES, data, end);
+    return end;
+  }
+
+  private static void appendUnscaled(long high, long low, int scale, BytesVector target) {
+    int start = target.getDataLength();
+    byte[] data = target.reserveData(getMaxWrittenLength(scale));
+    target.appendReserved(writeUnscaled(high, low, scale, data, start) - start);
   }
 
   /**
@@ -225,17 +236,13 @@ public final class Numerics {
     WORDS.set(data, end - byteCount, word << (Long.SIZE - Byte.SIZE * byteCount));
   }
 
-  /** Writes all of a value but its last {@code byteCount} bytes, and returns its length. */
-  private static int startValue(int byteCount, int scale, boolean negative, BytesVector target) {
+  /** Writes all of a value but its last {@code byteCount} bytes, and returns its end. */
+  private static int startValue(int byteCount, int scale, boolean negative, byte[] data, int start) {
     int length = HEADER_BYTES + Math.max(byteCount, scale / MAX_FRACTION_DIGITS_PER_BYTE);
-    byte[] data = target.reserveData((long) length + Long.BYTES);
-    int start = target.getDataLength();
     data[start] = (byte) (scale >> Byte.SIZE);
     data[start + 1] = (byte) scale;
     if (length > HEADER_BYTES + byteCount) {
       Arrays.fill(
           data, start + HEADER_BYTES, start + length - byteCount, (byte) (negative ? -1 : 0));
-    }
-    return length;
-  }
+    } return start + length; }
 }

@@ -1,9 +1,11 @@
 package io.sluice.function.comparison;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
 import io.sluice.plan.FunctionNames;
 
 /** A comparison operator, as the outcomes of a three-way comparison that satisfy it. */
-enum Comparison {
+public enum Comparison {
   EQUAL(FunctionNames.EQUAL, 0b010),
   NOT_EQUAL(FunctionNames.NOT_EQUAL, 0b101),
   LESS(FunctionNames.LESS, 0b001),
@@ -21,6 +23,10 @@ enum Comparison {
     this.outcomes = outcomes;
   }
 
+  public static @Nullable Comparison findBySymbol(String symbol) {
+    return Arrays.stream(values()).filter(each -> each.symbol.equals(symbol)).findAny().orElse(null);
+  }
+
   String getSymbol() {
     return symbol;
   }
@@ -30,7 +36,7 @@ enum Comparison {
   }
 
   /** Returns 1 if the sign of {@code order} satisfies the operator, and otherwise 0. */
-  long testOrder(int order) {
+  public long testOrder(int order) {
     return (outcomes >> (Integer.signum(order) + 1)) & 1;
   }
 }
