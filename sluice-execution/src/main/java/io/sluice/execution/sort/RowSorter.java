@@ -1,5 +1,6 @@
 package io.sluice.execution.sort;
 
+import org.jspecify.annotations.Nullable;
 import io.sluice.columnar.RowKernels;
 import io.sluice.columnar.VectorHasher;
 import io.sluice.execution.rows.CodedColumn;
@@ -41,7 +42,8 @@ public final class RowSorter {
     NONE
   }
 
-  private final SortWord[] sortWords;
+  private SortWord[] sortWords;
+  private final @Nullable WordPacker packer;
   private final RowStore store;
   private final StateArena arena;
   private final int limit;
@@ -79,10 +81,11 @@ public final class RowSorter {
 
   /** Prepares to sort the first {@code limit} positions, at most the row count of {@code store}. */
   public RowSorter(SortOrder order, RowStore store, int limit, StateArena arena) {
-    this(order.getWords(), store, limit, arena);
+    this(order.getWords(), false, store, limit, arena);
   }
 
-  RowSorter(SortWord[] sortWords, RowStore store, int limit, StateArena arena) {
+  /** {@code packsWords} suits rows of which many tie on the first word. */
+  RowSorter(SortWord[] sortWords, boolean packsWords, RowStore store, int limit, StateArena arena) {
     this.sortWords =
         Arrays.stream(sortWords)
             .filter(word ->
@@ -105,6 +108,9 @@ public final class RowSorter {
         new int[Arrays.stream(sortWords).anyMatch(SortWord::needsPivot) ? bufferLength : 0];
     this.words = new long[bufferLength];
     this.wordSorter = new WordSorter(words, rows);
+    boolean hasPacker = packsWords && WordPacker.countPackableWords(this.sortWords, store) > 1;
+    arena.reserveBytes(hasPacker ? (long) Long.BYTES * bufferLength : 0);
+    this.packer = hasPacker ? new WordPacker(this.sortWords, store, bufferLength) : null;
   }
 
   /** Returns the row at each position, which is final before {@link #getSortedCount}. */
@@ -159,7 +165,9 @@ public final class RowSorter {
       offset -= length;
       wordSorter.sortRange(offset, offset + length);
       sortedRows.writeRange(smallRanges[bound], length, rows, offset);
-      pushRuns(offset, offset + length, smallRanges[bound] - offset);
+      if (wordIndex + 1 < sortWords.length || sortWords[wordIndex].mayRepeat()) {
+        pushRuns(offset, offset + length, smallRanges[bound] - offset);
+      }
     }
     return count;
   }
@@ -214,6 +222,9 @@ public final class RowSorter {
         }
         sortedRows.ensureLength(position + count);
         sortedRows.writeRange(position, count, rows);
+        if (packer != null) {
+          packer.measureRows(rows, count);
+        }
       }
       case LOAD_WORDS -> {
         loadRows(position, count, 0);
@@ -259,7 +270,10 @@ public final class RowSorter {
     Pass finishedPass = pass;
     pass = Pass.NONE;
     switch (finishedPass) {
-      case NUMBER_ROWS -> pushRange(start, end, 0, 0);
+      case NUMBER_ROWS -> {
+        sortWords = packer == null ? sortWords : packer.packWords();
+        pushRange(start, end, 0, 0);
+      }
       case LOAD_WORDS -> {
         if (minWord == maxWord) {
           pushTies(start, end, minWord);
@@ -331,8 +345,13 @@ public final class RowSorter {
   }
 
   private void loadWords(int count) {
-    if (!hasScatteredWords) {
-      SortWord sortWord = sortWords[wordIndex];
+    if (hasScatteredWords) {
+      return;
+    }
+    SortWord sortWord = sortWords[wordIndex];
+    if (packer != null && sortWord.kind() == SortWord.Kind.PACKED) {
+      packer.loadWords(rows, count, words);
+    } else {
       sortWord.loadWords(
           store.getColumn(sortWord.columnIndex()), rows, count, depth, pivotRows, words);
     }

@@ -76,7 +76,7 @@ final class SortBuffer {
           new Reader(
               new RowSorter(
                   isOnlyRun ? order.listPartitioningWords(store) : order.getWords(),
-                  store,
+ order.hasPartitions(), store,
                   getOutputRowCount(),
                   arena),
               new int[Math.min(getOutputRowCount(), Batch.MAX_ROW_COUNT)],

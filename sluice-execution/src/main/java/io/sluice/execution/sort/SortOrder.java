@@ -53,6 +53,10 @@ public final class SortOrder {
     return List.of(keys);
   }
 
+  boolean hasPartitions() {
+ return partitionKeyCount > 0;
+}
+
   SortWord[] getWords() {
     return words;
   }

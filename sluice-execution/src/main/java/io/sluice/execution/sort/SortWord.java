@@ -34,6 +34,8 @@ record SortWord(Kind kind, int columnIndex, DataType type, long inversionMask) {
   private static final int STRING_BYTES_PER_WORD = 7;
 
   enum Kind {
+    /** Several words, which a {@link WordPacker} loads. */
+    PACKED,
     /** A dictionary code, or else the hash of a string. */
     PARTITION,
     NULL_FLAG,
@@ -86,6 +88,10 @@ record SortWord(Kind kind, int columnIndex, DataType type, long inversionMask) {
   static long getEstimateWord(byte[] data, int offset, int length) {
     return Numerics.computeOrderWord(data, offset, offset + length);
   }
+
+  boolean mayRepeat() {
+ return kind == Kind.STRING || kind == Kind.PIVOT;
+}
 
   boolean needsPivot() {
     return kind == Kind.PIVOT;
@@ -141,7 +147,8 @@ record SortWord(Kind kind, int columnIndex, DataType type, long inversionMask) {
 
   private long getEntryWord(FlatVector entries, int code, int depth, int pivotCode) {
     return switch (kind) {
-      case PARTITION -> code;
+      case PACKED -> throw new IllegalStateException("a packed word has no column");
+ case PARTITION -> code;
       case NULL_FLAG -> 0;
       case INTEGER -> ((Int64Vector) entries).getLong(code);
       case FLOATING_POINT -> ValueOrder.getDoubleSortKey(((Int64Vector) entries).getLong(code));
@@ -186,7 +193,8 @@ record SortWord(Kind kind, int columnIndex, DataType type, long inversionMask) {
       case HIGH_WORD -> ((Int128Column) column).getHighWords().gatherElements(rows, count, words);
       case LOW_WORD -> ((Int128Column) column).getLowWords().gatherElements(rows, count, words);
       case SPAN_DAYS, SPAN_MICROS -> loadSpans((Int128Column) column, rows, count, words);
-      case PARTITION -> hashStrings((BytesColumn) column, rows, count, words);
+      case PACKED -> throw new IllegalStateException("a packed word has no column");
+case PARTITION -> hashStrings((BytesColumn) column, rows, count, words);
       case ESTIMATE -> loadEstimates((BytesColumn) column, rows, count, words);
       case STRING -> loadStrings((BytesColumn) column, rows, count, depth, words);
       case PIVOT -> compareWithPivot((BytesColumn) column, rows, count, pivotRows, words);
