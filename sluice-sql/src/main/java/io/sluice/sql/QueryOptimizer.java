@@ -53,8 +53,8 @@ public final class QueryOptimizer {
         new CardinalityEstimator(query.root(), catalog, sampleParameters);
 
     LogicalPlan root =
-        new LogicalOptimizer(query.allocator(), estimator, settings.appliesRewrites())
-            .optimizeQuery(query, catalog, settings.derivedColumnAdmission());
+        new LogicalOptimizer(query, estimator, settings.appliesRewrites())
+            .optimizeQuery(catalog, settings.derivedColumnAdmission());
     QueryPlan singleStagePlan = planStages(query, root, estimator, Topology.SINGLE_INSTANCE);
 
     Map<Topology, QueryPlan> plans = new LinkedHashMap<>();

@@ -58,6 +58,9 @@ public final class CardinalityEstimator {
 
   private static final double MAX_TENANT_COUNT = 4096;
 
+  /** A page may have most rows of the mean tenant, but not of those that take the time. */
+  private static final double MAX_PAGE_SHARE = 0.02;
+
   private final CatalogMetadata catalog;
   private final double tenantCount;
   private final List<Value> sampleParameters;
@@ -139,6 +142,10 @@ public final class CardinalityEstimator {
         : plan.getInputs().stream().mapToDouble(this::estimateScannedRowCount).sum();
   }
 
+  double evaluateSample(Expression operand) {
+    return selectivities.evaluateSample(operand);
+  }
+
   double estimateSelectivity(Expression predicate) {
     return selectivities.estimateSelectivity(predicate);
   }
@@ -200,6 +207,8 @@ public final class CardinalityEstimator {
               Math.min(estimatePlan(input).baseRowCount(), multiplyDistinctCounts(keys)));
       case Limit(LogicalPlan input, _, Constant(Value.Int64(long count), _)) ->
           estimatePlan(input).withRowCount(Math.min(estimateRowCount(input), (double) count));
+      case Limit(LogicalPlan input, _, Expression limit) when limit != null && evaluateSample(limit) >= 0 ->
+          estimatePage(estimatePlan(input), evaluateSample(limit));
       case LogicalPlan.Unary unary -> estimatePlan(unary.input());
       case Union union -> estimateUnion(union);
       case Join join -> estimateJoin(join);
@@ -235,6 +244,10 @@ public final class CardinalityEstimator {
     if (filter.input() instanceof Join join && join.type() == JoinType.LEFT) {
       return estimateFilteredOuterJoin(join, filter.predicate());
     }
+    if (SubqueryPostponement.findRankBound(filter) instanceof Expression bound
+        && evaluateSample(bound) >= 0) {
+      return estimatePage(input, evaluateSample(bound));
+    }
     double rowCount = input.rowCount() * estimateSelectivity(filter.predicate());
     ColumnTest test = filter.input() instanceof Scan scan ? findTenantTest(scan, filter) : null;
     if (test != null) {
@@ -257,6 +270,10 @@ public final class CardinalityEstimator {
       return createEstimate(tenantRowCount).withRowCount(Math.sqrt(rowCount * tenantRowCount));
     }
     return input.withRowCount(rowCount);
+  }
+
+  private static Estimate estimatePage(Estimate input, double limit) {
+    return input.withRowCount(Math.min(limit, (limit <= SubqueryPostponement.MAX_PAGE_ROW_COUNT ? MAX_PAGE_SHARE : 1) * input.rowCount()));
   }
 
   /** IS NULL of a right column makes a LEFT join an anti join, whatever that column's own NULLs. */

@@ -154,8 +154,9 @@ final class Decorrelator {
   }
 
   private LogicalPlan decorrelateJoin(DependentJoin original) {
-    DependentJoin join = OuterValues.correlateByBits(original, allocator);
-    LogicalPlan left = decorrelatePlan(join.left());
+    DependentJoin correlated = OuterValues.correlateByBits(original, allocator);
+    LogicalPlan left = decorrelatePlan(correlated.left());
+    DependentJoin join = OuterValues.replaceFixedColumns(correlated.withInputs(left, correlated.right()));
     return Plans.countNodes(join.right(), DependentJoin.class) > MAX_INNER_FIRST_SUBQUERY_COUNT
             && !getOuterColumns(left, join.right()).isEmpty()
         ? decorrelatePlan(replaceJoin(join.withInputs(left, join.right())))

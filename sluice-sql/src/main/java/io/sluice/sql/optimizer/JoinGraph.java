@@ -32,7 +32,9 @@ import java.util.TreeMap;
 final class JoinGraph {
   static final int MAX_RELATION_COUNT = Long.SIZE - 1;
 
-  private final CardinalityEstimator estimator;
+  private static final double GROUPED_BUILD_FACTOR = 0.1;
+
+ private final CardinalityEstimator estimator;
 
   /** In descending order of base row count, so that facts precede their dimensions. */
   private final List<LogicalPlan> relations;
@@ -73,6 +75,23 @@ final class JoinGraph {
       }
     }
     return Plans.addFilter(relations.get(index), equalities);
+  }
+
+  /**
+   * Returns the factor of the rows of {@code mask} in the choice of the build input. Footers
+   * overestimate the groups of a table, which also index faster than its own repeated keys.
+   */
+  double weighBuildInput(long mask, long otherMask) {
+    if (Long.bitCount(mask) > 1 || Long.bitCount(otherMask) > 1) {
+      return 1;
+    }
+    LogicalPlan relation = relations.get(Long.numberOfTrailingZeros(mask));
+    LogicalPlan other = relations.get(Long.numberOfTrailingZeros(otherMask));
+    return Plans.collectDefinitions(relation, new HashMap<>()) instanceof LogicalPlan.Aggregate
+            && Plans.isFilteredScan(other)
+            && estimator.estimateBaseRowCount(other) >= estimator.estimateScannedRowCount(relation)
+        ? GROUPED_BUILD_FACTOR
+        : 1;
   }
 
   /** Returns whether some condition relates the two disjoint sets. */

@@ -13,18 +13,19 @@ public final class LogicalOptimizer {
   private final ColumnAllocator allocator;
   private final CardinalityEstimator estimator;
   private final boolean appliesRewrites;
+ private final BoundQuery query;
 
   /** Without {@code appliesRewrites}, only the steps that the result depends on run. */
   public LogicalOptimizer(
-      ColumnAllocator allocator, CardinalityEstimator estimator, boolean appliesRewrites) {
-    this.allocator = allocator;
+      BoundQuery query, CardinalityEstimator estimator, boolean appliesRewrites) {
+ this.query = query;
+ this.allocator = query.allocator();
     this.estimator = estimator;
     this.appliesRewrites = appliesRewrites;
   }
 
   /** Returns an equivalent plan without dependent joins, whose joins build their right input. */
   public LogicalPlan optimizeQuery(
-      BoundQuery query,
       CatalogMetadata catalog,
       BiPredicate<String, Column> derivedColumnAdmission) {
     LogicalPlan plan = JsonOrdering.convertSortKeys(query.root(), allocator);
@@ -74,13 +75,14 @@ public final class LogicalOptimizer {
 
   private LogicalPlan optimizeJoins(LogicalPlan plan) {
     JoinOrderer orderer = new JoinOrderer(estimator);
-    LogicalPlan optimized =
-        ConditionalAggregation.convertToFilters(
-            DefaultValueSums.separateDefaults(plan, allocator), allocator);
+    LogicalPlan optimized = DefaultValueSums.separateDefaults(plan, allocator);
+    optimized = MixedScaleSums.fixScales(optimized, query.constantReader(), allocator);
+    optimized = ConditionalAggregation.convertToFilters(optimized, allocator);
     optimized = RollingAggregation.aggregateByCells(optimized, allocator, estimator);
     optimized = AsOfJoin.addNearestKeys(optimized, allocator, estimator);
     optimized = orderer.placeSemiJoins(orderer.postponeLeftJoins(optimized));
-    optimized = PartitionAggregation.joinPartitionTotals(optimized, allocator, estimator);
+    optimized = SubqueryPostponement.postponeJoins(optimized, allocator, estimator);
+ optimized = PartitionAggregation.joinPartitionTotals(optimized, allocator, estimator);
     optimized = DistinctSeparation.separateCalls(optimized, allocator, estimator);
     optimized = EagerAggregation.aggregateEagerly(optimized, allocator, estimator);
     optimized = DependentKeys.postponeKeys(optimized, allocator);

@@ -1,5 +1,6 @@
 package io.sluice.sql.optimizer;
 
+import java.util.function.UnaryOperator;
 import io.sluice.columnar.DataType;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.Call;
@@ -32,6 +33,37 @@ final class OuterValues {
       columns.retainAll(Plans.getOutputSet(left));
     }
     return List.copyOf(columns);
+  }
+
+  /**
+   * Replaces the outer columns that a filter fixes, such as the tenant, in the subquery's
+   * equalities. It stays correlated, because it could otherwise fail without any outer row.
+   */
+  static DependentJoin replaceFixedColumns(DependentJoin join) {
+    if (getOuterColumns(join.left(), join.right()).size() < 2) {
+      return join;
+    }
+    Map<Expression, Expression> values = new HashMap<>();
+    for (Expression test : Predicates.collectKnownTests(join.left())) {
+      if (test instanceof Expression.Call call
+          && call.name().equals(FunctionNames.EQUAL)
+          && !(call.getArgument(1) instanceof Expression.Call)
+          && call.getArgument(0).type().equals(call.getArgument(1).type())
+          && call.getArgument(0).type().hasBitwiseEquality()) {
+        values.put(call.getArgument(0), call.getArgument(1));
+      }
+    }
+    UnaryOperator<Expression> replacer =
+        node ->
+            node instanceof Expression.Call call && call.name().equals(FunctionNames.EQUAL)
+                ? new Expression.Call(
+                    call.name(),
+                    call.arguments().stream().map(each -> values.getOrDefault(each, each)).toList(),
+                    call.type())
+                : node;
+    LogicalPlan right =
+        PlanRewriter.mapAllExpressions(join.right(), each -> Expressions.rewriteBottomUp(each, replacer));
+    return getOuterColumns(join.left(), right).isEmpty() ? join : join.withInputs(join.left(), right);
   }
 
   /** Returns whether the subquery has a correlated conjunct that is no equality. */

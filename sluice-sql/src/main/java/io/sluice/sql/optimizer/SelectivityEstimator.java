@@ -95,15 +95,15 @@ final class SelectivityEstimator {
         return null;
       }
     }
-    double share = domains.apply(test.column()).getShareBelow(evaluateSample(test));
+    double share = domains.apply(test.column()).getShareBelow(evaluateSample(test.operands().getFirst()));
     if (Double.isNaN(share)) {
       return null;
     }
     return isUpperBound ? new Range(0, share) : new Range(share, 1);
   }
 
-  private double evaluateSample(ColumnTest test) {
-    Expression operand = test.operands().getFirst();
+  /** Returns a row-independent {@code operand} in the sampled execution, or NaN. */
+  double evaluateSample(Expression operand) {
     if (!ConstantCost.isBounded(operand)) {
       return Double.NaN;
     }

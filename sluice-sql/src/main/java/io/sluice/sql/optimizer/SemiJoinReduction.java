@@ -18,7 +18,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps an aggregate below a join from computing groups that the join would drop. If the join key
+ * Keeps an aggregate or a window below a join from computing groups that the join would drop. If the join key
  * comes from a small, selective plan, a copy of that plan filters the aggregate's input.
  */
 final class SemiJoinReduction {
@@ -73,8 +73,11 @@ final class SemiJoinReduction {
           case Aggregate aggregate
               when keys.stream().map(KeyPair::key).allMatch(aggregate.keys()::contains) ->
               addSemiJoin(aggregate.input(), other, keys);
-          default -> null;
-        };
+          case LogicalPlan.Window window
+              when !window.assignsRowPositions()
+                  && keys.stream().map(KeyPair::key).allMatch(window.partitionKeys()::contains) ->
+              addSemiJoin(window.input(), other, keys);
+          default -> null; };
     return input == null ? null : Plans.replaceInput((LogicalPlan.Unary) plan, input);
   }
 
