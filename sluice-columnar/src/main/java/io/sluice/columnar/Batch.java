@@ -21,6 +21,7 @@ public final class Batch {
   private final ColumnVector[] columns;
   private int rowCount;
   private boolean hasUniqueKeys;
+  private boolean hasWholeGroups;
 
   /** Creates an empty batch whose columns the producer sets before it emits the batch. */
   public Batch(int columnCount) {
@@ -50,6 +51,18 @@ public final class Batch {
 
   public void setUniqueKeys(boolean hasUniqueKeys) {
     this.hasUniqueKeys = hasUniqueKeys;
+  }
+
+  /**
+   * Returns whether each row is alone in its group of the consuming aggregation. No copy has this
+   * hint.
+   */
+  public boolean hasWholeGroups() {
+    return hasWholeGroups;
+  }
+
+  public void markWholeGroups() {
+    hasWholeGroups = true;
   }
 
   public int getColumnCount() {

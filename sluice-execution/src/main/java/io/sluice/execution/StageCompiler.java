@@ -24,6 +24,7 @@ import io.sluice.plan.PlanNode;
 import io.sluice.plan.Stage;
 import java.util.Collections;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Set;
 
 /** Compiles the plan nodes of a stage into operator factories. */
@@ -33,6 +34,9 @@ public final class StageCompiler {
 
   /** A node is compiled before its inputs, so a top-N has assigned the id of its aggregation. */
   private final IdentityHashMap<PlanNode, Integer> groupFilterIds = new IdentityHashMap<>();
+
+  /** By its input, the keys of an aggregation that receives all rows of its groups. */
+  private final IdentityHashMap<PlanNode, List<Integer>> groupIndexes = new IdentityHashMap<>();
 
   private StageCompiler(PlanNode root) {
     collectUnorderedNodes(root, false);
@@ -69,6 +73,10 @@ public final class StageCompiler {
 
   private OperatorFactory compileAggregate(PlanNode.Aggregate node) {
     MergingAggregation.Factory factory = Fragment.compileAggregate(node, this::createFactory);
+    // States that are reused may replace some of the input's rows.
+    if (node.step() == PlanNode.AggregateStep.SINGLE && !(factory instanceof Fragment)) {
+      groupIndexes.put(node.input(), node.keyIndexes());
+    }
     Integer filterId = groupFilterIds.get(node);
     if (filterId == null) {
       return factory;
@@ -105,7 +113,9 @@ public final class StageCompiler {
       case PlanNode.SpoolRead read -> context -> new SpoolReader(context, read);
       case PlanNode.Aggregate aggregate -> compileAggregate(aggregate);
 
-      case PlanNode.Join join -> new JoinFactory(join, unorderedNodes.contains(join));
+      case PlanNode.Join join ->
+          new JoinFactory(
+              join, unorderedNodes.contains(join), groupIndexes.getOrDefault(join, List.of()));
       case PlanNode.Sort sort -> new SortFactory(sort, this::assignGroupFilterId);
       case PlanNode.RankFilter filter -> RankFilterOperator.createFactory(filter);
       case PlanNode.Limit limit -> LimitOperator.createFactory(limit);

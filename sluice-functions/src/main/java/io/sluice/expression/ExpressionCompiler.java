@@ -1,12 +1,12 @@
 package io.sluice.expression;
 
-import io.sluice.function.comparison.Comparison;
 import static io.sluice.plan.Expressions.convertType;
 
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Layout;
 import io.sluice.function.CallFusion;
 import io.sluice.function.FunctionCatalog;
+import io.sluice.function.comparison.Comparison;
 import io.sluice.function.kernel.Implementation;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.Call;
@@ -223,18 +223,25 @@ public final class ExpressionCompiler {
             && results.size() <= MAX_BLENDED_BRANCHES
             && parts.stream()
                 .allMatch(part -> part.isSpeculable() || isArithmetic(part.getSource()));
-    CompiledExpression general = new CompiledExpression( call, columns, false, blends && areSpeculable(parts) && !hasConditionalScalarCall(call),
-        (self, context) -> {
-          Supplier<Evaluator> branching =
-              () -> new BranchingEvaluator(self, context, conditions, results);
-          return blends
-              ? new OptimisticEvaluator(
-                  self,
-                  context,
-                  new BlendingEvaluator(self, context, conditions, results),
-                  branching)
-              : branching.get(); });
-    return parts.stream().allMatch(part -> part.isSpeculable() || NumericEvaluator.isCheap(part.getSource()))
+    CompiledExpression general =
+        new CompiledExpression(
+            call,
+            columns,
+            false,
+            blends && areSpeculable(parts) && !hasConditionalScalarCall(call),
+            (self, context) -> {
+              Supplier<Evaluator> branching =
+                  () -> new BranchingEvaluator(self, context, conditions, results);
+              return blends
+                  ? new OptimisticEvaluator(
+                      self,
+                      context,
+                      new BlendingEvaluator(self, context, conditions, results),
+                      branching)
+                  : branching.get();
+            });
+    return parts.stream()
+                .allMatch(part -> part.isSpeculable() || NumericEvaluator.isCheap(part.getSource()))
             && !results.stream().allMatch(CompiledExpression::isScalar)
         ? NumericEvaluator.accelerateCall(general, conditions, results)
         : general;
@@ -248,10 +255,15 @@ public final class ExpressionCompiler {
       case Implementation.Scalar function -> {
         CallSite site =
             new CallSite(arguments, binding.argumentTypes(), call.type(), function.strict());
-        CompiledExpression general = new CompiledExpression( call, columns, false, function.speculable() && areSpeculable(arguments),
-            (self, context) ->
-                new CallEvaluator(self, context, site, function.kernelFactory().get()));
- yield NumericEvaluator.accelerateCall(general, List.of(), arguments);
+        CompiledExpression general =
+            new CompiledExpression(
+                call,
+                columns,
+                false,
+                function.speculable() && areSpeculable(arguments),
+                (self, context) ->
+                    new CallEvaluator(self, context, site, function.kernelFactory().get()));
+        yield NumericEvaluator.accelerateCall(general, List.of(), arguments);
       }
       case Implementation.SetReturning _ ->
           throw QueryException.createUnsupported(
@@ -261,7 +273,8 @@ public final class ExpressionCompiler {
 
   /** Returns whether {@code call} is a cheap operator on values of a fixed size. */
   static boolean isCheapOperator(Call call) {
-    return (CHEAP_OPERATORS.contains(call.name()) || call.name().equals(FunctionNames.IS_NULL)
+    return (CHEAP_OPERATORS.contains(call.name())
+            || call.name().equals(FunctionNames.IS_NULL)
             || Comparison.findBySymbol(call.name()) != null)
         && call.type().getLayout() != Layout.BYTES
         && call.arguments().stream().allMatch(each -> each.type().getLayout() != Layout.BYTES);

@@ -76,18 +76,23 @@ final class NumericEvaluator extends Evaluator {
         general.getColumnIndexes(),
         false,
         general.isSpeculable(),
-        (_, context) -> context.unpacksNumerics
- ? new NumericEvaluator(operation, general, conditions, operands, context) : general.createEvaluator(context));
+        (_, context) ->
+            context.unpacksNumerics
+                ? new NumericEvaluator(operation, general, conditions, operands, context)
+                : general.createEvaluator(context));
   }
 
   /** Returns whether {@code call} is a {@code numeric} that costs less than a cache of it. */
   static boolean isLinearArithmetic(Call call) {
-    return call.type().equals(DataType.NUMERIC) && findOperation(call) != null && !hasQuotient(call);
+    return call.type().equals(DataType.NUMERIC)
+        && findOperation(call) != null
+        && !hasQuotient(call);
   }
 
   private static boolean hasQuotient(Expression expression) {
     return expression instanceof Call call
-        && (call.name().equals("/") || call.arguments().stream().anyMatch(NumericEvaluator::hasQuotient));
+        && (call.name().equals("/")
+            || call.arguments().stream().anyMatch(NumericEvaluator::hasQuotient));
   }
 
   private static @Nullable Operation findOperation(Call call) {
@@ -137,7 +142,7 @@ final class NumericEvaluator extends Evaluator {
       }
       ExpressionCounters.REJECTED_NUMERIC_BATCHES.increment();
       context.unpacksNumerics = false;
- fallback = general.createEvaluator(context);
+      fallback = general.createEvaluator(context);
     }
     return fallback.evaluate(batch);
   }
@@ -160,7 +165,8 @@ final class NumericEvaluator extends Evaluator {
     }
     for (int index = 1; index < operands.length; index++) {
       NumericRows other = operands[index].evaluateNumbers(batch);
-      context.chargeWork(operation == Operation.QUOTIENT ? rowCount : rowCount / ROWS_PER_WORK_STEP);
+      context.chargeWork(
+          operation == Operation.QUOTIENT ? rowCount : rowCount / ROWS_PER_WORK_STEP);
       switch (operation) {
         case SUM -> numbers.addRows(first, other, 1);
         case DIFFERENCE -> numbers.addRows(first, other, -1);

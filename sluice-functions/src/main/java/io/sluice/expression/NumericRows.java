@@ -19,7 +19,9 @@ import java.util.Arrays;
  * whose result does not fit, or is an error, is marked as failed instead.
  */
 final class NumericRows {
-  /** The states of a row besides 0. That of a strict operation is the OR of its operands' states. */
+  /**
+   * The states of a row besides 0. That of a strict operation is the OR of its operands' states.
+   */
   private static final byte NULL = 1;
 
   private static final byte FAILED = 3;
@@ -80,7 +82,9 @@ final class NumericRows {
       int scale = Math.max(left.scales[row], right.scales[row]);
       int leftDigits = scale - left.scales[row];
       int rightDigits = scale - right.scales[row];
-      if (left.isNarrow(row) && right.isNarrow(row) && leftDigits + rightDigits <= MAX_FACTOR_DIGITS) {
+      if (left.isNarrow(row)
+          && right.isNarrow(row)
+          && leftDigits + rightDigits <= MAX_FACTOR_DIGITS) {
         long leftFactor = Decimals.getPowerOfTen(leftDigits);
         long rightFactor = sign * Decimals.getPowerOfTen(rightDigits);
         long leftLow = left.lowWords[row] * leftFactor;
@@ -160,7 +164,8 @@ final class NumericRows {
     for (int row = 0; row < rowCount; row++) {
       if (states[row] == NULL || other.states[row] == FAILED) {
         copyRow(other, row);
-      } else if ((states[row] | other.states[row]) == 0 && sign * compareRow(other, this, row) > 0) {
+      } else if ((states[row] | other.states[row]) == 0
+          && sign * compareRow(other, this, row) > 0) {
         copyRow(other, row);
       }
     }

@@ -26,6 +26,10 @@ final class ShapeQueryGenerator {
           "bit_xor",
           "rolling_error_check",
           "is_null(try(",
+          "page_before_subquery",
+          "check.offset(",
+          "mixed_scale_sum",
+          "round(",
           "interval_aggregate",
           "calls=[row_number(), lead(");
 
@@ -52,7 +56,13 @@ final class ShapeQueryGenerator {
             generator::generateTimeSeries,
             generator::generateTimeExtrema,
             generator::generateIntervalAggregate,
-            generator::generateWindowSum);
+            generator::generateWindowSum,
+            generator::generatePage,
+            generator::generateLookup,
+            generator::generateLookupJoin,
+            generator::generateNamedTotals,
+            generator::generateMixedScales,
+            generator::generateWindowOffsets);
     return LargeQueryGenerator.createDigest(shapes.get(Math.floorMod(seed, shapes.size())).get());
   }
 
@@ -162,6 +172,134 @@ final class ShapeQueryGenerator {
                         "id ROWS BETWEEN 3000 PRECEDING AND 9 FOLLOWING",
                         "id ROWS BETWEEN 1 FOLLOWING AND UNBOUNDED FOLLOWING"))),
         "FROM events WHERE " + generateFilter());
+  }
+
+  private Relation generateWindowOffsets() {
+    String window =
+        "OVER (PARTITION BY %s ORDER BY %s, id)"
+            .formatted(
+                random.chooseText(
+                    "visitor_id", "bucket", "country, kind", "span_id", "url", "volume"),
+                random.chooseText(
+                    "event_time",
+                    "amount DESC NULLS LAST",
+                    "volume",
+                    "score",
+                    "kind DESC, visitor_id NULLS FIRST"));
+    return createSelect(
+        List.of(
+            "id",
+            "row_number() " + window,
+            "lag(%s) %s".formatted(random.chooseText("id", "country"), window)),
+        "FROM events WHERE " + generateFilter());
+  }
+
+  /** A page of rows, each with a value of other rows. The last join repeats rows. */
+  private Relation generatePage() {
+    String key = random.chooseText("session_id", "visitor_id", "url", "bucket");
+    String source =
+        "FROM events o WHERE o.tenant_id = e.tenant_id AND o.%s = e.%s".formatted(key, key);
+    String groups = "(SELECT %s AS k, %s AS v FROM events WHERE tenant_id = 1 GROUP BY %s)";
+    List<String> valueAndJoin =
+        random.chooseItem(
+            List.of(
+                List.of("(SELECT count(*) %s)".formatted(source), ""),
+                List.of("(SELECT max(o.amount) %s AND o.kind = 2)".formatted(source), ""),
+                List.of("(SELECT o.id %s ORDER BY o.score, o.id LIMIT 1)".formatted(source), ""),
+                List.of(
+                    "EXISTS (SELECT 1 %s GROUP BY o.kind HAVING count(*) > 1)".formatted(source),
+                    ""),
+                List.of(
+                    "v",
+                    "LEFT JOIN %s g ON k = %s"
+                        .formatted(groups.formatted(key, "sum(volume)", "1"), key)),
+                List.of(
+                    "k",
+                    "LEFT JOIN %s g ON k = %s"
+                        .formatted(groups.formatted(key, "kind % 3", "1, 2"), key))));
+    return createSelect(
+        List.of(
+            random.chooseText("event_time", "amount", "bucket", "request"),
+            valueAndJoin.getFirst(),
+            "id"),
+        "FROM events e %s WHERE %s ORDER BY 1 %s NULLS LAST, 3 LIMIT %d OFFSET %d"
+            .formatted(
+                valueAndJoin.getLast(),
+                generateFilter(),
+                random.chooseText("ASC", "DESC"),
+                1 << random.drawInteger(0, 9),
+                random.drawInteger(0, 2) * 70));
+  }
+
+  private Relation generateLookup() {
+    String values =
+        Stream.generate(
+                () -> Integer.toString(random.drawLiteral(0, 1 << random.drawInteger(8, 20))))
+            .limit(1L << random.drawInteger(0, 4))
+            .collect(Collectors.joining(", "));
+    return createSelect(
+        List.of("id", "request"),
+        "FROM events WHERE %s AND %s IN (%s)"
+            .formatted(
+                random.chooseText("tenant_id = 1", "true", generateFilter()),
+                random.chooseText("amount", "volume"),
+                values));
+  }
+
+  private Relation generateLookupJoin() {
+    String key =
+        random.chooseText("visitor_id", "session_id", "span_id", "request", "url", "amount");
+    return createSelect(
+        List.of("id", "k"),
+        "FROM events JOIN (SELECT %s AS k FROM events WHERE %s ORDER BY id DESC LIMIT %d) f ON k = %s WHERE %s"
+            .formatted(
+                key,
+                generateFilter(),
+                1 << random.drawInteger(0, 8),
+                key,
+                random.chooseText("tenant_id = 1", "true")));
+  }
+
+  /** The dimension's keys are unique, repeated or NULL. */
+  private Relation generateNamedTotals() {
+    String key = random.chooseText("session_id", "visitor_id", "bucket");
+    String totals =
+        "(SELECT %s AS k, count(*) AS n, sum(volume) AS s FROM events WHERE %s GROUP BY 1) t"
+            .formatted(key, generateFilter());
+    String dimension =
+        "(SELECT %s AS k, %s AS label FROM events WHERE tenant_id = 1 AND id %% %d = 0) d"
+            .formatted(
+                key,
+                random.chooseText("request", "country", "url"),
+                random.chooseItem(List.of(6, 6, 3, 6007, 50_021)));
+    return createSelect(
+        List.of(
+            random.chooseText("t.k", "d.k"),
+            "label",
+            "sum(n)",
+            random.chooseText("max(s)", "count(*)")),
+        "FROM %s %s JOIN %s ON t.k = d.k GROUP BY 1, 2%s"
+            .formatted(
+                totals,
+                random.chooseText("", "LEFT", "RIGHT"),
+                dimension,
+                random.chooseText(
+                    "", " ORDER BY 3 DESC NULLS LAST, 1 NULLS LAST, 2 NULLS LAST LIMIT 30")));
+  }
+
+  /** DuckDB has one scale for all rows, so the results are compared at a fixed one. */
+  private Relation generateMixedScales() {
+    String number =
+        random.chooseText(
+            "kind * (1 - coalesce(amount, 0))",
+            "greatest(amount - 5000, 0) * 0.25",
+            "CASE WHEN kind = 1 THEN -amount WHEN kind < 4 THEN amount * 1.5 ELSE 2 END",
+            "least(coalesce(amount, bucket), 700.125) + kind");
+    return createSelect(
+        List.of(
+            "bucket",
+            "%s(%s)::decimal(30, 4)".formatted(random.chooseText("sum", "sum", "max"), number)),
+        "FROM events WHERE %s GROUP BY 1".formatted(generateFilter()));
   }
 
   /** The dimension has no range predicate, so its table is cached. */

@@ -77,7 +77,7 @@ class LargeRandomQueryTest {
       // The third run of a join probes its cached table.
       Fuzzer.Summary shapes =
           new Fuzzer(cluster.getJdbcUrl(), data, null, List.of(0, 0, 0), false, 2, LIMITS)
-              .checkShapes(1, 26, reports::add);
+              .checkShapes(1, 38, reports::add);
       assertThat(reports).isEmpty();
       assertThat(shapes.counts())
           .containsKeys("row_list", "as_of_join", "rolling_aggregate")
@@ -90,7 +90,11 @@ class LargeRandomQueryTest {
               "integer_range_dictionaries",
               "shared_elements",
               "sorted_extrema",
-              "window_prefix_sums")) {
+              "window_prefix_sums",
+              "packed_sort_words",
+              "unpacked_numeric_batches",
+              "join_unique_groups",
+              "blocks_skipped_by_index")) {
         assertThat(node.sumMetrics(Set.of("sluice_path_" + path + "_total"))).as(path).isPositive();
       }
     }

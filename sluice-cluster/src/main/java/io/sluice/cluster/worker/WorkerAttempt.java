@@ -20,10 +20,12 @@ import io.sluice.execution.operator.InstanceProfile;
 import io.sluice.execution.operator.OperatorTree;
 import io.sluice.execution.operator.QueryContext;
 import io.sluice.execution.operator.VirtualTableRows;
+import io.sluice.execution.reuse.BlockIndexLookup;
 import io.sluice.execution.reuse.JoinTableLookup;
 import io.sluice.execution.reuse.MappingLookup;
 import io.sluice.execution.reuse.Precomputer;
 import io.sluice.execution.reuse.StateCache;
+import io.sluice.execution.scan.BlockIndex;
 import io.sluice.execution.scan.ScanInputs;
 import io.sluice.execution.spill.SpillContext;
 import io.sluice.expression.DictionaryMapping;
@@ -357,6 +359,8 @@ final class WorkerAttempt implements InstanceListener {
             taskGroup,
             services.ioExecutor());
     query.registerService(ScanInputs.class, scanInputs);
+    query.registerService(
+        BlockIndex.Cache.class, new BlockIndexLookup(services.stateCache(), taskGroup.getTenant()));
     query.registerService(
         DictionaryMapping.Cache.class, new MappingLookup(services.stateCache(), query));
     query.registerService(

@@ -1,6 +1,5 @@
 package io.sluice.columnar.decimal;
 
-import java.util.Arrays;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int128Vector;
@@ -9,6 +8,7 @@ import io.sluice.columnar.Value;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
+import java.util.Arrays;
 
 /**
  * A reusable signed 128-bit integer, for decimal arithmetic without allocation. An operation that
@@ -226,7 +226,8 @@ public final class MutableInt128 {
     }
     if (scale <= MAX_EXACT_DOUBLE_DIGITS && high >> SPLIT_BITS == high >> 63) {
       // The value is the exact sum of two doubles, and so is the remainder of their division.
-      double upper = (double) (high << (Long.SIZE - LOWER_BITS) | low >>> LOWER_BITS) * (1L << LOWER_BITS);
+      double upper =
+          (double) (high << (Long.SIZE - LOWER_BITS) | low >>> LOWER_BITS) * (1L << LOWER_BITS);
       double lower = (double) (low & ((1L << LOWER_BITS) - 1));
       double sum = upper + lower;
       double power = DOUBLE_POWERS[scale];
@@ -237,7 +238,8 @@ public final class MutableInt128 {
         return nearest;
       }
     }
-    return toBigDecimal(scale).doubleValue(); }
+    return toBigDecimal(scale).doubleValue();
+  }
 
   public BigDecimal toBigDecimal(int scale) {
     return fitsInLong()

@@ -105,10 +105,14 @@ public final class Numerics {
 
   /** Returns the room that {@link #writeUnscaled} needs. */
   public static int getMaxWrittenLength(int scale) {
-    return HEADER_BYTES + Math.max(2 * Long.BYTES, scale / MAX_FRACTION_DIGITS_PER_BYTE) + Long.BYTES;
+    return HEADER_BYTES
+        + Math.max(2 * Long.BYTES, scale / MAX_FRACTION_DIGITS_PER_BYTE)
+        + Long.BYTES;
   }
 
-  /** Writes an unscaled value of two words at {@code start}, and returns the end of its encoding. */
+  /**
+   * Writes an unscaled value of two words at {@code start}, and returns the end of its encoding.
+   */
   public static int writeUnscaled(long high, long low, int scale, byte[] data, int start) {
     if (high == low >> 63) {
       int byteCount = countBytes(low);
@@ -237,12 +241,15 @@ public final class Numerics {
   }
 
   /** Writes all of a value but its last {@code byteCount} bytes, and returns its end. */
-  private static int startValue(int byteCount, int scale, boolean negative, byte[] data, int start) {
+  private static int startValue(
+      int byteCount, int scale, boolean negative, byte[] data, int start) {
     int length = HEADER_BYTES + Math.max(byteCount, scale / MAX_FRACTION_DIGITS_PER_BYTE);
     data[start] = (byte) (scale >> Byte.SIZE);
     data[start + 1] = (byte) scale;
     if (length > HEADER_BYTES + byteCount) {
       Arrays.fill(
           data, start + HEADER_BYTES, start + length - byteCount, (byte) (negative ? -1 : 0));
-    } return start + length; }
+    }
+    return start + length;
+  }
 }

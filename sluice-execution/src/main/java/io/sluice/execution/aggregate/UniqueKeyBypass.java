@@ -103,7 +103,8 @@ final class UniqueKeyBypass implements MergingAggregation {
 
   @Override
   public void addInput(Batch batch) {
-    if (batch.hasUniqueKeys() && plan.readsStates && plan.convertsUniqueStates) {
+    if ((plan.readsStates ? batch.hasUniqueKeys() : batch.hasWholeGroups())
+        && plan.convertsUniqueStates) {
       bypassRows(batch);
       return;
     }

@@ -41,6 +41,9 @@ public final class JoinFactory implements OperatorFactory {
   final TableScope scope;
   final List<ColumnEncoding> rightEncodings;
 
+  /** See {@link UniqueGroups}. */
+  final boolean separatesGroups;
+
   /** Null unless the table can be cached. */
   final @Nullable JoinTableDefinition tableDefinition;
 
@@ -55,22 +58,28 @@ public final class JoinFactory implements OperatorFactory {
 
   private final PlanNode.Join node;
 
-  /** {@code mayReorderRows} tells whether no operator above depends on the order of the result. */
-  public JoinFactory(PlanNode.Join node, boolean mayReorderRows) {
+  /**
+   * @param mayReorderRows whether no operator above depends on the order of the result
+   * @param groupIndexes the keys of the consumer, if it is an aggregation that has all its rows
+   */
+  public JoinFactory(PlanNode.Join node, boolean mayReorderRows, List<Integer> groupIndexes) {
     this(
         node,
         node.right().getOutputTypes(),
+        groupIndexes,
         false,
-        mayReorderRows ? compileSwappedJoin(node) : null);
+        mayReorderRows ? compileSwappedJoin(node, groupIndexes) : null);
   }
 
   private JoinFactory(
       PlanNode.Join node,
       List<DataType> rightTypes,
+      List<Integer> groupIndexes,
       boolean isSwapped,
       @Nullable JoinFactory swappedJoin) {
     this.isSwapped = isSwapped;
     this.swappedJoin = swappedJoin;
+    this.separatesGroups = UniqueGroups.separatesGroups(node, groupIndexes);
     this.node = node;
     this.rightTypes = rightTypes;
     leftScan = node.scope() == TableScope.BROADCAST ? findLeftScan(node) : null;
@@ -125,6 +134,7 @@ public final class JoinFactory implements OperatorFactory {
     return new JoinFactory(
         node,
         Stream.concat(rightTypes.stream(), Stream.of(DataType.BIGINT)).toList(),
+        List.of(),
         isSwapped,
         null);
   }
@@ -144,11 +154,12 @@ public final class JoinFactory implements OperatorFactory {
     return type.keepsUnmatchedLeftRows() && type.outputsRightColumns();
   }
 
-  private static @Nullable JoinFactory compileSwappedJoin(PlanNode.Join node) {
+  private static @Nullable JoinFactory compileSwappedJoin(
+      PlanNode.Join node, List<Integer> groupIndexes) {
     PlanNode.Join swapped = TableCaching.swapInputs(node);
     return swapped == null
         ? null
-        : new JoinFactory(swapped, swapped.right().getOutputTypes(), true, null);
+        : new JoinFactory(swapped, swapped.right().getOutputTypes(), groupIndexes, true, null);
   }
 
   private static PlanNode.@Nullable Scan findLeftScan(PlanNode node) {

@@ -44,6 +44,11 @@ final class JoinScanFilter implements ScanFilter {
   }
 
   @Override
+  public @Nullable ColumnVector listValues() {
+    return table == null ? null : table.listFewKeys(filterIndex);
+  }
+
+  @Override
   public boolean testsRows() {
     return table != null;
   }

@@ -5,6 +5,7 @@ import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.Dictionary;
 import io.sluice.columnar.DictionaryVector;
 import io.sluice.execution.operator.QueryContext;
+import io.sluice.execution.operator.ScanFilter;
 import io.sluice.execution.rows.AppendBuffers;
 import io.sluice.execution.rows.CodedColumn;
 import io.sluice.execution.rows.ReadableColumn;
@@ -285,6 +286,15 @@ final class JoinTable {
   @Nullable KeyFilter getValueFilter(int filterIndex) {
     List<KeyFilter> filters = valueFilters;
     return filters == null ? null : filters.get(filterIndex);
+  }
+
+  /** Returns the keys for a position in the join's runtime filters if there are few, or null. */
+  @Nullable ColumnVector listFewKeys(int filterIndex) {
+    int keyIndex = join.rightKeyIndexes[join.runtimeFilters.get(filterIndex).index()];
+    return rowCount == 0
+            || rowCount > Math.min(ScanFilter.MAX_LISTED_VALUE_COUNT, getStepRowCount())
+        ? null
+        : RightColumns.gatherColumn(rows.getColumn(keyIndex), 0, rowCount);
   }
 
   /** Returns the arena, which only serial phases of the schedule may use. */

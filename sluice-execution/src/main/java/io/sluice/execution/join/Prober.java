@@ -6,9 +6,11 @@ import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.RowKernels;
 import io.sluice.columnar.Values;
+import io.sluice.execution.operator.FastPath;
 import io.sluice.execution.operator.Operator;
 import io.sluice.execution.operator.OperatorStatus;
 import io.sluice.execution.operator.QueryContext;
+import io.sluice.execution.rows.ReadableColumn;
 import io.sluice.execution.state.StateArena;
 import io.sluice.plan.JoinType;
 import io.sluice.runtime.error.QueryException;
@@ -91,6 +93,16 @@ final class Prober implements Operator {
     this.firstRowDecides =
         (history == null && index.isUnique())
             || (filter.acceptsAllPairs() && !type.outputsRightColumns());
+    // An index omits NULL keys, whose rows a right join returns.
+    if (join.separatesGroups
+        && history == null
+        && index.isUnique()
+        && (type != JoinType.RIGHT
+            || Arrays.stream(table.getColumns(join.rightKeyIndexes))
+                .noneMatch(ReadableColumn::mayHaveNulls))) {
+      FastPath.JOIN_UNIQUE_GROUPS.recordUse();
+      output.getBatch().markWholeGroups();
+    }
   }
 
   @Override

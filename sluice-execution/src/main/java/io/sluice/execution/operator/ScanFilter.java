@@ -2,6 +2,7 @@ package io.sluice.execution.operator;
 
 import io.sluice.columnar.ColumnVector;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The values of one column that an operator can use, published for a scan below it in the same
@@ -15,6 +16,9 @@ public interface ScanFilter {
     ASCENDING,
     DESCENDING
   }
+
+  /** More values would together pass the index of most blocks. */
+  int MAX_LISTED_VALUE_COUNT = 256;
 
   /** Returns the id under which a top-N publishes its filter for the scan {@code scanId}. */
   static int getTopRowsId(int scanId) {
@@ -46,6 +50,11 @@ public interface ScanFilter {
 
   default PreferredOrder getPreferredOrder() {
     return PreferredOrder.NONE;
+  }
+
+  /** Returns all accepted values if there are at most {@link #MAX_LISTED_VALUE_COUNT}, or null. */
+  default @Nullable ColumnVector listValues() {
+    return null;
   }
 
   /** Returns whether {@link #selectRows} is supported. */

@@ -2,7 +2,10 @@ package io.sluice.execution.reuse;
 
 /** An immutable value of the {@link StateCache}. */
 sealed interface CachedResult
-    permits PartialState, JoinTableLookup.VersionedTable, MappingLookup.CachedMapping {
+    permits PartialState,
+        JoinTableLookup.VersionedTable,
+        MappingLookup.CachedMapping,
+        BlockIndexLookup.CachedIndex {
   /** Returns the rows that a scan would visit instead. */
   long getSourceRowCount();
 

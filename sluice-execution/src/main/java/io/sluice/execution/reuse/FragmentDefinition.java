@@ -32,6 +32,11 @@ final class FragmentDefinition {
   static final FragmentDefinition MAPPINGS =
       new FragmentDefinition(new PlanNode.ValuesList(List.of(), List.of()), List.of());
 
+  /** Stands for all columns of {@link BlockIndexLookup}. */
+  static final FragmentDefinition BLOCK_INDEXES =
+      new FragmentDefinition(
+          new PlanNode.ValuesList(List.of(), List.of()), List.of("Block indexes"));
+
   private final PlanNode root;
   private final List<Object> parts;
   private final int hashCode;
@@ -100,6 +105,9 @@ final class FragmentDefinition {
   String describeOperators() {
     if (equals(MAPPINGS)) {
       return "Expressions of dictionary entries";
+    }
+    if (equals(BLOCK_INDEXES)) {
+      return "Block indexes of identifiers";
     }
     StringJoiner scans = new StringJoiner(", ");
     for (PlanNode node : OperatorTree.listNodes(root)) {

@@ -21,8 +21,14 @@ public final class BytesColumn extends PlainColumn {
   private final PagedStrings strings;
   private int maxLength;
 
-  BytesColumn(StateArena arena) {
+  /**
+   * Whether a gathered string is copied only once it is read, while the column must still exist.
+   */
+  private final boolean defersStrings;
+
+  BytesColumn(StateArena arena, boolean defersStrings) {
     super(arena);
+    this.defersStrings = defersStrings;
     this.addresses = PagedLongs.createUninitialized(arena);
     this.strings = new PagedStrings(arena);
   }
@@ -84,6 +90,12 @@ public final class BytesColumn extends PlainColumn {
 
   @Override
   void gatherValues(int[] rows, int count, ColumnVector target) {
+    if (defersStrings) {
+      long[] deferredAddresses = new long[count];
+      addresses.gatherElements(rows, count, deferredAddresses);
+      strings.deferStrings(deferredAddresses, (BytesVector) target);
+      return;
+    }
     long[] rowAddresses = ADDRESS_BUFFER.get();
     rowAddresses = count <= rowAddresses.length ? rowAddresses : new long[count];
     addresses.gatherElements(rows, count, rowAddresses);

@@ -40,7 +40,7 @@ final class InternedColumn implements StoredColumn {
   InternedColumn(StateArena arena) {
     this.arena = arena;
     this.codes = PagedInts.createUninitialized(arena);
-    this.entries = new BytesColumn(arena);
+    this.entries = new BytesColumn(arena, true);
   }
 
   /** Returns null once interning has ended. */
@@ -97,7 +97,7 @@ final class InternedColumn implements StoredColumn {
               ? VectorRows.getIdentity()
               : IntStream.range(0, entryCount).toArray();
       entries.gatherRows(rows, entryCount, values);
-      dictionary = new Dictionary(values, isDistinct);
+      dictionary = new Dictionary(values.shareRows(), isDistinct);
     }
   }
 

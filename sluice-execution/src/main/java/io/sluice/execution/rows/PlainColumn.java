@@ -25,7 +25,7 @@ public abstract sealed class PlainColumn implements StoredColumn
     return switch (layout) {
       case INT64 -> new Int64Column(arena);
       case INT128 -> new Int128Column(arena);
-      case BYTES -> new BytesColumn(arena);
+      case BYTES -> new BytesColumn(arena, false);
     };
   }
 

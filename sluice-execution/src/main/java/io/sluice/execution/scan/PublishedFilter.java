@@ -8,6 +8,7 @@ import io.sluice.storage.segment.EncodedColumn;
 import io.sluice.storage.segment.RowFilter;
 import io.sluice.storage.segment.RowSelection;
 import io.sluice.storage.source.Int64Range;
+import org.jspecify.annotations.Nullable;
 
 /** Applies the filter that a join or a top-N has published for one column of a scan. */
 final class PublishedFilter implements RowFilter {
@@ -34,6 +35,10 @@ final class PublishedFilter implements RowFilter {
 
   int getPosition() {
     return position;
+  }
+
+  @Nullable ColumnVector listValues() {
+    return filter.listValues();
   }
 
   Int64Range getBounds() {

@@ -3,6 +3,7 @@ package io.sluice.execution.scan;
 import static java.util.Objects.requireNonNull;
 
 import io.sluice.columnar.Batch;
+import io.sluice.execution.operator.FastPath;
 import io.sluice.execution.operator.Operator;
 import io.sluice.execution.operator.OperatorContext;
 import io.sluice.execution.operator.OperatorStatus;
@@ -16,8 +17,10 @@ import io.sluice.runtime.scheduler.WaitReason;
 import io.sluice.storage.scan.MorselCursor;
 import io.sluice.storage.scan.RowRun;
 import io.sluice.storage.scan.TableScan;
+import io.sluice.storage.segment.EncodedColumn;
 import io.sluice.storage.segment.RowFilter;
 import io.sluice.storage.segment.RowSelection;
+import io.sluice.storage.source.ColumnConstraint;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -85,6 +88,7 @@ final class ScanOperator implements Operator {
     private final ReaderGate gate;
     private final ColumnDecoder decoder;
     private final List<PublishedFilter> publishedFilters = new ArrayList<>();
+    private final List<ValueLookup> lookups = new ArrayList<>();
     private final List<SubstringFilter> substringFilters;
     private final @Nullable ResidualFilter residualFilter;
     private final boolean isDescending;
@@ -132,6 +136,9 @@ final class ScanOperator implements Operator {
       BitSet decodedPositions = factory.listDecodedColumns();
       publishedFilters.forEach(filter -> decodedPositions.set(filter.getPosition()));
       scan.getHints().setDecodedColumns(decodedPositions);
+      if (query.findService(BlockIndex.Cache.class) instanceof BlockIndex.Cache indexes) {
+        addLookups(node, indexes);
+      }
       this.cursor = scan.openCursor(context.getWaker());
     }
 
@@ -151,7 +158,7 @@ final class ScanOperator implements Operator {
           }
           startMorsel();
         }
-        if (blockRows.getRowCount() == 0 && nextRow < endRow) {
+        if (blockRows.getRowCount() == 0 && nextRow < endRow && skipIndexedBlocks()) {
           filterNextBlock();
         }
         if (collectRows()) {
@@ -182,9 +189,27 @@ final class ScanOperator implements Operator {
       }
     }
 
+    private void addLookups(PlanNode.Scan node, BlockIndex.Cache indexes) {
+      for (ColumnConstraint constraint : scan.getConditions().listEnumerations()) {
+        if (constraint.countAcceptedValues() <= ScanFilter.MAX_LISTED_VALUE_COUNT) {
+          int position = scan.getConditions().findPosition(constraint.getColumn());
+          lookups.add(
+              new ValueLookup(
+                  indexes, constraint.getColumn(), position, constraint::getOperands, decoder));
+        }
+      }
+      for (PublishedFilter filter : publishedFilters) {
+        int position = filter.getPosition();
+        lookups.add(
+            new ValueLookup(
+                indexes, node.columns().get(position), position, filter::listValues, decoder));
+      }
+    }
+
     /** The scan has released the run, so the pool no longer accounts for its columns. */
     private void clearRun() {
       run = null;
+      lookups.forEach(ValueLookup::finishRun);
       filters.clear();
       decoder.releaseColumns();
     }
@@ -195,6 +220,9 @@ final class ScanOperator implements Operator {
       if (run != cursor.getRun()) {
         run = cursor.getRun();
         decoder.setColumns(run.getColumns());
+        for (ValueLookup lookup : lookups) {
+          lookup.startRun(run);
+        }
         filters.clear();
         scan.getConditions().collectFilters(run, filters);
         filters.addAll(publishedFilters);
@@ -225,6 +253,21 @@ final class ScanOperator implements Operator {
         memory.reserve(missingBytes);
         decoderBytes += missingBytes;
       }
+    }
+
+    /** Moves past the blocks that an index excludes, and returns whether rows remain. */
+    private boolean skipIndexedBlocks() {
+      for (int index = 0; index < lookups.size(); index++) {
+        ValueLookup lookup = lookups.get(index);
+        while (nextRow < endRow && lookup.excludesBlock(nextRow)) {
+          FastPath.BLOCKS_SKIPPED_BY_INDEX.recordUse();
+          nextRow = Math.min(endRow, (nextRow | (EncodedColumn.BLOCK_ROW_COUNT - 1)) + 1);
+        }
+        if (nextRow < endRow) {
+          lookup.indexBlock(nextRow, endRow, blockRows);
+        }
+      }
+      return nextRow < endRow;
     }
 
     private void filterNextBlock() {

@@ -1,6 +1,5 @@
 package io.sluice.execution.sort;
 
-import org.jspecify.annotations.Nullable;
 import io.sluice.columnar.RowKernels;
 import io.sluice.columnar.VectorHasher;
 import io.sluice.execution.rows.CodedColumn;
@@ -9,6 +8,7 @@ import io.sluice.execution.state.PagedInts;
 import io.sluice.execution.state.PagedLongs;
 import io.sluice.execution.state.StateArena;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sorts the row numbers of a {@link RowStore} in bounded steps, from the first position to the

@@ -76,7 +76,8 @@ final class SortBuffer {
           new Reader(
               new RowSorter(
                   isOnlyRun ? order.listPartitioningWords(store) : order.getWords(),
- order.hasPartitions(), store,
+                  order.hasPartitions(),
+                  store,
                   getOutputRowCount(),
                   arena),
               new int[Math.min(getOutputRowCount(), Batch.MAX_ROW_COUNT)],

@@ -54,8 +54,8 @@ public final class SortOrder {
   }
 
   boolean hasPartitions() {
- return partitionKeyCount > 0;
-}
+    return partitionKeyCount > 0;
+  }
 
   SortWord[] getWords() {
     return words;

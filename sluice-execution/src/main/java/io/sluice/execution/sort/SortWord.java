@@ -90,8 +90,8 @@ record SortWord(Kind kind, int columnIndex, DataType type, long inversionMask) {
   }
 
   boolean mayRepeat() {
- return kind == Kind.STRING || kind == Kind.PIVOT;
-}
+    return kind == Kind.STRING || kind == Kind.PIVOT;
+  }
 
   boolean needsPivot() {
     return kind == Kind.PIVOT;
@@ -148,7 +148,7 @@ record SortWord(Kind kind, int columnIndex, DataType type, long inversionMask) {
   private long getEntryWord(FlatVector entries, int code, int depth, int pivotCode) {
     return switch (kind) {
       case PACKED -> throw new IllegalStateException("a packed word has no column");
- case PARTITION -> code;
+      case PARTITION -> code;
       case NULL_FLAG -> 0;
       case INTEGER -> ((Int64Vector) entries).getLong(code);
       case FLOATING_POINT -> ValueOrder.getDoubleSortKey(((Int64Vector) entries).getLong(code));
@@ -194,7 +194,7 @@ record SortWord(Kind kind, int columnIndex, DataType type, long inversionMask) {
       case LOW_WORD -> ((Int128Column) column).getLowWords().gatherElements(rows, count, words);
       case SPAN_DAYS, SPAN_MICROS -> loadSpans((Int128Column) column, rows, count, words);
       case PACKED -> throw new IllegalStateException("a packed word has no column");
-case PARTITION -> hashStrings((BytesColumn) column, rows, count, words);
+      case PARTITION -> hashStrings((BytesColumn) column, rows, count, words);
       case ESTIMATE -> loadEstimates((BytesColumn) column, rows, count, words);
       case STRING -> loadStrings((BytesColumn) column, rows, count, depth, words);
       case PIVOT -> compareWithPivot((BytesColumn) column, rows, count, pivotRows, words);

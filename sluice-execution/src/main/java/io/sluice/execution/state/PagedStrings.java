@@ -75,6 +75,33 @@ public final class PagedStrings {
 
   /** Replaces the content of {@code target} with the strings at {@code addresses[0, count)}. */
   public void gatherStrings(long[] addresses, int count, BytesVector target) {
+    int byteCount = writeOffsets(addresses, count, target);
+    copyStrings(addresses, count, target.getOffsets(), target.ensureDataCapacity(byteCount));
+  }
+
+  /**
+   * Like {@link #gatherStrings} for all {@code addresses}, but copies a string only when it is
+   * read.
+   */
+  public void deferStrings(long[] addresses, BytesVector target) {
+    writeOffsets(addresses, addresses.length, target);
+    int[] offsets = target.getOffsets();
+    target.deferData(
+        new BytesVector.DeferredData() {
+          @Override
+          public void writeRows(byte[] data) {
+            copyStrings(addresses, addresses.length, offsets, data);
+          }
+
+          @Override
+          public void writeRow(int row, byte[] data, int start, int end) {
+            System.arraycopy(
+                getPage(addresses[row]), getOffset(addresses[row]), data, start, end - start);
+          }
+        });
+  }
+
+  private int writeOffsets(long[] addresses, int count, BytesVector target) {
     target.clear();
     target.extendRows(count);
     int[] offsets = target.getOffsets();
@@ -83,7 +110,11 @@ public final class PagedStrings {
       byteCount += getLength(addresses[index]);
       offsets[index + 1] = (int) byteCount;
     }
-    byte[] data = target.ensureDataCapacity(byteCount);
+    BytesVector.checkDataLength(byteCount);
+    return (int) byteCount;
+  }
+
+  private void copyStrings(long[] addresses, int count, int[] offsets, byte[] data) {
     // This short loop has many cache misses in flight, where each copy would wait for its own.
     for (int index = 0; index < count; index++) {
       if (offsets[index + 1] > offsets[index]) {

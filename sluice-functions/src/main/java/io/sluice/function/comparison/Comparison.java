@@ -1,8 +1,8 @@
 package io.sluice.function.comparison;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Arrays;
 import io.sluice.plan.FunctionNames;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** A comparison operator, as the outcomes of a three-way comparison that satisfy it. */
 public enum Comparison {
@@ -24,7 +24,10 @@ public enum Comparison {
   }
 
   public static @Nullable Comparison findBySymbol(String symbol) {
-    return Arrays.stream(values()).filter(each -> each.symbol.equals(symbol)).findAny().orElse(null);
+    return Arrays.stream(values())
+        .filter(each -> each.symbol.equals(symbol))
+        .findAny()
+        .orElse(null);
   }
 
   String getSymbol() {

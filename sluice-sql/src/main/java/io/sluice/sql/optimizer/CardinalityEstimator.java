@@ -207,7 +207,8 @@ public final class CardinalityEstimator {
               Math.min(estimatePlan(input).baseRowCount(), multiplyDistinctCounts(keys)));
       case Limit(LogicalPlan input, _, Constant(Value.Int64(long count), _)) ->
           estimatePlan(input).withRowCount(Math.min(estimateRowCount(input), (double) count));
-      case Limit(LogicalPlan input, _, Expression limit) when limit != null && evaluateSample(limit) >= 0 ->
+      case Limit(LogicalPlan input, _, Expression limit)
+          when limit != null && evaluateSample(limit) >= 0 ->
           estimatePage(estimatePlan(input), evaluateSample(limit));
       case LogicalPlan.Unary unary -> estimatePlan(unary.input());
       case Union union -> estimateUnion(union);
@@ -273,7 +274,11 @@ public final class CardinalityEstimator {
   }
 
   private static Estimate estimatePage(Estimate input, double limit) {
-    return input.withRowCount(Math.min(limit, (limit <= SubqueryPostponement.MAX_PAGE_ROW_COUNT ? MAX_PAGE_SHARE : 1) * input.rowCount()));
+    return input.withRowCount(
+        Math.min(
+            limit,
+            (limit <= SubqueryPostponement.MAX_PAGE_ROW_COUNT ? MAX_PAGE_SHARE : 1)
+                * input.rowCount()));
   }
 
   /** IS NULL of a right column makes a LEFT join an anti join, whatever that column's own NULLs. */

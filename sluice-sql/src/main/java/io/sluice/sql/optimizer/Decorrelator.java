@@ -156,7 +156,8 @@ final class Decorrelator {
   private LogicalPlan decorrelateJoin(DependentJoin original) {
     DependentJoin correlated = OuterValues.correlateByBits(original, allocator);
     LogicalPlan left = decorrelatePlan(correlated.left());
-    DependentJoin join = OuterValues.replaceFixedColumns(correlated.withInputs(left, correlated.right()));
+    DependentJoin join =
+        OuterValues.replaceFixedColumns(correlated.withInputs(left, correlated.right()));
     return Plans.countNodes(join.right(), DependentJoin.class) > MAX_INNER_FIRST_SUBQUERY_COUNT
             && !getOuterColumns(left, join.right()).isEmpty()
         ? decorrelatePlan(replaceJoin(join.withInputs(left, join.right())))

@@ -93,7 +93,11 @@ final class JoinEnumerator {
   }
 
   private Tree joinTrees(Tree first, Tree second, double rowCount) {
-    Tree probe = graph.weighBuildInput(first.mask(), second.mask()) * first.rowCount() >= graph.weighBuildInput(second.mask(), first.mask()) * second.rowCount() ? first : second;
+    Tree probe =
+        graph.weighBuildInput(first.mask(), second.mask()) * first.rowCount()
+                >= graph.weighBuildInput(second.mask(), first.mask()) * second.rowCount()
+            ? first
+            : second;
     Tree build = probe == first ? second : first;
     double outputCost = graph.areConnected(first.mask(), second.mask()) ? 1 : CROSS_JOIN_COST;
     double cost =

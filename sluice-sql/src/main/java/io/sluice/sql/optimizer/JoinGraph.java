@@ -34,7 +34,7 @@ final class JoinGraph {
 
   private static final double GROUPED_BUILD_FACTOR = 0.1;
 
- private final CardinalityEstimator estimator;
+  private final CardinalityEstimator estimator;
 
   /** In descending order of base row count, so that facts precede their dimensions. */
   private final List<LogicalPlan> relations;

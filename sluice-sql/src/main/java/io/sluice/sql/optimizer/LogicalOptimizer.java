@@ -13,21 +13,20 @@ public final class LogicalOptimizer {
   private final ColumnAllocator allocator;
   private final CardinalityEstimator estimator;
   private final boolean appliesRewrites;
- private final BoundQuery query;
+  private final BoundQuery query;
 
   /** Without {@code appliesRewrites}, only the steps that the result depends on run. */
   public LogicalOptimizer(
       BoundQuery query, CardinalityEstimator estimator, boolean appliesRewrites) {
- this.query = query;
- this.allocator = query.allocator();
+    this.query = query;
+    this.allocator = query.allocator();
     this.estimator = estimator;
     this.appliesRewrites = appliesRewrites;
   }
 
   /** Returns an equivalent plan without dependent joins, whose joins build their right input. */
   public LogicalPlan optimizeQuery(
-      CatalogMetadata catalog,
-      BiPredicate<String, Column> derivedColumnAdmission) {
+      CatalogMetadata catalog, BiPredicate<String, Column> derivedColumnAdmission) {
     LogicalPlan plan = JsonOrdering.convertSortKeys(query.root(), allocator);
     plan = OuterValues.correlateVolatileCalls(plan, allocator);
     plan = RowOrdering.makeOrdersExplicit(plan, query.outputs(), allocator);
@@ -82,7 +81,7 @@ public final class LogicalOptimizer {
     optimized = AsOfJoin.addNearestKeys(optimized, allocator, estimator);
     optimized = orderer.placeSemiJoins(orderer.postponeLeftJoins(optimized));
     optimized = SubqueryPostponement.postponeJoins(optimized, allocator, estimator);
- optimized = PartitionAggregation.joinPartitionTotals(optimized, allocator, estimator);
+    optimized = PartitionAggregation.joinPartitionTotals(optimized, allocator, estimator);
     optimized = DistinctSeparation.separateCalls(optimized, allocator, estimator);
     optimized = EagerAggregation.aggregateEagerly(optimized, allocator, estimator);
     optimized = DependentKeys.postponeKeys(optimized, allocator);

@@ -49,17 +49,23 @@ final class MixedScaleSums {
   /** A number as a decimal of a fixed scale, and the integer that is its own scale. */
   private record Term(Expression value, Expression scale) {}
 
-  private MixedScaleSums(Function<Expression, @Nullable Value> constantReader, ColumnAllocator allocator) {
+  private MixedScaleSums(
+      Function<Expression, @Nullable Value> constantReader, ColumnAllocator allocator) {
     this.constantReader = constantReader;
     this.allocator = allocator;
   }
 
   /** Rewrites {@code plan}, which has no correlation. */
   static LogicalPlan fixScales(
-      LogicalPlan plan, Function<Expression, @Nullable Value> constantReader, ColumnAllocator allocator) {
-    LogicalPlan node = PlanRewriter.mapInputs(plan, input -> fixScales(input, constantReader, allocator));
+      LogicalPlan plan,
+      Function<Expression, @Nullable Value> constantReader,
+      ColumnAllocator allocator) {
+    LogicalPlan node =
+        PlanRewriter.mapInputs(plan, input -> fixScales(input, constantReader, allocator));
     return node instanceof LogicalPlan.Aggregate aggregate
-            && aggregate.calls().stream().map(Assignment::value).anyMatch(MixedScaleSums::sumsNumerics)
+            && aggregate.calls().stream()
+                .map(Assignment::value)
+                .anyMatch(MixedScaleSums::sumsNumerics)
         ? new MixedScaleSums(constantReader, allocator).rewriteAggregate(aggregate)
         : node;
   }
@@ -76,7 +82,9 @@ final class MixedScaleSums {
     for (Assignment<AggregateCall> assignment : aggregate.calls()) {
       AggregateCall call = assignment.value();
       Expression argument =
-          sumsNumerics(call) ? Plans.substituteColumns(call.arguments().getFirst(), definitions) : null;
+          sumsNumerics(call)
+              ? Plans.substituteColumns(call.arguments().getFirst(), definitions)
+              : null;
       if (argument != null
           && !Expressions.isVolatile(argument)
           && isSeparable(argument)
@@ -104,13 +112,23 @@ final class MixedScaleSums {
               addColumn(inputs, scale),
               addColumn(
                   filters,
-                  call.filter() == null ? isSummed : createPredicate(FunctionNames.AND, call.filter(), isSummed)));
+                  call.filter() == null
+                      ? isSummed
+                      : createPredicate(FunctionNames.AND, call.filter(), isSummed)));
     }
     Expression sum =
-        createCall("round", DataType.NUMERIC, convertType(addCall("sum", value, call.filter()), DataType.NUMERIC), scale);
+        createCall(
+            "round",
+            DataType.NUMERIC,
+            convertType(addCall("sum", value, call.filter()), DataType.NUMERIC),
+            scale);
     return call.name().equals("sum")
         ? sum
-        : createCall("/", DataType.NUMERIC, sum, convertType(addCall("count", value, call.filter()), DataType.NUMERIC));
+        : createCall(
+            "/",
+            DataType.NUMERIC,
+            sum,
+            convertType(addCall("count", value, call.filter()), DataType.NUMERIC));
   }
 
   /** Tests the operations first, so that literals are hardly ever pinned in vain. */
@@ -126,17 +144,23 @@ final class MixedScaleSums {
 
   /** Returns the arguments of {@code call} other than the conditions of a CASE. */
   private static List<Expression> listNumbers(Call call) {
-    return call.arguments().stream().filter(argument -> !argument.type().equals(DataType.BOOLEAN)).toList();
+    return call.arguments().stream()
+        .filter(argument -> !argument.type().equals(DataType.BOOLEAN))
+        .toList();
   }
 
   /** Returns null if a literal is a placeholder, or if 38 digits do not suffice. */
   private @Nullable Term separateScale(Expression number) {
     if (!number.type().equals(DataType.NUMERIC)) {
       return new Term(
-          convertType(number, DecimalTypes.convertToDecimal(number.type())), createScale(number.type().scale()));
+          convertType(number, DecimalTypes.convertToDecimal(number.type())),
+          createScale(number.type().scale()));
     }
     if (!(number instanceof Call call)) {
-      return separateLiteral(number instanceof Expression.Constant constant ? constant.value() : constantReader.apply(number));
+      return separateLiteral(
+          number instanceof Expression.Constant constant
+              ? constant.value()
+              : constantReader.apply(number));
     }
     List<Term> terms = new ArrayList<>();
     for (Expression argument : listNumbers(call)) {
@@ -156,12 +180,18 @@ final class MixedScaleSums {
 
   private static @Nullable Term separateLiteral(@Nullable Value value) {
     if (value == null || value.isNull()) {
-      return value == null ? null : new Term(Expressions.createNull(DataType.createDecimal(1, 0)), createScale(0));
+      return value == null
+          ? null
+          : new Term(Expressions.createNull(DataType.createDecimal(1, 0)), createScale(0));
     }
     BigDecimal number = Decimals.toBigDecimal(value, DataType.NUMERIC);
-    DataType type = DecimalTypes.createExactType(Math.max(0, number.precision() - number.scale()), number.scale());
+    DataType type =
+        DecimalTypes.createExactType(
+            Math.max(0, number.precision() - number.scale()), number.scale());
     return type.kind() == TypeKind.DECIMAL
-        ? new Term(new Expression.Constant(Decimals.fromBigDecimal(number, type), type), createScale(type.scale()))
+        ? new Term(
+            new Expression.Constant(Decimals.fromBigDecimal(number, type), type),
+            createScale(type.scale()))
         : null;
   }
 
@@ -176,11 +206,19 @@ final class MixedScaleSums {
     return switch (call.name()) {
       case "+", "-" ->
           new Term(
-              createCall(call.name(), DecimalTypes.getSumType(first.value().type(), last.value().type()), first.value(), last.value()),
+              createCall(
+                  call.name(),
+                  DecimalTypes.getSumType(first.value().type(), last.value().type()),
+                  first.value(),
+                  last.value()),
               combineScales("greatest", first.scale(), last.scale()));
       case "*" ->
           new Term(
-              createCall("*", DecimalTypes.getProductType(first.value().type(), last.value().type()), first.value(), last.value()),
+              createCall(
+                  "*",
+                  DecimalTypes.getProductType(first.value().type(), last.value().type()),
+                  first.value(),
+                  last.value()),
               combineScales("+", first.scale(), last.scale()));
       default -> selectTerm(call, terms);
     };
@@ -188,12 +226,17 @@ final class MixedScaleSums {
 
   /** Returns the term of a call that selects one of its arguments. */
   private static Term selectTerm(Call call, List<Term> terms) {
-    DataType type = terms.stream().map(term -> term.value().type()).reduce(DecimalTypes::getComparedType).orElseThrow();
+    DataType type =
+        terms.stream()
+            .map(term -> term.value().type())
+            .reduce(DecimalTypes::getComparedType)
+            .orElseThrow();
     List<Expression> values = terms.stream().map(term -> convertType(term.value(), type)).toList();
     List<Expression> arguments = new ArrayList<>(call.arguments());
     boolean isCase = call.name().equals(FunctionNames.CASE);
     for (int index = 0; index < values.size(); index++) {
-      arguments.set(isCase ? Math.min(2 * index + 1, arguments.size() - 1) : index, values.get(index));
+      arguments.set(
+          isCase ? Math.min(2 * index + 1, arguments.size() - 1) : index, values.get(index));
     }
     Expression value = new Call(call.name(), arguments, type);
     List<Expression> scales = new ArrayList<>();
@@ -227,7 +270,8 @@ final class MixedScaleSums {
     return assignments.getLast().column();
   }
 
-  private ColumnReference addCall(String name, Expression argument, @Nullable ColumnReference filter) {
+  private ColumnReference addCall(
+      String name, Expression argument, @Nullable ColumnReference filter) {
     calls.add(AggregateSplit.assignCall(name, List.of(argument), filter, allocator));
     return calls.getLast().column();
   }

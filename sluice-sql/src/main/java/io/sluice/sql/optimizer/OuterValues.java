@@ -1,6 +1,5 @@
 package io.sluice.sql.optimizer;
 
-import java.util.function.UnaryOperator;
 import io.sluice.columnar.DataType;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.Call;
@@ -17,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 
 /**
  * Decorrelation evaluates a subquery once for all outer rows with equal values. This keeps apart
@@ -62,8 +62,11 @@ final class OuterValues {
                     call.type())
                 : node;
     LogicalPlan right =
-        PlanRewriter.mapAllExpressions(join.right(), each -> Expressions.rewriteBottomUp(each, replacer));
-    return getOuterColumns(join.left(), right).isEmpty() ? join : join.withInputs(join.left(), right);
+        PlanRewriter.mapAllExpressions(
+            join.right(), each -> Expressions.rewriteBottomUp(each, replacer));
+    return getOuterColumns(join.left(), right).isEmpty()
+        ? join
+        : join.withInputs(join.left(), right);
   }
 
   /** Returns whether the subquery has a correlated conjunct that is no equality. */

@@ -95,7 +95,8 @@ final class SelectivityEstimator {
         return null;
       }
     }
-    double share = domains.apply(test.column()).getShareBelow(evaluateSample(test.operands().getFirst()));
+    double share =
+        domains.apply(test.column()).getShareBelow(evaluateSample(test.operands().getFirst()));
     if (Double.isNaN(share)) {
       return null;
     }

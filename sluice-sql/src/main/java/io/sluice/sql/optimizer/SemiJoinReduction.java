@@ -18,8 +18,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps an aggregate or a window below a join from computing groups that the join would drop. If the join key
- * comes from a small, selective plan, a copy of that plan filters the aggregate's input.
+ * Keeps an aggregate or a window below a join from computing groups that the join would drop. If
+ * the join key comes from a small, selective plan, a copy of that plan filters the aggregate's
+ * input.
  */
 final class SemiJoinReduction {
   /** The most that the copy may keep of the aggregate's input, as a share. */
@@ -77,7 +78,8 @@ final class SemiJoinReduction {
               when !window.assignsRowPositions()
                   && keys.stream().map(KeyPair::key).allMatch(window.partitionKeys()::contains) ->
               addSemiJoin(window.input(), other, keys);
-          default -> null; };
+          default -> null;
+        };
     return input == null ? null : Plans.replaceInput((LogicalPlan.Unary) plan, input);
   }
 

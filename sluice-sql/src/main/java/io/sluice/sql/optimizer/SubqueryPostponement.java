@@ -1,33 +1,34 @@
 package io.sluice.sql.optimizer;
 
-import io.sluice.sql.logical.LogicalPlan.Filter;
-import io.sluice.sql.logical.LogicalPlan.Join;
-import io.sluice.plan.ScanPredicate;
-import io.sluice.plan.JoinType;
-import java.util.Objects;
-import java.util.Set;
 import io.sluice.columnar.DataType;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.ColumnReference;
 import io.sluice.plan.Expressions;
 import io.sluice.plan.FunctionNames;
+import io.sluice.plan.JoinType;
+import io.sluice.plan.ScanPredicate;
 import io.sluice.plan.SortKey;
 import io.sluice.sql.logical.ColumnAllocator;
 import io.sluice.sql.logical.LogicalPlan;
 import io.sluice.sql.logical.LogicalPlan.DependentJoin;
+import io.sluice.sql.logical.LogicalPlan.Filter;
+import io.sluice.sql.logical.LogicalPlan.Join;
 import io.sluice.sql.logical.LogicalPlan.Limit;
 import io.sluice.sql.logical.LogicalPlan.Project;
 import io.sluice.sql.logical.LogicalPlan.Sort;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Under ORDER BY and LIMIT, evaluates a subquery of the select list or of a left join only for the rows whose rank is
- * within the limit. The sort and the limit stay,
- * because the subquery's result can break ties.
+ * Under ORDER BY and LIMIT, evaluates a subquery of the select list or of a left join only for the
+ * rows whose rank is within the limit. The sort and the limit stay, because the subquery's result
+ * can break ties.
  */
 final class SubqueryPostponement {
-  private static final Set<JoinType> KEEPING_TYPES = Set.of(JoinType.LEFT, JoinType.SINGLE, JoinType.MARK);
+  private static final Set<JoinType> KEEPING_TYPES =
+      Set.of(JoinType.LEFT, JoinType.SINGLE, JoinType.MARK);
   private static final Set<String> RANK_FUNCTIONS = Set.of("rank", "row_number");
 
   /** More rows are ranked by sorting all of them. */
@@ -81,7 +82,8 @@ final class SubqueryPostponement {
     List<ColumnReference> keys = sort.keys().stream().map(SortKey::column).toList();
     LogicalPlan source = null;
     for (LogicalPlan current = sort.input();
-        (current instanceof Project || (current instanceof Join join && KEEPING_TYPES.contains(join.type())))
+        (current instanceof Project
+                || (current instanceof Join join && KEEPING_TYPES.contains(join.type())))
             && Plans.getOutputSet(current.getInputs().getFirst()).containsAll(keys);
         current = current.getInputs().getFirst()) {
       if (current instanceof Join join
@@ -94,7 +96,8 @@ final class SubqueryPostponement {
       return node;
     }
     Filter firstRows = keepFirstRanks(source, sort.keys(), offset, limit, allocator);
-    return estimator.evaluateSample(Objects.requireNonNull(findRankBound(firstRows))) <= MAX_PAGE_ROW_COUNT
+    return estimator.evaluateSample(Objects.requireNonNull(findRankBound(firstRows)))
+            <= MAX_PAGE_ROW_COUNT
         ? PlanRewriter.replaceNode(node, source, firstRows)
         : node;
   }
@@ -106,7 +109,9 @@ final class SubqueryPostponement {
             && ColumnTest.matchConjunct(predicate) instanceof ColumnTest test
             && test.comparison() == ScanPredicate.Comparison.LESS_OR_EQUAL
             && window.calls().stream()
-                .anyMatch(call -> call.column().equals(test.column()) && RANK_FUNCTIONS.contains(call.value().name()))
+                .anyMatch(call ->
+                    call.column().equals(test.column())
+                        && RANK_FUNCTIONS.contains(call.value().name()))
         ? test.operands().getFirst()
         : null;
   }

@@ -1,6 +1,7 @@
 package io.sluice.storage.scan;
 
 import io.sluice.columnar.Column;
+import io.sluice.plan.ScanPredicate;
 import io.sluice.storage.segment.EncodedColumn;
 import io.sluice.storage.segment.Interval;
 import io.sluice.storage.segment.RowFilter;
@@ -53,7 +54,11 @@ public final class ScanConditions {
       }
     }
     for (ColumnConstraint constraint : otherConstraints) {
-      addFilter(encoded[findPosition(constraint.getColumn())].createFilter(constraint), filters);
+      EncodedColumn column = encoded[findPosition(constraint.getColumn())];
+      if (constraint.getComparison() != ScanPredicate.Comparison.IS_NOT_NULL
+          || column.mayHaveNulls()) {
+        addFilter(column.createFilter(constraint), filters);
+      }
     }
     addFilter(Objects.requireNonNullElse(run.getRows().mask(), RowFilter.ALL), filters);
     ColumnConstraint tenant = run.getRows().tenantConstraint();
@@ -94,6 +99,11 @@ public final class ScanConditions {
         .noneMatch(constraint -> findPosition(constraint.getColumn()) == position);
   }
 
+  /** Returns the constraints that list the values which they accept. */
+  public List<ColumnConstraint> listEnumerations() {
+    return constraints.stream().filter(ColumnConstraint::isEnumeration).toList();
+  }
+
   List<Column> getColumns() {
     return columns;
   }
@@ -120,7 +130,7 @@ public final class ScanConditions {
     }
   }
 
-  private int findPosition(Column column) {
+  public int findPosition(Column column) {
     for (int position = 0; position < columns.size(); position++) {
       if (columns.get(position).name().equals(column.name())) {
         return position;

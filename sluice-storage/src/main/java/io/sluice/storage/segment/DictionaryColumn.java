@@ -145,6 +145,11 @@ final class DictionaryColumn extends EncodedColumn {
   }
 
   @Override
+  public int getMaxDistinctCount() {
+    return codes.getMaxCode() + 1;
+  }
+
+  @Override
   public int getMeanValueBytes() {
     return meanValueBytes;
   }

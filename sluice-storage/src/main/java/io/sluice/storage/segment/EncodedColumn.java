@@ -60,6 +60,11 @@ public abstract sealed class EncodedColumn
     return false;
   }
 
+  /** Returns an upper bound of the number of distinct values. */
+  public int getMaxDistinctCount() {
+    return Integer.MAX_VALUE;
+  }
+
   /** Returns the mean size of a decoded value. */
   public int getMeanValueBytes() {
     return Long.BYTES;

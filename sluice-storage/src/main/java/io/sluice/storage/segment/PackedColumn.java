@@ -67,6 +67,11 @@ final class PackedColumn extends EncodedColumn {
   }
 
   @Override
+  public int getMaxDistinctCount() {
+    return Math.max(codes.getMaxCode(), codes.getMaxCode() + 1);
+  }
+
+  @Override
   ColumnBody findBody() {
     return codes.getBody();
   }
