@@ -262,7 +262,9 @@ final class ShapeQueryGenerator {
 
   /** The dimension's keys are unique, repeated or NULL. */
   private Relation generateNamedTotals() {
-    String key = random.chooseText("session_id", "visitor_id", "bucket");
+    boolean isUnique = random.drawChance(60);
+    String key = isUnique ? "session_id" : random.chooseText("session_id", "visitor_id", "bucket");
+    String joinType = random.chooseText("", "LEFT", "LEFT", "RIGHT");
     String totals =
         "(SELECT %s AS k, count(*) AS n, sum(volume) AS s FROM events WHERE %s GROUP BY 1) t"
             .formatted(key, generateFilter());
@@ -271,17 +273,17 @@ final class ShapeQueryGenerator {
             .formatted(
                 key,
                 random.chooseText("request", "country", "url"),
-                random.chooseItem(List.of(6, 6, 3, 6007, 50_021)));
+                isUnique ? 60 : random.chooseItem(List.of(3, 6007, 50_021)));
     return createSelect(
         List.of(
-            random.chooseText("t.k", "d.k"),
+            joinType.equals("LEFT") == random.drawChance(80) ? "t.k" : "d.k",
             "label",
             "sum(n)",
             random.chooseText("max(s)", "count(*)")),
         "FROM %s %s JOIN %s ON t.k = d.k GROUP BY 1, 2%s"
             .formatted(
                 totals,
-                random.chooseText("", "LEFT", "RIGHT"),
+                joinType,
                 dimension,
                 random.chooseText(
                     "", " ORDER BY 3 DESC NULLS LAST, 1 NULLS LAST, 2 NULLS LAST LIMIT 30")));
