@@ -268,12 +268,10 @@ final class ShapeQueryGenerator {
     String totals =
         "(SELECT %s AS k, count(*) AS n, sum(volume) AS s FROM events WHERE %s GROUP BY 1) t"
             .formatted(key, generateFilter());
+    int stride = isUnique ? 60 : random.chooseItem(List.of(3, 6007, 50_021));
     String dimension =
         "(SELECT %s AS k, %s AS label FROM events WHERE tenant_id = 1 AND id %% %d = 0) d"
-            .formatted(
-                key,
-                random.chooseText("request", "country", "url"),
-                isUnique ? 60 : random.chooseItem(List.of(3, 6007, 50_021)));
+            .formatted(key, random.chooseText("request", "country", "url"), stride);
     return createSelect(
         List.of(
             joinType.equals("LEFT") == random.drawChance(80) ? "t.k" : "d.k",

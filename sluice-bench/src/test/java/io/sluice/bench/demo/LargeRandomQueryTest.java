@@ -91,10 +91,7 @@ class LargeRandomQueryTest {
               "shared_elements",
               "sorted_extrema",
               "window_prefix_sums",
-              "packed_sort_words",
-              "unpacked_numeric_batches",
-              "join_unique_groups",
-              "blocks_skipped_by_index")) {
+              "packed_sort_words")) {
         assertThat(node.sumMetrics(Set.of("sluice_path_" + path + "_total"))).as(path).isPositive();
       }
     }

@@ -1,0 +1,130 @@
+package io.sluice.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sluice.columnar.Column;
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.Value;
+import io.sluice.columnar.Values;
+import io.sluice.execution.operator.FastPath;
+import io.sluice.storage.catalog.MemoryCatalog;
+import io.sluice.storage.source.FilePart;
+import io.sluice.storage.source.TableDefinition;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Compares statements that reach one path with equivalent ones that cannot, while files change. */
+class SpecializedPathsTest {
+  private static final int ROWS_PER_FILE = 12_000;
+  private static final int VISITOR_COUNT = 4_000;
+  private static final long VISITOR_FACTOR = 1_000_000_007L;
+  private static final List<Column> COLUMNS =
+      List.of(
+          new Column("tenant_id", DataType.BIGINT),
+          new Column("event_time", DataType.TIMESTAMP),
+          new Column("visitor_id", DataType.BIGINT),
+          new Column("url", DataType.TEXT),
+          new Column("amount", DataType.BIGINT));
+
+  /** The reference statement has the text between braces, and {@code sql} lacks it. */
+  record Shape(FastPath path, String sql) {}
+
+  static List<Shape> listShapes() {
+    return List.of(
+        new Shape(
+            FastPath.BLOCKS_SKIPPED_BY_INDEX,
+            "SELECT * FROM e WHERE visitor_id{ + 0} IN ($visitor, 5) ORDER BY 1"),
+        new Shape(
+            FastPath.BLOCKS_SKIPPED_BY_INDEX,
+            "SELECT * FROM e WHERE url{ || ''} = '/page-7?click=$number' ORDER BY 1"),
+        new Shape(
+            FastPath.BLOCKS_SKIPPED_BY_INDEX,
+            """
+            SELECT e.* FROM e JOIN (SELECT visitor_id FROM e ORDER BY event_time LIMIT 3 OFFSET $number) f
+              ON f.visitor_id = e.visitor_id{ + 0} ORDER BY 1\
+            """),
+        new Shape(
+            FastPath.JOIN_UNIQUE_GROUPS,
+            """
+            SELECT t.visitor_id{ + 0}, url, sum(n), max(n)
+            FROM (SELECT visitor_id, count(*) AS n FROM e GROUP BY 1) t
+            LEFT JOIN (SELECT * FROM e WHERE amount % 97 = $number % 97) d ON d.visitor_id = t.visitor_id
+            GROUP BY 1, 2 ORDER BY 3 DESC, 2 LIMIT 100\
+            """),
+        new Shape(
+            FastPath.UNPACKED_NUMERIC_BATCHES,
+            "SELECT max(greatest(amount, $number.5){::text::numeric} + 1) FROM e GROUP BY visitor_id % 7 ORDER BY 1"),
+        new Shape(
+            FastPath.REJECTED_NUMERIC_BATCHES,
+            "SELECT min(least(amount, 0.5){::text::numeric} * visitor_id * 1e30 + $number) FROM e"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listShapes")
+  void matchesGeneralPath(Shape shape) {
+    Random random = new Random(1);
+    MemoryCatalog catalog = new MemoryCatalog("tenant_id");
+    TableDefinition table = catalog.defineTable(COLUMNS);
+    List<List<FilePart>> files = new ArrayList<>();
+    SimulatedCluster cluster =
+        new SimulatedCluster(1)
+            .setCatalog(catalog)
+            .setResources(64 << 20, 2, 64 << 10)
+            .setRowsPerPartition(100_000)
+            .startNodes(1, 0);
+    long initialCount = shape.path().getUseCount();
+
+    for (int round = 0; round < 3; round++) {
+      files.add(List.of(MemoryCatalog.describeRows(table, createRows(random), round)));
+      catalog.putManifests("events", table, files.subList(round / 2, files.size()));
+      for (int step = 0; step < 12; step++) {
+        String sql =
+            "WITH e AS (SELECT * FROM events WHERE tenant_id = 1 AND event_time >= to_timestamp(%d)::timestamp) "
+                    .formatted(random.nextInt(3) * random.nextInt(300))
+                + shape
+                    .sql()
+                    .replace(
+                        "$visitor", Long.toString(random.nextInt(VISITOR_COUNT) * VISITOR_FACTOR))
+                    .replace("$number", Integer.toString(random.nextInt(3_000)));
+        int partitionCount = step % 6 == 5 ? 3 : 0;
+        assertThat(runStatement(cluster, sql.replaceAll("\\{.*?}", ""), partitionCount))
+            .as(sql)
+            .isEqualTo(runStatement(cluster, sql.replaceAll("[{}]", ""), 0));
+      }
+    }
+
+    assertThat(shape.path().getUseCount()).isGreaterThan(initialCount);
+    cluster.assertReleasedWithin(Duration.ofSeconds(5));
+  }
+
+  private static List<String> runStatement(
+      SimulatedCluster cluster, String sql, int partitionCount) {
+    RecordedQuery query = cluster.runQuery(sql, partitionCount);
+    assertThat(query.getError()).as(sql).isNull();
+    return query.getRows();
+  }
+
+  private static List<List<Value>> createRows(Random random) {
+    List<List<Value>> rows = new ArrayList<>();
+    for (int index = 0; index < ROWS_PER_FILE; index++) {
+      rows.add(
+          List.of(
+              Value.fromLong(1),
+              Value.fromLong(random.nextLong(1_000_000_000)),
+              random.nextInt(500) == 0
+                  ? Values.NULL
+                  : Value.fromLong(random.nextInt(VISITOR_COUNT) * VISITOR_FACTOR),
+              random.nextInt(50) == 0
+                  ? Values.NULL
+                  : Value.fromText("/page-%d?click=%d".formatted(index % 8, index / 8)),
+              random.nextInt(4) == 0
+                  ? Values.NULL
+                  : Value.fromLong(random.nextInt(-2_000, 5_000))));
+    }
+    return rows;
+  }
+}
