@@ -126,6 +126,10 @@ public final class JvmOptions {
           "-Xms" + layout.heapBytes() / ByteSize.MEBIBYTE + "m",
           "-Xmn" + layout.heapBytes() / 8,
           "-XX:CICompilerCount=2",
+          // Profiled code of rarely called methods would take a small node past its resident bound.
+          "-XX:Tier3InvocationThreshold=2000",
+          "-XX:Tier3MinInvocationThreshold=1000",
+          "-XX:Tier3CompileThreshold=6000",
           "-XX:TrimNativeHeapInterval=1000");
     } else {
       // The heap is a few large arrays, so compacting it costs less than G1's continuous marking.
