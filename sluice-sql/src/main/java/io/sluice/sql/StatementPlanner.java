@@ -153,10 +153,11 @@ public final class StatementPlanner<P> {
         });
   }
 
-  /** Returns what {@link #describeStatement} has cached, otherwise null. Suits a network thread. */
+  /** Returns what {@link #describeStatement} has cached if {@code sql} is short enough for a network thread, otherwise null. */
   public @Nullable StatementTypes findCachedDescription(
       String sql, List<DataType> declaredTypes, SessionContext session, CatalogMetadata snapshot) {
-    try {
+    if (sql.length() > MAX_INLINE_TEXT_LENGTH) { return null; }
+try {
       StatementShape shape = StatementShape.scanShape(sql);
       return descriptions.findValue(
           createKey(shape, declaredTypes, session, snapshot), shape.literals());

@@ -1,5 +1,6 @@
 package io.sluice.sql.cache;
 
+import io.sluice.sql.budget.PlanningBudget;
 import io.sluice.columnar.DataType;
 import io.sluice.sql.ast.ExpressionNode.Literal;
 import io.sluice.sql.binder.NumericLiterals;
@@ -41,7 +42,8 @@ public record StatementShape(String key, List<Literal> literals) {
       }
       boolean numeric = kind == TokenKind.NUMBER;
       String text = numeric ? scanner.getTokenText() : scanner.decodeString();
-      DataType type = numeric ? NumericLiterals.inferType(text) : DataType.UNKNOWN;
+      PlanningBudget.chargeMemory(PlanningBudget.NODE_BYTES + text.length());
+DataType type = numeric ? NumericLiterals.inferType(text) : DataType.UNKNOWN;
       key.append(LITERAL_MARKER)
           .append(literals.addLiteral(text, numeric, scanner.getStart() + 1))
           .append(LITERAL_MARKER)
