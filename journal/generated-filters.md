@@ -26,4 +26,16 @@ Seconds for planning and running on 1,000 rows, on 2 busy cores, the second of t
 
 **Wrong guess.** ANTLR's lookahead through the parentheses seemed the risk. The cubic cost was elsewhere: `isRowIndependent` collected all columns of a subtree, and both the optimizer and the workers' compiler called it for each node of each subtree. It now stops at the first column.
 
-**Remaining.** Several passes still visit each node's subtree, so the cost is the size times the depth. A pattern of 30,000 names exceeds the step limit of a function, because the automaton's cache then holds few states.
+**Patterns on many rows.** Admitting the pattern was not enough. The automaton's cache held fewer states the larger the pattern was, and each transition visited all alternatives again.
+The cache now grows with the pattern up to 32 MB, states are sparse, and the threads that start at a character are computed once. Seconds for 200,000 rows with 30,000 values, single runs:
+
+| Pattern | Before | After |
+|---|---|---|
+| 1,000 random names, anchored | 1.9 | 0.5 |
+| The same without anchors | 66 | 0.5 |
+| 2,500 numbered names, anchored | 6.0 | 0.1 |
+| 10,000 random names, anchored; without anchors | not measured | 3.1; 89, as the cache overflows |
+
+**Memory.** Reading the code after the limits were raised showed two allocations that no budget covered: the literals of the plan cache's key, and the parse trees of `DECLARE` and `COPY`. Both are now reserved.
+
+**Remaining.** Several passes still visit each node's subtree, so the cost is the size times the depth.  Compiling a pattern of 30,000 names exceeds the step limit of a function.

@@ -9,7 +9,7 @@ import pyarrow.parquet as pq
 from harness import Cluster, create_temp_directory, run_check, start_postgres, wait_until
 
 ROW_COUNT = 5000
-ENDLESS_QUERY = "SELECT /* dashboard 7 */ count(*) FROM items a, items b, items c WHERE a.id + b.id + c.id < 0"
+ENDLESS_QUERY = "SELECT /* dashboard 7 */ count(*) FROM items a, items b, items c WHERE (a.id * b.id + c.id) % 7 = 3"
 MARKED_BACKENDS = "FROM pg_stat_activity WHERE query LIKE '%dashboard 7%' AND state = 'active' AND pid <> pg_backend_pid()"
 
 

@@ -153,11 +153,16 @@ public final class StatementPlanner<P> {
         });
   }
 
-  /** Returns what {@link #describeStatement} has cached if {@code sql} is short enough for a network thread, otherwise null. */
+  /**
+   * Returns what {@link #describeStatement} has cached if {@code sql} is short enough for a network
+   * thread, otherwise null.
+   */
   public @Nullable StatementTypes findCachedDescription(
       String sql, List<DataType> declaredTypes, SessionContext session, CatalogMetadata snapshot) {
-    if (sql.length() > MAX_INLINE_TEXT_LENGTH) { return null; }
-try {
+    if (sql.length() > MAX_INLINE_TEXT_LENGTH) {
+      return null;
+    }
+    try {
       StatementShape shape = StatementShape.scanShape(sql);
       return descriptions.findValue(
           createKey(shape, declaredTypes, session, snapshot), shape.literals());

@@ -3,6 +3,7 @@ package io.sluice.function.regex;
 import io.sluice.columnar.text.Utf8;
 import io.sluice.function.regex.RegexNode.Assertion;
 import io.sluice.function.regex.RegexProgram.Instruction;
+import java.nio.IntBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -15,8 +16,19 @@ import java.util.function.LongConsumer;
 
 /** Decides whether a program matches anywhere in a text. States are built when first reached. */
 final class LazyDfa {
-  /** The cache starts again at this size, which bounds its memory to about a megabyte. */
-  private static final int MAX_CACHE_UNITS = 1_000;
+  /**
+   * The cache starts again at this size, plus {@link #CACHE_BYTES_PER_INSTRUCTION}: a list of
+   * alternative names has up to one state for each of its characters.
+   */
+  private static final int BASE_CACHE_BYTES = 640 << 10;
+
+  private static final int CACHE_BYTES_PER_INSTRUCTION = 1 << 10;
+  private static final int MAX_CACHE_BYTES = 32 << 20;
+
+  /** A state's row and map entries, without its threads. */
+  private static final int STATE_BYTES = 640;
+
+  private static final int THREAD_ARRAY_BYTES = 64;
 
   /** A row of the table has a transition for each ASCII character, and one for the end. */
   private static final int END_COLUMN = 128;
@@ -32,8 +44,14 @@ final class LazyDfa {
   private static final int NON_ASCII_SLOT_BITS = 12;
   private static final int CODE_POINT_BITS = 21;
 
-  /** The instructions that follow the last character, and a character of the same kind. */
-  private record State(BitSet threads, int previous) {}
+  /** Leaves 16 bits of an entry for the number of a state, which the cache's size bounds. */
+  private static final int TARGET_BITS = 27;
+
+  /** The threads after a match. */
+  private static final int[] MATCHED_THREADS = {};
+
+  /** The sorted instructions that follow the last character, and a character of the same kind. */
+  private record State(IntBuffer threads, int previous) {}
 
   private final RegexProgram program;
   private final LongConsumer workMeter;
@@ -46,10 +64,26 @@ final class LazyDfa {
 
   private int[] table = new int[0];
 
+  /**
+   * The threads that begin at an ASCII character, by that character and the kind of the previous
+   * one.
+   */
+  private final Map<Integer, int[]> startThreads = new HashMap<>();
+
+  private final BitSet visited = new BitSet();
+  private final BitSet followers = new BitSet();
+  private final long maxCacheBytes;
+  private long threadBytes;
+  private long reservedThreadBytes;
+
   LazyDfa(RegexProgram program, LongConsumer workMeter, LongConsumer growthMeter) {
     this.growthMeter = growthMeter;
     this.program = program;
     this.workMeter = workMeter;
+    this.maxCacheBytes =
+        Math.min(
+            MAX_CACHE_BYTES,
+            BASE_CACHE_BYTES + (long) CACHE_BYTES_PER_INSTRUCTION * program.getInstructionCount());
     clearCache();
   }
 
@@ -78,39 +112,82 @@ final class LazyDfa {
   }
 
   private int findTransition(int row, int character) {
-    int key = (row / ROW_LENGTH) << CODE_POINT_BITS | character;
-    int slot = (key * 0x9E37_79B9) >>> (Integer.SIZE - NON_ASCII_SLOT_BITS);
+    long key = (long) (row / ROW_LENGTH) << CODE_POINT_BITS | character;
+    int slot = (Long.hashCode(key) * 0x9E37_79B9) >>> (Integer.SIZE - NON_ASCII_SLOT_BITS);
     if (character >= END_COLUMN) {
       if (nonAsciiTransitions.length == 0) {
         growthMeter.accept(Long.BYTES << NON_ASCII_SLOT_BITS);
         nonAsciiTransitions = new long[1 << NON_ASCII_SLOT_BITS];
       }
-      if (nonAsciiTransitions[slot] >> Integer.SIZE == key) {
-        return (int) nonAsciiTransitions[slot];
+      if (nonAsciiTransitions[slot] >>> TARGET_BITS == key) {
+        return (int)
+            (nonAsciiTransitions[slot] << (Long.SIZE - TARGET_BITS) >> (Long.SIZE - TARGET_BITS));
       }
     }
     State state = states.get(row / ROW_LENGTH - 1);
-    int stateUnits = 1 + program.getInstructionCount() / 4_096;
-    if (states.size() * stateUnits >= MAX_CACHE_UNITS) {
+    if ((long) STATE_BYTES * states.size() + threadBytes >= maxCacheBytes) {
       clearCache();
       return findTransition(findRow(state), character);
     }
     int target = computeTransition(state, character);
     if (character >= END_COLUMN) {
-      nonAsciiTransitions[slot] = (long) key << Integer.SIZE | Integer.toUnsignedLong(target);
+      nonAsciiTransitions[slot] = key << TARGET_BITS | (target & ((1 << TARGET_BITS) - 1));
     } else {
       table[row + (character < 0 ? END_COLUMN : character)] = target;
     }
     return target;
   }
 
-  /** Assertions need the next character, so the closure is computed here and not in the state. */
   private int computeTransition(State state, int character) {
-    Deque<Instruction> pending = new ArrayDeque<>(List.of(program.getStart()));
-    state.threads().stream().forEach(index -> pending.push(program.getInstruction(index)));
-    BitSet visited = new BitSet();
-    BitSet threads = new BitSet();
-    while (!pending.isEmpty()) {
+    int[] started = findStartThreads(state.previous(), character);
+    int[] threads =
+        started == MATCHED_THREADS
+            ? started
+            : advanceThreads(state.threads().array(), state.previous(), character, started);
+    if (threads == MATCHED_THREADS) {
+      return MATCHED;
+    }
+    if (character < 0 || (threads.length == 0 && program.isAnchored())) {
+      return FAILED;
+    }
+    return findRow(
+        new State(
+            IntBuffer.wrap(threads),
+            character == '\n' ? '\n' : Assertion.isWordCharacter(character) ? '_' : ' '));
+  }
+
+  /** Every transition starts a match, which would visit all alternatives of the pattern again. */
+  private int[] findStartThreads(int previous, int character) {
+    int key = previous << Byte.SIZE | (character & 0xFF);
+    int[] threads = character < END_COLUMN ? startThreads.get(key) : null;
+    if (threads == null) {
+      threads =
+          advanceThreads(new int[] {program.getStart().index}, previous, character, new int[0]);
+      if (character < END_COLUMN) {
+        retainThreads(threads);
+        startThreads.put(key, threads);
+      }
+    }
+    return threads;
+  }
+
+  /**
+   * Returns the instructions that follow {@code threads} after {@code character}, merged with
+   * {@code added}. Assertions need the next character, so the closure is computed here and not in
+   * the state.
+   */
+  private int[] advanceThreads(int[] threads, int previous, int character, int[] added) {
+    Deque<Instruction> pending = new ArrayDeque<>();
+    for (int index : threads) {
+      pending.push(program.getInstruction(index));
+    }
+    visited.clear();
+    followers.clear();
+    for (int index : added) {
+      followers.set(index);
+    }
+    long stepCount = 50L + added.length + program.getInstructionCount() / 512;
+    for (; !pending.isEmpty(); stepCount += 2) {
       Instruction instruction = pending.pop();
       if (visited.get(instruction.index)) {
         continue;
@@ -118,11 +195,11 @@ final class LazyDfa {
       visited.set(instruction.index);
       switch (instruction.operation) {
         case MATCH -> {
-          return MATCHED;
+          return MATCHED_THREADS;
         }
         case CHARACTER -> {
           if (character >= 0 && instruction.accepts(character)) {
-            threads.set(instruction.next.index);
+            followers.set(instruction.next.index);
           }
         }
         case SPLIT -> {
@@ -131,25 +208,29 @@ final class LazyDfa {
         }
         case SAVE, ASSERT -> {
           if (instruction.operation == RegexProgram.Operation.SAVE
-              || instruction.assertion.holdsBetween(state.previous(), character)) {
+              || instruction.assertion.holdsBetween(previous, character)) {
             pending.push(instruction.next);
           }
         }
       }
     }
-    workMeter.accept(50 + 2L * visited.cardinality());
-    if (character < 0 || (threads.isEmpty() && program.isAnchored())) {
-      return FAILED;
+    workMeter.accept(stepCount);
+    return followers.stream().toArray();
+  }
+
+  private void retainThreads(int[] threads) {
+    threadBytes += THREAD_ARRAY_BYTES + (long) Integer.BYTES * threads.length;
+    if (threadBytes > reservedThreadBytes) {
+      growthMeter.accept(threadBytes - reservedThreadBytes);
+      reservedThreadBytes = threadBytes;
     }
-    return findRow(
-        new State(
-            threads, character == '\n' ? '\n' : Assertion.isWordCharacter(character) ? '_' : ' '));
   }
 
   private int findRow(State state) {
     return rowsByState.computeIfAbsent(
         state,
         _ -> {
+          retainThreads(state.threads().array());
           states.add(state);
           int row = states.size() * ROW_LENGTH;
           if (row + ROW_LENGTH > table.length) {
@@ -165,8 +246,10 @@ final class LazyDfa {
   private void clearCache() {
     states.clear();
     rowsByState.clear();
+    startThreads.clear();
+    threadBytes = 0;
     Arrays.fill(nonAsciiTransitions, 0);
     Arrays.fill(table, UNKNOWN);
-    findRow(new State(new BitSet(), Assertion.NO_CHARACTER));
+    findRow(new State(IntBuffer.allocate(0), Assertion.NO_CHARACTER));
   }
 }

@@ -92,6 +92,32 @@ class RegexTest {
   }
 
   @Test
+  void keepsTheStatesOfALongListOfNames() {
+    List<String> names =
+        new Random(3)
+            .longs(3000, 1L << 40, 1L << 44)
+            .mapToObj(number -> Long.toHexString(number).replace('e', 'é'))
+            .toList();
+    AtomicLong stepCount = new AtomicLong();
+    Regex regex =
+        new Regex(
+            "^(" + String.join("|", names.subList(0, 2000)) + ")$",
+            "",
+            stepCount::addAndGet,
+            _ -> {});
+    List<Long> roundStepCounts = new ArrayList<>();
+    for (int round = 0; round < 2; round++) {
+      stepCount.set(0);
+      for (int index = 0; index < names.size(); index++) {
+        byte[] text = names.get(index).getBytes(StandardCharsets.UTF_8);
+        assertThat(regex.matches(text, 0, text.length)).isEqualTo(index < 2000);
+      }
+      roundStepCounts.add(stepCount.get());
+    }
+    assertThat(roundStepCounts.getLast()).isLessThan(roundStepCounts.getFirst() / 10);
+  }
+
+  @Test
   void refusesAPatternThatExpandsTooFar() {
     assertThatThrownBy(() -> new Regex("((a{200}){200}){200}", "", _ -> {}, _ -> {}))
         .isInstanceOf(QueryException.class)

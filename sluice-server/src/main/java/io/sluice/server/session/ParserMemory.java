@@ -4,7 +4,10 @@ import io.sluice.cluster.api.ClientMemory;
 import io.sluice.sql.budget.PlanningBudget;
 import java.util.function.Supplier;
 
-/** Reserves the tokens and parse trees of the statements that are parsed before planning, such as DECLARE. */
+/**
+ * Reserves the tokens and parse trees of the statements that are parsed before planning, such as
+ * DECLARE.
+ */
 final class ParserMemory {
   /** The first step is part of the thread's overhead. */
   private static final long RESERVATION_BYTES = 1 << 20;

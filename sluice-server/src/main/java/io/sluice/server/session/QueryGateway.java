@@ -99,7 +99,8 @@ public final class QueryGateway {
       }
       ClientMemory.Account memory = resultMemory.createAccount(owner);
       memory.addBytes(byteCount);
-      return CompletableFuture.supplyAsync(() -> ParserMemory.runParser(memory, parser), parsingExecutor)
+      return CompletableFuture.supplyAsync(
+              () -> ParserMemory.runParser(memory, parser), parsingExecutor)
           .whenComplete((_, _) -> memory.addBytes(-byteCount))
           .copy();
     } catch (QueryException e) {

@@ -1,9 +1,9 @@
 package io.sluice.sql.cache;
 
-import io.sluice.sql.budget.PlanningBudget;
 import io.sluice.columnar.DataType;
 import io.sluice.sql.ast.ExpressionNode.Literal;
 import io.sluice.sql.binder.NumericLiterals;
+import io.sluice.sql.budget.PlanningBudget;
 import io.sluice.sql.parser.SqlScanner;
 import io.sluice.sql.parser.SqlScanner.TokenKind;
 import java.util.ArrayList;
@@ -43,7 +43,7 @@ public record StatementShape(String key, List<Literal> literals) {
       boolean numeric = kind == TokenKind.NUMBER;
       String text = numeric ? scanner.getTokenText() : scanner.decodeString();
       PlanningBudget.chargeMemory(PlanningBudget.NODE_BYTES + text.length());
-DataType type = numeric ? NumericLiterals.inferType(text) : DataType.UNKNOWN;
+      DataType type = numeric ? NumericLiterals.inferType(text) : DataType.UNKNOWN;
       key.append(LITERAL_MARKER)
           .append(literals.addLiteral(text, numeric, scanner.getStart() + 1))
           .append(LITERAL_MARKER)
