@@ -22,12 +22,20 @@ final class JdbcQueryClient implements QueryClient {
 
   private final Connector connector;
   private final boolean isPostgres;
+  private final boolean isPooled;
   private final ClientSettings settings;
   private @Nullable Connection connection;
   private volatile @Nullable Statement lastStatement;
 
   JdbcQueryClient(Connector connector, boolean isPostgres, ClientSettings settings) {
+    this(connector, isPostgres, false, settings);
+  }
+
+  /** With {@code isPooled}, each query borrows a connection that already has its settings. */
+  JdbcQueryClient(
+      Connector connector, boolean isPostgres, boolean isPooled, ClientSettings settings) {
     this.connector = connector;
+    this.isPooled = isPooled;
     this.isPostgres = isPostgres;
     this.settings = settings;
   }
@@ -57,6 +65,10 @@ final class JdbcQueryClient implements QueryClient {
       // The session may be in an aborted transaction or lack its settings.
       close();
       throw exception;
+    } finally {
+      if (isPooled) {
+        close();
+      }
     }
   }
 
@@ -85,14 +97,8 @@ final class JdbcQueryClient implements QueryClient {
   private Connection getConnection() throws SQLException {
     if (connection == null) {
       connection = connector.openConnection();
-      try (Statement statement = connection.createStatement()) {
-        if (isPostgres && settings.endMarkerRequired()) {
-          disableReuse(statement);
-        }
-        for (Map.Entry<String, String> setting : settings.sessionSettings().entrySet()) {
-          statement.execute(
-              "SET " + setting.getKey() + " = " + DuckDb.quoteLiteral(setting.getValue()));
-        }
+      if (!isPooled) {
+        applySettings(connection, isPostgres, settings);
       }
       if (isPostgres && settings.fetchSize() > 0) {
         // The driver ignores the fetch size in autocommit mode.
@@ -100,6 +106,19 @@ final class JdbcQueryClient implements QueryClient {
       }
     }
     return connection;
+  }
+
+  static void applySettings(Connection connection, boolean isPostgres, ClientSettings settings)
+      throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      if (isPostgres && settings.endMarkerRequired()) {
+        disableReuse(statement);
+      }
+      for (Map.Entry<String, String> setting : settings.sessionSettings().entrySet()) {
+        statement.execute(
+            "SET " + setting.getKey() + " = " + DuckDb.quoteLiteral(setting.getValue()));
+      }
+    }
   }
 
   /** Benchmarks measure the scans unless their settings turn reuse on again. */

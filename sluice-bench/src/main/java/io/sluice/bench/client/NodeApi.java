@@ -33,6 +33,10 @@ public record NodeApi(URI baseUri, Credentials credentials) {
     return JsonMapper.shared().readTree(fetchText("/health")).path("fill_percent").intValueOpt();
   }
 
+  public boolean fetchReadiness() throws IOException {
+    return JsonMapper.shared().readTree(fetchText("/health")).path("ready").asBoolean(false);
+  }
+
   /** Asks a coordinator to cancel a query, which may run on another one, or may have ended. */
   public void cancelQuery(String queryId) throws IOException {
     HttpURLConnection connection = openConnection("/v1/query/" + queryId);

@@ -20,12 +20,21 @@ public final class Target implements AutoCloseable {
   private final List<String> urls;
   private final @Nullable DuckDb embedded;
   private final ClientSettings settings;
+  private @Nullable ConnectionPool pool;
 
   /** Takes ownership of {@code embedded}, which serves {@link #EMBEDDED_DUCKDB_URL}. */
   public Target(List<String> urls, @Nullable DuckDb embedded, ClientSettings settings) {
     this.urls = List.copyOf(urls);
     this.embedded = embedded;
     this.settings = settings;
+  }
+
+  /** Returns a target whose clients of the configured user share a pool of connections. */
+  public static Target openPool(String postgresUrl, int connectionCount, ClientSettings settings) {
+    var target = new Target(List.of(postgresUrl), null, settings);
+    target.pool =
+        new ConnectionPool(() -> openConnection(postgresUrl, settings), connectionCount, settings);
+    return target;
   }
 
   /** Creates a client for {@code user}, or for the configured user if it is null. */
@@ -54,21 +63,26 @@ public final class Target implements AutoCloseable {
     if (url.matches("https?://.*")) {
       return new HttpQueryClient(URI.create(url), clientSettings);
     }
-    boolean isPostgres = url.startsWith("jdbc:postgresql:");
+    if (pool != null && user == null) {
+      return new JdbcQueryClient(pool::borrowConnection, true, true, clientSettings);
+    }
+    return new JdbcQueryClient(
+        () -> openConnection(url, clientSettings), isPostgres(url), clientSettings);
+  }
+
+  private static boolean isPostgres(String url) {
+    return url.startsWith("jdbc:postgresql:");
+  }
+
+  private static Connection openConnection(String url, ClientSettings settings) throws SQLException {
     var properties = new Properties();
-    properties.setProperty("user", clientSettings.user());
-    if (isPostgres) {
+    properties.setProperty("user", settings.user());
+    if (isPostgres(url)) {
       properties.setProperty("socketTimeout", Long.toString(settings.timeout().toSeconds()));
       properties.setProperty("tcpKeepAlive", "true");
       // The checksum covers the text format.
       properties.setProperty("binaryTransfer", "false");
     }
-    return new JdbcQueryClient(
-        () -> openConnection(url, properties, clientSettings), isPostgres, clientSettings);
-  }
-
-  private static Connection openConnection(
-      String url, Properties properties, ClientSettings settings) throws SQLException {
     try {
       settings.credentials().addDriverProperties(properties, settings.user());
     } catch (IOException e) {
@@ -79,6 +93,9 @@ public final class Target implements AutoCloseable {
 
   @Override
   public void close() throws SQLException {
+    if (pool != null) {
+      pool.close();
+    }
     if (embedded != null) {
       embedded.close();
     }

@@ -23,6 +23,7 @@ import picocli.CommandLine.Command;
       BurstCommand.class,
       CancelCommand.class,
       DelayCommand.class,
-      FaultsCommand.class
+      FaultsCommand.class,
+      ResilienceCommand.class
     })
 public final class BenchCommand {}

@@ -15,31 +15,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** The cluster that {@code bench faults} starts, and its faults. */
+/** The faults that {@code bench faults} injects. */
 final class FaultOptions {
-  @Option(names = "--coordinators", description = "Coordinator processes.")
-  int coordinatorCount = 2;
-
-  @Option(names = "--workers", description = "Worker processes.")
-  int workerCount = 8;
-
-  @Option(names = "--domains", description = "Failure domains. With 0, each node has its own.")
-  int domainCount;
-
-  @Option(names = "--threads", description = "Compute threads of each node.")
-  int threadCount = 1;
-
-  @Option(names = "--memory", description = "Memory cap of each node.")
-  String memoryCap = "512MB";
-
-  @Option(names = "--node-option", description = "A further option of each node. Repeatable.")
-  List<String> nodeOptions = List.of();
-
-  @Option(
-      names = "--state-directory",
-      description = "New directory for the nodes' logs and files. Default: a temporary one.")
-  @Nullable Path stateDirectory;
-
   @Option(names = "--faults", description = "Faults to inject.")
   int faultCount = 20;
 
@@ -59,29 +36,6 @@ final class FaultOptions {
       names = "--rolling",
       description = "Take the workers in turn, each an interval after the previous one is back.")
   boolean rolling;
-
-  NamespaceCluster startCluster(Path dataDirectory, long seed)
-      throws IOException, InterruptedException {
-    ConfigurationException.checkRange("--coordinators", coordinatorCount, 1, 100);
-    ConfigurationException.checkRange("--workers", workerCount, 1, 100);
-    ConfigurationException.checkRange("--domains", domainCount, 0, workerCount);
-    List<String> arguments = new ArrayList<>(nodeOptions);
-    arguments.add("--data=" + dataDirectory.toAbsolutePath());
-    Path directory =
-        stateDirectory != null
-            ? Files.createDirectories(stateDirectory)
-            : Files.createTempDirectory("sluice-faults-");
-    return new NamespaceCluster(
-        new NamespaceCluster.Settings(
-            directory.toRealPath(),
-            coordinatorCount,
-            workerCount,
-            domainCount,
-            threadCount,
-            ByteSize.parseSize(memoryCap),
-            arguments),
-        seed);
-  }
 
   FaultPlan createPlan() {
     Duration minOutage = convertSeconds(minOutageSeconds);

@@ -51,6 +51,7 @@ import picocli.CommandLine.Spec;
 final class FaultsCommand implements Callable<Integer> {
   @Spec CommandSpec spec = CommandSpec.create();
   @Mixin final MixedLoadOptions load = new MixedLoadOptions();
+  @Mixin final NamespaceClusterOptions nodes = new NamespaceClusterOptions();
   @Mixin final FaultOptions faults = new FaultOptions();
 
   @Option(names = "--duration", description = "Seconds of load after the last injected fault.")
@@ -99,9 +100,7 @@ final class FaultsCommand implements Callable<Integer> {
     } else if (PrivateNamespace.isInside()) {
       violations = checkOwnCluster(faults.createPlan());
     } else {
-      return PrivateNamespace.runInside(
-          spec.root().userObject().getClass(),
-          spec.root().commandLine().getParseResult().originalArgs());
+      return NamespaceClusterOptions.repeatInNamespace(spec);
     }
     violations.forEach(IO::println);
     violations.stream()
@@ -113,6 +112,9 @@ final class FaultsCommand implements Callable<Integer> {
   }
 
   private List<String> checkOwnCluster(FaultPlan plan) throws Exception {
+    // The clients stay with their coordinators, so a longer timeout would only delay restarts.
+    nodes.nodeOptions =
+        Stream.concat(Stream.of("--session-drain-timeout=3s"), nodes.nodeOptions.stream()).toList();
     long seed = load.target.workload.seed;
     Path source = load.target.dataDirectory;
     try (ChangingData data =
@@ -120,7 +122,7 @@ final class FaultsCommand implements Callable<Integer> {
                 ? new ChangingData(source, Duration.ofSeconds(freshnessSeconds), seed)
                 : null;
         NamespaceCluster cluster =
-            faults.startCluster(data == null ? source : data.getDirectory(), seed)) {
+            nodes.startCluster(data == null ? source : data.getDirectory(), seed)) {
       ResourceMonitor resources = new ResourceMonitor(cluster);
       List<ResourceSample> samples = new ArrayList<>();
       List<String> violations =

@@ -1,5 +1,6 @@
 package io.sluice.bench.command;
 
+import io.sluice.bench.live.ArrivalFeed;
 import io.sluice.bench.client.Target;
 import io.sluice.bench.duckdb.DuckDb;
 import io.sluice.bench.live.Arrivals;
@@ -35,8 +36,6 @@ import picocli.CommandLine.Option;
     description =
         "Like run, while files arrive in --data each second. They are removed afterwards.")
 final class LiveCommand implements Callable<Integer> {
-  private static final double PRESENT_REQUEST_SHARE = 0.8;
-
   @Mixin final TargetOptions options = new TargetOptions();
   @Mixin final ClientOptions clients = new ClientOptions();
 
@@ -128,33 +127,15 @@ final class LiveCommand implements Callable<Integer> {
       tables.addFiles(arrivals.getFiles(second), history);
     }
     Thread.sleep(Duration.ofSeconds(firstLiveSecond > 0 ? freshnessSeconds : 0));
-    try (ExecutorService executor = Executors.newSingleThreadExecutor()) {
-      long startNanos = System.nanoTime() - TimeUnit.SECONDS.toNanos(startSecond);
-      Future<?> publication =
-          executor.submit(() -> {
-            for (int second = firstLiveSecond; second < secondCount; second++) {
-              LoadGenerator.waitUntil(startNanos + TimeUnit.SECONDS.toNanos(second + 1L));
-              tables.addFiles(arrivals.getFiles(second), history);
-            }
-            return null;
-          });
+    try (var feed = new ArrivalFeed(arrivals, tables, history, firstLiveSecond, secondCount)) {
+      feed.startFeed();
       clients.runClients(
           workload,
           target,
           answers,
           options.workload.seed,
-          random -> {
-            Request request = workload.drawLightRequest(random);
-            long presentSecond =
-                isAtRest
-                    ? secondCount
-                    : TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNanos);
-            return random.nextDouble() < PRESENT_REQUEST_SHARE
-                ? PresentRequests.shiftRequest(
-                    request, arrivals.startTime().plusSeconds(presentSecond))
-                : request;
-          });
-      publication.get();
+          random -> feed.drawRequest(workload, random));
+      feed.awaitEnd();
     }
   }
 

@@ -154,7 +154,7 @@ final class ProductionCommand implements Callable<Integer> {
     if (!Files.exists(dataDirectory)) {
       generateData();
     }
-    long dataBytes = measureDataBytes();
+    long dataBytes = new DirectoryTables(dataDirectory).measureBytes();
     long megabytes =
         Objects.requireNonNullElse(
             workerMegabytes, (dataBytes / DATA_TO_MEMORY_RATIO / workerCount) >> 20);
@@ -192,18 +192,6 @@ final class ProductionCommand implements Callable<Integer> {
     generator.outputDirectory = Path.of(dataDirectory + ".partial");
     generator.call();
     Files.move(generator.outputDirectory, dataDirectory);
-  }
-
-  /** Returns the size of the tables, without the arrivals of an interrupted run. */
-  private long measureDataBytes() throws IOException {
-    new DirectoryTables(dataDirectory).close();
-    long byteCount = 0;
-    for (Path table : DuckDb.listTableDirectories(dataDirectory)) {
-      for (Path file : FileTrees.listParquetFiles(table)) {
-        byteCount += Files.size(file);
-      }
-    }
-    return byteCount;
   }
 
   private List<String> listNodeOptions(long megabytes) {

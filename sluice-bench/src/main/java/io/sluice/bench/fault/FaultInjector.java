@@ -64,12 +64,7 @@ public final class FaultInjector {
               for (Future<List<FaultEvent>> previous : previousFaults) {
                 previous.get();
               }
-              return switch (step.kind()) {
-                case KILL_DOMAIN -> injectIntoDomain(step, Fault.KILL, executor);
-                case CUT_DOMAIN -> injectIntoDomain(step, Fault.CUT, executor);
-                case UPGRADE -> upgradeCluster();
-                default -> List.of(injectFault(step));
-              };
+              return injectStep(step);
             });
         faults.add(fault);
         lastFaultByHost.put(step.hostIndex(), fault);
@@ -90,6 +85,19 @@ public final class FaultInjector {
                 spillFileCount.get(),
                 cluster.getNetwork().getRelayedPacketCount()));
     return events;
+  }
+
+  /** Injects one fault at once, and returns when it has ended. */
+  public List<FaultEvent> injectStep(FaultPlan.Step step)
+      throws IOException, InterruptedException, ExecutionException {
+    try (ExecutorService executor = Executors.newCachedThreadPool()) {
+      return switch (step.kind()) {
+        case KILL_DOMAIN -> injectIntoDomain(step, Fault.KILL, executor);
+        case CUT_DOMAIN -> injectIntoDomain(step, Fault.CUT, executor);
+        case UPGRADE -> upgradeCluster();
+        default -> List.of(injectFault(step));
+      };
+    }
   }
 
   private List<FaultEvent> injectIntoDomain(
@@ -123,7 +131,7 @@ public final class FaultInjector {
     new ClusterUpgrade(
             processes,
             new RollingRestart(processes, READY_TIMEOUT, IO::println),
-            node -> node.replaceJvmOptions(cluster.createJvmOptions(option)))
+            node -> node.replaceJvmOptions(cluster.createJvmOptions(node.role(), option)))
         .upgradeCluster();
     long endNanos = System.nanoTime();
     return cluster.getNodes().stream()

@@ -31,7 +31,7 @@ public record FaultPlan(
    * @param peerIndex the other end of a cut link
    * @param seed determines the severity
    */
-  record Step(
+  public record Step(
       long delayMillis, Fault kind, int hostIndex, int peerIndex, long outageMillis, long seed) {}
 
   List<Step> drawSteps(int coordinatorCount, int workerCount, long seed) {

@@ -1,5 +1,6 @@
 package io.sluice.bench.fault;
 
+import java.util.stream.Collectors;
 import io.sluice.bench.client.Credentials;
 import io.sluice.bench.client.NodeApi;
 import io.sluice.cluster.config.NodeRole;
@@ -29,8 +30,9 @@ public final class NamespaceCluster implements AutoCloseable {
   /**
    * The shape of a cluster.
    *
-   * @param stateDirectory a new or empty directory
+   * @param stateDirectory a new directory, or that of an earlier cluster of the same shape
    * @param domainCount the failure domains, or 0 if each node has its own
+   * @param domainCores the core list of each domain's workers, as taskset takes it; empty for all
    * @param nodeArguments further options of {@code sluice node}
    */
   public record Settings(
@@ -38,15 +40,21 @@ public final class NamespaceCluster implements AutoCloseable {
       int coordinatorCount,
       int workerCount,
       int domainCount,
+      List<String> domainCores,
       int threadCount,
       ByteSize memoryCap,
-      List<String> nodeArguments) {}
+      ByteSize coordinatorMemoryCap,
+      List<String> nodeArguments) {
+    public ByteSize getMemoryCap(NodeRole role) {
+      return role.isWorker() ? memoryCap : coordinatorMemoryCap;
+    }
+  }
 
   private final Settings settings;
   private final Path securityDirectory;
   private final NamespaceNetwork network;
   private final LocalCluster processes;
-  private final Credentials credentials;
+  private volatile Credentials credentials;
   private final List<NodeProcess> nodes;
 
   /** Starts the nodes. They stop when the cluster is closed or this process exits. */
@@ -57,7 +65,9 @@ public final class NamespaceCluster implements AutoCloseable {
     this.settings = settings;
     network = new NamespaceNetwork(nodeCount, seed);
     securityDirectory = settings.stateDirectory.toAbsolutePath().resolve("security");
-    initializeSecurity();
+    if (!Files.exists(securityDirectory)) {
+      runSecurityCommand("init", "--hosts=" + String.join(",", listAddresses(nodeCount)));
+    }
     credentials = Credentials.loadCredentials(securityDirectory);
 
     processes = new LocalCluster(settings.stateDirectory);
@@ -90,6 +100,21 @@ public final class NamespaceCluster implements AutoCloseable {
     return urls;
   }
 
+  /** Returns a JDBC URL with which each new connection goes to any coordinator that accepts it. */
+  public String getBalancingUrl() {
+    return listAddresses(settings.coordinatorCount).stream()
+        .map(host -> host + ":" + NodeOptions.DEFAULT_PG_PORT)
+        .collect(
+            Collectors.joining(
+                ",", "jdbc:postgresql://", "/sluice?loadBalanceHosts=true&hostRecheckSeconds=1"));
+  }
+
+  /** Takes one step of {@code security rotate}. */
+  public void rotateCertificates(String step) throws IOException {
+    runSecurityCommand("rotate", step);
+    credentials = Credentials.loadCredentials(securityDirectory);
+  }
+
   /** Returns the nodes that have exited, and the errors in the nodes' logs. */
   public List<String> listNodeFailures() throws IOException {
     List<String> failures = new ArrayList<>();
@@ -114,7 +139,7 @@ public final class NamespaceCluster implements AutoCloseable {
     network.close();
   }
 
-  NodeApi getApi(NodeProcess node) {
+  public NodeApi getApi(NodeProcess node) {
     NodeDefinition definition = node.getDefinition();
     return new NodeApi(
         URI.create("https://%s:%d".formatted(definition.host(), definition.httpPort())),
@@ -125,22 +150,19 @@ public final class NamespaceCluster implements AutoCloseable {
     return network;
   }
 
-  LocalCluster getProcesses() {
+  public LocalCluster getProcesses() {
     return processes;
   }
 
-  List<String> createJvmOptions(String extraOptions) {
+  List<String> createJvmOptions(NodeRole role, String extraOptions) {
     return JvmOptions.createOptions(
-        CommonOptions.Profile.STANDARD, settings.memoryCap, settings.threadCount, extraOptions);
+        CommonOptions.Profile.STANDARD, settings.getMemoryCap(role), settings.threadCount, extraOptions);
   }
 
-  private void initializeSecurity() throws IOException {
-    String hosts =
-        "--hosts="
-            + String.join(",", listAddresses(settings.coordinatorCount + settings.workerCount));
+  private void runSecurityCommand(String verb, String argument) throws IOException {
     String directory = "--security-directory=" + securityDirectory;
-    if (SluiceMain.createCommandLine(Map.of()).execute("security", "init", directory, hosts) != 0) {
-      throw new IOException("--state-directory=" + settings.stateDirectory + " is not empty");
+    if (SluiceMain.createCommandLine(Map.of()).execute("security", verb, directory, argument) != 0) {
+      throw new IOException("security %s failed with %s".formatted(verb, directory));
     }
   }
 
@@ -149,15 +171,19 @@ public final class NamespaceCluster implements AutoCloseable {
     NodeRole role = isCoordinator ? NodeRole.COORDINATOR : NodeRole.WORKER;
     String nodeId = role + "-" + (hostIndex + 1 - (isCoordinator ? 0 : settings.coordinatorCount));
     String address = NamespaceNetwork.getAddress(hostIndex);
+    int domainIndex = settings.domainCount == 0 ? hostIndex : hostIndex % settings.domainCount;
+    List<String> commandPrefix = new ArrayList<>(network.getCommandPrefix(hostIndex));
+    if (!isCoordinator && !settings.domainCores.isEmpty()) {
+      Collections.addAll(commandPrefix, "taskset", "-c", settings.domainCores.get(domainIndex));
+    }
     List<String> arguments = new ArrayList<>(settings.nodeArguments);
     Collections.addAll(
         arguments,
         "--node-id=" + nodeId,
-        "--failure-domain=domain-"
-            + (settings.domainCount == 0 ? hostIndex : hostIndex % settings.domainCount),
+        "--failure-domain=domain-" + domainIndex,
         "--role=" + role,
         "--threads=" + settings.threadCount,
-        "--memory=" + settings.memoryCap,
+        "--memory=" + settings.getMemoryCap(role),
         "--listen-address=" + address,
         "--internal-port=" + INTERNAL_PORT,
         "--security-directory=" + securityDirectory);
@@ -171,8 +197,8 @@ public final class NamespaceCluster implements AutoCloseable {
         NodeOptions.DEFAULT_HTTP_PORT,
         INTERNAL_PORT,
         System.getProperty("user.dir"),
-        network.getCommandPrefix(hostIndex),
-        createJvmOptions(""),
+        commandPrefix,
+        createJvmOptions(role, ""),
         arguments);
   }
 

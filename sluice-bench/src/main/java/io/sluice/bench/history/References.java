@@ -31,9 +31,6 @@ import java.util.function.Supplier;
 
 /** Computes references before any fault, so that the oracle takes no cores from the cluster. */
 public record References(DuckDb database) {
-  /** The long query is timed at a size that takes at least this share of its duration. */
-  private static final int CALIBRATION_DIVISOR = 30;
-
   /**
    * Runs the light or the heavy queries on the cluster, and confirms each result with DuckDB. Each
    * reference is repeated by its query's weight.
@@ -63,26 +60,14 @@ public record References(DuckDb database) {
    */
   public Reference calibrateLongQuery(QueryClient client, Path workloadDirectory, Duration duration)
       throws IOException, SQLException {
-    Path file = workloadDirectory.resolve("long_query.sql");
-    long stepCount = 1;
-    long elapsedNanos;
-    do {
-      stepCount *= 2;
-      // The faster of two runs excludes cold caches and compilation.
-      String sql = renderFile(file, stepCount);
-      long firstNanos = measureNanos(client, sql);
-      elapsedNanos = Math.min(firstNanos, measureNanos(client, sql));
-    } while (elapsedNanos < duration.toNanos() / CALIBRATION_DIVISOR);
-    stepCount = Math.ceilDiv(stepCount * duration.toNanos(), elapsedNanos);
-
-    String expectedSql = renderFile(file.resolveSibling("long_query_expected.sql"), stepCount);
+    LongQuery query = LongQuery.calibrateQuery(client, workloadDirectory, duration);
     try (Connection connection = database.openPostgresCompatibleConnection();
         Statement statement = connection.createStatement();
-        ResultSet rows = statement.executeQuery(expectedSql)) {
+        ResultSet rows = statement.executeQuery(query.renderExpectedSql())) {
       ResultBuilder builder = new ResultBuilder(0);
       JdbcRows.convertValues(rows, builder);
       QueryResult result = builder.buildResult(rows.getMetaData().getColumnCount(), null, false);
-      return new Reference("long_query#" + stepCount, renderFile(file, stepCount), true, result);
+      return new Reference("long_query#" + query.stepCount(), query.renderSql(), true, result);
     }
   }
 
@@ -106,16 +91,5 @@ public record References(DuckDb database) {
       }
     }
     return references;
-  }
-
-  private static long measureNanos(QueryClient client, String sql) throws SQLException {
-    long startNanos = System.nanoTime();
-    client.executeQuery(sql, 0);
-    return System.nanoTime() - startNanos;
-  }
-
-  private static String renderFile(Path file, long stepCount) throws IOException {
-    return TextTemplate.parseText(Files.readString(file))
-        .renderText(Map.of("step_count", stepCount));
   }
 }

@@ -1,5 +1,6 @@
 package io.sluice.bench.live;
 
+import io.sluice.bench.process.FileTrees;
 import io.sluice.bench.duckdb.DuckDb;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -33,6 +34,17 @@ public final class DirectoryTables implements LiveTables {
           StandardCopyOption.ATOMIC_MOVE);
       history.recordAddition(List.of(file), startNanos);
     }
+  }
+
+  /** Returns the size of the tables' Parquet files. */
+  public long measureBytes() throws IOException {
+    long byteCount = 0;
+    for (Path table : DuckDb.listTableDirectories(dataDirectory)) {
+      for (Path file : FileTrees.listParquetFiles(table)) {
+        byteCount += Files.size(file);
+      }
+    }
+    return byteCount;
   }
 
   @Override

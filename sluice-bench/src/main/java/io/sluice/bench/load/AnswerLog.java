@@ -119,9 +119,13 @@ public final class AnswerLog implements AutoCloseable {
     return answers.size();
   }
 
+  public long countErrors() {
+    return errors.values().stream().mapToLong(group -> group.count().sum()).sum();
+  }
+
   /** Prints the errors by query and SQLSTATE, including those of the warm-up, and counts them. */
   public long printErrors() {
-    long errorCount = errors.values().stream().mapToLong(group -> group.count().sum()).sum();
+    long errorCount = countErrors();
     IO.println("errors: " + errorCount);
     new TreeMap<>(errors)
         .forEach((name, group) ->

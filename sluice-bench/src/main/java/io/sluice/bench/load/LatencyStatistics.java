@@ -11,7 +11,9 @@ import org.HdrHistogram.Histogram;
 
 /** Latencies of the successful requests of one query class. Thread-safe. */
 public final class LatencyStatistics {
-  private static final long INTERVAL_NANOS = 5_000_000_000L;
+  public static final int INTERVAL_SECONDS = 5;
+
+  private static final long INTERVAL_NANOS = INTERVAL_SECONDS * 1_000_000_000L;
 
   /** The requests that ended in each whole interval of the window. */
   private final List<Histogram> nanosByInterval;
@@ -67,6 +69,15 @@ public final class LatencyStatistics {
             .mapToDouble(nanos -> nanos.getValueAtPercentile(99) / 1e6)
             .max()
             .orElse(0));
+  }
+
+  /** Returns the latencies, in nanoseconds, of the requests that ended in some whole intervals. */
+  public Histogram mergeIntervals(int startSecond, int endSecond) {
+    var total = new Histogram(2);
+    nanosByInterval
+        .subList(startSecond / INTERVAL_SECONDS, endSecond / INTERVAL_SECONDS)
+        .forEach(total::add);
+    return total;
   }
 
   /** Prints the extremes of the 5 s intervals, after each one's figures if {@code printsEach}. */

@@ -40,6 +40,8 @@ public final class LoadGenerator implements AutoCloseable {
   private final List<Future<?>> clients = new ArrayList<>();
   private final List<HeavyClient> heavyClients = new ArrayList<>();
 
+  private volatile boolean isStopped;
+
   private record HeavyClient(QueryClient client, Future<?> task, MeasurementWindow window) {}
 
   public LoadGenerator(Workload workload, Target target, AnswerLog answers, long seed) {
@@ -71,7 +73,7 @@ public final class LoadGenerator implements AutoCloseable {
                 Request request = requests.apply(random);
                 long sendNanos =
                     schedule == null ? System.nanoTime() : schedule.claimArrivalNanos();
-                if (!window.isBeforeEnd(sendNanos)) {
+                if (isStopped || !window.isBeforeEnd(sendNanos)) {
                   return null;
                 } else if (!window.containsTime(sendNanos)
                     && System.nanoTime() - sendNanos > MAX_WARM_UP_DELAY_NANOS) {
@@ -111,15 +113,13 @@ public final class LoadGenerator implements AutoCloseable {
           heavyExecutor.submit(() -> {
             KernelScheduling.lowerPriority();
             try (client) {
-              for (int queryIndex = firstQueryIndex;
-                  window.isBeforeEnd(System.nanoTime());
-                  queryIndex++) {
+              for (int queryIndex = firstQueryIndex; !hasEnded(window); queryIndex++) {
                 Request request =
                     workload.drawRequest(queries.get(queryIndex % queries.size()), random);
                 long sendNanos = System.nanoTime();
                 OptionalLong finishNanos =
                     answers.executeRequest(
-                        client, request, () -> !window.isBeforeEnd(System.nanoTime()));
+                        client, request, () -> hasEnded(window));
                 if (finishNanos.isPresent() && window.containsTime(finishNanos.getAsLong())) {
                   statistics.recordRequest(
                       request.query().name(), sendNanos, finishNanos.getAsLong());
@@ -131,6 +131,16 @@ public final class LoadGenerator implements AutoCloseable {
       heavyClients.add(new HeavyClient(client, task, window));
     }
     return statistics;
+  }
+
+  /** Ends all windows now, drops the backlog of an open loop, and waits for the clients. */
+  public void stopClients() throws InterruptedException, ExecutionException {
+    isStopped = true;
+    awaitClients();
+  }
+
+  private boolean hasEnded(MeasurementWindow window) {
+    return isStopped || !window.isBeforeEnd(System.nanoTime());
   }
 
   public static void waitUntil(long deadlineNanos) {
@@ -152,7 +162,9 @@ public final class LoadGenerator implements AutoCloseable {
     // A cancellation can arrive just before its query starts, so it is repeated.
     while (heavyClients.stream().anyMatch(heavy -> !heavy.task().isDone())) {
       for (HeavyClient heavy : heavyClients) {
-        waitUntil(heavy.window().endNanos());
+        if (!isStopped) {
+          waitUntil(heavy.window().endNanos());
+        }
         heavy.client().cancelQuery();
       }
       LockSupport.parkNanos(CANCEL_INTERVAL_NANOS);

@@ -28,6 +28,13 @@ public record ProcessProbe(ProcessHandle process) {
     return readProcessNumber("status", "Threads:\\s+(\\d+)");
   }
 
+  public double readUptimeSeconds() throws IOException {
+    // The start time is the 22nd field, in ticks of 10 ms since the machine's start.
+    long startTicks = readProcessNumber("stat", "\\) (?:\\S+ ){19}(\\d+)");
+    String uptime = Files.readString(Path.of("/proc/uptime"));
+    return Double.parseDouble(uptime.substring(0, uptime.indexOf(' '))) - startTicks / 100.0;
+  }
+
   /** Returns the heap's limit, which is a node's memory cap. */
   public long readMaxHeapBytes() throws IOException {
     return readProcessNumber("cmdline", "-Xmx(\\d+)m") << 20;

@@ -1,0 +1,77 @@
+package io.sluice.bench.resilience;
+
+import io.sluice.bench.history.Fault;
+import io.sluice.server.launcher.NodeProcess;
+import java.util.List;
+import java.util.concurrent.Future;
+
+/** The checks of faults that nobody has announced. */
+public record FaultChecks(Testbed testbed) {
+  private static final double SHARE_OF_PEAK = 0.5;
+  private static final int REACTION_SECONDS = 10;
+  private static final int MEASURED_SECONDS = 30;
+
+  /** The bytes of arrivals vary by about this share of the data. */
+  private static final double SOURCE_TOLERANCE_PERCENT = 0.5;
+
+  /** Throttles a worker to a fifth of its speed, and then delays the packets of another. */
+  public void checkSlowWorkers() throws Exception {
+    Report report = testbed.report;
+    try (RunningLoad load = testbed.startLoad(SHARE_OF_PEAK, true)) {
+      int healthySecond = load.waitForInterval(MEASURED_SECONDS);
+      double usualMillis = load.getP99Millis(0, healthySecond);
+      double usualHeavySeconds = load.getMeanHeavySeconds(0, healthySecond);
+      report.addFigure("slow worker: usual light p99, ms", usualMillis);
+      report.addFigure("slow worker: usual heavy query, s", usualHeavySeconds);
+      List<Fault> kinds = List.of(Fault.SLOW, Fault.DELAY);
+      for (Fault kind : kinds) {
+        NodeProcess worker = testbed.listWorkers().get(kinds.indexOf(kind));
+        int startSecond = load.waitForInterval(0);
+        int endSecond = startSecond + REACTION_SECONDS + MEASURED_SECONDS;
+        testbed.startFault(kind, worker, endSecond - startSecond).get();
+        double recoverySeconds =
+            Testbed.measureWaitSeconds(() -> testbed.countEjectedWorkers() == 0);
+        report.checkAtMost(
+            kind + ": light p99 after 10 s / usual",
+            load.getP99Millis(startSecond + REACTION_SECONDS, endSecond) / usualMillis,
+            2);
+        report.checkAtMost(
+            kind + ": heavy query / usual",
+            load.getMeanHeavySeconds(startSecond, endSecond) / usualHeavySeconds,
+            1.5);
+        report.checkAtMost(kind + ": the worker has its share again after, s", recoverySeconds, 30);
+      }
+      report.checkAtMost("slow worker: failed queries", load.countErrors(), 0);
+    }
+  }
+
+  /** Cuts off and then kills a domain. It has no coordinator, whose clients would get errors. */
+  public void checkDomainLoss() throws Exception {
+    Report report = testbed.report;
+    for (Fault kind : List.of(Fault.CUT_DOMAIN, Fault.KILL_DOMAIN)) {
+      try (RunningLoad load = testbed.startLoad(SHARE_OF_PEAK, true)) {
+        int startSecond = load.waitForInterval(REACTION_SECONDS);
+        Testbed.SourceReading sourceStart = testbed.readSourceBytes();
+        int outageSeconds = REACTION_SECONDS + MEASURED_SECONDS;
+        Future<?> fault = testbed.startFault(kind, testbed.listWorkers().getFirst(), outageSeconds);
+        int endSecond = load.waitForInterval(outageSeconds);
+        double sourcePercent = testbed.measureExtraSourcePercent(sourceStart);
+        fault.get();
+        testbed.createRestart().waitUntilReady();
+        int readySecond = load.waitForInterval(REACTION_SECONDS);
+        report.checkAtMost(kind + ": failed queries", load.countErrors(), 0);
+        report.checkAtMost(
+            kind + ": worst p99 of 5 s after 10 s, ms",
+            load.getWorstIntervalP99Millis(startSecond + REACTION_SECONDS, endSecond),
+            1000);
+        report.checkAtMost(
+            kind + ": source reads beyond arrivals, % of the data",
+            sourcePercent,
+            SOURCE_TOLERANCE_PERCENT);
+        report.addFigure(
+            kind + ": worst p99 of 5 s while the domain returns, ms",
+            load.getWorstIntervalP99Millis(endSecond, readySecond));
+      }
+    }
+  }
+}
