@@ -1,6 +1,6 @@
 """New certificates, a roll by domain, and an upgrade to another protocol version fail no query and keep the caches.
 
-The client connects again when its coordinator stops. A roll restarts nothing while a node is down.
+Like a pool, the client replaces its connection every few seconds. A roll restarts nothing while a node is down.
 """
 
 import base64
@@ -41,8 +41,7 @@ def run_queries(cluster: Cluster, secrets: Path, stop_event: threading.Event) ->
                     query_count += 1
                     time.sleep(0.02)
             except psycopg.Error as error:
-                if error.sqlstate not in (None, "57P01", "57P03") or "no worker" in str(error):
-                    violations.append(f"sqlstate={error.sqlstate} {error}")
+                violations.append(f"sqlstate={error.sqlstate} {error}")
     print(f"query_count={query_count}")
     return violations
 

@@ -45,7 +45,6 @@ import io.sluice.storage.store.CredentialRegistry;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.security.SecureRandom;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
@@ -54,14 +53,11 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** A {@link Node} with its threads, sockets and directories. All threads start with it. */
 public final class ClusterNode implements AutoCloseable {
 
-  /** The time for the coordinators to learn of a drain, and for the last messages to leave. */
-  private static final Duration DRAIN_QUIET_PERIOD = Duration.ofMillis(100);
 
   private static final OperatingSystemMXBean OPERATING_SYSTEM =
       (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
@@ -212,23 +208,19 @@ public final class ClusterNode implements AutoCloseable {
     return transport.getLocalAddress();
   }
 
-  /**
-   * Stops taking new work, and blocks until the node is idle, {@code timeout} has passed or {@code
-   * isAborted} returns true.
-   */
-  public void drainNode(Duration timeout, BooleanSupplier areClientsIdle, BooleanSupplier isAborted)
-      throws InterruptedException {
+  /** See {@link Node#startDraining}. */
+  public void startDraining() {
     node.startDraining();
-    long startNanos = System.nanoTime();
-    boolean wasIdle = false;
-    while (System.nanoTime() - startNanos < timeout.toNanos() && !isAborted.getAsBoolean()) {
-      Thread.sleep(DRAIN_QUIET_PERIOD);
-      boolean isIdle = node.isIdle() && areClientsIdle.getAsBoolean();
-      if (isIdle && wasIdle) {
-        return;
-      }
-      wasIdle = isIdle;
-    }
+  }
+
+  /** See {@link Node#refuseQueries}. */
+  public void refuseQueries() {
+    node.refuseQueries();
+  }
+
+  /** See {@link Node#isIdle}. */
+  public boolean isIdle() {
+    return node.isIdle();
   }
 
   /** Stops the node at once. Other coordinators retry the attempts that it held. */

@@ -155,12 +155,16 @@ public final class Node implements NodeMonitor {
     requireNonNull(coordinator, "the node is not a coordinator").setUpgradeHalves(halves);
   }
 
-  /** Stops taking new queries and attempts. Those that have begun continue. */
+  /** Reports that the node is not ready, and stops taking attempts. Running ones continue. */
   public void startDraining() {
+    sessions.startDraining();
+  }
+
+  /** Refuses further queries of clients. Those that have begun continue. */
+  public void refuseQueries() {
     if (coordinator != null) {
       coordinator.startDraining();
     }
-    sessions.startDraining();
   }
 
   /** Returns whether the node holds no query, attempt or reservation. */
@@ -188,7 +192,7 @@ public final class Node implements NodeMonitor {
     }
     Health health = coordinator.getHealth();
     return new Health(
-        sessions.hasWarmedUp() && health.isReady(),
+        sessions.hasWarmedUp() && !sessions.isDraining() && health.isReady(),
         health.isCatalogLoaded(),
         health.activeWorkerCount(),
         fillPercent,

@@ -74,7 +74,8 @@ public final class Target implements AutoCloseable {
     return url.startsWith("jdbc:postgresql:");
   }
 
-  private static Connection openConnection(String url, ClientSettings settings) throws SQLException {
+  private static Connection openConnection(String url, ClientSettings settings)
+      throws SQLException {
     var properties = new Properties();
     properties.setProperty("user", settings.user());
     if (isPostgres(url)) {

@@ -1,18 +1,11 @@
 package io.sluice.bench.command;
 
 import io.sluice.bench.fault.FaultPlan;
-import io.sluice.bench.fault.NamespaceCluster;
 import io.sluice.bench.history.Fault;
-import io.sluice.server.config.ByteSize;
 import io.sluice.server.config.ConfigurationException;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The faults that {@code bench faults} injects. */

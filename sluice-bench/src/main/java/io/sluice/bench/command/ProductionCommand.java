@@ -3,7 +3,6 @@ package io.sluice.bench.command;
 import com.sun.management.OperatingSystemMXBean;
 import io.sluice.bench.duckdb.DuckDb;
 import io.sluice.bench.live.DirectoryTables;
-import io.sluice.bench.process.FileTrees;
 import io.sluice.bench.production.CoreRange;
 import io.sluice.bench.production.PhaseResult;
 import io.sluice.bench.production.PhaseRunner;

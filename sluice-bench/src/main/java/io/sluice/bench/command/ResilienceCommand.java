@@ -62,7 +62,10 @@ final class ResilienceCommand implements Callable<Integer> {
   @Option(names = "--data", required = true, description = "Directory of the generated tables.")
   Path dataDirectory = Path.of("");
 
-  @Option(names = "--check", split = ",", description = "Any of ${COMPLETION-CANDIDATES}, in order.")
+  @Option(
+      names = "--check",
+      split = ",",
+      description = "Any of ${COMPLETION-CANDIDATES}, in order.")
   List<Check> checks = List.of(Check.values());
 
   @Option(names = "--clients", description = "Most light queries in flight.")
@@ -108,7 +111,8 @@ final class ResilienceCommand implements Callable<Integer> {
       return NamespaceClusterOptions.repeatInNamespace(spec);
     }
     ConfigurationException.checkRange("--coordinators", nodes.coordinatorCount, 2, 100);
-    ConfigurationException.checkRange("--domains", nodes.domainCount, nodes.coordinatorCount + 1, 100);
+    ConfigurationException.checkRange(
+        "--domains", nodes.domainCount, nodes.coordinatorCount + 1, 100);
     var history = new TableHistory();
     try (var answers = new AnswerLog(RECORDED_SHARE)) {
       try (var tables = new DirectoryTables(dataDirectory)) {

@@ -1,6 +1,5 @@
 package io.sluice.bench.fault;
 
-import java.util.stream.Collectors;
 import io.sluice.bench.client.Credentials;
 import io.sluice.bench.client.NodeApi;
 import io.sluice.cluster.config.NodeRole;
@@ -21,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** A cluster with TLS whose nodes each have a host of a {@link NamespaceNetwork}. */
@@ -156,12 +156,16 @@ public final class NamespaceCluster implements AutoCloseable {
 
   List<String> createJvmOptions(NodeRole role, String extraOptions) {
     return JvmOptions.createOptions(
-        CommonOptions.Profile.STANDARD, settings.getMemoryCap(role), settings.threadCount, extraOptions);
+        CommonOptions.Profile.STANDARD,
+        settings.getMemoryCap(role),
+        settings.threadCount,
+        extraOptions);
   }
 
   private void runSecurityCommand(String verb, String argument) throws IOException {
     String directory = "--security-directory=" + securityDirectory;
-    if (SluiceMain.createCommandLine(Map.of()).execute("security", verb, directory, argument) != 0) {
+    if (SluiceMain.createCommandLine(Map.of()).execute("security", verb, directory, argument)
+        != 0) {
       throw new IOException("security %s failed with %s".formatted(verb, directory));
     }
   }

@@ -1,13 +1,12 @@
 package io.sluice.bench.live;
 
-import java.util.concurrent.FutureTask;
 import io.sluice.bench.load.LoadGenerator;
 import io.sluice.bench.workload.Request;
 import io.sluice.bench.workload.Workload;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 
@@ -21,7 +20,9 @@ public final class ArrivalFeed implements AutoCloseable {
   private volatile int presentSecond;
   private volatile boolean isClosed;
 
-  /** Creates a feed of the files from {@code startSecond} up to, but excluding, {@code endSecond}. */
+  /**
+   * Creates a feed of the files from {@code startSecond} up to, but excluding, {@code endSecond}.
+   */
   public ArrivalFeed(
       Arrivals arrivals, LiveTables tables, TableHistory history, int startSecond, int endSecond) {
     this.arrivals = arrivals;

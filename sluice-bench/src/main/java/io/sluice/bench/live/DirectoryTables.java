@@ -1,7 +1,7 @@
 package io.sluice.bench.live;
 
-import io.sluice.bench.process.FileTrees;
 import io.sluice.bench.duckdb.DuckDb;
+import io.sluice.bench.process.FileTrees;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -118,8 +118,7 @@ public final class LoadGenerator implements AutoCloseable {
                     workload.drawRequest(queries.get(queryIndex % queries.size()), random);
                 long sendNanos = System.nanoTime();
                 OptionalLong finishNanos =
-                    answers.executeRequest(
-                        client, request, () -> hasEnded(window));
+                    answers.executeRequest(client, request, () -> hasEnded(window));
                 if (finishNanos.isPresent() && window.containsTime(finishNanos.getAsLong())) {
                   statistics.recordRequest(
                       request.query().name(), sendNanos, finishNanos.getAsLong());

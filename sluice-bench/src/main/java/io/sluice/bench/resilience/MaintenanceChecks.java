@@ -134,7 +134,8 @@ public record MaintenanceChecks(Testbed testbed) {
             .waitFor();
     if (exitStatus != 0) {
       throw new IOException(
-          "cluster upgrade of program=%s failed with exit_status=%d".formatted(program, exitStatus));
+          "cluster upgrade of program=%s failed with exit_status=%d"
+              .formatted(program, exitStatus));
     }
   }
 

@@ -33,7 +33,8 @@ public final class Report {
   private void addCheck(String name, double value, String relation, double bound, boolean isMet) {
     missCount += isMet ? 0 : 1;
     addLine(
-        "%-72s %9.2f  %s %7.1f  %s".formatted(name, value, relation, bound, isMet ? "ok" : "MISSED"));
+        "%-72s %9.2f  %s %7.1f  %s"
+            .formatted(name, value, relation, bound, isMet ? "ok" : "MISSED"));
   }
 
   private void addLine(String line) {

@@ -31,7 +31,8 @@ record RunningLoad(
   int waitForInterval(int seconds) {
     double elapsedSeconds = Math.max(0, (System.nanoTime() - window.startNanos()) / 1e9);
     // A call just after the start of an interval counts from that start.
-    int second = (int) Math.ceil((elapsedSeconds + seconds - 0.5) / INTERVAL_SECONDS) * INTERVAL_SECONDS;
+    int second =
+        (int) Math.ceil((elapsedSeconds + seconds - 0.5) / INTERVAL_SECONDS) * INTERVAL_SECONDS;
     LoadGenerator.waitUntil(window.startNanos() + TimeUnit.SECONDS.toNanos(second));
     return second;
   }
@@ -80,7 +81,8 @@ record RunningLoad(
             .collect(Collectors.joining(" ", "light p99 of each 5 s, in ms: ", "")));
     IO.println(
         IntStream.rangeClosed(1, endSecond / INTERVAL_SECONDS)
-            .mapToObj(count -> getLightRate((count - 1) * INTERVAL_SECONDS, count * INTERVAL_SECONDS))
+            .mapToObj(
+                count -> getLightRate((count - 1) * INTERVAL_SECONDS, count * INTERVAL_SECONDS))
             .map("%.0f"::formatted)
             .collect(Collectors.joining(" ", "light queries/s: ", "")));
   }

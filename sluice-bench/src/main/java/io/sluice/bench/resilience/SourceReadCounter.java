@@ -22,7 +22,8 @@ final class SourceReadCounter implements AutoCloseable {
   SourceReadCounter(NamespaceCluster cluster) {
     this.cluster = cluster;
     var _ =
-        sampler.scheduleWithFixedDelay(this::fetchBytes, 0, SAMPLE_INTERVAL_SECONDS, TimeUnit.SECONDS);
+        sampler.scheduleWithFixedDelay(
+            this::fetchBytes, 0, SAMPLE_INTERVAL_SECONDS, TimeUnit.SECONDS);
   }
 
   synchronized double fetchBytes() {

@@ -99,7 +99,8 @@ public final class Testbed implements AutoCloseable {
   /** Starts a fault of {@code worker}, or of its domain. */
   Future<?> startFault(Fault kind, NodeProcess worker, int seconds) {
     int hostIndex = cluster.getNodes().indexOf(worker);
-    var step = new FaultPlan.Step(0, kind, hostIndex, hostIndex, seconds * 1000L, random.nextLong());
+    var step =
+        new FaultPlan.Step(0, kind, hostIndex, hostIndex, seconds * 1000L, random.nextLong());
     return startTask(() -> injector.injectStep(step));
   }
 
@@ -148,7 +149,9 @@ public final class Testbed implements AutoCloseable {
     return new SourceReading(sourceReads.fetchBytes(), System.nanoTime());
   }
 
-  /** Returns the source reads since {@code start} beyond those of arrivals, in percent of the data. */
+  /**
+   * Returns the source reads since {@code start} beyond those of arrivals, in percent of the data.
+   */
   double measureExtraSourcePercent(SourceReading start) {
     SourceReading end = readSourceBytes();
     double arrivalBytes = arrivalByteRate * (end.nanos - start.nanos) / 1e9;

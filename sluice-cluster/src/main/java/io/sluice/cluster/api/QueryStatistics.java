@@ -56,6 +56,7 @@ public final class QueryStatistics {
   private final LongAdder failedCount = new LongAdder();
   private final LongAdder canceledCount = new LongAdder();
   private final LongAdder rowCount = new LongAdder();
+  private final DegradationWindow degradation = new DegradationWindow();
 
   /** Divides the interval between two exported bounds geometrically. */
   private static double computeBound(int index) {
@@ -68,6 +69,7 @@ public final class QueryStatistics {
   /** Records one query. Only those without an error count toward the latency. */
   public void recordQuery(long elapsedNanos, long resultRowCount, @Nullable QueryException error) {
     rowCount.add(resultRowCount);
+    degradation.recordQuery(elapsedNanos, error);
     if (error != null) {
       (QueryTimeouts.isRequestedCancellation(error) ? canceledCount : failedCount).increment();
       return;
@@ -76,6 +78,18 @@ public final class QueryStatistics {
     latencyCounts[index >= 0 ? index : -index - 1].increment();
     latencyNanos.add(elapsedNanos);
     finishedCount.increment();
+  }
+
+  /** Must be called once a second. */
+  public void takeSample() {
+    degradation.takeSample();
+  }
+
+  /**
+   * Returns the share of the last 10 s's queries that took over 1 s, or that the cluster failed.
+   */
+  public int getDegradedPercent() {
+    return degradation.computePercent();
   }
 
   public Totals getTotals() {

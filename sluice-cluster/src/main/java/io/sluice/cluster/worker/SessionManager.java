@@ -94,6 +94,10 @@ public final class SessionManager {
     hasData = hasTable;
   }
 
+  public boolean isDraining() {
+    return isDraining;
+  }
+
   /** Tells the coordinators to send no further attempts. */
   public void startDraining() {
     isDraining = true;

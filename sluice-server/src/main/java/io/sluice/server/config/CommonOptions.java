@@ -160,6 +160,12 @@ public final class CommonOptions {
   public Duration drainTimeout = Duration.ofMinutes(5);
 
   @Option(
+      names = "--session-drain-timeout",
+      paramLabel = "DURATION",
+      description = "Part of a drain in which open sessions may start queries. Default: 40s.")
+  public Duration sessionDrainTimeout = Duration.ofSeconds(40);
+
+  @Option(
       names = "--log-level",
       paramLabel = "LEVEL",
       description = "error, warn, info (default) or debug.")

@@ -56,7 +56,7 @@ final class RequestRouter {
   void routeRequest(HttpRequest request, byte[] content, Response response) {
     int queryStart = request.uri().indexOf('?');
     String path = queryStart < 0 ? request.uri() : request.uri().substring(0, queryStart);
-    if (isOverLimit) {
+    if (isOverLimit || context.limits().isDraining()) {
       response.disableKeepAlive();
     }
     if (request.method().equals(HttpMethod.OPTIONS)
@@ -85,6 +85,7 @@ final class RequestRouter {
         throw HttpException.createBadRequest(
             Setting.TENANT + " belongs in the body's \"settings\", not in the URL");
       }
+      context.limits().recordRequest();
       getQueryEndpoint().handleQuery(user, content, response);
       return;
     }
@@ -121,6 +122,7 @@ final class RequestRouter {
       int activeWorkerCount,
       int fillPercent,
       int halvedPercent,
+      int degradedPercent,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String clusterId) {}
 
   private void sendHealth(boolean requiresReadiness, Response response) {
@@ -138,6 +140,7 @@ final class RequestRouter {
             health.activeWorkerCount(),
             health.fillPercent(),
             health.halvedPercent(),
+            context.statistics().getDegradedPercent(),
             System.getProperty(NodeOptions.CLUSTER_ID_PROPERTY)));
   }
 

@@ -49,6 +49,10 @@ record NodeHealth(JsonNode body) {
     return body.path("fill_percent").asInt(100);
   }
 
+  int getDegradedPercent() {
+    return body.path("degraded_percent").asInt(0);
+  }
+
   /** An earlier release cannot divide its units, and so is not waited for. */
   int getHalvedPercent() {
     return body.path("halved_percent").asInt(100);

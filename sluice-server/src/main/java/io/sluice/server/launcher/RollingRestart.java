@@ -11,15 +11,22 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Restarts groups of a local cluster's nodes, each only while all other nodes are ready. */
+/**
+ * Restarts groups of a local cluster's nodes, each only while all other nodes are ready and serve
+ * their clients about as well as at the start.
+ */
 public final class RollingRestart {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
   private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(5);
   private static final int MAX_NAMED_NODE_COUNT = 4;
 
+  /** The share of slow or failed queries may reach twice its initial value, plus this. */
+  private static final int DEGRADED_PERCENT_TOLERANCE = 2;
+
   private final LocalCluster cluster;
   private final Duration readyTimeout;
   private final Consumer<String> output;
+  private final int maxDegradedPercent;
   private final long startNanos = System.nanoTime();
 
   /** Creates a restart that fails once its nodes have made no progress for {@code readyTimeout}. */
@@ -27,6 +34,14 @@ public final class RollingRestart {
     this.cluster = cluster;
     this.readyTimeout = readyTimeout;
     this.output = output;
+    int initialPercent =
+        cluster.listDefinitions().stream()
+            .filter(node -> node.role().isCoordinator())
+            .flatMap(node -> NodeHealth.fetchHealth(node).stream())
+            .mapToInt(NodeHealth::getDegradedPercent)
+            .max()
+            .orElse(0);
+    this.maxDegradedPercent = 2 * initialPercent + DEGRADED_PERCENT_TOLERANCE;
   }
 
   /** Restarts the workers by failure domain, and then each coordinator. */
@@ -57,6 +72,11 @@ public final class RollingRestart {
               + summarizeTexts(group.stream().map(NodeDefinition::nodeId).toList()));
       cluster.replaceNodes(group);
     }
+  }
+
+  /** Waits until all nodes are ready. */
+  public void waitUntilReady() throws InterruptedException {
+    waitUntilReady(cluster.listDefinitions());
   }
 
   /** Waits until {@code nodes} are ready, and their coordinators use all of their workers. */
@@ -107,12 +127,15 @@ public final class RollingRestart {
     }
   }
 
-  private static @Nullable String describeUnreadiness(NodeDefinition node, long workerCount) {
+  private @Nullable String describeUnreadiness(NodeDefinition node, long workerCount) {
     NodeHealth health = NodeHealth.fetchHealth(node).orElse(null);
     if (health == null) {
       return node.nodeId() + " does not answer";
     } else if (!health.isReady()) {
       return "%s is not ready (fill_percent=%d)".formatted(node.nodeId(), health.getFillPercent());
+    } else if (health.getDegradedPercent() > maxDegradedPercent) {
+      return "%s has over max_degraded_percent=%d of slow or failed queries"
+          .formatted(node.nodeId(), maxDegradedPercent);
     }
     return node.role().isCoordinator() && !health.hasWorkers(workerCount)
         ? node.nodeId() + " lacks workers"

@@ -9,6 +9,7 @@ import io.sluice.server.config.MemoryLayout;
 import io.sluice.server.config.NodeOptions;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
@@ -38,6 +39,7 @@ public final class ClientLimits {
 
   private final int maxConnections;
   private volatile boolean isDraining;
+  private final AtomicBoolean hasNewRequests = new AtomicBoolean();
   private final int maxMessageBytes;
   private final ClientMemory sessionMemory;
   private final ClientMemory requestMemory;
@@ -94,6 +96,22 @@ public final class ClientLimits {
 
   public void startDraining() {
     isDraining = true;
+  }
+
+  public boolean isDraining() {
+    return isDraining;
+  }
+
+  /** Notes that a client uses its session, which prolongs a drain. */
+  public void recordRequest() {
+    if (isDraining) {
+      hasNewRequests.set(true);
+    }
+  }
+
+  /** Returns whether the draining node has had a request since the previous call. */
+  public boolean pollRequests() {
+    return hasNewRequests.getAndSet(false);
   }
 
   /** Throws while the node drains, so that a client with several hosts tries its next one. */

@@ -44,6 +44,7 @@ import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -88,6 +89,7 @@ public final class ClientPorts implements AutoCloseable {
           Thread.ofPlatform().name("sluice-parsing").daemon().factory());
 
   private @Nullable QueryGateway gateway;
+  private @Nullable Future<?> sampling;
   private int pgPort;
   private int httpPort;
 
@@ -147,6 +149,11 @@ public final class ClientPorts implements AutoCloseable {
     limits.startDraining();
   }
 
+  /** See {@link ClientLimits#pollRequests}. */
+  boolean pollRequests() {
+    return limits.pollRequests();
+  }
+
   /** Returns whether every client has received the results of its queries. */
   public boolean isIdle() {
     return (gateway == null || !gateway.hasOpenResults()) && !limits.hasPendingWrites();
@@ -162,6 +169,9 @@ public final class ClientPorts implements AutoCloseable {
     channels.forEach(ClientPorts::closeChannel);
     channels.close().awaitUninterruptibly();
     queryLog.stopDeferringWrites();
+    if (sampling != null) {
+      sampling.cancel(false);
+    }
     metricsExecutor.shutdown();
     parsingExecutor.shutdown();
     if (security != null) {
@@ -185,6 +195,8 @@ public final class ClientPorts implements AutoCloseable {
     if (service != null) {
       // All threads start with the node.
       metricsExecutor.execute(() -> {});
+      sampling =
+          eventLoops.getGroup().scheduleAtFixedRate(statistics::takeSample, 0, 1, TimeUnit.SECONDS);
       parsingExecutor.prestartAllCoreThreads();
       gateway =
           new QueryGateway(
@@ -248,7 +260,10 @@ public final class ClientPorts implements AutoCloseable {
             .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
             .option(
                 ChannelOption.RECVBUF_ALLOCATOR,
-                new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(ACCEPTS_PER_TURN))
+                // Netty's guess whether more is readable would end each turn after one accept.
+                new ServerChannelRecvByteBufAllocator()
+                    .respectMaybeMoreData(false)
+                    .maxMessagesPerRead(ACCEPTS_PER_TURN))
             .childOption(ChannelOption.TCP_NODELAY, true)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             // One read bounds what a connection buffers beyond its read-ahead.

@@ -27,6 +27,7 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
@@ -156,8 +157,9 @@ public final class SluiceNode implements AutoCloseable {
   public void drainAndClose() {
     LOGGER.info("node draining");
     ports.startDraining();
+    cluster.startDraining();
     try {
-      cluster.drainNode(options.common.drainTimeout, ports::isIdle, watchAbortFile());
+      waitForDrain();
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     }
@@ -168,6 +170,27 @@ public final class SluiceNode implements AutoCloseable {
   @Override
   public void close() {
     closeResources(resources);
+  }
+
+  private void waitForDrain() throws InterruptedException {
+    var drain = new NodeDrain(options.common.drainTimeout, options.common.sessionDrainTimeout);
+    BooleanSupplier isAborted = watchAbortFile();
+    long startNanos = System.nanoTime();
+    while (!isAborted.getAsBoolean()) {
+      var status =
+          new NodeDrain.Status(
+              cluster.getMonitor().getHealth().activeWorkerCount() > 0,
+              ports.pollRequests(),
+              cluster.isIdle() && ports.isIdle());
+      switch (drain.advancePhase(Duration.ofNanos(System.nanoTime() - startNanos), status)) {
+        case SERVING_SESSIONS -> {}
+        case FINISHING_QUERIES -> cluster.refuseQueries();
+        case ENDED -> {
+          return;
+        }
+      }
+      Thread.sleep(NodeDrain.POLL_INTERVAL);
+    }
   }
 
   /** Polls on another thread, so that a stalled disk cannot prolong the drain. */

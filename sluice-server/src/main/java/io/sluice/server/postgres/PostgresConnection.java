@@ -6,6 +6,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
+import io.sluice.server.net.ClientLimits;
 import io.sluice.server.net.CloseReasons;
 import io.sluice.server.net.SocketWriter;
 import io.sluice.server.session.ServerContext;
@@ -25,6 +26,7 @@ public final class PostgresConnection extends ChannelInboundHandlerAdapter {
   private static final int PROBE_INTERVAL_MILLIS = 500;
 
   private final Channel channel;
+  private final ClientLimits limits;
   private final MessageReader reader;
   private final SocketWriter socket;
   private final MessageWriter writer;
@@ -41,6 +43,7 @@ public final class PostgresConnection extends ChannelInboundHandlerAdapter {
   /** Creates the handler of {@code channel}; one over the connection limit may only cancel. */
   public PostgresConnection(Channel channel, ServerContext server, boolean isOverLimit) {
     this.channel = channel;
+    this.limits = server.limits();
     this.reader = new MessageReader(server.limits());
     this.socket = new SocketWriter(channel, server.limits());
     this.writer = new MessageWriter(socket);
@@ -51,6 +54,9 @@ public final class PostgresConnection extends ChannelInboundHandlerAdapter {
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     ByteBuf bytes = (ByteBuf) message;
+    if (queries != null) {
+      limits.recordRequest();
+    }
     try {
       if (!socket.isClosing()) {
         setActive(true);

@@ -1,0 +1,65 @@
+package io.sluice.server.node;
+
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * Decides when a stopping node refuses queries, and when it may close (journal/upgrades.md).
+ *
+ * <p>PostgreSQL's protocol cannot tell a client to move. A coordinator therefore serves its open
+ * sessions until their pools have replaced them, or until all are so idle that a pool would test
+ * them before their next use.
+ */
+final class NodeDrain {
+  static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+  /** HikariCP tests a connection that has been idle for 0.5 s, and pgx after 1 s. */
+  static final Duration SESSION_IDLE_TIME = Duration.ofSeconds(2);
+
+  enum Phase {
+    SERVING_SESSIONS,
+    FINISHING_QUERIES,
+    ENDED
+  }
+
+  /**
+   * The state of the node at one poll.
+   *
+   * @param canServe whether it is a coordinator that has an active worker
+   * @param hasNewRequests whether a client has sent a request since the previous poll
+   * @param isIdle whether it holds no query, attempt or unsent result
+   */
+  record Status(boolean canServe, boolean hasNewRequests, boolean isIdle) {}
+
+  private final Duration timeout;
+  private final Duration sessionTimeout;
+  private Phase phase = Phase.SERVING_SESSIONS;
+  private Duration activityTime = Duration.ZERO;
+  private boolean wasIdle;
+
+  NodeDrain(Duration timeout, Duration sessionTimeout) {
+    this.timeout = timeout;
+    // The last accepted queries need time to finish.
+    this.sessionTimeout = Collections.min(List.of(sessionTimeout, timeout.dividedBy(2)));
+  }
+
+  /** Returns the phase at {@code elapsedTime} since the start of the drain. */
+  Phase advancePhase(Duration elapsedTime, Status status) {
+    if (elapsedTime.compareTo(timeout) >= 0) {
+      phase = Phase.ENDED;
+    } else if (phase == Phase.SERVING_SESSIONS) {
+      activityTime = status.hasNewRequests || !status.isIdle ? elapsedTime : activityTime;
+      if (!status.canServe
+          || elapsedTime.compareTo(sessionTimeout) >= 0
+          || elapsedTime.minus(activityTime).compareTo(SESSION_IDLE_TIME) >= 0) {
+        phase = Phase.FINISHING_QUERIES;
+      }
+    } else if (phase == Phase.FINISHING_QUERIES) {
+      // The second poll lets the coordinators learn of the drain, and the last messages leave.
+      phase = status.isIdle && wasIdle ? Phase.ENDED : phase;
+      wasIdle = status.isIdle;
+    }
+    return phase;
+  }
+}
