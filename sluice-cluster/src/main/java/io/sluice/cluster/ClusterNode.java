@@ -58,7 +58,6 @@ import java.util.function.Supplier;
 /** A {@link Node} with its threads, sockets and directories. All threads start with it. */
 public final class ClusterNode implements AutoCloseable {
 
-
   private static final OperatingSystemMXBean OPERATING_SYSTEM =
       (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
 

@@ -1,7 +1,6 @@
 package io.sluice.bench.command;
 
 import com.sun.management.OperatingSystemMXBean;
-import io.sluice.bench.duckdb.DuckDb;
 import io.sluice.bench.live.DirectoryTables;
 import io.sluice.bench.production.CoreRange;
 import io.sluice.bench.production.PhaseResult;

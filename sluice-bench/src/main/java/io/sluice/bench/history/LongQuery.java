@@ -24,7 +24,8 @@ public record LongQuery(Path workloadDirectory, long stepCount) {
       stepCount *= 2;
       // The faster of two runs excludes cold caches and compilation.
       var query = new LongQuery(workloadDirectory, stepCount);
-      elapsedNanos = Math.min(query.measureNanos(client), query.measureNanos(client));
+      long firstNanos = query.measureNanos(client);
+      elapsedNanos = Math.min(firstNanos, query.measureNanos(client));
     } while (elapsedNanos < duration.toNanos() / CALIBRATION_DIVISOR);
     return new LongQuery(
         workloadDirectory, Math.ceilDiv(stepCount * duration.toNanos(), elapsedNanos));

@@ -21,6 +21,7 @@ public final class Testbed implements AutoCloseable {
   private static final Duration READY_TIMEOUT = Duration.ofMinutes(5);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
   private static final int PEAK_SECONDS = 20;
+  private static final int MAX_FILL_ROUND_COUNT = 6;
 
   final NamespaceCluster cluster;
   final DashboardLoad clients;
@@ -52,13 +53,21 @@ public final class Testbed implements AutoCloseable {
 
   /** Fills the disk tiers, starts the arrivals, and runs a closed loop for {@code seconds}. */
   public void warmUpCluster(int seconds) throws Exception {
-    // The queries show which columns are hot. The fill itself is faster without them.
-    try (RunningLoad load = clients.startLoad(0, false, random.nextLong())) {
-      load.waitForInterval(PEAK_SECONDS);
-    }
-    createRestart().waitUntilReady();
-    for (NodeProcess worker : listWorkers()) {
-      measureWaitSeconds(() -> cluster.getApi(worker).fetchFillPercent().orElse(100) == 100);
+    // Only queries make columns hot, and the fill is faster without them, so the two take turns.
+    for (int round = 0; round < MAX_FILL_ROUND_COUNT; round++) {
+      SourceReading start = readSourceBytes();
+      try (RunningLoad load = clients.startLoad(0, false, random.nextLong())) {
+        load.waitForInterval(PEAK_SECONDS);
+      }
+      createRestart().waitUntilReady();
+      for (NodeProcess worker : listWorkers()) {
+        measureWaitSeconds(() -> cluster.getApi(worker).fetchFillPercent().orElse(100) == 100);
+      }
+      double sourcePercent = measureExtraSourcePercent(start);
+      IO.println("fill: read %.1f%% of the data".formatted(sourcePercent));
+      if (sourcePercent < 1) {
+        break;
+      }
     }
     clients.feed().startFeed();
     try (RunningLoad load = clients.startLoad(0, true, random.nextLong())) {

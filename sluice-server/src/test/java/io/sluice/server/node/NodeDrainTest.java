@@ -7,7 +7,7 @@ import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
 
 class NodeDrainTest {
-  private static final Duration TIMEOUT = Duration.ofSeconds(300);
+  private static final Duration TIMEOUT = Duration.ofMinutes(5);
   private static final Duration SESSION_TIMEOUT = Duration.ofSeconds(40);
 
   /** Returns the milliseconds at which a drain first is in {@code expected}. */
