@@ -1,5 +1,7 @@
 package io.sluice.storage.cache;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.runtime.io.Clock;
 import io.sluice.storage.cache.BackgroundQueue.LoadPriority;
@@ -14,14 +16,10 @@ import java.util.stream.Stream;
  * without coordinators never starts a warm-up.
  */
 public final class WarmUp {
+  private static final Logger LOGGER = LoggerFactory.getLogger(WarmUp.class);
+
   /** Loads that make no progress for this long no longer delay queries or readiness. */
   private static final long STALL_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(2);
-
-  /** A worker is ready once its compilers have worked for less than this share of an interval. */
-  private static final double MAX_COMPILATION_SHARE = 0.2;
-
-  private static final long COMPILATION_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
-  private static final int MAX_COMPILATION_INTERVAL_COUNT = 9;
 
   private enum State {
     /**
@@ -52,9 +50,6 @@ public final class WarmUp {
   private State state = State.READY;
 
   @GuardedBy("this")
-  private long stateStartNanos;
-
-  @GuardedBy("this")
   private boolean hasBuckets;
 
   @GuardedBy("this")
@@ -66,11 +61,7 @@ public final class WarmUp {
   @GuardedBy("this")
   private LongSupplier compilationMillis = () -> 0;
 
-  @GuardedBy("this")
-  private long previousCompilationMillis;
-
-  @GuardedBy("this")
-  private int intervalCount;
+  private final CompilationWindow compilation = new CompilationWindow();
 
   WarmUp(BackgroundQueue steps, Clock clock, DoubleSupplier fillShare, BooleanSupplier holdsUnit) {
     this.holdsUnit = holdsUnit;
@@ -83,8 +74,7 @@ public final class WarmUp {
   synchronized void startLoading(LongSupplier compilationMillis) {
     this.compilationMillis = compilationMillis;
     state = State.LOADING;
-    stateStartNanos = clock.getNanos();
-    progressNanos = stateStartNanos;
+    progressNanos = clock.getNanos();
 
     steps.setUnrestricted(true);
   }
@@ -127,28 +117,22 @@ public final class WarmUp {
     if (state == State.READY) {
       return state;
     }
-    long elapsedNanos = clock.getNanos() - stateStartNanos;
+    State previousState = state;
     boolean isLoaded =
         hasAdvice && (!hasHotColumns || (hasBuckets && (holdsUnit.getAsBoolean() || !isFilling())));
     boolean isStalled = checkStalled();
     if (state == State.LOADING && (isLoaded || isStalled)) {
       state = hasHotColumns ? State.COMPILING : State.READY;
-      stateStartNanos += elapsedNanos;
-      previousCompilationMillis = compilationMillis.getAsLong();
-
-    } else if (state == State.COMPILING && elapsedNanos > COMPILATION_INTERVAL_NANOS) {
-      long addedMillis = compilationMillis.getAsLong() - previousCompilationMillis;
-      boolean isCompiled =
-          TimeUnit.MILLISECONDS.toNanos(addedMillis) < MAX_COMPILATION_SHARE * elapsedNanos;
-      state =
-          isCompiled || ++intervalCount == MAX_COMPILATION_INTERVAL_COUNT
-              ? State.REPLICATING
-              : state;
-      stateStartNanos += elapsedNanos;
-      previousCompilationMillis += addedMillis;
+    }
+    if (state == State.COMPILING
+        && compilation.checkSettled(clock.getNanos(), compilationMillis.getAsLong())) {
+      state = State.REPLICATING;
     }
     if (state == State.REPLICATING && (isStalled || !isFilling())) {
       state = State.READY;
+    }
+    if (state != previousState) {
+      LOGGER.info("The warm-up has reached state={}", state);
     }
     steps.setUnrestricted(state != State.READY);
     return state;
