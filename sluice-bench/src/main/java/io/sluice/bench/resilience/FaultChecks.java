@@ -10,6 +10,7 @@ public record FaultChecks(Testbed testbed) {
   private static final double SHARE_OF_PEAK = 0.5;
   private static final int REACTION_SECONDS = 10;
   private static final int MEASURED_SECONDS = 30;
+  private static final int MAX_HEAVY_SECONDS = 300;
 
   /** The bytes of arrivals vary by about this share of the data. */
   private static final double SOURCE_TOLERANCE_PERCENT = 0.5;
@@ -19,6 +20,10 @@ public record FaultChecks(Testbed testbed) {
     Report report = testbed.report;
     try (RunningLoad load = testbed.startLoad(SHARE_OF_PEAK, true)) {
       int healthySecond = load.waitForInterval(MEASURED_SECONDS);
+      while (Double.isNaN(load.getMeanHeavySeconds(0, healthySecond))
+          && healthySecond < MAX_HEAVY_SECONDS) {
+        healthySecond = load.waitForInterval(MEASURED_SECONDS);
+      }
       double usualMillis = load.getP99Millis(0, healthySecond);
       double usualHeavySeconds = load.getMeanHeavySeconds(0, healthySecond);
       report.addFigure("slow worker: usual light p99, ms", usualMillis);
@@ -27,7 +32,9 @@ public record FaultChecks(Testbed testbed) {
       for (Fault kind : kinds) {
         NodeProcess worker = testbed.listWorkers().get(kinds.indexOf(kind));
         int startSecond = load.waitForInterval(0);
-        int endSecond = startSecond + REACTION_SECONDS + MEASURED_SECONDS;
+        // Some heavy queries must end during the fault.
+        int roundCount = Math.max(1, (int) Math.ceil(2 * usualHeavySeconds / MEASURED_SECONDS));
+        int endSecond = startSecond + REACTION_SECONDS + roundCount * MEASURED_SECONDS;
         testbed.startFault(kind, worker, endSecond - startSecond).get();
         double recoverySeconds =
             Testbed.measureWaitSeconds(() -> testbed.countEjectedWorkers() == 0);

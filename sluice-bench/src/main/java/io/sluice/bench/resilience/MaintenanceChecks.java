@@ -5,6 +5,7 @@ import io.sluice.bench.history.Fault;
 import io.sluice.bench.history.LongQuery;
 import io.sluice.bench.process.ProcessProbe;
 import io.sluice.server.launcher.NodeProcess;
+import io.sluice.server.launcher.RollingRestart;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -33,7 +34,7 @@ public record MaintenanceChecks(Testbed testbed) {
       report.addFigure(
           "roll: usual worst p99 of 5 s, ms", load.getWorstIntervalP99Millis(0, startSecond));
       Future<Double> longQuery = longQueryRatio == null ? null : testbed.startTask(longQueryRatio);
-      testbed.createRestart().rollCluster();
+      testbed.createRestart().rollCluster(RollingRestart.DEFAULT_MAX_UNAVAILABLE_PERCENT);
       int endSecond = load.waitForInterval(SETTLING_SECONDS);
       report.addFigure("roll: duration, s", endSecond - startSecond - SETTLING_SECONDS);
       report.checkAtMost("roll: failed queries", load.countErrors(), 0);

@@ -58,8 +58,8 @@ record RunningLoad(
     return nanos.getTotalCount() == 0 ? Double.NaN : nanos.getMean() / 1e9;
   }
 
-  long countErrors() {
-    return answers.countErrors() - initialErrorCount;
+  int countErrors() {
+    return Math.toIntExact(answers.countErrors() - initialErrorCount);
   }
 
   private DoubleStream streamIntervalP99Millis(int startSecond, int endSecond) {

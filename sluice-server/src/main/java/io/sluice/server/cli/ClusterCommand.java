@@ -1,6 +1,7 @@
 package io.sluice.server.cli;
 
 import io.sluice.server.config.CommonOptions;
+import io.sluice.server.config.ConfigurationException;
 import io.sluice.server.launcher.ClusterOptions;
 import io.sluice.server.launcher.ClusterUpgrade;
 import io.sluice.server.launcher.LocalCluster;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -158,8 +160,20 @@ final class ClusterCommand {
   @Command(
       name = "roll",
       description = "Restarts all nodes by failure domain, while the others are ready.")
-  void rollCluster(@Mixin StateOptions state, @Mixin RollOptions options) throws Exception {
-    createRestart(state.openCluster(), options).rollCluster();
+  void rollCluster(
+      @Mixin StateOptions state,
+      @Mixin RollOptions options,
+      @Option(
+              names = "--max-unavailable",
+              paramLabel = "PERCENT",
+              description = "Most workers of one step, which has at least one. Default: 25.")
+          @Nullable Integer maxUnavailablePercent)
+      throws Exception {
+    int percent =
+        Objects.requireNonNullElse(
+            maxUnavailablePercent, RollingRestart.DEFAULT_MAX_UNAVAILABLE_PERCENT);
+    ConfigurationException.checkRange("--max-unavailable", percent, 0, 100);
+    createRestart(state.openCluster(), options).rollCluster(percent);
   }
 
   @Command(

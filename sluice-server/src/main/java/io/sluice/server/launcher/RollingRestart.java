@@ -5,6 +5,7 @@ import io.sluice.server.config.ConfigurationException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * their clients about as well as at the start.
  */
 public final class RollingRestart {
+  /** At 60% of their peak, the other workers are then 80% busy. */
+  public static final int DEFAULT_MAX_UNAVAILABLE_PERCENT = 25;
+
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
   private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(5);
   private static final int MAX_NAMED_NODE_COUNT = 4;
@@ -45,13 +49,13 @@ public final class RollingRestart {
   }
 
   /** Restarts the workers by failure domain, and then each coordinator. */
-  public void rollCluster() throws IOException, InterruptedException {
+  public void rollCluster(int maxUnavailablePercent) throws IOException, InterruptedException {
     List<NodeDefinition> nodes = cluster.listDefinitions();
+    List<NodeDefinition> workers = nodes.stream().filter(node -> node.role().isWorker()).toList();
     List<List<NodeDefinition>> groups =
-        new ArrayList<>(
-            FailureDomains.groupWorkers(
-                nodes.stream().filter(node -> node.role().isWorker()).toList(),
-                NodeDefinition::findFailureDomain));
+        divideDomains(
+            FailureDomains.groupWorkers(workers, NodeDefinition::findFailureDomain),
+            Math.max(1, workers.size() * maxUnavailablePercent / 100));
     nodes.stream()
         .filter(node -> !node.role().isWorker())
         .forEach(node -> groups.add(List.of(node)));
@@ -61,6 +65,19 @@ public final class RollingRestart {
     }
     waitUntilReady(nodes);
     printProgress("all nodes have restarted and are ready");
+  }
+
+  /** Divides each domain evenly into the fewest groups of at most {@code maxGroupSize}. */
+  static <T> List<List<T>> divideDomains(Collection<List<T>> domains, int maxGroupSize) {
+    List<List<T>> groups = new ArrayList<>();
+    for (List<T> domain : domains) {
+      int count = Math.ceilDiv(domain.size(), maxGroupSize);
+      for (int index = 0; index < count; index++) {
+        groups.add(
+            domain.subList(index * domain.size() / count, (index + 1) * domain.size() / count));
+      }
+    }
+    return groups;
   }
 
   void restartGroup(String label, List<NodeDefinition> group)

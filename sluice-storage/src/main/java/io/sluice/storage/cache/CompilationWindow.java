@@ -25,7 +25,8 @@ final class CompilationWindow {
     }
     for (Sample start : samples.reversed()) {
       if (nanos - start.nanos >= WINDOW_NANOS) {
-        long addedNanos = TimeUnit.MILLISECONDS.toNanos(compilationMillis - start.compilationMillis);
+        long addedNanos =
+            TimeUnit.MILLISECONDS.toNanos(compilationMillis - start.compilationMillis);
         return addedNanos < MAX_COMPILATION_SHARE * (nanos - start.nanos)
             || nanos - samples.getFirst().nanos >= TIMEOUT_NANOS;
       }

@@ -1,7 +1,5 @@
 package io.sluice.storage.cache;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.runtime.io.Clock;
 import io.sluice.storage.cache.BackgroundQueue.LoadPriority;
@@ -10,6 +8,8 @@ import java.util.function.BooleanSupplier;
 import java.util.function.DoubleSupplier;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Tells when a starting worker should get queries, and when it is ready. Thread-safe. A cache
