@@ -15,6 +15,7 @@ import io.sluice.storage.catalog.PartInventory;
 import io.sluice.storage.catalog.TableSnapshot;
 import io.sluice.storage.source.Manifest;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -22,7 +23,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +48,7 @@ final class AdvicePlanner {
   private final Map<String, Set<Column>> hotColumns = new HashMap<>();
   private Map<String, CacheAdvice.Target> targets = Map.of();
   private PeerDirectory peers = PeerDirectory.EMPTY;
+  private @Nullable ClusterView describedView;
   private boolean areAllPartsKnown;
 
   /** Records a worker's report, unless the table's definition has changed since. */
@@ -64,7 +69,8 @@ final class AdvicePlanner {
     List<Member> workers = view.workers().listWorkers();
     PeerDirectory previousPeers = peers;
     Map<String, CacheAdvice.Target> previousTargets = targets;
-    peers = describePeers(view.workers());
+    peers = view == describedView ? peers : describePeers(view);
+    describedView = view;
     targets = selectTargets(snapshot, workers);
     Set<Long> removedKeys = collectKeys(previousTargets);
     removedKeys.removeAll(collectKeys(targets));
@@ -94,16 +100,32 @@ final class AdvicePlanner {
     return areAllPartsKnown;
   }
 
-  private static PeerDirectory describePeers(WorkerRing ring) {
+  /** A worker that holds a unit precedes an owner that has yet to load it. */
+  static PeerDirectory describePeers(ClusterView view) {
+    WorkerRing ring = view.workers();
+    List<Member> workers =
+        Stream.concat(
+                ring.listWorkers().stream(),
+                view.members().stream().filter(member -> member.getDescription().role().isWorker()))
+            .distinct()
+            .toList();
     Map<Long, List<Integer>> ownerIndexes = new LinkedHashMap<>();
     if (ring.getWorkerCount() > 0) {
       for (PlacementMap.Entry entry : ring.getMap().getEntries()) {
-        WorkerRing.Owners owners = ring.findOwners(entry.unit().getKey());
-        ownerIndexes.put(owners.key(), List.of(owners.firstIndex(), owners.secondIndex()));
+        long key = entry.unit().getKey();
+        WorkerRing.Owners owners = ring.findOwners(key);
+        Predicate<Integer> isHolder = index -> workers.get(index).getCacheProgress().holdsUnit(key);
+        ownerIndexes.put(
+            key,
+            Stream.concat(
+                    Stream.of(owners.firstIndex(), owners.secondIndex()),
+                    IntStream.range(ring.getWorkerCount(), workers.size()).boxed().filter(isHolder))
+                .sorted(Comparator.comparing(isHolder.negate()::test))
+                .toList());
       }
     }
     return new PeerDirectory(
-        ring.listWorkers().stream().map(Member::getAddress).toList(), ownerIndexes);
+        workers.stream().map(Member::getAddress).toList(), ring.getWorkerCount(), ownerIndexes);
   }
 
   /** An empty list means that the parts are unknown, so a catalog without parts lists one id. */

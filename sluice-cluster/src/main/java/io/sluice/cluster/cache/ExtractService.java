@@ -10,6 +10,7 @@ import io.sluice.cluster.protocol.PeerDirectory;
 import io.sluice.columnar.VectorHasher;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
+import io.sluice.runtime.io.Clock;
 import io.sluice.runtime.io.Timer;
 import io.sluice.runtime.scheduler.PriorityLevels;
 import io.sluice.runtime.transport.NodeAddress;
@@ -17,6 +18,8 @@ import io.sluice.runtime.transport.Transport;
 import io.sluice.storage.cache.ExtractServer;
 import io.sluice.storage.cache.SegmentCache;
 import io.sluice.storage.segment.DeleteRequest;
+import io.sluice.storage.segment.ExtractRequest;
+import io.sluice.storage.segment.ExtractSource;
 import io.sluice.storage.segment.PeerReplies;
 import io.sluice.storage.segment.PeerRequest;
 import io.sluice.storage.segment.RequestPriority;
@@ -45,7 +48,7 @@ import org.slf4j.LoggerFactory;
  * extract. A request for a copy goes to each other owner of its unit in turn. Requests are answered
  * on executors that never wait for another worker.
  */
-public final class ExtractService implements AutoCloseable {
+public final class ExtractService implements ExtractSource, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ExtractService.class);
 
   /** Extracts precede the exchanges of long queries. */
@@ -74,7 +77,8 @@ public final class ExtractService implements AutoCloseable {
   private final Transport transport;
   private final Timer timer;
   private final SegmentCache cache;
-  private final Executor serverExecutor;
+  private final Clock clock;
+  private final OldestFirstExecutor serverExecutor;
   private final Executor backgroundExecutor;
   private final AtomicLong lastRequestId;
   private volatile boolean hasSentRequest;
@@ -96,7 +100,8 @@ public final class ExtractService implements AutoCloseable {
     this.transport = runtime.transport();
     this.timer = runtime.eventLoop();
     this.cache = cache;
-    this.serverExecutor = serverExecutor;
+    this.clock = runtime.clock();
+    this.serverExecutor = new OldestFirstExecutor(serverExecutor);
     // A late reply to an earlier process at this address must not match a request.
     this.lastRequestId = new AtomicLong(runtime.seed());
     transport.registerHandler(ExtractRequestMessage.TYPE, this::handleRequest);
@@ -114,25 +119,40 @@ public final class ExtractService implements AutoCloseable {
   }
 
   void setPeers(PeerDirectory directory) {
-    List<NodeAddress> current = directory.workers();
-    if (!current.isEmpty() && !current.containsAll(peers.workers())) {
+    List<NodeAddress> current = directory.listActiveWorkers();
+    if (!current.isEmpty() && !current.containsAll(peers.listActiveWorkers())) {
       recordFailure();
     }
     peers = directory;
     // A worker that is still loading is not among the peers.
     int peerCount = current.size() + (current.contains(transport.getLocalAddress()) ? 0 : 1);
-    cache
-        .getLoader()
-        .setPeers((request, priority) -> sendRequest(request, priority, null), peerCount);
-    endRequests(peer -> !current.contains(peer));
+    cache.getLoader().setPeers(this, peerCount);
+    endRequests(pending ->
+        !(pending.priority().isRepeatable() ? directory.workers() : current)
+            .contains(pending.peer()));
+  }
+
+  @Override
+  public CompletableFuture<Optional<byte[]>> sendRequest(
+      PeerRequest request, RequestPriority priority) {
+    return sendRequest(request, priority, 0, null);
+  }
+
+  @Override
+  public CompletableFuture<Optional<byte[]>> sendScanRequest(
+      ExtractRequest request, long ageNanos) {
+    return sendRequest(request, RequestPriority.DEMAND, ageNanos, null);
   }
 
   /**
    * Sends {@code request} to another worker than {@code previousPeer}, which has not answered it.
    */
-  CompletableFuture<Optional<byte[]>> sendRequest(
-      PeerRequest request, RequestPriority priority, @Nullable NodeAddress previousPeer) {
-    NodeAddress peer = choosePeer(request, previousPeer);
+  private CompletableFuture<Optional<byte[]>> sendRequest(
+      PeerRequest request,
+      RequestPriority priority,
+      long ageNanos,
+      @Nullable NodeAddress previousPeer) {
+    NodeAddress peer = choosePeer(request, priority, previousPeer);
     Runnable releaseAction =
         peer == null ? null : cache.getExtractServer().tryReserveRequest(request);
     if (peer == null || releaseAction == null) {
@@ -153,14 +173,16 @@ public final class ExtractService implements AutoCloseable {
         timer.scheduleAction(
             priority.getPeerTimeout().toNanos(),
             () -> {
-              if (pendingRequests.containsKey(requestId)) {
+              if (priority == RequestPriority.BACKGROUND
+                  && pendingRequests.remove(requestId) != null) {
+                // The peer answers with the time that its queries leave, so silence shows no fault.
+                pending.content().complete(Optional.of(PeerReplies.createBusy()));
+              } else if (pendingRequests.containsKey(requestId)) {
                 abandonPeer(peer);
               }
             });
     transport.send(
-        peer,
-        PRIORITY,
-        new ExtractRequestMessage(requestId, priority == RequestPriority.BACKGROUND, request));
+        peer, PRIORITY, new ExtractRequestMessage(requestId, priority, ageNanos, request));
     return pending
         .content()
         .whenComplete((_, _) -> {
@@ -170,19 +192,19 @@ public final class ExtractService implements AutoCloseable {
   }
 
   private @Nullable NodeAddress choosePeer(
-      PeerRequest request, @Nullable NodeAddress previousPeer) {
+      PeerRequest request, RequestPriority priority, @Nullable NodeAddress previousPeer) {
     long readId = request.computeReadId();
     Predicate<NodeAddress> isAvailable =
         peer -> !failedPeers.contains(peer) && !peer.equals(previousPeer);
     if (request instanceof UnitRequest) {
       return peers
-          .streamOwners(readId)
+          .streamOwners(readId, priority.isRepeatable())
           .filter(isAvailable)
           .filter(peer -> !peer.equals(transport.getLocalAddress()))
           .findFirst()
           .orElse(null);
     }
-    return peers.workers().stream()
+    return peers.listActiveWorkers().stream()
         .limit(MAX_DECODER_COUNT)
         .filter(isAvailable)
         .max(Comparator.comparingLong(peer -> VectorHasher.hashLong(readId ^ peer.hashCode())))
@@ -190,10 +212,10 @@ public final class ExtractService implements AutoCloseable {
   }
 
   private void handleRequest(NodeAddress sender, ExtractRequestMessage message) {
+    boolean isBackground = message.priority() == RequestPriority.BACKGROUND;
     Consumer<ExtractReplyMessage> replySender =
         fragment ->
-            transport.send(
-                sender, message.isBackground() ? PriorityLevels.LOWEST : PRIORITY, fragment);
+            transport.send(sender, isBackground ? PriorityLevels.LOWEST : PRIORITY, fragment);
     Runnable releaseAction = cache.getExtractServer().tryReserveRequest(message.request());
     if (releaseAction == null) {
       createRefusal(message, true).forEach(replySender);
@@ -203,7 +225,9 @@ public final class ExtractService implements AutoCloseable {
     Executor executor =
         message.request() instanceof DeleteRequest
             ? Thread::startVirtualThread
-            : message.isBackground() ? backgroundExecutor : serverExecutor;
+            : isBackground
+                ? backgroundExecutor
+                : action -> serverExecutor.execute(clock.getNanos() - message.ageNanos(), action);
     executor.execute(() -> {
       try {
         createReply(message).forEach(replySender);
@@ -229,7 +253,7 @@ public final class ExtractService implements AutoCloseable {
       ExtractRequestMessage message, boolean isTemporary) {
     return ExtractReplyMessage.divideExtract(
         message.requestId(),
-        isTemporary && message.isBackground() ? PeerReplies.createBusy() : new byte[0],
+        isTemporary && message.priority().isRepeatable() ? PeerReplies.createBusy() : new byte[0],
         () -> {});
   }
 
@@ -266,7 +290,7 @@ public final class ExtractService implements AutoCloseable {
       recordFailure();
       timer.scheduleAction(BACKOFF_TIME.toNanos(), () -> failedPeers.remove(peer));
     }
-    endRequests(peer::equals);
+    endRequests(pending -> pending.peer().equals(peer));
   }
 
   /** Ignores failures before the first request, since starting workers are often suspected. */
@@ -284,9 +308,9 @@ public final class ExtractService implements AutoCloseable {
     cache.getLoader().setPeersReliable(recentFailureCount == 0);
   }
 
-  private void endRequests(Predicate<NodeAddress> peerFilter) {
+  private void endRequests(Predicate<PendingRequest> filter) {
     pendingRequests.forEach((requestId, pending) -> {
-      if (peerFilter.test(pending.peer()) && pendingRequests.remove(requestId) != null) {
+      if (filter.test(pending) && pendingRequests.remove(requestId) != null) {
         retryRequest(pending);
       }
     });
@@ -297,7 +321,7 @@ public final class ExtractService implements AutoCloseable {
       pending.content().complete(Optional.empty());
     } else {
       var _ =
-          sendRequest(pending.request(), pending.priority(), pending.peer())
+          sendRequest(pending.request(), pending.priority(), 0, pending.peer())
               .thenAccept(pending.content()::complete);
     }
   }

@@ -34,7 +34,7 @@ public final class FragmentAnnouncer {
     precomputer.setCreditListener((fragment, rowCount) ->
         peers
             .get()
-            .streamOwners(fragment.placementKey())
+            .streamOwners(fragment.placementKey(), false)
             .filter(owner -> !owner.equals(transport.getLocalAddress()))
             .forEach(owner -> {
               var message = new FragmentCreditMessage(fragment, rowCount);

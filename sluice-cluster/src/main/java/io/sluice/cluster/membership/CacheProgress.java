@@ -45,6 +45,10 @@ public final class CacheProgress {
     return heldKeys;
   }
 
+  public boolean holdsUnit(long placementKey) {
+    return heldKeys.contains(placementKey);
+  }
+
   OwnedRows.Units getHeldUnits() {
     return heldUnits;
   }

@@ -4,16 +4,25 @@ import io.netty.buffer.ByteBuf;
 import io.sluice.runtime.transport.Message;
 import io.sluice.runtime.transport.MessageType;
 import io.sluice.storage.segment.PeerRequest;
+import io.sluice.storage.segment.RequestPriority;
 
-/** Asks another worker for an extract, a copy, or deleted rows. */
-public record ExtractRequestMessage(long requestId, boolean isBackground, PeerRequest request)
+/**
+ * Asks another worker for an extract, a copy, or deleted rows.
+ *
+ * @param ageNanos for how long the scan that needs the reply has been waiting, or 0
+ */
+public record ExtractRequestMessage(
+    long requestId, RequestPriority priority, long ageNanos, PeerRequest request)
     implements Message {
   public static final MessageType<ExtractRequestMessage> TYPE =
       new MessageType<>(
           MessageCodes.EXTRACT_REQUEST,
           input ->
               new ExtractRequestMessage(
-                  input.readLong(), input.readBoolean(), PeerRequest.decodeTagged(input)));
+                  input.readLong(),
+                  RequestPriority.values()[input.readByte()],
+                  input.readLong(),
+                  PeerRequest.decodeTagged(input)));
 
   @Override
   public MessageType<?> getType() {
@@ -22,6 +31,7 @@ public record ExtractRequestMessage(long requestId, boolean isBackground, PeerRe
 
   @Override
   public void encode(ByteBuf output) {
-    request.encodeTagged(output.writeLong(requestId).writeBoolean(isBackground));
+    request.encodeTagged(
+        output.writeLong(requestId).writeByte(priority.ordinal()).writeLong(ageNanos));
   }
 }

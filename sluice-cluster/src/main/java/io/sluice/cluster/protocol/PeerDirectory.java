@@ -12,14 +12,23 @@ import java.util.stream.Stream;
 /**
  * The workers that decode chunks for each other, and those from which a unit can be copied.
  *
- * @param ownerIndexes by placement key, the indexes in {@code workers} of the unit's first and
- *     second owner in the map that queries follow
+ * @param activeCount how many of the first {@code workers} get queries. The others are suspected,
+ *     ejected, starting or draining, and only supply copies for which no query waits
+ * @param ownerIndexes by placement key, the indexes in {@code workers} of the unit's owners, from
+ *     the best source on
  */
-public record PeerDirectory(List<NodeAddress> workers, Map<Long, List<Integer>> ownerIndexes) {
-  public static final PeerDirectory EMPTY = new PeerDirectory(List.of(), Map.of());
+public record PeerDirectory(
+    List<NodeAddress> workers, int activeCount, Map<Long, List<Integer>> ownerIndexes) {
+  public static final PeerDirectory EMPTY = new PeerDirectory(List.of(), 0, Map.of());
 
-  public Stream<NodeAddress> streamOwners(long placementKey) {
-    return ownerIndexes.getOrDefault(placementKey, List.of()).stream().map(workers::get);
+  public List<NodeAddress> listActiveWorkers() {
+    return workers.subList(0, activeCount);
+  }
+
+  public Stream<NodeAddress> streamOwners(long placementKey, boolean includesInactive) {
+    return ownerIndexes.getOrDefault(placementKey, List.of()).stream()
+        .filter(index -> includesInactive || index < activeCount)
+        .map(workers::get);
   }
 
   static PeerDirectory decode(ByteBuf input) {
@@ -33,7 +42,8 @@ public record PeerDirectory(List<NodeAddress> workers, Map<Long, List<Integer>> 
           WirePrimitives.readList(
               input, () -> Objects.checkIndex(input.readUnsignedShort(), workers.size())));
     }
-    return new PeerDirectory(workers, ownerIndexes);
+    return new PeerDirectory(
+        workers, Objects.checkIndex(input.readUnsignedShort(), workers.size() + 1), ownerIndexes);
   }
 
   void encode(ByteBuf output) {
@@ -44,5 +54,6 @@ public record PeerDirectory(List<NodeAddress> workers, Map<Long, List<Integer>> 
         entry ->
             WirePrimitives.writeList(
                 output.writeLong(entry.getKey()), entry.getValue(), output::writeShort));
+    output.writeShort(activeCount);
   }
 }

@@ -274,6 +274,11 @@ final class BackgroundQueue {
     }
   }
 
+  /** Returns whether queries are missing the cache while their units are being stored. */
+  synchronized boolean isFillUrgent() {
+    return isUrgent(LoadPriority.OVERFLOW) && isBusy(LoadPriority.OVERFLOW);
+  }
+
   /** Cold scans can take all cores for as long as the fill that would end them gives way. */
   private synchronized boolean isUrgent(LoadPriority priority) {
     return priority == LoadPriority.OVERFLOW && burstTimeout != null;

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -62,6 +63,17 @@ public final class DiskFill {
       BitSet buckets = (BitSet) pendingBuckets[stage.ordinal()].clone();
       buckets.or(runningBuckets[stage.ordinal()]);
       return buckets;
+    }
+
+    /**
+     * Returns a new set of {@code buckets}, and those that any of {@code stages} has yet to store.
+     */
+    BitSet addUnstoredBuckets(BitSet buckets, Predicate<FillStage> stages) {
+      BitSet union = (BitSet) buckets.clone();
+      Stream.of(FillStage.values())
+          .filter(stages)
+          .forEach(stage -> union.or(listUnstoredBuckets(stage)));
+      return union;
     }
 
     BitSet listColumnIndexes(FillStage stage) {
@@ -148,15 +160,21 @@ public final class DiskFill {
     targets.remove(manifestKey);
   }
 
-  /** Starts storing what the disk tier lacks of the owned units of a target. */
-  void startFill(long manifestKey) {
+  /**
+   * Starts storing what the disk tier lacks of the owned units of a target, in {@code newBuckets}
+   * and in those that either stage of the same columns has yet to store.
+   */
+  void startFill(long manifestKey, BitSet newBuckets) {
     synchronized (this) {
       if (targets.get(manifestKey) instanceof Target target
           && !target.hotColumns.isEmpty()
           && cache.hasFreeDiskSpace()) {
+        BitSet hotBuckets = target.addUnstoredBuckets(newBuckets, FillStage::isHot);
+        BitSet coldBuckets = target.addUnstoredBuckets(newBuckets, stage -> !stage.isHot());
         for (FillStage stage : FillStage.values()) {
-          target.pendingBuckets[stage.ordinal()] =
-              ownership.listUnitBuckets(target.manifest.table(), stage.isStandby());
+          BitSet pending = ownership.listUnitBuckets(target.manifest.table(), stage.isStandby());
+          pending.and(stage.isHot() ? hotBuckets : coldBuckets);
+          target.pendingBuckets[stage.ordinal()] = pending;
         }
       }
     }
@@ -421,7 +439,8 @@ public final class DiskFill {
       batch =
           new FillBatch(
               cache.getLoader(),
-              new RetainedDictionaries(resources, getMaxDictionaryBytes()),
+              new RetainedDictionaries(
+                  resources.queue(), resources.timer(), getMaxDictionaryBytes()),
               importer,
               this::pollItem);
       var _ = steps.submitLast(priority, this);

@@ -10,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -63,6 +64,7 @@ final class EvictionQueue {
   private final CacheMemory memory;
   private final Clock clock;
   private final FrequencySketch sketch;
+  private final Set<Runnable> shortageListeners = ConcurrentHashMap.newKeySet();
 
   @GuardedBy("this")
   private final SequencedSet<CacheItem> probationaryItems = new LinkedHashSet<>();
@@ -89,8 +91,20 @@ final class EvictionQueue {
     this.clock = clock;
     this.lastSweepNanos = clock.getNanos();
     this.sketch = new FrequencySketch(pool.getCapacityBytes(), clock.getNanos());
-    this.memory =
-        pool.registerCache((bytes, includeProtected) -> evictBytes(bytes, includeProtected, 0));
+    this.memory = pool.registerCache(this::evictForPool);
+  }
+
+  /** Returns the actions that run when queries need more than eviction frees. None may block. */
+  Set<Runnable> getShortageListeners() {
+    return shortageListeners;
+  }
+
+  private long evictForPool(long bytes, boolean includeProtected) {
+    long evictedBytes = evictBytes(bytes, includeProtected, 0);
+    if (includeProtected && evictedBytes < bytes) {
+      shortageListeners.forEach(Runnable::run);
+    }
+    return evictedBytes;
   }
 
   /** Queues an item that the caller has pinned. */

@@ -63,7 +63,8 @@ public final class ExtractServer {
     this.resources = resources;
     this.queue = resources.queue();
     this.exportedDictionaries =
-        new RetainedDictionaries(resources, queue.getCapacityBytes() / DICTIONARY_CAPACITY_DIVISOR);
+        new RetainedDictionaries(
+            queue, resources.timer(), queue.getCapacityBytes() / DICTIONARY_CAPACITY_DIVISOR);
   }
 
   RetainedDictionaries getExportedDictionaries() {

@@ -4,6 +4,7 @@ import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.storage.disk.DiskTier;
 import io.sluice.storage.segment.CopyPendingException;
+import io.sluice.storage.segment.SourceChunk;
 import io.sluice.storage.source.Manifest;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -38,9 +39,12 @@ final class FillBatch {
           .toList();
     }
 
-    /** A column that new files add to a table must not cause a pass over all older files. */
+    /**
+     * A column that new files add to a table must not cause a pass over all older files. Nor is one
+     * that no query reads worth opening many small files, again after each of their merges.
+     */
     boolean isWorthStoring(FileGroup group, CachedColumn column) {
-      return isHot || !group.hasOnlyNulls(column);
+      return isHot || (SourceChunk.needsIndex(group.getParts()) && !group.hasOnlyNulls(column));
     }
 
     /** Copies and merges of stored segments need their time column, even if no query does. */

@@ -27,12 +27,20 @@ final class HeldUnits {
   /** Sets the owned rows and queues their loads, so that no new unit appears to have none. */
   synchronized void setOwnership(OwnedRows rows) {
     boolean hadRows = ownership.hasRows();
+    OwnedRows previous = ownership.getRows();
     if (ownership.setRows(rows)) {
       held = held.intersectUnits(rows.listAllUnits());
       if (!hadRows) {
         cache.getPreloader().resetProgress();
       }
-      cache.getPreloader().repeatPasses();
+      // Most changes move a few units, or only exchange the roles of their owners.
+      OwnedRows.Units added =
+          rows.listAllUnits()
+              .subtractUnits(
+                  rows.shardKeys().equals(previous.shardKeys())
+                      ? previous.listAllUnits()
+                      : OwnedRows.Units.createEmpty());
+      cache.getPreloader().repeatPasses(added.listAllBuckets());
     }
   }
 
@@ -50,6 +58,10 @@ final class HeldUnits {
               .uniteUnits(selectLoaded(rows.second(), FillStage.SECOND_HOT, LoadPriority.STANDBY));
     }
     return held;
+  }
+
+  synchronized boolean holdsAllUnits() {
+    return listUnits().equals(ownership.getRows().listAllUnits());
   }
 
   private OwnedRows.Units selectLoaded(OwnedRows.Units units, FillStage stage, LoadPriority pass) {

@@ -2,7 +2,6 @@ package io.sluice.storage.cache;
 
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
-import io.sluice.runtime.io.IoExecutor;
 import io.sluice.storage.disk.DiskTier;
 import io.sluice.storage.segment.ExtractRequest;
 import io.sluice.storage.segment.ExtractRowSource;
@@ -28,7 +27,7 @@ final class LoadSource {
   private final ExtractSource peers;
   private final ExtractServer extractServer;
   private final Ownership ownership;
-  private final IoExecutor executor;
+  private final BackgroundQueue steps;
   private final long maxSliceBytes;
 
   /**
@@ -40,9 +39,9 @@ final class LoadSource {
       ExtractSource peers,
       ExtractServer extractServer,
       Ownership ownership,
-      IoExecutor executor,
+      BackgroundQueue steps,
       long maxSliceBytes) {
-    this.executor = executor;
+    this.steps = steps;
     this.load = load;
     this.group = load.group();
     this.cause = cause;
@@ -83,7 +82,7 @@ final class LoadSource {
             || !group.hasTenants()
             || group.hasOversizedChunk
             || group.getParts().size() == 1)) {
-      return new FileRowSource(group::openData, executor);
+      return new FileRowSource(group::openData, steps.getIoExecutor());
     }
 
     return new ExtractRowSource(
@@ -100,7 +99,7 @@ final class LoadSource {
 
   private RequestPriority choosePriority() {
     if (cause.isBackground()) {
-      return RequestPriority.BACKGROUND;
+      return steps.isFillUrgent() ? RequestPriority.URGENT_FILL : RequestPriority.BACKGROUND;
     }
     return cause == LoadCause.ARRIVAL && !SegmentLoader.isRemote(group)
         ? RequestPriority.ARRIVAL

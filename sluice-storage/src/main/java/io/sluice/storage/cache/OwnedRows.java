@@ -59,6 +59,20 @@ public record OwnedRows(Units first, Units second, ShardKeys shardKeys) {
       return intersection;
     }
 
+    Units subtractUnits(Units other) {
+      Units difference = copyUnits();
+      difference.buckets.andNot(other.buckets);
+      difference.shards.removeAll(other.shards);
+      return difference;
+    }
+
+    /** Returns a new set of the buckets, and those of the shards. */
+    BitSet listAllBuckets() {
+      BitSet all = (BitSet) buckets.clone();
+      shards.forEach(shard -> all.set(shard.getBucket()));
+      return all;
+    }
+
     /** Returns the units without {@code excluded} and their shards. */
     Units excludeBuckets(BitSet excluded) {
       Units remaining = copyUnits();

@@ -54,11 +54,7 @@ final class Ownership {
   /** Like {@link #listBuckets} for the undivided {@code table}, with the buckets of its shards. */
   BitSet listUnitBuckets(TableDefinition table, boolean isStandby) {
     OwnedRows.Units units = isStandby ? rows.second() : rows.first();
-    BitSet buckets = listBuckets(table, isStandby);
-    if (table.getLayout().tenantColumnIndex() >= 0) {
-      units.shards().forEach(shard -> buckets.set(shard.getBucket()));
-    }
-    return buckets;
+    return table.getLayout().tenantColumnIndex() >= 0 ? units.listAllBuckets() : new BitSet();
   }
 
   /** Returns the shards of the undivided {@code table} that this worker owns, first or second. */

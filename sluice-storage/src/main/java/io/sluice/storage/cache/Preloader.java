@@ -6,6 +6,7 @@ import io.sluice.storage.segment.BucketDirectory;
 import io.sluice.storage.source.FilePart;
 import io.sluice.storage.source.Manifest;
 import io.sluice.storage.source.ShardFilter;
+import io.sluice.storage.source.TenantBuckets;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -246,13 +247,13 @@ public final class Preloader {
     targets.values().forEach(target -> target.progress.clear());
   }
 
-  /** Starts a pass over all targets. */
-  void repeatPasses() {
+  /** Starts a pass over all targets, which adds {@code newBuckets} to their disk fill. */
+  void repeatPasses(BitSet newBuckets) {
     List<Target> current;
     synchronized (this) {
       current = List.copyOf(targets.values());
     }
-    current.forEach(this::startPass);
+    current.forEach(target -> startPass(target, newBuckets));
   }
 
   /** Queues the loads of what {@code group} has neither in memory nor on disk. Blocks. */
@@ -344,6 +345,10 @@ public final class Preloader {
   }
 
   private void startPass(Target target) {
+    startPass(target, TenantBuckets.selectAllBuckets());
+  }
+
+  private void startPass(Target target, BitSet fillBuckets) {
     int passNumber;
     CompletableFuture<Void> passEnd = new CompletableFuture<>();
     synchronized (this) {
@@ -351,7 +356,7 @@ public final class Preloader {
       target.passColumnCount = target.columns.cardinality();
       target.passEnd = passEnd;
     }
-    diskFill.startFill(target.manifest.key());
+    diskFill.startFill(target.manifest.key(), fillBuckets);
     Function<LoadPriority, CompletableFuture<Void>> submitter =
         priority -> steps.submitLast(priority, () -> planPass(target, passNumber, priority));
     var _ = submitter.apply(LoadPriority.OWNED).thenAccept(passEnd::complete);

@@ -9,14 +9,16 @@ import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the dictionaries of transient segments in memory for the same tenants' next segments.
- * Thread-safe.
+ * Keeps the dictionaries of transient segments in memory for the same tenants' next segments,
+ * unless queries need that memory. Thread-safe.
  */
 final class RetainedDictionaries {
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(2);
 
-  private final CacheResources resources;
+  private final EvictionQueue queue;
+  private final Timer timer;
   private final long maxBytes;
+  private final Runnable shortageListener = this::handleShortage;
 
   /** The least recently used first. */
   @GuardedBy("this")
@@ -25,8 +27,9 @@ final class RetainedDictionaries {
   @GuardedBy("this")
   private Timer.@Nullable Timeout idleTimeout;
 
-  RetainedDictionaries(CacheResources resources, long maxBytes) {
-    this.resources = resources;
+  RetainedDictionaries(EvictionQueue queue, Timer timer, long maxBytes) {
+    this.queue = queue;
+    this.timer = timer;
     this.maxBytes = maxBytes;
   }
 
@@ -48,19 +51,28 @@ final class RetainedDictionaries {
       byteCount -= dictionaries.getFirst().getReservedBytes();
       releaseDictionary(dictionaries.removeFirst());
     }
+    queue.getShortageListeners().add(shortageListener);
     if (idleTimeout != null) {
       idleTimeout.cancel();
     }
-    idleTimeout = resources.timer().scheduleAction(IDLE_TIMEOUT.toNanos(), this::releaseAll);
+    idleTimeout = timer.scheduleAction(IDLE_TIMEOUT.toNanos(), this::releaseAll);
+  }
+
+  /** The caller holds locks that a dictionary's own lock precedes. */
+  private void handleShortage() {
+    if (queue.getShortageListeners().remove(shortageListener)) {
+      timer.scheduleAction(0, this::releaseAll);
+    }
   }
 
   synchronized void releaseAll() {
+    queue.getShortageListeners().remove(shortageListener);
     dictionaries.forEach(this::releaseDictionary);
     dictionaries.clear();
   }
 
   private void releaseDictionary(SharedDictionary dictionary) {
-    dictionary.releaseIndex(resources.queue());
-    resources.queue().release(dictionary.releaseAndEvict());
+    dictionary.releaseIndex(queue);
+    queue.release(dictionary.releaseAndEvict());
   }
 }

@@ -87,12 +87,7 @@ public final class SegmentCache {
     this.diskFill = new DiskFill(this, resources, steps, ownership);
     this.preloader = new Preloader(this, loader, steps, ownership, diskFill);
     this.heldUnits = new HeldUnits(this, ownership, steps);
-    this.warmUp =
-        new WarmUp(
-            steps,
-            clock,
-            preloader::computeFillShare,
-            () -> heldUnits.listUnits().countUnits() > 0);
+    this.warmUp = new WarmUp(steps, clock, preloader::computeFillShare, heldUnits);
     this.replacer = new GroupReplacer(this, resources, steps, ownership);
     this.merges = new MergeScheduler(this, resources, steps, ownership);
   }

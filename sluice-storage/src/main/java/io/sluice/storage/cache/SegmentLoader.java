@@ -76,20 +76,15 @@ public final class SegmentLoader {
 
   /** Sets the {@code peerCount} workers, this one included, that decode chunks for each other. */
   public void setPeers(ExtractSource peers, int peerCount) {
-    this.peers =
-        (request, priority) -> {
-          CompletableFuture<Optional<byte[]>> reply = peers.sendRequest(request, priority);
-          peerRequestCount.incrementAndGet();
-          return reply.whenComplete((_, _) -> peerRequestCount.decrementAndGet());
-        };
+    this.peers = peers;
     this.peerCount = peerCount;
     steps.setHasPeers(peerCount > 1);
   }
 
   /** Asks the decoder of a chunk for rows that a query waits for. Does not block. */
-  public CompletableFuture<Optional<byte[]>> requestExtract(ExtractRequest request) {
+  public CompletableFuture<Optional<byte[]>> requestExtract(ExtractRequest request, long ageNanos) {
     scannedExtractCount.increment();
-    return peers.sendRequest(request, RequestPriority.DEMAND);
+    return countRequest(peers.sendScanRequest(request, ageNanos));
   }
 
   /** Returns how many extracts scans have requested in place of a load. */
@@ -98,7 +93,18 @@ public final class SegmentLoader {
   }
 
   CompletableFuture<Optional<byte[]>> requestInBackground(PeerRequest request) {
-    return peers.sendRequest(request, RequestPriority.BACKGROUND);
+    return sendRequest(request, RequestPriority.BACKGROUND);
+  }
+
+  private CompletableFuture<Optional<byte[]>> sendRequest(
+      PeerRequest request, RequestPriority priority) {
+    return countRequest(peers.sendRequest(request, priority));
+  }
+
+  private CompletableFuture<Optional<byte[]>> countRequest(
+      CompletableFuture<Optional<byte[]>> reply) {
+    peerRequestCount.incrementAndGet();
+    return reply.whenComplete((_, _) -> peerRequestCount.decrementAndGet());
   }
 
   int getPeerCount() {
@@ -116,7 +122,7 @@ public final class SegmentLoader {
   }
 
   PartDeletes.Reader createDeleteReader(FooterCache footers) {
-    return new SharedDeleteReader(peers, peerCount, footers);
+    return new SharedDeleteReader(this::sendRequest, peerCount, footers);
   }
 
   /** Returns whether loads of {@code group} take their rows from other workers. */
@@ -436,10 +442,10 @@ public final class SegmentLoader {
     return new LoadSource(
         load,
         cause,
-        usesPeers(load.group(), cause) ? peers : ExtractSource.NONE,
+        usesPeers(load.group(), cause) ? this::sendRequest : ExtractSource.NONE,
         extractServer,
         ownership,
-        steps.getIoExecutor(),
+        steps,
         maxSliceBytes);
   }
 

@@ -2,12 +2,9 @@ package io.sluice.storage.cache;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.runtime.io.Clock;
-import io.sluice.storage.cache.BackgroundQueue.LoadPriority;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.function.DoubleSupplier;
 import java.util.function.LongSupplier;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,7 +35,7 @@ public final class WarmUp {
   private final BackgroundQueue steps;
   private final Clock clock;
   private final DoubleSupplier fillShare;
-  private final BooleanSupplier holdsUnit;
+  private final HeldUnits heldUnits;
 
   @GuardedBy("this")
   private double previousFillShare;
@@ -63,8 +60,8 @@ public final class WarmUp {
 
   private final CompilationWindow compilation = new CompilationWindow();
 
-  WarmUp(BackgroundQueue steps, Clock clock, DoubleSupplier fillShare, BooleanSupplier holdsUnit) {
-    this.holdsUnit = holdsUnit;
+  WarmUp(BackgroundQueue steps, Clock clock, DoubleSupplier fillShare, HeldUnits heldUnits) {
+    this.heldUnits = heldUnits;
     this.fillShare = fillShare;
     this.steps = steps;
     this.clock = clock;
@@ -119,7 +116,10 @@ public final class WarmUp {
     }
     State previousState = state;
     boolean isLoaded =
-        hasAdvice && (!hasHotColumns || (hasBuckets && (holdsUnit.getAsBoolean() || !isFilling())));
+        hasAdvice
+            && (!hasHotColumns
+                || (hasBuckets
+                    && (heldUnits.listUnits().countUnits() > 0 || heldUnits.holdsAllUnits())));
     boolean isStalled = checkStalled();
     if (state == State.LOADING && (isLoaded || isStalled)) {
       state = hasHotColumns ? State.COMPILING : State.READY;
@@ -128,7 +128,7 @@ public final class WarmUp {
         && compilation.checkSettled(clock.getNanos(), compilationMillis.getAsLong())) {
       state = State.REPLICATING;
     }
-    if (state == State.REPLICATING && (isStalled || !isFilling())) {
+    if (state == State.REPLICATING && (isStalled || heldUnits.holdsAllUnits())) {
       state = State.READY;
     }
     if (state != previousState) {
@@ -136,15 +136,6 @@ public final class WarmUp {
     }
     steps.setUnrestricted(state != State.READY);
     return state;
-  }
-
-  private boolean isFilling() {
-    return Stream.of(
-            LoadPriority.OWNED,
-            LoadPriority.OVERFLOW,
-            LoadPriority.STANDBY,
-            LoadPriority.STANDBY_OVERFLOW)
-        .anyMatch(steps::isBusy);
   }
 
   @GuardedBy("this")

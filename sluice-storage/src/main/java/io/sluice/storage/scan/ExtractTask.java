@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,7 @@ final class ExtractTask implements ColdTask {
   private final ChunkRead read;
   private final Supplier<List<ColdTask>> fileStreams;
   private final long grantBytes;
+  private final LongSupplier ageNanos;
 
   /** Both are set from the request until its reply is consumed. */
   private @Nullable MemoryGrant grant;
@@ -54,7 +56,9 @@ final class ExtractTask implements ColdTask {
       List<Value> tenants,
       ChunkRead read,
       long estimatedBytes,
+      LongSupplier ageNanos,
       Supplier<List<ColdTask>> fileStreams) {
+    this.ageNanos = ageNanos;
     this.loader = loader;
     this.view = view;
     this.tenants = tenants;
@@ -128,7 +132,7 @@ final class ExtractTask implements ColdTask {
   private void sendRequest(Output output) {
     grant = output.takeGrant(grantBytes);
     if (grant != null) {
-      reply = loader.requestExtract(read.request());
+      reply = loader.requestExtract(read.request(), ageNanos.getAsLong());
       output.addTaskAfter(CompletableFuture.allOf(reply), this);
     }
   }

@@ -156,6 +156,7 @@ final class MissResolver {
                 tenants,
                 read,
                 Math.min(estimatedBytes, MAX_ESTIMATED_EXTRACT_BYTES),
+                () -> cache.getClock().getNanos() - pinner.nanos(),
                 () -> planStreams(bucketMiss, view.openFiles(), chunkRowGroups)));
       }
     }

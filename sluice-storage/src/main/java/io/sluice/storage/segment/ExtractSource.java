@@ -14,4 +14,10 @@ public interface ExtractSource {
    * reason. The future completes within a bounded time, and never exceptionally.
    */
   CompletableFuture<Optional<byte[]>> sendRequest(PeerRequest request, RequestPriority priority);
+
+  /** The same for a scan that has waited for {@code ageNanos}. Older ones are answered first. */
+  default CompletableFuture<Optional<byte[]>> sendScanRequest(
+      ExtractRequest request, long ageNanos) {
+    return sendRequest(request, RequestPriority.DEMAND);
+  }
 }

@@ -10,8 +10,14 @@ public enum RequestPriority {
   /** A query or a merge. On a cold cluster, every worker has a queue of chunks to decode. */
   DEMAND(10, 5),
 
-  /** Nothing. The other worker answers with the CPU time that its queries leave. */
-  BACKGROUND(30, 20);
+  /** The disk fill, while queries miss the cache. It would starve beside them otherwise. */
+  URGENT_FILL(30, 20),
+
+  /**
+   * Nothing. The other worker answers with the CPU time that its queries leave, so a timeout only
+   * repeats the load later.
+   */
+  BACKGROUND(30, 60);
 
   private final Duration peerTimeout;
   private final Duration loadTimeout;
@@ -19,6 +25,11 @@ public enum RequestPriority {
   RequestPriority(int peerTimeoutSeconds, int loadTimeoutSeconds) {
     this.peerTimeout = Duration.ofSeconds(peerTimeoutSeconds);
     this.loadTimeout = Duration.ofSeconds(loadTimeoutSeconds);
+  }
+
+  /** Returns whether the load is repeated later if the other worker has no memory for it. */
+  public boolean isRepeatable() {
+    return this == URGENT_FILL || this == BACKGROUND;
   }
 
   /** Returns the time after which a worker that has not answered gets no requests for a while. */

@@ -6,6 +6,7 @@ import io.sluice.columnar.Column;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Value;
 import io.sluice.plan.ScanPredicate;
+import io.sluice.runtime.io.Timer;
 import io.sluice.runtime.memory.MemoryAccount;
 import io.sluice.storage.DuckDbFiles;
 import io.sluice.storage.TestWorker;
@@ -15,6 +16,7 @@ import io.sluice.storage.catalog.Split;
 import io.sluice.storage.catalog.TableSnapshot;
 import io.sluice.storage.segment.ExtractRequest;
 import io.sluice.storage.segment.PeerRequest;
+import io.sluice.storage.segment.SegmentKey;
 import io.sluice.storage.segment.SourceChunk;
 import io.sluice.storage.segment.UnitRequest;
 import io.sluice.storage.source.ColumnConstraint;
@@ -272,6 +274,48 @@ class ClusterFillTest {
     assertThat(group.listLoadedColumns().stream().map(column -> column.getColumn().name()))
         .contains("page")
         .doesNotContain("added");
+  }
+
+  @Test
+  void fillsOnlyNewUnitsAfterAChangeOfOwners() throws Exception {
+    startCluster("tenant_id, event_time");
+    SegmentCache cache = workers.getFirst().getCache();
+    loadUnits(workers.getFirst(), selectUnits(0), NO_UNITS);
+    ShardKeys keys =
+        new ShardKeys(
+            Map.of(TestWorker.listManifests(table).getFirst().table().getId(), SHARD_KEY_INDEX));
+
+    cache.setOwnership(new OwnedRows(selectUnits(1), selectUnits(0), keys));
+
+    BitSet unstored = cache.getDiskFill().listUnstoredBuckets(FillStage.SECOND_HOT);
+    unstored.clear(DIVIDED_BUCKET);
+    assertThat(unstored.isEmpty()).isTrue();
+    assertThat(cache.getDiskFill().listUnstoredBuckets(FillStage.FIRST_HOT))
+        .isEqualTo(selectUnits(1).listAllBuckets());
+  }
+
+  @Test
+  void releasesRetainedDictionariesWhenQueriesNeedTheirMemory() throws Exception {
+    startCluster("tenant_id, event_time");
+    TestWorker worker = workers.getFirst();
+    worker.readTable(table);
+    worker.runOperations();
+    FileGroup group =
+        worker.getCache().streamTables().findFirst().orElseThrow().listGroups().iterator().next();
+    Segment segment = group.tryPinSegment(new SegmentKey.Tenant(DIVIDED_TENANT), List.of());
+    List<SharedDictionary> dictionaries = segment.listDictionaries();
+    CacheResources resources = group.getResources();
+    Timer immediateTimer =
+        (nanos, action) -> nanos == 0 ? resources.timer().scheduleAction(0, action) : () -> {};
+    new RetainedDictionaries(resources.queue(), immediateTimer, POOL_BYTES)
+        .retainDictionaries(List.of(segment));
+    segment.releasePin();
+
+    worker.evictBytes(POOL_BYTES);
+    assertThat(dictionaries).isNotEmpty().noneMatch(SharedDictionary::isEvicted);
+    worker.runOperations();
+
+    assertThat(dictionaries).allMatch(SharedDictionary::isEvicted);
   }
 
   @Test

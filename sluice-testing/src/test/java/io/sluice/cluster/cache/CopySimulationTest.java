@@ -23,6 +23,7 @@ import io.sluice.storage.cache.SegmentCache;
 import io.sluice.storage.catalog.MemoryCatalog;
 import io.sluice.storage.segment.CopyRequest;
 import io.sluice.storage.segment.ExtractRequest;
+import io.sluice.storage.segment.PeerReplies;
 import io.sluice.storage.segment.RequestPriority;
 import io.sluice.storage.segment.SourceChunk;
 import io.sluice.storage.source.FilePart;
@@ -37,7 +38,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -98,7 +101,8 @@ class CopySimulationTest {
     }
     simulation.runFor(Duration.ofSeconds(5));
     PeerDirectory peers =
-        new PeerDirectory(ADDRESSES, Map.of(REQUEST.computeReadId(), List.of(0, 1)));
+        new PeerDirectory(
+            ADDRESSES, ADDRESSES.size(), Map.of(REQUEST.computeReadId(), List.of(0, 1)));
     nodes.getLast().service().setPeers(peers);
     SimulatedNetwork network = simulation.getNetwork();
     Consumer<OwnerState> partitioner =
@@ -115,7 +119,7 @@ class CopySimulationTest {
     });
 
     CompletableFuture<Optional<byte[]>> reply =
-        nodes.getLast().service().sendRequest(REQUEST, RequestPriority.DEMAND, null);
+        nodes.getLast().service().sendRequest(REQUEST, RequestPriority.DEMAND);
 
     assertThat(simulation.runUntil(reply::isDone, Duration.ofSeconds(21))).isTrue();
     if (states.contains(OwnerState.CURRENT) || reply.join().isPresent()) {
@@ -123,6 +127,60 @@ class CopySimulationTest {
           .isEqualTo(reference.cache().getExtractServer().createExtract(REQUEST).content())
           .hasSizeGreaterThan(200_000);
     }
+  }
+
+  @Test
+  void copiesFromAnInactiveHolderOnlyInTheBackground() {
+    Simulation simulation = new Simulation(1);
+    CacheNode holder = startNode(simulation, ADDRESSES.getFirst());
+    CacheNode receiver = startNode(simulation, ADDRESSES.getLast());
+    loadPart(holder, CURRENT_PART);
+    simulation.runFor(Duration.ofSeconds(5));
+    receiver
+        .service()
+        .setPeers(
+            new PeerDirectory(
+                List.of(ADDRESSES.getFirst(), ADDRESSES.getLast()),
+                2,
+                Map.of(REQUEST.computeReadId(), List.of(0))));
+    var runningReply = receiver.service().sendRequest(REQUEST, RequestPriority.BACKGROUND);
+
+    receiver
+        .service()
+        .setPeers(
+            new PeerDirectory(
+                List.of(ADDRESSES.getLast(), ADDRESSES.getFirst()),
+                1,
+                Map.of(REQUEST.computeReadId(), List.of(1))));
+    var laterReply = receiver.service().sendRequest(REQUEST, RequestPriority.BACKGROUND);
+    simulation.runFor(Duration.ofSeconds(1));
+
+    assertThat(receiver.service().sendRequest(REQUEST, RequestPriority.DEMAND))
+        .isCompletedWithValue(Optional.empty());
+    assertThat(runningReply.resultNow().orElseThrow())
+        .hasSizeGreaterThan(200_000)
+        .isEqualTo(laterReply.resultNow().orElseThrow());
+  }
+
+  @Test
+  void repeatsABackgroundCopyThatItsHolderHasNoTimeFor() {
+    Simulation simulation = new Simulation(1);
+    CacheNode holder = startNode(simulation, ADDRESSES.getFirst(), _ -> _ -> {});
+    CacheNode receiver = startNode(simulation, ADDRESSES.getLast());
+    loadPart(holder, CURRENT_PART);
+    receiver
+        .service()
+        .setPeers(
+            new PeerDirectory(
+                ADDRESSES, ADDRESSES.size(), Map.of(REQUEST.computeReadId(), List.of(0))));
+
+    var backgroundReply = receiver.service().sendRequest(REQUEST, RequestPriority.BACKGROUND);
+    simulation.runFor(Duration.ofSeconds(31));
+    var demandReply = receiver.service().sendRequest(REQUEST, RequestPriority.DEMAND);
+    simulation.runFor(Duration.ofSeconds(1));
+
+    assertThat(backgroundReply.resultNow().orElseThrow()).isEqualTo(PeerReplies.createBusy());
+    assertThat(demandReply.resultNow().orElseThrow()).hasSizeGreaterThan(200_000);
   }
 
   @Test
@@ -171,6 +229,13 @@ class CopySimulationTest {
   }
 
   private static CacheNode startNode(Simulation simulation, NodeAddress address) {
+    return startNode(simulation, address, host -> host);
+  }
+
+  private static CacheNode startNode(
+      Simulation simulation,
+      NodeAddress address,
+      Function<SimulatedNode, Executor> backgroundExecutor) {
     SimulatedNode host = simulation.startNode(address, 1);
     MemoryPool pool = new MemoryPool(64 << 20);
     NodeRuntime runtime =
@@ -193,6 +258,7 @@ class CopySimulationTest {
                 host.getIoExecutor(),
                 host)
             .getSegmentCache();
-    return new CacheNode(cache, new ExtractService(runtime, cache, host, host));
+    return new CacheNode(
+        cache, new ExtractService(runtime, cache, host, backgroundExecutor.apply(host)));
   }
 }

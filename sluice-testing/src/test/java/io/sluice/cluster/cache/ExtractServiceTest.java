@@ -19,6 +19,7 @@ import io.sluice.storage.StorageConfig;
 import io.sluice.storage.cache.SegmentCache;
 import io.sluice.storage.catalog.MemoryCatalog;
 import io.sluice.storage.segment.ExtractRequest;
+import io.sluice.storage.segment.RequestPriority;
 import io.sluice.storage.segment.SourceChunk;
 import io.sluice.storage.source.TableDefinition;
 import java.time.Duration;
@@ -76,7 +77,7 @@ class ExtractServiceTest {
     ExtractRequest request = new ExtractRequest(chunk, buckets, List.of(0));
 
     for (int requestId = 0; requestId < 100; requestId++) {
-      peer.send(WORKER, new ExtractRequestMessage(requestId, false, request));
+      peer.send(WORKER, new ExtractRequestMessage(requestId, RequestPriority.DEMAND, 0, request));
     }
     simulation.runFor(Duration.ofSeconds(5));
 
