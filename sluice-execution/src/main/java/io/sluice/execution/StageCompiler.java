@@ -1,4 +1,5 @@
 package io.sluice.execution;
+import io.sluice.execution.reuse.OuterAggregation;
 
 import io.sluice.execution.aggregate.MergingAggregation;
 import io.sluice.execution.aggregate.TopGroupFilter;
@@ -38,6 +39,9 @@ public final class StageCompiler {
   /** By its input, the keys of an aggregation that receives all rows of its groups. */
   private final IdentityHashMap<PlanNode, List<Integer>> groupIndexes = new IdentityHashMap<>();
 
+  /** By their inner aggregation, which is compiled later. */
+  private final IdentityHashMap<PlanNode, OuterAggregation> outerAggregations = new IdentityHashMap<>();
+
   private StageCompiler(PlanNode root) {
     collectUnorderedNodes(root, false);
   }
@@ -72,7 +76,12 @@ public final class StageCompiler {
   }
 
   private OperatorFactory compileAggregate(PlanNode.Aggregate node) {
-    MergingAggregation.Factory factory = Fragment.compileAggregate(node, this::createFactory);
+    OuterAggregation outer = OuterAggregation.tryCompile(node, this::createFactory);
+    if (outer != null) {
+      outerAggregations.put(outer.getInnerNode(), outer);
+    }
+    MergingAggregation.Factory factory =
+        outer != null ? outer : Fragment.compileAggregate(node, outerAggregations.remove(node), this::createFactory);
     // States that are reused may replace some of the input's rows.
     if (node.step() == PlanNode.AggregateStep.SINGLE && !(factory instanceof Fragment)) {
       groupIndexes.put(node.input(), node.keyIndexes());

@@ -56,6 +56,9 @@ class CachedResultsTest {
               + LIMIT,
           "SELECT page, count(*) FROM e WHERE page LIKE '%1%' GROUP BY 1 ORDER BY 2 DESC" + LIMIT,
           "SELECT page, count(*) FROM e WHERE page NOT LIKE '%2' GROUP BY 1 ORDER BY 1",
+          "SELECT count(*), count(*) FILTER (WHERE low < high), sum(low) FROM (SELECT min(amount) AS low, max(amount) AS high FROM e GROUP BY user_id) u",
+          "SELECT row_count, count(*), avg(total), sum(total) FILTER (WHERE total > 900) FROM (SELECT count(*) AS row_count, sum(amount) AS total FROM e GROUP BY user_id) u WHERE row_count % 8 = 1 GROUP BY 1 ORDER BY 1",
+          "SELECT count(*), sum(high) FROM (SELECT max(weight) AS high FROM e GROUP BY page) p",
           "SELECT count(DISTINCT user_id), count(*) FROM e",
           "SELECT date_trunc('hour', event_time), count(DISTINCT user_id) FROM e GROUP BY 1 ORDER BY 1",
           "SELECT coalesce(kind, ''), count(DISTINCT user_id) FILTER (WHERE amount > 0), sum(amount) FROM e GROUP BY 1 ORDER BY 2 DESC"
@@ -78,6 +81,7 @@ class CachedResultsTest {
                 FastPath.SWAPPED_JOINS,
                 FastPath.TOP_N_SKIPPED_GROUPS,
                 FastPath.JOINED_STATES,
+FastPath.SUBTRACTED_STATES,
                 FastPath.EXTENDED_STATES,
                 FastPath.BASE_STATE_GROUPS,
                 FastPath.BASE_STATE_PAIRS)

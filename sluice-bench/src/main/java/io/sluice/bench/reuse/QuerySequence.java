@@ -51,6 +51,9 @@ final class QuerySequence {
       |SELECT {page|f.member_id}, {count(*)|sum(amount)|max(time)}, <call> FROM facts f <condition> GROUP BY 1{| HAVING count(*) > 9}{| ORDER BY 2 DESC LIMIT 9}\
       |SELECT plan, count(*), sum(amount) FROM (SELECT * FROM accounts WHERE tenant_id = <tenant>) a JOIN facts f USING (member_id)\
        <condition> AND page = 'page-[0;1]' AND kind = 'kind-1' AND amount % 2 = 0 GROUP BY 1\
+      |SELECT {|row_count % [3;50], |kind, }count(*), {sum|avg|count}({total|row_count}){| FILTER (WHERE total > [0;900])}\
+       FROM (SELECT count(*) AS row_count, {sum|max}({amount|price}) AS total, min(kind) AS kind FROM facts f <condition>\
+       GROUP BY page) a{| WHERE row_count > [1;9]} GROUP BY ALL\
       |SELECT plan, a.* FROM (SELECT member_id, <call> AS value FROM facts f <condition> GROUP BY 1) a\
        JOIN <members> USING (member_id) WHERE plan = 'plan-[1;2]'}\
       """;

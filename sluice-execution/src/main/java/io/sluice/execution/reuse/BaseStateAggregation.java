@@ -1,4 +1,7 @@
 package io.sluice.execution.reuse;
+import static java.util.Objects.requireNonNull;
+import io.sluice.execution.operator.Operator;
+import java.util.Arrays;
 
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.ColumnVector;
@@ -23,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Untouched DISTINCT values are included in the base's counts. Untouched groups are complete,
  * and become results after those of the table, so that a top-N has its bound by then, and a slow
- * consumer holds no table.
+ * consumer holds no table. An {@link OuterAggregation} gets their state instead.
  */
 final class BaseStateAggregation implements MergingAggregation {
 
@@ -31,16 +34,23 @@ final class BaseStateAggregation implements MergingAggregation {
     READING_INPUT,
     MERGING_TOUCHED_ROWS,
     EMITTING_TABLE,
+    SUBTRACTING,
     EMITTING_BASE
   }
 
   private final MergingAggregation table;
   private final List<PartialState.Part> parts;
   private final BaseState base;
+  private final @Nullable OuterSubtraction subtraction;
   private final StateArena arena;
   private final StateConverter converter;
   private final InputDictionaries dictionaries;
   private final BitSet touchedParts = new BitSet();
+
+  /** By part, while they are few enough for the {@link #subtraction}. */
+  private final int[][] touchedRows;
+
+  private long touchedRowCount;
   private final RowSelection selection = new RowSelection();
   private final Batch baseOutput;
   private @Nullable TopGroupFilter topGroupFilter;
@@ -53,11 +63,14 @@ final class BaseStateAggregation implements MergingAggregation {
       AggregationPlan plan,
       MergingAggregation table,
       BaseState base,
+      @Nullable OuterSubtraction subtraction,
       StateArena arena,
       QueryContext query) {
     this.table = table;
     this.parts = base.getParts();
     this.base = base;
+    this.subtraction = subtraction;
+    this.touchedRows = new int[parts.size()][0];
     this.arena = arena;
     this.converter = new StateConverter(plan, query, arena);
     this.dictionaries = new InputDictionaries(query.getMemory());
@@ -69,11 +82,19 @@ final class BaseStateAggregation implements MergingAggregation {
     if (phase == Phase.EMITTING_BASE) {
       return partIndex == parts.size() ? OperatorStatus.FINISHED : emitBaseGroups();
     }
+    if (phase == Phase.SUBTRACTING) {
+      OuterSubtraction current = requireNonNull(subtraction);
+      if (current.advance(GroupSource::new)) {
+        phase = Phase.EMITTING_BASE;
+        partIndex = current.hasSucceeded() ? parts.size() : 0;
+      }
+      return OperatorStatus.IN_PROGRESS;
+    }
     OperatorStatus status = table.advance();
     if (status == OperatorStatus.NEEDS_INPUT && phase == Phase.MERGING_TOUCHED_ROWS) {
       mergeTouchedRows();
     } else if (status == OperatorStatus.FINISHED) {
-      phase = Phase.EMITTING_BASE;
+      phase = subtractsTouchedRows() ? Phase.SUBTRACTING : Phase.EMITTING_BASE;
       partIndex = base.dividesPairs() ? parts.size() : 0;
       table.close();
     } else {
@@ -113,16 +134,27 @@ final class BaseStateAggregation implements MergingAggregation {
 
   @Override
   public boolean advanceIdleSpill() {
-    return phase != Phase.EMITTING_BASE && table.advanceIdleSpill();
+    return hasTable() && table.advanceIdleSpill();
   }
 
   @Override
   public void close() {
+    if (subtraction != null) {
+      subtraction.close();
+    }
     arena.releaseAll();
     dictionaries.releaseDecodedColumns();
-    if (phase != Phase.EMITTING_BASE) {
+    if (hasTable()) {
       table.close();
     }
+  }
+
+  private boolean hasTable() {
+    return phase != Phase.SUBTRACTING && phase != Phase.EMITTING_BASE;
+  }
+
+  private boolean subtractsTouchedRows() {
+    return subtraction != null && subtraction.isCheaper(touchedRowCount);
   }
 
   private void mergeTouchedRows() {
@@ -138,6 +170,12 @@ final class BaseStateAggregation implements MergingAggregation {
     }
     if (selection.getRowCount() > 0) {
       touchedParts.set(partIndex);
+      touchedRowCount += selection.getRowCount();
+      if (subtractsTouchedRows()) {
+        arena.reserveBytes((long) Integer.BYTES * selection.getRowCount());
+        touchedRows[partIndex] = new int[selection.getRowCount()];
+        Arrays.setAll(touchedRows[partIndex], index -> selection.isRange() ? selection.getFirstRow() + index : selection.getRows()[index]);
+      }
       Batch rows = base.getReader().readPart(part, selection).rows();
       table.addState(
           new StateBatch(
@@ -169,11 +207,15 @@ final class BaseStateAggregation implements MergingAggregation {
       return OperatorStatus.IN_PROGRESS;
     }
     FastPath.BASE_STATE_GROUPS.recordUse();
+    computeOutput(part);
+    return OperatorStatus.HAS_OUTPUT;
+  }
+
+  private void computeOutput(PartialState.Part part) {
     baseOutput.setRowCount(selection.getRowCount());
     for (int index = 0; index < baseOutput.getColumnCount(); index++) {
       baseOutput.setColumn(index, computeColumn(part, index));
     }
-    return OperatorStatus.HAS_OUTPUT;
   }
 
   private ColumnVector computeColumn(PartialState.Part part, int outputIndex) {
@@ -181,5 +223,35 @@ final class BaseStateAggregation implements MergingAggregation {
         outputIndex,
         selection.getRowCount(),
         index -> base.getReader().readColumn(part, index, selection));
+  }
+
+  /** The results that the base's groups would have without the other input. */
+  private final class GroupSource implements Operator {
+    private final boolean isOnlyTouched;
+    private int sourcePartIndex = -1;
+
+    GroupSource(boolean isOnlyTouched) {
+      this.isOnlyTouched = isOnlyTouched;
+    }
+
+    @Override
+    public OperatorStatus advance() {
+      sourcePartIndex = isOnlyTouched ? touchedParts.nextSetBit(sourcePartIndex + 1) : sourcePartIndex + 1;
+      if (sourcePartIndex < 0 || sourcePartIndex == parts.size()) {
+        return OperatorStatus.FINISHED;
+      }
+      PartialState.Part part = parts.get(sourcePartIndex);
+      selection.resetToRange(0, part.rowCount());
+      if (isOnlyTouched) {
+        selection.retainIndexes(touchedRows[sourcePartIndex], touchedRows[sourcePartIndex].length);
+      }
+      computeOutput(part);
+      return OperatorStatus.HAS_OUTPUT;
+    }
+
+    @Override
+    public Batch getOutput() {
+      return baseOutput;
+    }
   }
 }

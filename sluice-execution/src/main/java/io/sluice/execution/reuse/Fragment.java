@@ -50,6 +50,7 @@ public final class Fragment implements MergingAggregation.Factory {
   private final PlanNode stateInput;
 
   private final @Nullable CompiledExpression groupFilter;
+  private final @Nullable OuterAggregation outer;
   private final PlanNode.Scan factScan;
   private final @Nullable JoinSplit split;
   private final @Nullable Fragment lowerFragment;
@@ -61,11 +62,13 @@ public final class Fragment implements MergingAggregation.Factory {
       FragmentDefinition definition,
       PlanNode.Aggregate node,
       @Nullable GroupFilter filter,
+      @Nullable OuterAggregation outer,
       PlanNode.Scan factScan,
       Function<PlanNode, OperatorFactory> compiler) {
     this.definition = definition;
     this.aggregation = AggregationPlan.compileAggregate(node);
     this.node = node;
+    this.outer = filter == null ? outer : null;
     this.input = node.input();
     this.factScan = factScan;
     this.stateInput = filter == null ? input : filter.unfiltered().input();
@@ -89,6 +92,7 @@ public final class Fragment implements MergingAggregation.Factory {
                 FragmentDefinition.internDefinition(split.lower()),
                 split.lower(),
                 null,
+ null,
                 factScan,
                 compiler);
     if (split != null) {
@@ -99,7 +103,7 @@ public final class Fragment implements MergingAggregation.Factory {
 
   /** Compiles {@code node} as a fragment if it is one, and otherwise as a plain aggregation. */
   public static MergingAggregation.Factory compileAggregate(
-      PlanNode.Aggregate node, Function<PlanNode, OperatorFactory> compiler) {
+      PlanNode.Aggregate node, @Nullable OuterAggregation outer, Function<PlanNode, OperatorFactory> compiler) {
     if (node.step() != AggregateStep.SINGLE && node.step() != AggregateStep.PARTIAL) {
       return AggregationPlan.compileAggregate(node);
     }
@@ -114,7 +118,7 @@ public final class Fragment implements MergingAggregation.Factory {
     FragmentDefinition definition =
         FragmentDefinition.internDefinition(filter == null ? node : filter.unfiltered());
     return definition.isCacheable()
-        ? new Fragment(definition, node, filter, factScan, compiler)
+        ? new Fragment(definition, node, filter, outer, factScan, compiler)
         : compileWithoutReuse(node, ReuseOutcome.VOLATILE_OR_LARGE_PLAN);
   }
 
@@ -155,6 +159,11 @@ public final class Fragment implements MergingAggregation.Factory {
 
   PlanNode.Aggregate getNode() {
     return node;
+  }
+
+  /** Returns the only consumer of the results, if it can subtract groups from its state. */
+  @Nullable OuterAggregation findOuterAggregation() {
+    return outer;
   }
 
   AggregationPlan getAggregation() {

@@ -1,4 +1,6 @@
 package io.sluice.execution.reuse;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 
 import io.sluice.execution.operator.FastPath;
 import io.sluice.execution.operator.OperatorContext;
@@ -39,13 +41,13 @@ final class SpanPlanner {
 
   /** The ways to the states of some spans. Each span is in one of them. */
   static final class Plan {
-    final List<PartialState> states = new ArrayList<>();
+    final SequencedMap<StateKey, PartialState> states = new LinkedHashMap<>();
     final List<StateTask> tasks = new ArrayList<>(0);
     private final List<Span> scannedSpans = new ArrayList<>(0);
     private long rejectedRowCount;
 
     private void addPlan(Plan other) {
-      states.addAll(other.states);
+      states.putAll(other.states);
       tasks.addAll(other.tasks);
       scannedSpans.addAll(other.scannedSpans);
       rejectedRowCount += other.rejectedRowCount;
@@ -186,7 +188,7 @@ final class SpanPlanner {
       state = restored;
     }
     if (state != null && !state.isRejected()) {
-      plan.states.add(state);
+      plan.states.put(lookup.key(), state);
     } else if (lookup.lowerState() instanceof PartialState lowerState) {
       plan.tasks.add(
           new StateTask(lookup.key(), lookup.spans(), List.of(), List.of(lowerState), List.of()));
@@ -222,7 +224,7 @@ final class SpanPlanner {
   private boolean shouldMergeParts(Lookup lookup, Plan parts) {
     boolean copiesLargeCore =
         lookup.parts().getFirst().spans().size() > 1
-            && !parts.states.stream().allMatch(PartialState::isSmall);
+            && !parts.states.values().stream().allMatch(PartialState::isSmall);
     int requiredCount =
         Math.min(
             RequestCounter.MAX_COUNT,
@@ -238,13 +240,13 @@ final class SpanPlanner {
   private static Plan planComputation(Lookup lookup, Plan inputs) {
     Plan plan = new Plan();
     plan.tasks.add(
-        new StateTask(lookup.key(), lookup.spans(), inputs.states, List.of(), inputs.scannedSpans));
+        new StateTask(lookup.key(), lookup.spans(), List.copyOf(inputs.states.values()), List.of(), inputs.scannedSpans));
     return plan;
   }
 
   private void creditSmallStates(Plan plan) {
     long rowCount = 0;
-    for (PartialState state : plan.states) {
+    for (PartialState state : plan.states.values()) {
       rowCount += state.isSmall() ? state.getSourceRowCount() : 0;
     }
     if (fragmentKey.isStorable()

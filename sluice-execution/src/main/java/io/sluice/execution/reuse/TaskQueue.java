@@ -54,7 +54,7 @@ final class TaskQueue {
    *
    * @param unpinActions receives what the caller runs once it has merged its states
    */
-  synchronized @Nullable List<PartialState> planTasks(
+  synchronized @Nullable Map<StateKey, PartialState> planTasks(
       Fragment fragment,
       OperatorContext context,
       StateCache cache,
@@ -62,14 +62,14 @@ final class TaskQueue {
       MorselCursor cursor,
       List<Runnable> unpinActions) {
     if (domains != null) {
-      return List.of();
+      return Map.of();
     }
     Planning current =
         planning != null
             ? planning
             : startPlanning(fragment, context, cache, scan, cursor, unpinActions);
     if (current == null) {
-      return domains == null ? null : List.of();
+      return domains == null ? null : Map.of();
     }
     if (!current.reads().isDone()) {
       planning = current;
@@ -81,7 +81,7 @@ final class TaskQueue {
     SpanPlanner.Plan plan = current.planner().planTasks(context, scan);
     if (plan.states.isEmpty() && plan.tasks.isEmpty()) {
       scan.releaseTakenRuns();
-      return List.of();
+      return Map.of();
     }
     for (RowRun run : current.runs()) {
       addDomains(run, domains);

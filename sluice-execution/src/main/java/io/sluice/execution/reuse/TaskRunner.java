@@ -97,7 +97,7 @@ final class TaskRunner {
    * Returns null if the instance must wait for storage.
    */
   @Nullable MergingAggregation planTasks() {
-    List<PartialState> states =
+    Map<StateKey, PartialState> states =
         queue.planTasks(fragment, context, cache, scan, cursor, unpinActions);
     if (states == null) {
       return null;
@@ -105,11 +105,10 @@ final class TaskRunner {
     reader = createReader();
     stateFragment = queue.getStateFragment();
     if (!states.isEmpty()) {
-      PartialState largest =
-          Collections.max(states, Comparator.comparingLong(PartialState::getRowCount));
-      states.remove(largest);
-      reuseLargestState(largest);
-      states.forEach(this::reuseState);
+      StateKey largestKey =
+          Collections.max(states.keySet(), Comparator.comparingLong(key -> requireNonNull(states.get(key)).getRowCount()));
+      reuseLargestState(largestKey, requireNonNull(states.remove(largestKey)));
+      states.values().forEach(this::reuseState);
     }
     return aggregation;
   }
@@ -165,7 +164,7 @@ final class TaskRunner {
     scan.closeCursor(cursor);
   }
 
-  private void reuseLargestState(PartialState state) {
+  private void reuseLargestState(StateKey key, PartialState state) {
     recordReuse(state);
     StateArena arena =
         new StateArena(context.createMemoryAccount(), query.getMemory().getPool().getPagePool());
@@ -173,8 +172,14 @@ final class TaskRunner {
         && BaseState.tryDivideState(fragment, state, createReader(), cache, arena)
             instanceof BaseState base) {
       aggregation.setOmittedRowCount(state.getSourceRowCount());
+      OuterSubtraction subtraction =
+          fragment.findOuterAggregation() instanceof OuterAggregation outer
+                  && !base.dividesPairs()
+                  && context.getInstanceId().localCount() == 1
+              ? new OuterSubtraction(outer, key, state.getRowCount(), cache, context)
+              : null;
       aggregation =
-          new BaseStateAggregation(fragment.getAggregation(), aggregation, base, arena, query);
+          new BaseStateAggregation(fragment.getAggregation(), aggregation, base, subtraction, arena, query);
       // The operator filters the results instead, of which a top-N drops most first.
       filter = null;
     } else {
