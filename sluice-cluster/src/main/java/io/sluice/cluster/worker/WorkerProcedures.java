@@ -1,4 +1,6 @@
 package io.sluice.cluster.worker;
+import org.jspecify.annotations.Nullable;
+import io.sluice.storage.cache.StateStore;
 
 import io.sluice.cluster.protocol.AttemptProfile;
 import io.sluice.cluster.protocol.Procedure;
@@ -12,7 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
 /** Answers the coordinators' requests for measurements and for the relay of signals. */
-public record WorkerProcedures(SessionManager sessions, RemoteCalls calls, StateCache stateCache) {
+public record WorkerProcedures(SessionManager sessions, RemoteCalls calls, StateCache stateCache, @Nullable StateStore stateStore) {
   private static final Duration RELAY_TIMEOUT = Duration.ofSeconds(2);
 
   public void registerProcedures(Executor backgroundExecutor) {
@@ -23,7 +25,7 @@ public record WorkerProcedures(SessionManager sessions, RemoteCalls calls, State
         backgroundExecutor,
         (_, maxCount) ->
             CompletableFuture.completedFuture(
-                stateCache.listFragments(maxCount).toArray(FragmentUsage[]::new)));
+                stateCache.listFragments(stateStore, maxCount).toArray(FragmentUsage[]::new)));
   }
 
   private CompletableFuture<AttemptProfile> profileAttempt(

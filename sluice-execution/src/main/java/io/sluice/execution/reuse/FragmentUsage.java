@@ -7,6 +7,7 @@ package io.sluice.execution.reuse;
  * @param tenant that of the queries that computed the results
  * @param fragment the operator and the scanned columns
  * @param savedCpuMillis the time that computing each state took, times its hits
+ * @param diskHitCount the hits that read a state from disk, since the worker started
  */
 public record FragmentUsage(
     String tenant,
@@ -15,4 +16,4 @@ public record FragmentUsage(
     long sizeBytes,
     long hitCount,
     long reusedRowCount,
-    double savedCpuMillis) {}
+    double savedCpuMillis, long storedStateCount, long storedBytes, long diskHitCount) {}

@@ -1,4 +1,5 @@
 package io.sluice.execution.reuse;
+import io.sluice.storage.cache.StateStore;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.runtime.io.Clock;
@@ -103,9 +104,12 @@ public final class StateCache {
     return reusedRowCount.sum();
   }
 
-  /** Returns the fragments with the most cached bytes. It visits every entry. */
-  public List<FragmentUsage> listFragments(int maxCount) {
+  /** Returns the fragments with the most cached and stored bytes. It visits every entry, and blocks. */
+  public List<FragmentUsage> listFragments(@Nullable StateStore store, int maxCount) {
     UsageSummary summary = new UsageSummary();
+    if (store != null) {
+ store.listFragments(maxCount).forEach(summary::addStoredFragment);
+ }
     for (Entry entry : entries.values()) {
       summary.addEntry(
           entry.key.getDefinition(),

@@ -61,6 +61,7 @@ final class StateRestoration {
       PartialState state =
           StateCodec.decodeState(content, request.records().getDomains(), aggregation);
       FastPath.RESTORED_STATES.recordUse();
+      request.records().recordRead(state.getSourceRowCount(), state.getSourceNanos());
       states.put(request.key(), state);
       if (!cache.isMemoryShort()) {
         cache.addResult(request.key(), state, query.getTaskGroup().getTenant());

@@ -15,7 +15,7 @@ final class StoredStates {
   private final StateCache cache;
   private final FragmentKey key;
   private final QueryContext query;
-  private byte @Nullable [] digest;
+  private StateStore.@Nullable FragmentName name;
 
   StoredStates(StateCache cache, FragmentKey key, QueryContext query) {
     this.cache = cache;
@@ -27,7 +27,7 @@ final class StoredStates {
   boolean hasStates() {
     return findStore() instanceof StateStore store
         && store.getUsedBytes() > 0
-        && store.hasFragment(getDigest());
+        && store.hasFragment(getName().digest());
   }
 
   /**
@@ -35,7 +35,7 @@ final class StoredStates {
    */
   @Nullable StateRecords findRecords(Span span) {
     return span.getRowCount() >= cache.getMinStoredRowCount() && findStore() != null
-        ? span.run().findStateRecords(getDigest())
+        ? span.run().findStateRecords(getName())
         : null;
   }
 
@@ -71,10 +71,13 @@ final class StoredStates {
     return key.isStorable() ? query.getService(ScanInputs.class).getCache().findStateStore() : null;
   }
 
-  private byte[] getDigest() {
-    if (digest == null) {
-      digest = key.computeDigest();
+  private StateStore.FragmentName getName() {
+    if (name == null) {
+      String tenant = query.getTaskGroup().getTenant();
+      name =
+          new StateStore.FragmentName(
+              key.computeDigest(), () -> FragmentLabel.createLabel(key.definition(), tenant).encode());
     }
-    return digest;
+    return name;
   }
 }

@@ -33,29 +33,29 @@ public final class StateRecords {
      * @param maskHash identifies the rows of the segment that the scan omits
      */
     public @Nullable StateRecords findRecords(
-        byte[] fragmentDigest, long maskHash, EncodedColumn[] encoded) {
+        StateStore.FragmentName fragment, long maskHash, EncodedColumn[] encoded) {
       return group.isStored()
               && group.getResources().storedGroups().findStateStore() instanceof StateStore store
-          ? new StateRecords(store, this, fragmentDigest, maskHash, encoded)
+          ? new StateRecords(store, this, fragment, maskHash, encoded)
           : null;
     }
   }
 
   private final StateStore store;
   private final Source source;
-  private final byte[] fragmentDigest;
+  private final StateStore.FragmentName fragment;
   private final long columnsHash;
   private final List<DictionaryDomain> domains = new ArrayList<>();
 
   private StateRecords(
       StateStore store,
       Source source,
-      byte[] fragmentDigest,
+      StateStore.FragmentName fragment,
       long maskHash,
       EncodedColumn[] encoded) {
     this.store = store;
     this.source = source;
-    this.fragmentDigest = fragmentDigest;
+    this.fragment = fragment;
     long hash = maskHash;
     for (int position = 0; position < encoded.length; position++) {
       if (encoded[position].getDomain() instanceof DictionaryDomain domain) {
@@ -81,12 +81,8 @@ public final class StateRecords {
   /** Returns the encoded state of {@code rows}, or null if no usable one is stored. Blocks. */
   public @Nullable ByteBuffer readState(Interval rows) {
     RecordKey key = createKey(rows);
-    RecordReader record = store.getTier().findRecord(key);
-    if (record == null) {
-      return null;
-    }
-    ByteBuffer content = ByteBuffer.allocate(record.getLength()).order(ByteOrder.LITTLE_ENDIAN);
-    if (!record.tryRead(0, content.limit(), 0, content.array(), 0)) {
+    ByteBuffer content = store.readContent(key);
+    if (content == null) {
       return null;
     }
     for (DictionaryDomain domain : domains) {
@@ -96,6 +92,11 @@ public final class StateRecords {
       }
     }
     return content;
+  }
+
+  /** Counts a state that has been read, and the rows and the time that it stands for. */
+  public void recordRead(long sourceRowCount, long sourceNanos) {
+    store.recordReads(fragment, new StateStore.Reads(1, sourceRowCount, sourceNanos));
   }
 
   /**
@@ -118,8 +119,7 @@ public final class StateRecords {
             getChain(domain).saveEntries(domain, requireNonNull(group.findDiskTier()), scratch));
       }
       encoder.accept(content);
-      store.getTier().writeRecord(createKey(rows), DiskTier.NO_DICTIONARY, content.flip());
-      store.addFragment(fragmentDigest);
+      store.writeState(fragment, createKey(rows), content.flip());
     } catch (QueryException failure) {
       if (!LoadBudget.isRefusal(failure)) {
         throw failure;
@@ -137,7 +137,7 @@ public final class StateRecords {
         source.segment().key(),
         source.segment().membershipHash(),
         columnsHash,
-        fragmentDigest,
+        fragment.digest(),
         rows);
   }
 

@@ -1,4 +1,5 @@
 package io.sluice.storage.disk;
+import java.util.IntSummaryStatistics;
 
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -31,6 +32,14 @@ public final class RecordSelection {
         .sorted(Comparator.comparingLong(RecordIndex.Extent::position))
         .flatMap(extent -> Stream.ofNullable(keyReader.apply(extent)))
         .toList();
+  }
+
+  /** Returns the lengths of the records with each tag. */
+  public Map<Integer, IntSummaryStatistics> summarizeLengths() {
+    Map<Integer, IntSummaryStatistics> lengthsByTag = new TreeMap<>();
+    extentsByTag.forEach((tag, extents) ->
+        lengthsByTag.put(tag, extents.stream().mapToInt(RecordIndex.Extent::length).summaryStatistics()));
+    return lengthsByTag;
   }
 
   public List<RecordKey> readAllKeys() {

@@ -1,4 +1,5 @@
 package io.sluice.storage.scan;
+import io.sluice.storage.cache.StateStore;
 
 import io.sluice.columnar.Dictionary;
 import io.sluice.columnar.Value;
@@ -93,10 +94,10 @@ public final class RowRun {
   /**
    * Returns the stored states of a fragment over the run's segment, or null if it can have none.
    */
-  public @Nullable StateRecords findStateRecords(byte[] fragmentDigest) {
+  public @Nullable StateRecords findStateRecords(StateStore.FragmentName fragment) {
     RowMask mask = rows.mask();
     return rows.source() instanceof StateRecords.Source source && rows.tenantConstraint() == null
-        ? source.findRecords(fragmentDigest, mask == null ? 0 : mask.getHash(), getColumns())
+        ? source.findRecords(fragment, mask == null ? 0 : mask.getHash(), getColumns())
         : null;
   }
 

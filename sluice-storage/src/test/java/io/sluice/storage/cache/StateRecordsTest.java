@@ -25,6 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Each test starts with one stored state of a segment that small tenants share. */
 class StateRecordsTest {
   private static final String STATE = "the aggregate of some rows";
+  private static final String LABEL = "the name of a fragment";
   private static final SegmentKey KEY = new SegmentKey.Remainder(7);
   private static final Interval ROWS = new Interval(0, 100);
   private static final long MEMBERSHIP_HASH = 11;
@@ -76,9 +77,9 @@ class StateRecordsTest {
 
   @Test
   void erasesStatesWithTheirRows() throws IOException {
-    assertThat(readCacheFiles()).contains(STATE);
+    assertThat(readCacheFiles()).contains(STATE, LABEL);
     worker.deleteTable(table);
-    assertThat(readCacheFiles()).doesNotContain(STATE);
+    assertThat(readCacheFiles()).doesNotContain(STATE, LABEL);
   }
 
   @Test
@@ -111,7 +112,7 @@ class StateRecordsTest {
     var segment = new Segment.Identity(group.getId(), key, membershipHash);
     return requireNonNull(
         new StateRecords.Source(group, segment, List.of())
-            .findRecords(new byte[] {(byte) fragmentNumber}, maskHash, new EncodedColumn[0]));
+            .findRecords(new StateStore.FragmentName(new byte[] {(byte) fragmentNumber}, () -> LABEL.getBytes(ISO_8859_1)), maskHash, new EncodedColumn[0]));
   }
 
   private String readCacheFiles() throws IOException {
