@@ -212,12 +212,14 @@ final class SpanPlanner {
     Span span = lookup.spans().getFirst();
     if (span.getRowCount() < minComputedRowCount) {
       return ReuseOutcome.TOO_FEW_ROWS;
-    } else if (cache.isMemoryShort() && storedStates.findRecords(span) == null) {
+    }
+    boolean isStorable = storedStates.findRecords(span) != null;
+    if (cache.isMemoryShort() && !isStorable) {
       return ReuseOutcome.MEMORY_SHORTAGE;
     }
-    return cache.countRequest(lookup.key().hashCode()) < minRequestCount
-        ? ReuseOutcome.TOO_FEW_REQUESTS
-        : null;
+    int hashCode = lookup.key().hashCode();
+    int requestCount = isStorable ? cache.countRequest(hashCode) : cache.countRequestSinceEviction(hashCode);
+    return requestCount < minRequestCount ? ReuseOutcome.TOO_FEW_REQUESTS : null;
   }
 
   /** Records a request for several spans without a common state. */
@@ -230,7 +232,7 @@ final class SpanPlanner {
             RequestCounter.MAX_COUNT,
             1 + minRequestCount * (copiesLargeCore ? LARGE_WINDOW_REQUEST_FACTOR : 1));
     long rowCount = Span.countRows(lookup.spans());
-    return cache.countRequest(lookup.key().hashCode()) >= requiredCount
+    return cache.countRequestSinceEviction(lookup.key().hashCode()) >= requiredCount
         && parts.tasks.isEmpty()
         && !cache.isMemoryShort()
         && rowCount >= minComputedRowCount

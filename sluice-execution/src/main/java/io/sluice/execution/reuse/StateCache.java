@@ -29,11 +29,17 @@ public final class StateCache {
   /** Scanning fewer rows costs about as much as finding and merging a state. */
   public static final int DEFAULT_MIN_SPAN_ROW_COUNT = 1 << 13;
 
-  /** Up to this fraction of the pool, states displace the pages of other caches. */
-  private static final int GUARANTEED_SHARE_DIVISOR = 16;
+  /** Up to this fraction of the pool, states always displace the pages of other caches. */
+  private static final int MIN_SHARE_DIVISOR = 16;
 
-  /** Up to this fraction of the pool, states use free memory. */
-  private static final int MAX_SHARE_DIVISOR = 4;
+  /** Up to this fraction, they use free memory, and displace pages if recent hits justify it. */
+  private static final int MAX_SHARE_DIVISOR = Integer.getInteger("share", 3);
+
+  /** The guaranteed share is this multiple of the working set, which leaves room for its growth. */
+  private static final double WORKING_SET_FACTOR = 1.25;
+
+  /** An entry without a hit is among the first to go: it survives evictions of about this fraction. */
+  private static final int TURNOVER_DIVISOR = 4;
 
   /** One result has at most this fraction of the pool. */
   private static final int STATE_SHARE_DIVISOR = 64;
@@ -55,6 +61,7 @@ public final class StateCache {
     double priority;
     long useCount;
     long inheritedUseCount;
+    long lastHitPeriod;
 
     Entry(StateKey key, CachedResult result, String tenant) {
       this.tenant = tenant;
@@ -70,6 +77,7 @@ public final class StateCache {
   private final int minSpanRowCount;
   private final Map<StateKey, Entry> entries = new ConcurrentHashMap<>();
   private final Map<StateKey, PendingState> pendingStates = new ConcurrentHashMap<>();
+  private final WorkingSet workingSet;
   private final RequestCounter requests = new RequestCounter();
   private final LongAdder reusedRowCount = new LongAdder();
   private final AtomicLong pendingWriteBytes = new AtomicLong();
@@ -83,12 +91,16 @@ public final class StateCache {
   @GuardedBy("this")
   private long lastSequenceNumber;
 
+  /** The evicted bytes as a multiple of those that an entry without a hit survives. */
+  private volatile double turnoverCount;
+
   private volatile double evictedPriority;
   private volatile long shortageEndNanos;
 
   /** Creates a cache of states over spans of a multiple of {@code minSpanRowCount} rows. */
   public StateCache(MemoryPool pool, Clock clock, int minSpanRowCount) {
     this.clock = clock;
+    this.workingSet = new WorkingSet(clock);
     this.shortageEndNanos = clock.getNanos();
     this.pool = pool;
     this.minSpanRowCount = minSpanRowCount;
@@ -122,7 +134,7 @@ public final class StateCache {
   }
 
   /**
-   * Returns whether queries have recently needed the guaranteed share, so that a new result would
+   * Returns whether queries have recently needed the minimum share, so that a new result would
    * not survive until its reuse.
    */
   boolean isMemoryShort() {
@@ -167,8 +179,17 @@ public final class StateCache {
     return requests.countRequest(hashCode);
   }
 
+  /**
+   * Like {@link #countRequest}, but counts only the requests that a new entry would have survived
+   * until now.
+   */
+  int countRequestSinceEviction(int hashCode) {
+    return requests.countRequest(hashCode + (int) turnoverCount);
+  }
+
   void resetRequests(int hashCode) {
     requests.resetRequests(hashCode);
+    requests.resetRequests(hashCode + (int) turnoverCount);
   }
 
   @Nullable PartialState findState(StateKey key) {
@@ -181,6 +202,7 @@ public final class StateCache {
       return null;
     }
     recordUse(entry);
+    entry.lastHitPeriod = workingSet.recordHit(entry.lastHitPeriod, entry.byteCount);
     return entry.result;
   }
 
@@ -263,12 +285,15 @@ public final class StateCache {
   }
 
   private long getGuaranteedBytes() {
-    return pool.getCapacityBytes() / GUARANTEED_SHARE_DIVISOR;
+    return Math.clamp(
+        (long) (WORKING_SET_FACTOR * workingSet.getBytes()),
+        pool.getCapacityBytes() / MIN_SHARE_DIVISOR,
+        pool.getCapacityBytes() / MAX_SHARE_DIVISOR);
   }
 
   private long evictBytes(long bytes, boolean includeProtected) {
     long surplusBytes = getReservedBytes() - getGuaranteedBytes();
-    if (includeProtected && bytes > surplusBytes) {
+    if (includeProtected && getReservedBytes() - bytes < pool.getCapacityBytes() / MIN_SHARE_DIVISOR) {
       shortageEndNanos = clock.getNanos() + SHORTAGE_NANOS;
     }
     return evictEntries(includeProtected ? bytes : Math.min(bytes, surplusBytes));
@@ -288,6 +313,7 @@ public final class StateCache {
           evictedBytes += entry.byteCount;
         }
       }
+      turnoverCount += (double) TURNOVER_DIVISOR * evictedBytes / Math.max(1, getReservedBytes());
     }
     memory.release(evictedBytes);
     return evictedBytes;

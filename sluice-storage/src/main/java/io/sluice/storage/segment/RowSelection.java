@@ -141,7 +141,7 @@ public final class RowSelection {
   }
 
   /** Returns the rows of a selection that is not a range. */
-  int[] getRows() {
+  public int[] getRows() {
     return rows;
   }
 
