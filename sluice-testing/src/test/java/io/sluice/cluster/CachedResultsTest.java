@@ -56,9 +56,6 @@ class CachedResultsTest {
               + LIMIT,
           "SELECT page, count(*) FROM e WHERE page LIKE '%1%' GROUP BY 1 ORDER BY 2 DESC" + LIMIT,
           "SELECT page, count(*) FROM e WHERE page NOT LIKE '%2' GROUP BY 1 ORDER BY 1",
-          "SELECT count(*), count(*) FILTER (WHERE low < high), sum(low) FROM (SELECT min(amount) AS low, max(amount) AS high FROM e GROUP BY user_id) u",
-          "SELECT row_count, count(*), avg(total), sum(total) FILTER (WHERE total > 900) FROM (SELECT count(*) AS row_count, sum(amount) AS total FROM e GROUP BY user_id) u WHERE row_count % 8 = 1 GROUP BY 1 ORDER BY 1",
-          "SELECT count(*), sum(high) FROM (SELECT max(weight) AS high FROM e GROUP BY page) p",
           "SELECT count(DISTINCT user_id), count(*) FROM e",
           "SELECT date_trunc('hour', event_time), count(DISTINCT user_id) FROM e GROUP BY 1 ORDER BY 1",
           "SELECT coalesce(kind, ''), count(DISTINCT user_id) FILTER (WHERE amount > 0), sum(amount) FROM e GROUP BY 1 ORDER BY 2 DESC"
@@ -81,7 +78,6 @@ class CachedResultsTest {
                 FastPath.SWAPPED_JOINS,
                 FastPath.TOP_N_SKIPPED_GROUPS,
                 FastPath.JOINED_STATES,
-FastPath.SUBTRACTED_STATES,
                 FastPath.EXTENDED_STATES,
                 FastPath.BASE_STATE_GROUPS,
                 FastPath.BASE_STATE_PAIRS)
@@ -106,28 +102,33 @@ FastPath.SUBTRACTED_STATES,
     }
   }
 
-  @Test
-  void mergesOnlyTheDistinctValuesOfBucketsThatTheEdgeHas() {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          BASE_STATE_KEY_RANGES | SELECT date_trunc('hour', event_time), count(DISTINCT user_id) FILTER (WHERE amount > 30) FROM e GROUP BY 1 ORDER BY 1
+          SUBTRACTED_STATES | SELECT count(*), count(*) FILTER (WHERE low < high), sum(low) FROM (SELECT min(amount) AS low, max(amount) AS high FROM e GROUP BY page) g
+          SUBTRACTED_STATES | SELECT row_count, count(*), avg(total), sum(total) FILTER (WHERE total > 900) FROM (SELECT count(*) AS row_count, sum(amount) AS total FROM e GROUP BY page) g WHERE row_count % 3 = 1 GROUP BY 1 ORDER BY 1
+          SUBTRACTED_STATES | SELECT left(page, 6), count(*), sum(high / 1000) FROM (SELECT page, max(weight) AS high FROM e GROUP BY page) g GROUP BY 1 ORDER BY 1
+          BASE_STATE_GROUPS | SELECT count(*), sum(high) FROM (SELECT max(weight) AS high FROM e GROUP BY page) g
+          """)
+  void matchesUncachedExecutionOfAWindowWithOneEdge(FastPath path, String statement) {
     Random random = new Random(7);
     ChangingCatalog tables = new ChangingCatalog(random);
     SimulatedCluster cluster =
-        new SimulatedCluster(7)
-            .setCatalog(tables.getCatalog())
-            .setRowsPerPartition(100_000)
-            .startNodes(1, 0);
-    long initialCount = FastPath.BASE_STATE_KEY_RANGES.getUseCount();
-    for (int step = 0; step < 40; step++) {
-      checkStatement(
-          cluster,
-          "SELECT date_trunc('hour', event_time), count(DISTINCT user_id) FILTER (WHERE amount > 30) FROM e GROUP BY 1 ORDER BY 1",
-          "tenant_id = 1",
-          "event_time >= '1970-01-01T00:%02d'".formatted(random.nextInt(10)),
-          () -> {});
-      if (step > 30) {
+        new SimulatedCluster(7).setCatalog(tables.getCatalog()).setRowsPerPartition(100_000).startNodes(1, 0);
+    long initialCount = path.getUseCount();
+    for (int step = 0; step < 24; step++) {
+      String window = "event_time >= '1970-01-01T00:%02d'".formatted(1 + random.nextInt(10));
+      checkStatement(cluster, statement, "tenant_id = 1", window, () -> {});
+      if (step > 20) {
         tables.changeEvents();
       }
     }
-    assertThat(FastPath.BASE_STATE_KEY_RANGES.getUseCount()).isGreaterThan(initialCount);
+    assertThat(path.getUseCount()).isGreaterThan(initialCount);
+    cluster.assertReleasedWithin(Duration.ofSeconds(5));
   }
 
   @Test

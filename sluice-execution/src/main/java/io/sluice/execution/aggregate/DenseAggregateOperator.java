@@ -60,7 +60,9 @@ final class DenseAggregateOperator implements MergingAggregation {
   private boolean hasGeneralInput;
   private boolean isGeneralInputFinished;
   private long flushedGroupCount;
-  private long omittedRowCount;
+
+  /** Negative while the estimate of the scan applies. */
+  private long expectedRowCount = -1;
 
   DenseAggregateOperator(
       DensePlan plan, boolean emitsResults, MergingAggregation general, OperatorContext context) {
@@ -151,8 +153,8 @@ final class DenseAggregateOperator implements MergingAggregation {
   }
 
   @Override
-  public void setOmittedRowCount(long rowCount) {
-    omittedRowCount = rowCount;
+  public void setExpectedRowCount(long rowCount) {
+    expectedRowCount = rowCount;
   }
 
   @Override
@@ -213,7 +215,7 @@ final class DenseAggregateOperator implements MergingAggregation {
         table.addBatch(
             batch,
             inputHasStates,
-            hasGeneralInput ? 0 : Math.max(0, context.getExpectedRowCount() - omittedRowCount));
+            hasGeneralInput ? 0 : expectedRowCount < 0 ? context.getExpectedRowCount() : expectedRowCount);
     if (outcome == DenseTable.Outcome.ADDED) {
       input = null;
       flushIfMemoryIsShort();

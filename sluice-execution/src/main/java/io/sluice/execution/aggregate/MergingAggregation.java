@@ -18,6 +18,6 @@ public interface MergingAggregation extends Operator {
   /** Before any input, permits omitting the results that {@code filter} rejects. */
   default void setTopGroupFilter(TopGroupFilter filter) {}
 
-  /** Before any input, declares that about {@code rowCount} of the scan's rows never arrive. */
-  default void setOmittedRowCount(long rowCount) {}
+  /** Before any input, replaces the scan's estimate of the rows and states that will arrive. */
+  default void setExpectedRowCount(long rowCount) {}
 }

@@ -34,7 +34,6 @@ import org.jspecify.annotations.Nullable;
 /** A compiled aggregation whose states can be reused. Thread-safe. */
 public final class Fragment implements MergingAggregation.Factory {
 
-  private static final int MIN_JOINED_VERSION_REQUEST_COUNT = 8;
 
   /** Creates the operator for the node at which facts or their states enter a subtree. */
   private interface FactSource {
@@ -149,12 +148,7 @@ public final class Fragment implements MergingAggregation.Factory {
 
   /** Returns whether states have replaced most rows of recent executions. */
   boolean coversMostRows() {
-    return getCoverageBalance() >= 0;
-  }
-
-  private long getCoverageBalance() {
-    return getBenefit().getCoverageBalance()
-        + (lowerFragment == null ? 0 : lowerFragment.getCoverageBalance());
+    return getBenefit().getCoverageBalance() >= 0;
   }
 
   PlanNode.Aggregate getNode() {
@@ -203,18 +197,6 @@ public final class Fragment implements MergingAggregation.Factory {
   }
 
   /**
-   * Returns the fragment whose states an execution uses. States above a join are smaller, but are
-   * worth computing only for a version of the joined table that many queries read.
-   */
-  Fragment chooseStateFragment(QueryContext query, int timePosition, StateCache cache) {
-    return lowerFragment == null
-            || cache.countRequest(createKey(query, timePosition).hashCode())
-                >= MIN_JOINED_VERSION_REQUEST_COUNT
-        ? this
-        : lowerFragment.chooseStateFragment(query, timePosition, cache);
-  }
-
-  /**
    * Records an execution, and returns whether a recent one had its parameters, or one has stored
    * states.
    */
@@ -228,12 +210,12 @@ public final class Fragment implements MergingAggregation.Factory {
             && new StoredStates(cache, key, query).hasStates());
   }
 
-  /** Turns the {@code states} of a result of {@link #chooseStateFragment} into this fragment's. */
-  Operator joinStates(OperatorContext context, Fragment stateFragment, Operator states) {
-    if (stateFragment == this) {
+  /** Turns {@code states} of the {@linkplain #getLowestFragment lowest fragment} into this one's. */
+  Operator joinStates(OperatorContext context, Operator states) {
+    if (lowerFragment == null) {
       return states;
     }
-    Operator lowerStates = requireNonNull(lowerFragment).joinStates(context, stateFragment, states);
+    Operator lowerStates = lowerFragment.joinStates(context, states);
     return createSubtree(
         requireNonNull(split).joinedStates(), new IsolatedContext(context), (_, _) -> lowerStates);
   }

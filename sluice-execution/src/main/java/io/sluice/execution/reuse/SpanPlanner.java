@@ -1,4 +1,5 @@
 package io.sluice.execution.reuse;
+import static java.util.Objects.requireNonNull;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 
@@ -25,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * spans, then the spans of the core. The core is the large spans, which stay the same while the
  * window slides by a few percent. A higher state has each group once and not once for each span,
  * but serves fewer windows.
+ *
+ * <p>A fragment with joins has states at two <em>levels</em>. Those of its facts outlive the versions
+ * of the joined tables. The joined ones are smaller, and are derived from them.
  */
 final class SpanPlanner {
   /** Spans with less than this fraction of a window's rows are not part of its core. */
@@ -41,41 +45,75 @@ final class SpanPlanner {
 
   /** The ways to the states of some spans. Each span is in one of them. */
   static final class Plan {
-    final SequencedMap<StateKey, PartialState> states = new LinkedHashMap<>();
+    /** Cached states of the lowest fragment. */
+    final SequencedMap<StateKey, PartialState> factStates = new LinkedHashMap<>();
+
+    /** Cached states of the whole fragment, if that is another. */
+    final SequencedMap<StateKey, PartialState> joinedStates = new LinkedHashMap<>();
+
     final List<StateTask> tasks = new ArrayList<>(0);
     private final List<Span> scannedSpans = new ArrayList<>(0);
     private long rejectedRowCount;
+    private long otherRowCount;
+
+    boolean isEmpty() {
+      return factStates.isEmpty() && joinedStates.isEmpty() && tasks.isEmpty();
+    }
+
+    /** Returns the rows that have gone back to the scan. */
+    long getOtherRowCount() {
+      return otherRowCount;
+    }
 
     private void addPlan(Plan other) {
-      states.putAll(other.states);
+      factStates.putAll(other.factStates);
+      joinedStates.putAll(other.joinedStates);
       tasks.addAll(other.tasks);
       scannedSpans.addAll(other.scannedSpans);
       rejectedRowCount += other.rejectedRowCount;
     }
   }
 
+  /** {@code minRowCount} is that of the spans for which a state is computed. */
+  private record Level(Fragment fragment, FragmentKey key, int keyHashCode, int minRequestCount, long minRowCount) {
+    static Level createLevel(Fragment fragment, QueryContext query, int timePosition) {
+      FragmentKey key = fragment.createKey(query, timePosition);
+      return new Level(
+          fragment,
+          key,
+          key.hashCode(),
+          fragment.getBenefit().getMinRequestCount(),
+          fragment.estimateJoinedRowCount(query) / JOINED_SHARE_DIVISOR);
+    }
+
+    Entry findEntry(List<StateKey.Rows> rows, StateCache cache) {
+      StateKey stateKey = new StateKey(key, keyHashCode, rows);
+      return new Entry(stateKey, cache.findState(stateKey));
+    }
+  }
+
+  /** What the cache had under {@code key}. */
+  private record Entry(StateKey key, @Nullable PartialState state) {
+    @Nullable PartialState findUsableState() {
+      return state == null || state.isRejected() ? null : state;
+    }
+  }
+
   /**
    * Some spans, and what the cache had for them.
    *
-   * @param lowerState the usable state of the lowest fragment, if {@code state} is null
+   * @param joined null if the spans have no joined level
+   * @param facts null if the joined state is usable
    * @param parts a division of the spans, if neither state is usable
    */
-  private record Lookup(
-      List<Span> spans,
-      StateKey key,
-      @Nullable PartialState state,
-      @Nullable PartialState lowerState,
-      List<Lookup> parts) {}
+  private record Lookup(List<Span> spans, @Nullable Entry joined, @Nullable Entry facts, List<Lookup> parts) {}
 
   private final Fragment fragment;
   private final StateCache cache;
   private final QueryContext query;
   private final List<RowRun> runs;
-  private final FragmentKey fragmentKey;
-  private final int fragmentHashCode;
-  private final @Nullable FragmentKey lowerKey;
-  private final int minRequestCount;
-  private final long minComputedRowCount;
+  private final Level factLevel;
+  private final @Nullable Level joinedLevel;
   private final StoredStates storedStates;
   private final StateRestoration restoration;
   private final List<Span> spans = new ArrayList<>();
@@ -95,25 +133,21 @@ final class SpanPlanner {
     this.query = query;
     this.cache = cache;
     this.runs = runs;
-    this.fragmentKey = fragment.createKey(query, timePosition);
-    this.fragmentHashCode = fragmentKey.hashCode();
-    Fragment lowest = fragment.getLowestFragment();
-    this.lowerKey = lowest == fragment ? null : lowest.createKey(query, timePosition);
-    this.minRequestCount = fragment.getBenefit().getMinRequestCount();
-    this.minComputedRowCount = fragment.estimateJoinedRowCount(query) / JOINED_SHARE_DIVISOR;
-    this.storedStates = new StoredStates(cache, fragmentKey, query);
+    this.factLevel = Level.createLevel(fragment.getLowestFragment(), query, timePosition);
+    this.joinedLevel = factLevel.fragment() == fragment ? null : Level.createLevel(fragment, query, timePosition);
+    this.storedStates = new StoredStates(cache, factLevel.key(), query);
     this.restoration = new StateRestoration(memory);
   }
 
   /** Finds the states that are in memory, and returns the end of the reads of those on disk. */
   CompletableFuture<?> findStates() {
     for (RowRun run : runs) {
-      Span.divideRun(run, fragmentKey.timePosition(), cache.getMinSpanRowCount(), spans);
+      Span.divideRun(run, factLevel.key().timePosition(), cache.getMinSpanRowCount(), spans);
     }
     if (!spans.isEmpty()) {
       window = findStates(spans, Long.highestOneBit(Span.countRows(spans)) / CORE_SHARE_DIVISOR);
     }
-    return restoration.startReads(query, fragment.getAggregation(), cache);
+    return restoration.startReads(query, factLevel.fragment().getAggregation(), cache);
   }
 
   /** After the reads, plans some rows of the runs, and gives the rest back to {@code scan}. */
@@ -122,7 +156,7 @@ final class SpanPlanner {
       (runs.isEmpty() ? ReuseOutcome.ROWS_NOT_CACHED : ReuseOutcome.TOO_FEW_ROWS)
           .recordOutcome(context);
     }
-    Plan plan = window == null ? new Plan() : planLookup(window, context);
+    Plan plan = window == null ? new Plan() : planLookup(window, true, context);
     returnOtherRows(plan, scan);
     creditSmallStates(plan);
     return plan;
@@ -135,33 +169,30 @@ final class SpanPlanner {
     }
     // The order of the runs depends on which of them are in memory.
     rows.sort(Comparator.comparingInt(StateKey.Rows::hashCode));
-    StateKey key = new StateKey(fragmentKey, fragmentHashCode, rows);
-    PartialState state = cache.findState(key);
-    if (state != null && !state.isRejected()) {
-      return new Lookup(selected, key, state, null, List.of());
+    Entry joined =
+        joinedLevel == null || Span.countRows(selected) < joinedLevel.minRowCount()
+            ? null
+            : joinedLevel.findEntry(rows, cache);
+    if (joined != null && joined.findUsableState() != null) {
+      return new Lookup(selected, joined, null, List.of());
     }
-    if (state == null
-        && lowerKey != null
-        && Span.countRows(selected) >= minComputedRowCount
-        && cache.findState(new StateKey(lowerKey, lowerKey.hashCode(), rows))
-            instanceof PartialState lowerState
-        && !lowerState.isRejected()) {
-      return new Lookup(selected, key, null, lowerState, List.of());
+    Entry facts = factLevel.findEntry(rows, cache);
+    if (facts.findUsableState() != null) {
+      return new Lookup(selected, joined, facts, List.of());
     }
     if (selected.size() > 1) {
-      return new Lookup(selected, key, state, null, findParts(selected, minCoreRowCount));
+      return new Lookup(selected, joined, facts, findParts(selected, minCoreRowCount));
     }
     Span span = selected.getFirst();
-    if (state == null && storedStates.findRecords(span) instanceof StateRecords records) {
-      restoration.requestState(key, records, span.getInterval());
+    if (facts.state() == null && storedStates.findRecords(span) instanceof StateRecords records) {
+      restoration.requestState(facts.key(), records, span.getInterval());
     }
     boolean hasSmallerStates =
-        state != null
+        facts.state() != null
             && span.getRowCount() > cache.getMinSpanRowCount()
             && StateComputation.isLimitedByPool(span.getRowCount(), cache);
-    List<Span> children =
-        hasSmallerStates ? span.listChildren(cache.getMinSpanRowCount()) : List.of();
-    return new Lookup(selected, key, state, null, findParts(children, 0));
+    List<Span> children = hasSmallerStates ? span.listChildren(cache.getMinSpanRowCount()) : List.of();
+    return new Lookup(selected, joined, facts, findParts(children, 0));
   }
 
   private List<Lookup> findParts(List<Span> selected, long minCoreRowCount) {
@@ -180,80 +211,118 @@ final class SpanPlanner {
     return parts;
   }
 
-  private Plan planLookup(Lookup lookup, OperatorContext context) {
-    Plan plan = new Plan();
-    PartialState state = lookup.state();
-    if (restoration.findState(lookup.key()) instanceof PartialState restored) {
-      ReuseOutcome.RESTORED.recordOutcome(context);
-      state = restored;
+  /** Only the highest lookup that has been requested often enough gets a joined state. */
+  private Plan planLookup(Lookup lookup, boolean mayJoin, OperatorContext context) {
+    Entry joined = lookup.joined();
+    if (joined != null && joined.findUsableState() instanceof PartialState state) {
+      Plan plan = new Plan();
+      plan.joinedStates.put(joined.key(), state);
+      return plan;
     }
-    if (state != null && !state.isRejected()) {
-      plan.states.put(lookup.key(), state);
-    } else if (lookup.lowerState() instanceof PartialState lowerState) {
-      plan.tasks.add(
-          new StateTask(lookup.key(), lookup.spans(), List.of(), List.of(lowerState), List.of()));
-    } else if (!lookup.parts().isEmpty()) {
-      lookup.parts().forEach(part -> plan.addPlan(planLookup(part, context)));
-      return state == null && shouldMergeParts(lookup, plan) ? planComputation(lookup, plan) : plan;
-    } else {
-      plan.scannedSpans.addAll(lookup.spans());
-      plan.rejectedRowCount = state == null ? 0 : state.getSourceRowCount();
-      ReuseOutcome obstacle = state == null ? findObstacle(lookup) : ReuseOutcome.STATE_TOO_LARGE;
-      if (obstacle == null) {
-        return planComputation(lookup, plan);
-      }
-      obstacle.recordOutcome(context);
-    }
-    return plan;
+    boolean isJoined =
+        mayJoin
+            && joined != null
+            && joined.state() == null
+            && !cache.isMemoryShort()
+            && cache.countRequestSinceEviction(joined.key().hashCode())
+                >= requireNonNull(joinedLevel).minRequestCount();
+    Plan plan = planFacts(lookup, mayJoin && !isJoined, context);
+    return isJoined && plan.tasks.isEmpty()
+        ? planTask(
+            new StateTask(
+                fragment,
+                requireNonNull(joined).key(),
+                lookup.spans(),
+                List.copyOf(plan.joinedStates.values()),
+                List.copyOf(plan.factStates.values()),
+                plan.scannedSpans))
+        : plan;
   }
 
-  /** Records a request for one span without a state, and returns why it gets none now, or null. */
-  private @Nullable ReuseOutcome findObstacle(Lookup lookup) {
-    Span span = lookup.spans().getFirst();
-    if (span.getRowCount() < minComputedRowCount) {
+  private Plan planFacts(Lookup lookup, boolean mayJoinParts, OperatorContext context) {
+    Plan plan = new Plan();
+    Entry facts = requireNonNull(lookup.facts());
+    if (restoration.findState(facts.key()) instanceof PartialState restored) {
+      ReuseOutcome.RESTORED.recordOutcome(context);
+      plan.factStates.put(facts.key(), restored);
+      return plan;
+    }
+    if (facts.findUsableState() instanceof PartialState state) {
+      plan.factStates.put(facts.key(), state);
+      return plan;
+    }
+    boolean isComputed;
+    if (lookup.parts().isEmpty()) {
+      plan.scannedSpans.addAll(lookup.spans());
+      plan.rejectedRowCount = facts.state() == null ? 0 : Span.countRows(lookup.spans());
+      ReuseOutcome obstacle = findObstacle(lookup.spans().getFirst(), facts);
+      if (obstacle != null) {
+        obstacle.recordOutcome(context);
+      }
+      isComputed = obstacle == null;
+    } else {
+      lookup.parts().forEach(part -> plan.addPlan(planLookup(part, mayJoinParts, context)));
+      isComputed = facts.state() == null && shouldMergeParts(lookup, facts.key(), plan);
+    }
+    return isComputed
+        ? planTask(
+            new StateTask(
+                factLevel.fragment(),
+                facts.key(),
+                lookup.spans(),
+                List.copyOf(plan.factStates.values()),
+                List.of(),
+                plan.scannedSpans))
+        : plan;
+  }
+
+  /** Records a request for one span without a usable state, and returns why it gets none, or null. */
+  private @Nullable ReuseOutcome findObstacle(Span span, Entry facts) {
+    if (facts.state() != null) {
+      return ReuseOutcome.STATE_TOO_LARGE;
+    } else if (span.getRowCount() < factLevel.minRowCount()) {
       return ReuseOutcome.TOO_FEW_ROWS;
     }
     boolean isStorable = storedStates.findRecords(span) != null;
     if (cache.isMemoryShort() && !isStorable) {
       return ReuseOutcome.MEMORY_SHORTAGE;
     }
-    int hashCode = lookup.key().hashCode();
+    int hashCode = facts.key().hashCode();
     int requestCount = isStorable ? cache.countRequest(hashCode) : cache.countRequestSinceEviction(hashCode);
-    return requestCount < minRequestCount ? ReuseOutcome.TOO_FEW_REQUESTS : null;
+    return requestCount < factLevel.minRequestCount() ? ReuseOutcome.TOO_FEW_REQUESTS : null;
   }
 
-  /** Records a request for several spans without a common state. */
-  private boolean shouldMergeParts(Lookup lookup, Plan parts) {
+  /** Records a request for several spans without a common state of their facts. */
+  private boolean shouldMergeParts(Lookup lookup, StateKey key, Plan parts) {
     boolean copiesLargeCore =
         lookup.parts().getFirst().spans().size() > 1
-            && !parts.states.values().stream().allMatch(PartialState::isSmall);
+            && !parts.factStates.values().stream().allMatch(PartialState::isSmall);
     int requiredCount =
         Math.min(
             RequestCounter.MAX_COUNT,
-            1 + minRequestCount * (copiesLargeCore ? LARGE_WINDOW_REQUEST_FACTOR : 1));
+            1 + factLevel.minRequestCount() * (copiesLargeCore ? LARGE_WINDOW_REQUEST_FACTOR : 1));
     long rowCount = Span.countRows(lookup.spans());
-    return cache.countRequestSinceEviction(lookup.key().hashCode()) >= requiredCount
+    return cache.countRequestSinceEviction(key.hashCode()) >= requiredCount
         && parts.tasks.isEmpty()
+        && parts.joinedStates.isEmpty()
         && !cache.isMemoryShort()
-        && rowCount >= minComputedRowCount
+        && rowCount >= factLevel.minRowCount()
         && parts.rejectedRowCount <= rowCount / REJECTED_SHARE_DIVISOR;
   }
 
-  private static Plan planComputation(Lookup lookup, Plan inputs) {
+  private static Plan planTask(StateTask task) {
     Plan plan = new Plan();
-    plan.tasks.add(
-        new StateTask(lookup.key(), lookup.spans(), List.copyOf(inputs.states.values()), List.of(), inputs.scannedSpans));
+    plan.tasks.add(task);
     return plan;
   }
 
   private void creditSmallStates(Plan plan) {
     long rowCount = 0;
-    for (PartialState state : plan.states.values()) {
+    for (PartialState state : plan.factStates.values()) {
       rowCount += state.isSmall() ? state.getSourceRowCount() : 0;
     }
-    if (fragmentKey.isStorable()
-        && rowCount >= (long) Span.LEVEL_RATIO * cache.getMinStoredRowCount()) {
-      query.getService(Precomputer.class).recordReuse(fragment, fragmentKey, query, rowCount);
+    if (factLevel.key().isStorable() && rowCount >= (long) Span.LEVEL_RATIO * cache.getMinStoredRowCount()) {
+      query.getService(Precomputer.class).recordReuse(factLevel.fragment(), factLevel.key(), query, rowCount);
     }
   }
 
@@ -291,6 +360,7 @@ final class SpanPlanner {
         FastPath.STORED_SPANS.recordUse();
       }
     }
-    fragment.getBenefit().recordCoverage(coveredRowCount, rowCount - coveredRowCount);
+    plan.otherRowCount = rowCount - coveredRowCount;
+    fragment.getBenefit().recordCoverage(coveredRowCount, plan.otherRowCount);
   }
 }

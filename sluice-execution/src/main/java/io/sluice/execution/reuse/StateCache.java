@@ -33,7 +33,7 @@ public final class StateCache {
   private static final int MIN_SHARE_DIVISOR = 16;
 
   /** Up to this fraction, they use free memory, and displace pages if recent hits justify it. */
-  private static final int MAX_SHARE_DIVISOR = Integer.getInteger("share", 3);
+  private static final int MAX_SHARE_DIVISOR = 3;
 
   /** The guaranteed share is this multiple of the working set, which leaves room for its growth. */
   private static final double WORKING_SET_FACTOR = 1.25;

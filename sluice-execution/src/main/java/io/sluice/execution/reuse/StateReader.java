@@ -61,10 +61,6 @@ final class StateReader {
     return domains.get(domainId);
   }
 
-  boolean isEmpty() {
-    return states.isEmpty();
-  }
-
   /** Returns a source of the rows of the states, which have no DISTINCT values. */
   Operator createSource() {
     return new Operator() {

@@ -1,16 +1,16 @@
 package io.sluice.execution.reuse;
 
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * The computation of the state of {@code spans}, which the cache lacked when the task was planned.
  * Each of their rows is in exactly one of the three inputs.
  *
- * @param states cached states of the same fragment
+ * @param states cached states of {@code fragment}
  * @param lowerStates cached states of the {@linkplain Fragment#getLowestFragment lowest fragment}
  */
 record StateTask(
+    Fragment fragment,
     StateKey key,
     List<Span> spans,
     List<PartialState> states,
@@ -18,9 +18,5 @@ record StateTask(
     List<Span> scannedSpans) {
   long getSourceRowCount() {
     return Span.countRows(spans);
-  }
-
-  Stream<PartialState> streamInputStates() {
-    return Stream.concat(states.stream(), lowerStates.stream());
   }
 }

@@ -36,9 +36,6 @@ final class TaskQueue {
   @GuardedBy("this")
   private @Nullable Map<Long, DictionaryDomain> domains;
 
-  @GuardedBy("this")
-  private @Nullable Fragment stateFragment;
-
   /** Set while stored states are read. */
   @GuardedBy("this")
   private @Nullable Planning planning;
@@ -49,12 +46,12 @@ final class TaskQueue {
 
   /**
    * Plans the tasks if the caller is the first, which precedes any read of {@code scan}. Returns
-   * the cached states: dividing them would only add partial results to merge. Returns null while
+   * the plan, whose cached states only that caller merges: dividing them would only add partial results to merge. Returns null while
    * {@code cursor} waits for the disk tier.
    *
    * @param unpinActions receives what the caller runs once it has merged its states
    */
-  synchronized @Nullable Map<StateKey, PartialState> planTasks(
+  synchronized SpanPlanner.@Nullable Plan planTasks(
       Fragment fragment,
       OperatorContext context,
       StateCache cache,
@@ -62,14 +59,14 @@ final class TaskQueue {
       MorselCursor cursor,
       List<Runnable> unpinActions) {
     if (domains != null) {
-      return Map.of();
+      return new SpanPlanner.Plan();
     }
     Planning current =
         planning != null
             ? planning
             : startPlanning(fragment, context, cache, scan, cursor, unpinActions);
     if (current == null) {
-      return domains == null ? null : Map.of();
+      return domains == null ? null : new SpanPlanner.Plan();
     }
     if (!current.reads().isDone()) {
       planning = current;
@@ -79,9 +76,9 @@ final class TaskQueue {
     planning = null;
     domains = new HashMap<>();
     SpanPlanner.Plan plan = current.planner().planTasks(context, scan);
-    if (plan.states.isEmpty() && plan.tasks.isEmpty()) {
+    if (plan.isEmpty()) {
       scan.releaseTakenRuns();
-      return Map.of();
+      return plan;
     }
     for (RowRun run : current.runs()) {
       addDomains(run, domains);
@@ -92,7 +89,7 @@ final class TaskQueue {
       unpinActions.addAll(pinDictionaries(domains.values()));
       scan.releaseTakenRuns();
     }
-    return plan.states;
+    return plan;
   }
 
   /**
@@ -115,7 +112,6 @@ final class TaskQueue {
         (lacksSpace ? ReuseOutcome.MEMORY_SHORTAGE : ReuseOutcome.TOO_FEW_REQUESTS)
             .recordOutcome(context);
         domains = Map.of();
-        stateFragment = fragment;
         return null;
       }
       isLocating =
@@ -135,10 +131,9 @@ final class TaskQueue {
             .map(RowRun::getSortColumnPosition)
             .filter(scan.getConditions()::narrowsAllInequalities)
             .orElse(-1);
-    stateFragment = fragment.chooseStateFragment(query, timePosition, cache);
     MemoryAccount memory = context.createMemoryAccount();
     unpinActions.add(memory::releaseAll);
-    SpanPlanner planner = new SpanPlanner(stateFragment, query, cache, runs, timePosition, memory);
+    SpanPlanner planner = new SpanPlanner(fragment, query, cache, runs, timePosition, memory);
     return new Planning(planner, runs, planner.findStates());
   }
 
@@ -171,11 +166,6 @@ final class TaskQueue {
   /** Returns the dictionaries to which the states of the planned tasks refer, by id. */
   synchronized Map<Long, DictionaryDomain> getDomains() {
     return requireNonNull(domains);
-  }
-
-  /** Returns the fragment whose states the planned tasks give. */
-  synchronized Fragment getStateFragment() {
-    return requireNonNull(stateFragment);
   }
 
   synchronized @Nullable StateTask pollTask() {

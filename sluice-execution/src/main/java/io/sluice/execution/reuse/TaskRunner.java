@@ -37,6 +37,9 @@ import org.jspecify.annotations.Nullable;
  * computation waits only for storage.
  */
 final class TaskRunner {
+  /** A group of a state costs a general table about as much as this many rows. */
+  private static final int ROWS_PER_MERGED_GROUP = 4;
+
   private final Fragment fragment;
   private final StateCache cache;
   private final OperatorContext context;
@@ -60,13 +63,15 @@ final class TaskRunner {
   private MergingAggregation aggregation;
   private @Nullable StateReader reader;
 
+  /** States of the lowest fragment, if that is another. They are joined last, all at once. */
+  private final List<PartialState> lowerStates = new ArrayList<>(0);
+
   /** The rows of a span that gets no state. */
   private @Nullable Operator rowSource;
 
   /** The join of states of a fragment below it. */
   private @Nullable Operator stateJoin;
 
-  private Fragment stateFragment;
 
   private @Nullable RunningTask running;
 
@@ -79,7 +84,6 @@ final class TaskRunner {
       MergingAggregation aggregation) {
     this.aggregation = aggregation;
     this.fragment = fragment;
-    this.stateFragment = fragment;
     this.cache = cache;
     this.context = context;
     this.query = context.getQuery();
@@ -97,18 +101,18 @@ final class TaskRunner {
    * Returns null if the instance must wait for storage.
    */
   @Nullable MergingAggregation planTasks() {
-    Map<StateKey, PartialState> states =
-        queue.planTasks(fragment, context, cache, scan, cursor, unpinActions);
-    if (states == null) {
+    SpanPlanner.Plan plan = queue.planTasks(fragment, context, cache, scan, cursor, unpinActions);
+    if (plan == null) {
       return null;
     }
     reader = createReader();
-    stateFragment = queue.getStateFragment();
+    Fragment lowest = fragment.getLowestFragment();
+    Map<StateKey, PartialState> states = lowest == fragment ? plan.factStates : plan.joinedStates;
+    if (lowest != fragment) {
+      plan.factStates.values().forEach(state -> reuseState(lowest, state));
+    }
     if (!states.isEmpty()) {
-      StateKey largestKey =
-          Collections.max(states.keySet(), Comparator.comparingLong(key -> requireNonNull(states.get(key)).getRowCount()));
-      reuseLargestState(largestKey, requireNonNull(states.remove(largestKey)));
-      states.values().forEach(this::reuseState);
+      reuseStates(states, plan.tasks.isEmpty() && lowerStates.isEmpty() ? plan.getOtherRowCount() : -1);
     }
     return aggregation;
   }
@@ -119,7 +123,7 @@ final class TaskRunner {
       return passJoinedStates(stateJoin);
     } else if (filter != null && filter.hasInput()) {
       filter.passRows(this::passState);
-    } else if (stateFragment == fragment && getReader().readBatch() instanceof StateBatch state) {
+    } else if (getReader().readBatch() instanceof StateBatch state) {
       if (filter != null) {
         filter.addInput(state);
       } else {
@@ -133,11 +137,11 @@ final class TaskRunner {
       startTask(task);
     } else if (!deferredTasks.isEmpty()) {
       return resumeDeferredTask();
-    } else if (getReader().isEmpty()) {
+    } else if (lowerStates.isEmpty()) {
       return OperatorStatus.FINISHED;
     } else {
-      stateJoin = fragment.joinStates(context, stateFragment, getReader().createSource());
-      reader = createReader();
+      stateJoin = joinStates(lowerStates);
+      lowerStates.clear();
     }
     return OperatorStatus.IN_PROGRESS;
   }
@@ -164,14 +168,29 @@ final class TaskRunner {
     scan.closeCursor(cursor);
   }
 
+  /** {@code otherRowCount} is the input besides {@code states}, or -1 if that is unknown. */
+  private void reuseStates(Map<StateKey, PartialState> states, long otherRowCount) {
+    Map.Entry<StateKey, PartialState> largest =
+        Collections.max(states.entrySet(), Comparator.comparingLong(entry -> entry.getValue().getRowCount()));
+    MergingAggregation table = aggregation;
+    long inputRowCount = otherRowCount;
+    reuseLargestState(largest.getKey(), largest.getValue());
+    for (PartialState state : states.values()) {
+      if (state != largest.getValue()) {
+        reuseState(fragment, state);
+      }
+      if (state != largest.getValue() || aggregation == table) {
+        inputRowCount += ROWS_PER_MERGED_GROUP * state.getRowCount();
+      }
+    }
+    table.setExpectedRowCount(otherRowCount < 0 ? scan.getEstimatedRowCount() : inputRowCount);
+  }
+
   private void reuseLargestState(StateKey key, PartialState state) {
-    recordReuse(state);
+    recordReuse(fragment, state);
     StateArena arena =
         new StateArena(context.createMemoryAccount(), query.getMemory().getPool().getPagePool());
-    if (stateFragment == fragment
-        && BaseState.tryDivideState(fragment, state, createReader(), cache, arena)
-            instanceof BaseState base) {
-      aggregation.setOmittedRowCount(state.getSourceRowCount());
+    if (BaseState.tryDivideState(fragment, state, createReader(), cache, arena) instanceof BaseState base) {
       OuterSubtraction subtraction =
           fragment.findOuterAggregation() instanceof OuterAggregation outer
                   && !base.dividesPairs()
@@ -194,7 +213,7 @@ final class TaskRunner {
       if (state.isRejected()) {
         skipTask(task);
       } else {
-        reuseState(state);
+        reuseState(task.fragment(), state);
       }
       return null;
     }
@@ -227,15 +246,15 @@ final class TaskRunner {
     task.states().forEach(parts::addState);
     StateComputation computation =
         new StateComputation(
-            stateFragment.getAggregation(),
+            task.fragment().getAggregation(),
             context,
             parts,
             task.lowerStates().isEmpty()
                 ? new BatchListSource(List.of())
-                : joinLowerStates(stateFragment, task),
+                : joinStates(task.lowerStates()),
             task.scannedSpans().isEmpty()
                 ? new BatchListSource(List.of())
-                : stateFragment.createStateSource(
+                : task.fragment().createStateSource(
                     context, Span.createScan(task.scannedSpans(), scan)),
             TaskQueue.collectDomains(task.spans()),
             task.getSourceRowCount(),
@@ -244,10 +263,10 @@ final class TaskRunner {
     return computation;
   }
 
-  private Operator joinLowerStates(Fragment target, StateTask task) {
-    StateReader states = createReader();
-    task.lowerStates().forEach(states::addState);
-    return target.joinStates(context, target.getLowestFragment(), states.createSource());
+  private Operator joinStates(List<PartialState> states) {
+    StateReader source = createReader();
+    states.forEach(source::addState);
+    return fragment.joinStates(context, source.createSource());
   }
 
   private OperatorStatus advanceTask(RunningTask current) {
@@ -257,7 +276,7 @@ final class TaskRunner {
     }
     PartialState state = current.computation().getState();
     StateTask task = current.task();
-    stateFragment.getBenefit().recordComputation();
+    task.fragment().getBenefit().recordComputation();
     // If the state is evicted, it must be requested as often again.
     cache.resetRequests(task.key().hashCode());
     cache.addResult(task.key(), state, query.getTaskGroup().getTenant());
@@ -278,18 +297,16 @@ final class TaskRunner {
     } else if (!task.states().isEmpty() && !task.scannedSpans().isEmpty()) {
       FastPath.EXTENDED_STATES.recordUse();
     }
-    task.streamInputStates().forEach(this::recordReuse);
-    getReader().addState(state);
+    task.states().forEach(input -> recordReuse(task.fragment(), input));
+    task.lowerStates().forEach(input -> recordReuse(fragment.getLowestFragment(), input));
+    addState(task.fragment(), state);
     return OperatorStatus.IN_PROGRESS;
   }
 
   /** Passes the input of {@code task} to the aggregation without computing its state. */
   private void skipTask(StateTask task) {
-    task.streamInputStates().forEach(this::recordReuse);
-    task.states().forEach(getReader()::addState);
-    if (!task.lowerStates().isEmpty()) {
-      stateJoin = joinLowerStates(fragment, task);
-    }
+    task.states().forEach(state -> reuseState(task.fragment(), state));
+    task.lowerStates().forEach(state -> reuseState(fragment.getLowestFragment(), state));
     if (!task.scannedSpans().isEmpty()) {
       rowSource = fragment.createSource(context, Span.createScan(task.scannedSpans(), scan));
     }
@@ -334,15 +351,23 @@ final class TaskRunner {
     }
   }
 
-  private void reuseState(PartialState state) {
-    getReader().addState(state);
-    recordReuse(state);
+  private void reuseState(Fragment owner, PartialState state) {
+    addState(owner, state);
+    recordReuse(owner, state);
   }
 
-  private void recordReuse(PartialState state) {
+  private void addState(Fragment owner, PartialState state) {
+    if (owner == fragment) {
+      getReader().addState(state);
+    } else {
+      lowerStates.add(state);
+    }
+  }
+
+  private void recordReuse(Fragment owner, PartialState state) {
     ReuseOutcome.HIT.recordOutcome(context);
     inputs.addReusedRows(state.getSourceRowCount());
-    stateFragment.getBenefit().recordReuse();
+    owner.getBenefit().recordReuse();
     cache.addReusedRows(state.getSourceRowCount());
   }
 
