@@ -86,7 +86,11 @@ public final class Node implements NodeMonitor {
     }
     if (worker != null) {
       worker.registerHandlers();
-      new WorkerProcedures(sessions, calls, requireNonNull(workerRuntime).stateCache(), workerRuntime.segmentCache().findStateStore())
+      new WorkerProcedures(
+              sessions,
+              calls,
+              requireNonNull(workerRuntime).stateCache(),
+              workerRuntime.segmentCache().findStateStore())
           .registerProcedures(runtime.planningExecutor());
     }
     calls.registerProcedure(

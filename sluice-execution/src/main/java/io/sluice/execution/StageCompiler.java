@@ -1,5 +1,4 @@
 package io.sluice.execution;
-import io.sluice.execution.reuse.OuterAggregation;
 
 import io.sluice.execution.aggregate.MergingAggregation;
 import io.sluice.execution.aggregate.TopGroupFilter;
@@ -14,6 +13,7 @@ import io.sluice.execution.operator.VirtualTableRows;
 import io.sluice.execution.projection.ExpressionOperators;
 import io.sluice.execution.recursion.RecursionFactory;
 import io.sluice.execution.reuse.Fragment;
+import io.sluice.execution.reuse.OuterAggregation;
 import io.sluice.execution.scan.ScanOperatorFactory;
 import io.sluice.execution.sort.LimitOperator;
 import io.sluice.execution.sort.RankFilterOperator;
@@ -40,7 +40,8 @@ public final class StageCompiler {
   private final IdentityHashMap<PlanNode, List<Integer>> groupIndexes = new IdentityHashMap<>();
 
   /** By their inner aggregation, which is compiled later. */
-  private final IdentityHashMap<PlanNode, OuterAggregation> outerAggregations = new IdentityHashMap<>();
+  private final IdentityHashMap<PlanNode, OuterAggregation> outerAggregations =
+      new IdentityHashMap<>();
 
   private StageCompiler(PlanNode root) {
     collectUnorderedNodes(root, false);
@@ -81,7 +82,9 @@ public final class StageCompiler {
       outerAggregations.put(outer.getInnerNode(), outer);
     }
     MergingAggregation.Factory factory =
-        outer != null ? outer : Fragment.compileAggregate(node, outerAggregations.remove(node), this::createFactory);
+        outer != null
+            ? outer
+            : Fragment.compileAggregate(node, outerAggregations.remove(node), this::createFactory);
     // States that are reused may replace some of the input's rows.
     if (node.step() == PlanNode.AggregateStep.SINGLE && !(factory instanceof Fragment)) {
       groupIndexes.put(node.input(), node.keyIndexes());

@@ -118,7 +118,10 @@ class CachedResultsTest {
     Random random = new Random(7);
     ChangingCatalog tables = new ChangingCatalog(random);
     SimulatedCluster cluster =
-        new SimulatedCluster(7).setCatalog(tables.getCatalog()).setRowsPerPartition(100_000).startNodes(1, 0);
+        new SimulatedCluster(7)
+            .setCatalog(tables.getCatalog())
+            .setRowsPerPartition(100_000)
+            .startNodes(1, 0);
     long initialCount = path.getUseCount();
     for (int step = 0; step < 24; step++) {
       String window = "event_time >= '1970-01-01T00:%02d'".formatted(1 + random.nextInt(10));
@@ -198,10 +201,16 @@ class CachedResultsTest {
     }
     assertThat(readMetric(cluster, "sluice_precomputed_rows_total")).isEqualTo(12_000);
     restartNode(cluster);
-    String storedFragments = "SELECT tenant FROM system.partial_results WHERE fragment LIKE 'Aggregate [count, sum] of events%' AND stored_state_count > 10 AND stored_bytes > 0 AND ";
-    assertThat(cluster.runQuery(storedFragments + "size_bytes = 0 AND hit_count = 0", 0).getRows()).hasSize(1);
+    String storedFragments =
+        "SELECT tenant FROM system.partial_results WHERE fragment LIKE 'Aggregate [count, sum] of events%' AND stored_state_count > 10 AND stored_bytes > 0 AND ";
+    assertThat(cluster.runQuery(storedFragments + "size_bytes = 0 AND hit_count = 0", 0).getRows())
+        .hasSize(1);
     checkStatement(cluster, statement, 1, random, () -> {});
-    assertThat(cluster.runQuery(storedFragments + "disk_hit_count > 0 AND reused_row_count > 10000", 0).getRows()).containsExactly("\"1\"");
+    assertThat(
+            cluster
+                .runQuery(storedFragments + "disk_hit_count > 0 AND reused_row_count > 10000", 0)
+                .getRows())
+        .containsExactly("\"1\"");
 
     assertThat(readMetric(cluster, "sluice_reused_rows_total")).isGreaterThan(10_000);
     cluster.assertReleasedWithin(Duration.ofSeconds(5));

@@ -40,6 +40,13 @@ final class QuerySequence {
       |AND extract(hour FROM time) < [6;18]|AND f.member_id {|NOT }IN (SELECT member_id FROM <members> WHERE plan = 'plan-[1;2]')}\
       """;
 
+  private static final String OUTER_CALL =
+      """
+      {sum|avg|count}({total|row_count}){| FILTER (WHERE total > [0;900])}
+      FROM (SELECT count(*) AS row_count, {sum|max}({amount|price}) AS total, min(kind) AS kind
+            FROM facts f <condition> GROUP BY page) a{| WHERE row_count > [1;9]}\
+      """;
+
   private static final String STATEMENT =
       """
       {SELECT <calls> FROM facts f <condition>\
@@ -51,9 +58,7 @@ final class QuerySequence {
       |SELECT {page|f.member_id}, {count(*)|sum(amount)|max(time)}, <call> FROM facts f <condition> GROUP BY 1{| HAVING count(*) > 9}{| ORDER BY 2 DESC LIMIT 9}\
       |SELECT plan, count(*), sum(amount) FROM (SELECT * FROM accounts WHERE tenant_id = <tenant>) a JOIN facts f USING (member_id)\
        <condition> AND page = 'page-[0;1]' AND kind = 'kind-1' AND amount % 2 = 0 GROUP BY 1\
-      |SELECT {|row_count % [3;50], |kind, }count(*), {sum|avg|count}({total|row_count}){| FILTER (WHERE total > [0;900])}\
-       FROM (SELECT count(*) AS row_count, {sum|max}({amount|price}) AS total, min(kind) AS kind FROM facts f <condition>\
-       GROUP BY page) a{| WHERE row_count > [1;9]} GROUP BY ALL\
+      |SELECT count(*), <outer>|SELECT {row_count % [3;50]|kind}, count(*), <outer> GROUP BY 1\
       |SELECT plan, a.* FROM (SELECT member_id, <call> AS value FROM facts f <condition> GROUP BY 1) a\
        JOIN <members> USING (member_id) WHERE plan = 'plan-[1;2]'}\
       """;
@@ -69,6 +74,7 @@ final class QuerySequence {
     template =
         resolveChoices(
             STATEMENT
+                .replace("<outer>", OUTER_CALL)
                 .replace("<calls>", "<call>{|, <call>}{|, <call>}")
                 .replace("<call>", CALL)
                 .replace("<key>", KEY)

@@ -1,6 +1,4 @@
 package io.sluice.cluster.worker;
-import org.jspecify.annotations.Nullable;
-import io.sluice.storage.cache.StateStore;
 
 import io.sluice.cluster.protocol.AttemptProfile;
 import io.sluice.cluster.protocol.Procedure;
@@ -9,12 +7,18 @@ import io.sluice.cluster.protocol.Signal;
 import io.sluice.execution.reuse.FragmentUsage;
 import io.sluice.execution.reuse.StateCache;
 import io.sluice.runtime.transport.NodeAddress;
+import io.sluice.storage.cache.StateStore;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /** Answers the coordinators' requests for measurements and for the relay of signals. */
-public record WorkerProcedures(SessionManager sessions, RemoteCalls calls, StateCache stateCache, @Nullable StateStore stateStore) {
+public record WorkerProcedures(
+    SessionManager sessions,
+    RemoteCalls calls,
+    StateCache stateCache,
+    @Nullable StateStore stateStore) {
   private static final Duration RELAY_TIMEOUT = Duration.ofSeconds(2);
 
   public void registerProcedures(Executor backgroundExecutor) {

@@ -215,7 +215,9 @@ final class DenseAggregateOperator implements MergingAggregation {
         table.addBatch(
             batch,
             inputHasStates,
-            hasGeneralInput ? 0 : expectedRowCount < 0 ? context.getExpectedRowCount() : expectedRowCount);
+            hasGeneralInput
+                ? 0
+                : expectedRowCount < 0 ? context.getExpectedRowCount() : expectedRowCount);
     if (outcome == DenseTable.Outcome.ADDED) {
       input = null;
       flushIfMemoryIsShort();

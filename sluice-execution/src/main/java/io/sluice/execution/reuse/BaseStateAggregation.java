@@ -1,7 +1,6 @@
 package io.sluice.execution.reuse;
+
 import static java.util.Objects.requireNonNull;
-import io.sluice.execution.operator.Operator;
-import java.util.Arrays;
 
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.ColumnVector;
@@ -12,10 +11,12 @@ import io.sluice.execution.aggregate.StateConverter;
 import io.sluice.execution.aggregate.TopGroupFilter;
 import io.sluice.execution.operator.FastPath;
 import io.sluice.execution.operator.InputDictionaries;
+import io.sluice.execution.operator.Operator;
 import io.sluice.execution.operator.OperatorStatus;
 import io.sluice.execution.operator.QueryContext;
 import io.sluice.execution.state.StateArena;
 import io.sluice.storage.segment.RowSelection;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -174,7 +175,10 @@ final class BaseStateAggregation implements MergingAggregation {
       if (subtractsTouchedRows()) {
         arena.reserveBytes((long) Integer.BYTES * selection.getRowCount());
         touchedRows[partIndex] = new int[selection.getRowCount()];
-        Arrays.setAll(touchedRows[partIndex], index -> selection.isRange() ? selection.getFirstRow() + index : selection.getRows()[index]);
+        Arrays.setAll(
+            touchedRows[partIndex],
+            index ->
+                selection.isRange() ? selection.getFirstRow() + index : selection.getRows()[index]);
       }
       Batch rows = base.getReader().readPart(part, selection).rows();
       table.addState(
@@ -236,7 +240,8 @@ final class BaseStateAggregation implements MergingAggregation {
 
     @Override
     public OperatorStatus advance() {
-      sourcePartIndex = isOnlyTouched ? touchedParts.nextSetBit(sourcePartIndex + 1) : sourcePartIndex + 1;
+      sourcePartIndex =
+          isOnlyTouched ? touchedParts.nextSetBit(sourcePartIndex + 1) : sourcePartIndex + 1;
       if (sourcePartIndex < 0 || sourcePartIndex == parts.size()) {
         return OperatorStatus.FINISHED;
       }

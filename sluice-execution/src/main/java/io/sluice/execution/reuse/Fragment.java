@@ -34,7 +34,6 @@ import org.jspecify.annotations.Nullable;
 /** A compiled aggregation whose states can be reused. Thread-safe. */
 public final class Fragment implements MergingAggregation.Factory {
 
-
   /** Creates the operator for the node at which facts or their states enter a subtree. */
   private interface FactSource {
     Operator createOperator(PlanNode node, OperatorContext context);
@@ -91,7 +90,7 @@ public final class Fragment implements MergingAggregation.Factory {
                 FragmentDefinition.internDefinition(split.lower()),
                 split.lower(),
                 null,
- null,
+                null,
                 factScan,
                 compiler);
     if (split != null) {
@@ -102,7 +101,9 @@ public final class Fragment implements MergingAggregation.Factory {
 
   /** Compiles {@code node} as a fragment if it is one, and otherwise as a plain aggregation. */
   public static MergingAggregation.Factory compileAggregate(
-      PlanNode.Aggregate node, @Nullable OuterAggregation outer, Function<PlanNode, OperatorFactory> compiler) {
+      PlanNode.Aggregate node,
+      @Nullable OuterAggregation outer,
+      Function<PlanNode, OperatorFactory> compiler) {
     if (node.step() != AggregateStep.SINGLE && node.step() != AggregateStep.PARTIAL) {
       return AggregationPlan.compileAggregate(node);
     }
@@ -210,7 +211,9 @@ public final class Fragment implements MergingAggregation.Factory {
             && new StoredStates(cache, key, query).hasStates());
   }
 
-  /** Turns {@code states} of the {@linkplain #getLowestFragment lowest fragment} into this one's. */
+  /**
+   * Turns {@code states} of the {@linkplain #getLowestFragment lowest fragment} into this one's.
+   */
   Operator joinStates(OperatorContext context, Operator states) {
     if (lowerFragment == null) {
       return states;

@@ -1,9 +1,9 @@
 package io.sluice.execution.reuse;
-import io.sluice.columnar.wire.WirePrimitives;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.sluice.columnar.wire.WirePrimitives;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 
@@ -20,7 +20,8 @@ record FragmentLabel(long definitionId, String tenant, String description) {
 
   static FragmentLabel decode(ByteBuffer content) {
     ByteBuf input = Unpooled.wrappedBuffer(content.order(ByteOrder.BIG_ENDIAN));
-    return new FragmentLabel(input.readLong(), WirePrimitives.readText(input), WirePrimitives.readText(input));
+    return new FragmentLabel(
+        input.readLong(), WirePrimitives.readText(input), WirePrimitives.readText(input));
   }
 
   byte[] encode() {

@@ -16,4 +16,7 @@ public record FragmentUsage(
     long sizeBytes,
     long hitCount,
     long reusedRowCount,
-    double savedCpuMillis, long storedStateCount, long storedBytes, long diskHitCount) {}
+    double savedCpuMillis,
+    long storedStateCount,
+    long storedBytes,
+    long diskHitCount) {}

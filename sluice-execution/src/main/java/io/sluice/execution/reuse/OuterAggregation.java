@@ -1,41 +1,42 @@
 package io.sluice.execution.reuse;
-import io.sluice.storage.segment.RowSelection;
-import io.sluice.storage.segment.DictionaryVersions;
-import io.sluice.execution.aggregate.TopGroupFilter;
-import io.sluice.execution.aggregate.StateBatch;
-import io.sluice.execution.operator.OperatorStatus;
-import io.sluice.columnar.TypeKind;
-import io.sluice.columnar.DataType;
-import io.sluice.columnar.Int64Vector;
-import io.sluice.columnar.FlatVector;
+
 import io.sluice.columnar.Batch;
-import io.sluice.execution.operator.SubtreeSource;
-import io.sluice.execution.operator.Operator;
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.Int64Vector;
+import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.Value;
-import io.sluice.execution.operator.QueryContext;
-import io.sluice.execution.operator.OperatorContext;
-import io.sluice.function.aggregate.AggregateFunction;
-import io.sluice.plan.PlanNode.AggregateStep;
-import io.sluice.function.aggregate.AggregateCatalog;
-import io.sluice.plan.AggregateCall;
-import io.sluice.execution.operator.OperatorFactory;
 import io.sluice.execution.aggregate.AggregationPlan;
-import io.sluice.plan.PlanNode;
 import io.sluice.execution.aggregate.MergingAggregation;
-import org.jspecify.annotations.Nullable;
-import java.util.stream.IntStream;
-import java.util.function.Function;
-import java.util.Map;
-import java.util.Iterator;
-import java.util.BitSet;
-import java.util.Arrays;
+import io.sluice.execution.aggregate.StateBatch;
+import io.sluice.execution.aggregate.TopGroupFilter;
+import io.sluice.execution.operator.Operator;
+import io.sluice.execution.operator.OperatorContext;
+import io.sluice.execution.operator.OperatorFactory;
+import io.sluice.execution.operator.OperatorStatus;
+import io.sluice.execution.operator.QueryContext;
+import io.sluice.execution.operator.SubtreeSource;
+import io.sluice.function.aggregate.AggregateCatalog;
+import io.sluice.function.aggregate.AggregateFunction;
+import io.sluice.plan.AggregateCall;
+import io.sluice.plan.PlanNode;
+import io.sluice.plan.PlanNode.AggregateStep;
+import io.sluice.storage.segment.DictionaryVersions;
+import io.sluice.storage.segment.RowSelection;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Counts and sums over the groups of a fragment, such as the steps of a funnel over its users. Their
- * state over all groups of a {@link BaseState} is cached, and an execution subtracts the touched
- * groups from it, so that the untouched ones need not be read. Immutable.
+ * Counts and sums over the groups of a fragment, such as the steps of a funnel over its users.
+ * Their state over all groups of a {@link BaseState} is cached, and an execution subtracts the
+ * touched groups from it, so that the untouched ones need not be read. Immutable.
  */
 public final class OuterAggregation implements MergingAggregation.Factory {
   /** Passes the state of the untouched groups from the fragment's operator to this one. */
@@ -96,14 +97,17 @@ public final class OuterAggregation implements MergingAggregation.Factory {
       PlanNode.Aggregate node, Function<PlanNode, OperatorFactory> compiler) {
     List<PlanNode> rowNodes = new ArrayList<>();
     PlanNode input = node.input();
-    for (; input instanceof PlanNode.Filter || input instanceof PlanNode.Project; input = input.getInputs().getFirst()) {
+    for (;
+        input instanceof PlanNode.Filter || input instanceof PlanNode.Project;
+        input = input.getInputs().getFirst()) {
       rowNodes.addFirst(input);
     }
     return input instanceof PlanNode.Aggregate inner
             && inner.step() == AggregateStep.SINGLE
             && (node.step() == AggregateStep.SINGLE || node.step() == AggregateStep.PARTIAL)
             && node.calls().stream().allMatch(OuterAggregation::canSubtract)
-            && (node.keyIndexes().isEmpty() || node.calls().stream().anyMatch(OuterAggregation::countsAllRows))
+            && (node.keyIndexes().isEmpty()
+                || node.calls().stream().anyMatch(OuterAggregation::countsAllRows))
             && FragmentShapes.findFactScan(inner) != null
             && FragmentDefinition.internDefinition(node).isCacheable()
         ? new OuterAggregation(node, inner, rowNodes.stream().map(compiler).toList())
@@ -136,7 +140,8 @@ public final class OuterAggregation implements MergingAggregation.Factory {
     Operator source = groups;
     for (OperatorFactory factory : rowOperators) {
       source =
-          new SubtreeSource(factory.createOperator(new IsolatedContext(context)), new Operator[] {source});
+          new SubtreeSource(
+              factory.createOperator(new IsolatedContext(context)), new Operator[] {source});
     }
     return source;
   }
@@ -165,7 +170,9 @@ public final class OuterAggregation implements MergingAggregation.Factory {
     return negated;
   }
 
-  /** Makes this aggregation's only operator of {@code query} merge {@code state} after its input. */
+  /**
+   * Makes this aggregation's only operator of {@code query} merge {@code state} after its input.
+   */
   void handOverState(QueryContext query, PartialState state) {
     getHandover(query).state = state;
   }
@@ -189,7 +196,8 @@ public final class OuterAggregation implements MergingAggregation.Factory {
 
   private static AggregateCall countSummedRows(AggregateCall call) {
     return AggregateFunction.getFunction(call.name()).getFamily() == AggregateFunction.Family.SUM
-        ? new AggregateCall("avg", call.arguments(), false, call.filter(), call.orderKeys(), call.type())
+        ? new AggregateCall(
+            "avg", call.arguments(), false, call.filter(), call.orderKeys(), call.type())
         : call;
   }
 
@@ -268,7 +276,8 @@ public final class OuterAggregation implements MergingAggregation.Factory {
       RowSelection selection = new RowSelection();
       selection.resetToRange(0, part.rowCount());
       if (rowCountColumn >= 0) {
-        long[] counts = ((Int64Vector) reader.readColumn(part, rowCountColumn, selection)).getValues();
+        long[] counts =
+            ((Int64Vector) reader.readColumn(part, rowCountColumn, selection)).getValues();
         int[] rows = IntStream.range(0, part.rowCount()).filter(row -> counts[row] > 0).toArray();
         selection.retainIndexes(rows, rows.length);
       }

@@ -1,22 +1,24 @@
 package io.sluice.execution.reuse;
+
 import static java.util.Objects.requireNonNull;
-import io.sluice.execution.operator.FastPath;
-import io.sluice.execution.operator.BatchListSource;
-import io.sluice.storage.segment.DictionaryVersions;
-import io.sluice.execution.aggregate.StateBatch;
-import io.sluice.execution.operator.OperatorStatus;
+
 import io.sluice.columnar.Batch;
+import io.sluice.execution.aggregate.StateBatch;
+import io.sluice.execution.operator.BatchListSource;
+import io.sluice.execution.operator.FastPath;
 import io.sluice.execution.operator.Operator;
-import io.sluice.execution.operator.QueryContext;
 import io.sluice.execution.operator.OperatorContext;
-import org.jspecify.annotations.Nullable;
-import java.util.Map;
+import io.sluice.execution.operator.OperatorStatus;
+import io.sluice.execution.operator.QueryContext;
+import io.sluice.storage.segment.DictionaryVersions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Computes, in bounded steps, the state of an {@link OuterAggregation} over the untouched groups of a
- * base state: that over all groups, which is cached, minus that over the touched ones.
+ * Computes, in bounded steps, the state of an {@link OuterAggregation} over the untouched groups of
+ * a base state: that over all groups, which is cached, minus that over the touched ones.
  */
 final class OuterSubtraction {
   /** Each execution copies the state, and reserves no memory for it. */
@@ -44,7 +46,11 @@ final class OuterSubtraction {
   private boolean hasSucceeded;
 
   OuterSubtraction(
-      OuterAggregation outer, StateKey baseKey, long groupCount, StateCache cache, OperatorContext context) {
+      OuterAggregation outer,
+      StateKey baseKey,
+      long groupCount,
+      StateCache cache,
+      OperatorContext context) {
     this.outer = outer;
     this.baseKey = baseKey;
     this.groupCount = groupCount;
@@ -94,7 +100,8 @@ final class OuterSubtraction {
     if (cached != null) {
       return !cached.isRejected() && tryContinue(cached, groups);
     }
-    startComputation(createReader(), List.of(), outer.createSource(context, groups.createSource(false)));
+    startComputation(
+        createReader(), List.of(), outer.createSource(context, groups.createSource(false)));
     return true;
   }
 
@@ -104,7 +111,8 @@ final class OuterSubtraction {
       case ALL_GROUPS -> {
         total = state;
         phase = Phase.TOUCHED_GROUPS;
-        startComputation(createReader(), List.of(), outer.createSource(context, groups.createSource(true)));
+        startComputation(
+            createReader(), List.of(), outer.createSource(context, groups.createSource(true)));
         yield true;
       }
       case TOUCHED_GROUPS -> {
@@ -139,7 +147,14 @@ final class OuterSubtraction {
   private void startComputation(StateReader states, List<Batch> otherStates, Operator rows) {
     computation =
         new StateComputation(
-            outer.getStatePlan(), context, states, new BatchListSource(otherStates), rows, Map.of(), groupCount, cache);
+            outer.getStatePlan(),
+            context,
+            states,
+            new BatchListSource(otherStates),
+            rows,
+            Map.of(),
+            groupCount,
+            cache);
   }
 
   /** These states have values instead of the codes of shared dictionaries. */

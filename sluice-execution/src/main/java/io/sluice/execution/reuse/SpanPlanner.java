@@ -1,7 +1,6 @@
 package io.sluice.execution.reuse;
+
 import static java.util.Objects.requireNonNull;
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
 
 import io.sluice.execution.operator.FastPath;
 import io.sluice.execution.operator.OperatorContext;
@@ -14,7 +13,9 @@ import io.sluice.storage.segment.Interval;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -27,8 +28,8 @@ import org.jspecify.annotations.Nullable;
  * window slides by a few percent. A higher state has each group once and not once for each span,
  * but serves fewer windows.
  *
- * <p>A fragment with joins has states at two <em>levels</em>. Those of its facts outlive the versions
- * of the joined tables. The joined ones are smaller, and are derived from them.
+ * <p>A fragment with joins has states at two <em>levels</em>. Those of its facts outlive the
+ * versions of the joined tables. The joined ones are smaller, and are derived from them.
  */
 final class SpanPlanner {
   /** Spans with less than this fraction of a window's rows are not part of its core. */
@@ -75,7 +76,8 @@ final class SpanPlanner {
   }
 
   /** {@code minRowCount} is that of the spans for which a state is computed. */
-  private record Level(Fragment fragment, FragmentKey key, int keyHashCode, int minRequestCount, long minRowCount) {
+  private record Level(
+      Fragment fragment, FragmentKey key, int keyHashCode, int minRequestCount, long minRowCount) {
     static Level createLevel(Fragment fragment, QueryContext query, int timePosition) {
       FragmentKey key = fragment.createKey(query, timePosition);
       return new Level(
@@ -106,7 +108,8 @@ final class SpanPlanner {
    * @param facts null if the joined state is usable
    * @param parts a division of the spans, if neither state is usable
    */
-  private record Lookup(List<Span> spans, @Nullable Entry joined, @Nullable Entry facts, List<Lookup> parts) {}
+  private record Lookup(
+      List<Span> spans, @Nullable Entry joined, @Nullable Entry facts, List<Lookup> parts) {}
 
   private final Fragment fragment;
   private final StateCache cache;
@@ -134,7 +137,8 @@ final class SpanPlanner {
     this.cache = cache;
     this.runs = runs;
     this.factLevel = Level.createLevel(fragment.getLowestFragment(), query, timePosition);
-    this.joinedLevel = factLevel.fragment() == fragment ? null : Level.createLevel(fragment, query, timePosition);
+    this.joinedLevel =
+        factLevel.fragment() == fragment ? null : Level.createLevel(fragment, query, timePosition);
     this.storedStates = new StoredStates(cache, factLevel.key(), query);
     this.restoration = new StateRestoration(memory);
   }
@@ -191,7 +195,8 @@ final class SpanPlanner {
         facts.state() != null
             && span.getRowCount() > cache.getMinSpanRowCount()
             && StateComputation.isLimitedByPool(span.getRowCount(), cache);
-    List<Span> children = hasSmallerStates ? span.listChildren(cache.getMinSpanRowCount()) : List.of();
+    List<Span> children =
+        hasSmallerStates ? span.listChildren(cache.getMinSpanRowCount()) : List.of();
     return new Lookup(selected, joined, facts, findParts(children, 0));
   }
 
@@ -276,7 +281,9 @@ final class SpanPlanner {
         : plan;
   }
 
-  /** Records a request for one span without a usable state, and returns why it gets none, or null. */
+  /**
+   * Records a request for one span without a usable state, and returns why it gets none, or null.
+   */
   private @Nullable ReuseOutcome findObstacle(Span span, Entry facts) {
     if (facts.state() != null) {
       return ReuseOutcome.STATE_TOO_LARGE;
@@ -288,7 +295,8 @@ final class SpanPlanner {
       return ReuseOutcome.MEMORY_SHORTAGE;
     }
     int hashCode = facts.key().hashCode();
-    int requestCount = isStorable ? cache.countRequest(hashCode) : cache.countRequestSinceEviction(hashCode);
+    int requestCount =
+        isStorable ? cache.countRequest(hashCode) : cache.countRequestSinceEviction(hashCode);
     return requestCount < factLevel.minRequestCount() ? ReuseOutcome.TOO_FEW_REQUESTS : null;
   }
 
@@ -321,8 +329,11 @@ final class SpanPlanner {
     for (PartialState state : plan.factStates.values()) {
       rowCount += state.isSmall() ? state.getSourceRowCount() : 0;
     }
-    if (factLevel.key().isStorable() && rowCount >= (long) Span.LEVEL_RATIO * cache.getMinStoredRowCount()) {
-      query.getService(Precomputer.class).recordReuse(factLevel.fragment(), factLevel.key(), query, rowCount);
+    if (factLevel.key().isStorable()
+        && rowCount >= (long) Span.LEVEL_RATIO * cache.getMinStoredRowCount()) {
+      query
+          .getService(Precomputer.class)
+          .recordReuse(factLevel.fragment(), factLevel.key(), query, rowCount);
     }
   }
 

@@ -1,11 +1,11 @@
 package io.sluice.execution.reuse;
-import io.sluice.storage.cache.StateStore;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.runtime.io.Clock;
 import io.sluice.runtime.memory.CacheMemory;
 import io.sluice.runtime.memory.MemoryPool;
 import io.sluice.runtime.scheduler.TaskGroup;
+import io.sluice.storage.cache.StateStore;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -38,7 +38,9 @@ public final class StateCache {
   /** The guaranteed share is this multiple of the working set, which leaves room for its growth. */
   private static final double WORKING_SET_FACTOR = 1.25;
 
-  /** An entry without a hit is among the first to go: it survives evictions of about this fraction. */
+  /**
+   * An entry without a hit is among the first to go: it survives evictions of about this fraction.
+   */
   private static final int TURNOVER_DIVISOR = 4;
 
   /** One result has at most this fraction of the pool. */
@@ -116,12 +118,14 @@ public final class StateCache {
     return reusedRowCount.sum();
   }
 
-  /** Returns the fragments with the most cached and stored bytes. It visits every entry, and blocks. */
+  /**
+   * Returns the fragments with the most cached and stored bytes. It visits every entry, and blocks.
+   */
   public List<FragmentUsage> listFragments(@Nullable StateStore store, int maxCount) {
     UsageSummary summary = new UsageSummary();
     if (store != null) {
- store.listFragments(maxCount).forEach(summary::addStoredFragment);
- }
+      store.listFragments(maxCount).forEach(summary::addStoredFragment);
+    }
     for (Entry entry : entries.values()) {
       summary.addEntry(
           entry.key.getDefinition(),
@@ -134,8 +138,8 @@ public final class StateCache {
   }
 
   /**
-   * Returns whether queries have recently needed the minimum share, so that a new result would
-   * not survive until its reuse.
+   * Returns whether queries have recently needed the minimum share, so that a new result would not
+   * survive until its reuse.
    */
   boolean isMemoryShort() {
     return clock.getNanos() - shortageEndNanos < 0;
@@ -293,7 +297,8 @@ public final class StateCache {
 
   private long evictBytes(long bytes, boolean includeProtected) {
     long surplusBytes = getReservedBytes() - getGuaranteedBytes();
-    if (includeProtected && getReservedBytes() - bytes < pool.getCapacityBytes() / MIN_SHARE_DIVISOR) {
+    if (includeProtected
+        && getReservedBytes() - bytes < pool.getCapacityBytes() / MIN_SHARE_DIVISOR) {
       shortageEndNanos = clock.getNanos() + SHORTAGE_NANOS;
     }
     return evictEntries(includeProtected ? bytes : Math.min(bytes, surplusBytes));

@@ -76,7 +76,8 @@ final class StoredStates {
       String tenant = query.getTaskGroup().getTenant();
       name =
           new StateStore.FragmentName(
-              key.computeDigest(), () -> FragmentLabel.createLabel(key.definition(), tenant).encode());
+              key.computeDigest(),
+              () -> FragmentLabel.createLabel(key.definition(), tenant).encode());
     }
     return name;
   }

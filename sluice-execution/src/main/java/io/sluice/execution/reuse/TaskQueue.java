@@ -46,8 +46,8 @@ final class TaskQueue {
 
   /**
    * Plans the tasks if the caller is the first, which precedes any read of {@code scan}. Returns
-   * the plan, whose cached states only that caller merges: dividing them would only add partial results to merge. Returns null while
-   * {@code cursor} waits for the disk tier.
+   * the plan, whose cached states only that caller merges: dividing them would only add partial
+   * results to merge. Returns null while {@code cursor} waits for the disk tier.
    *
    * @param unpinActions receives what the caller runs once it has merged its states
    */

@@ -72,7 +72,6 @@ final class TaskRunner {
   /** The join of states of a fragment below it. */
   private @Nullable Operator stateJoin;
 
-
   private @Nullable RunningTask running;
 
   private record RunningTask(StateTask task, PendingState claim, StateComputation computation) {}
@@ -112,7 +111,8 @@ final class TaskRunner {
       plan.factStates.values().forEach(state -> reuseState(lowest, state));
     }
     if (!states.isEmpty()) {
-      reuseStates(states, plan.tasks.isEmpty() && lowerStates.isEmpty() ? plan.getOtherRowCount() : -1);
+      reuseStates(
+          states, plan.tasks.isEmpty() && lowerStates.isEmpty() ? plan.getOtherRowCount() : -1);
     }
     return aggregation;
   }
@@ -171,7 +171,8 @@ final class TaskRunner {
   /** {@code otherRowCount} is the input besides {@code states}, or -1 if that is unknown. */
   private void reuseStates(Map<StateKey, PartialState> states, long otherRowCount) {
     Map.Entry<StateKey, PartialState> largest =
-        Collections.max(states.entrySet(), Comparator.comparingLong(entry -> entry.getValue().getRowCount()));
+        Collections.max(
+            states.entrySet(), Comparator.comparingLong(entry -> entry.getValue().getRowCount()));
     MergingAggregation table = aggregation;
     long inputRowCount = otherRowCount;
     reuseLargestState(largest.getKey(), largest.getValue());
@@ -190,7 +191,8 @@ final class TaskRunner {
     recordReuse(fragment, state);
     StateArena arena =
         new StateArena(context.createMemoryAccount(), query.getMemory().getPool().getPagePool());
-    if (BaseState.tryDivideState(fragment, state, createReader(), cache, arena) instanceof BaseState base) {
+    if (BaseState.tryDivideState(fragment, state, createReader(), cache, arena)
+        instanceof BaseState base) {
       OuterSubtraction subtraction =
           fragment.findOuterAggregation() instanceof OuterAggregation outer
                   && !base.dividesPairs()
@@ -198,7 +200,8 @@ final class TaskRunner {
               ? new OuterSubtraction(outer, key, state.getRowCount(), cache, context)
               : null;
       aggregation =
-          new BaseStateAggregation(fragment.getAggregation(), aggregation, base, subtraction, arena, query);
+          new BaseStateAggregation(
+              fragment.getAggregation(), aggregation, base, subtraction, arena, query);
       // The operator filters the results instead, of which a top-N drops most first.
       filter = null;
     } else {
@@ -254,8 +257,8 @@ final class TaskRunner {
                 : joinStates(task.lowerStates()),
             task.scannedSpans().isEmpty()
                 ? new BatchListSource(List.of())
-                : task.fragment().createStateSource(
-                    context, Span.createScan(task.scannedSpans(), scan)),
+                : task.fragment()
+                    .createStateSource(context, Span.createScan(task.scannedSpans(), scan)),
             TaskQueue.collectDomains(task.spans()),
             task.getSourceRowCount(),
             cache);

@@ -1,6 +1,6 @@
 package io.sluice.execution.reuse;
-import io.sluice.storage.cache.StateStore;
 
+import io.sluice.storage.cache.StateStore;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -24,12 +24,15 @@ final class UsageSummary {
     FragmentUsage createUsage(FragmentLabel label) {
       return new FragmentUsage(
           label.tenant(),
- label.description(),
+          label.description(),
           entryCount,
           sizeBytes,
           hitCount,
           reusedRowCount,
-          savedMillis, storedStateCount, storedBytes, diskHitCount);
+          savedMillis,
+          storedStateCount,
+          storedBytes,
+          diskHitCount);
     }
   }
 
@@ -43,7 +46,9 @@ final class UsageSummary {
       long sizeBytes,
       long hitCount) {
     Totals totals =
-        getTotals(labels.computeIfAbsent(new Key(definition, tenant), _ -> FragmentLabel.createLabel(definition, tenant)));
+        getTotals(
+            labels.computeIfAbsent(
+                new Key(definition, tenant), _ -> FragmentLabel.createLabel(definition, tenant)));
     totals.entryCount++;
     totals.sizeBytes += sizeBytes;
     if (!result.isRejected()) {
@@ -67,7 +72,9 @@ final class UsageSummary {
   /** Returns the fragments with the most bytes. */
   List<FragmentUsage> listLargestFragments(int maxCount) {
     return totalsByLabel.entrySet().stream()
-        .sorted(Comparator.comparingLong(entry -> -entry.getValue().sizeBytes - entry.getValue().storedBytes))
+        .sorted(
+            Comparator.comparingLong(
+                entry -> -entry.getValue().sizeBytes - entry.getValue().storedBytes))
         .limit(maxCount)
         .map(entry -> entry.getValue().createUsage(entry.getKey()))
         .toList();

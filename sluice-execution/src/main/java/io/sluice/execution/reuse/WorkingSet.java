@@ -1,6 +1,6 @@
 package io.sluice.execution.reuse;
-import io.sluice.runtime.io.Clock;
 
+import io.sluice.runtime.io.Clock;
 import java.time.Duration;
 
 /**

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.sluice.columnar.VectorHasher;
 import io.sluice.runtime.error.QueryException;
-import io.sluice.storage.disk.DiskTier;
 import io.sluice.storage.disk.RecordKey;
 import io.sluice.storage.disk.RecordReader;
 import io.sluice.storage.segment.DictionaryDomain;
@@ -13,7 +12,6 @@ import io.sluice.storage.segment.Interval;
 import io.sluice.storage.segment.SegmentCodec;
 import io.sluice.storage.store.ScratchBudget;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

@@ -1,29 +1,30 @@
 package io.sluice.storage.cache;
-import io.sluice.storage.disk.RecordSelection;
-import io.sluice.storage.disk.RecordReader;
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Supplier;
-import java.nio.ByteOrder;
-import java.util.Comparator;
-import java.util.Arrays;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Map;
 
 import io.sluice.storage.disk.DiskTier;
 import io.sluice.storage.disk.RecordKey;
+import io.sluice.storage.disk.RecordReader;
+import io.sluice.storage.disk.RecordSelection;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The share of a worker's disk tier that holds aggregation states of stored segments. It is a log
  * of its own, so states never displace columns. A state is deleted with its file group.
  * Thread-safe.
  *
- * <p>The tier treats the label of a fragment as the dictionary of its states, and so erases it after the last of them.
+ * <p>The tier treats the label of a fragment as the dictionary of its states, and so erases it
+ * after the last of them.
  */
 public final class StateStore {
   /** States get this fraction of the disk tier's capacity. */
@@ -49,7 +50,9 @@ public final class StateStore {
 
     Reads addReads(Reads other) {
       return new Reads(
-          stateCount + other.stateCount, sourceRowCount + other.sourceRowCount, sourceNanos + other.sourceNanos);
+          stateCount + other.stateCount,
+          sourceRowCount + other.sourceRowCount,
+          sourceNanos + other.sourceNanos);
     }
   }
 
@@ -120,7 +123,9 @@ public final class StateStore {
     tier.writeRecord(key, fragment.computeTag(), content);
     if (!hasFragment(fragment.digest())) {
       tier.writeRecord(
-          RecordKey.forFragment(fragment.digest()), fragment.computeTag(), ByteBuffer.wrap(fragment.label().get()));
+          RecordKey.forFragment(fragment.digest()),
+          fragment.computeTag(),
+          ByteBuffer.wrap(fragment.label().get()));
     }
   }
 

@@ -1,8 +1,8 @@
 package io.sluice.storage.disk;
-import java.util.IntSummaryStatistics;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -38,7 +38,8 @@ public final class RecordSelection {
   public Map<Integer, IntSummaryStatistics> summarizeLengths() {
     Map<Integer, IntSummaryStatistics> lengthsByTag = new TreeMap<>();
     extentsByTag.forEach((tag, extents) ->
-        lengthsByTag.put(tag, extents.stream().mapToInt(RecordIndex.Extent::length).summaryStatistics()));
+        lengthsByTag.put(
+            tag, extents.stream().mapToInt(RecordIndex.Extent::length).summaryStatistics()));
     return lengthsByTag;
   }
 

@@ -1,11 +1,11 @@
 package io.sluice.storage.scan;
-import io.sluice.storage.cache.StateStore;
 
 import io.sluice.columnar.Dictionary;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.VectorHasher;
 import io.sluice.storage.cache.Segment;
 import io.sluice.storage.cache.StateRecords;
+import io.sluice.storage.cache.StateStore;
 import io.sluice.storage.segment.DictionaryDomain;
 import io.sluice.storage.segment.EncodedColumn;
 import io.sluice.storage.segment.Interval;

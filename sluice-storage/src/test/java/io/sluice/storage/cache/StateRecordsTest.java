@@ -112,7 +112,11 @@ class StateRecordsTest {
     var segment = new Segment.Identity(group.getId(), key, membershipHash);
     return requireNonNull(
         new StateRecords.Source(group, segment, List.of())
-            .findRecords(new StateStore.FragmentName(new byte[] {(byte) fragmentNumber}, () -> LABEL.getBytes(ISO_8859_1)), maskHash, new EncodedColumn[0]));
+            .findRecords(
+                new StateStore.FragmentName(
+                    new byte[] {(byte) fragmentNumber}, () -> LABEL.getBytes(ISO_8859_1)),
+                maskHash,
+                new EncodedColumn[0]));
   }
 
   private String readCacheFiles() throws IOException {
