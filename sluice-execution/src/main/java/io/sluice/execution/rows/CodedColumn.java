@@ -16,7 +16,7 @@ public final class CodedColumn implements StoredColumn {
 
   private static final int MAX_SHORT_STRING_BYTES = 1024;
 
-  private final Dictionary dictionary;
+  private Dictionary dictionary;
   private final PagedInts codes;
   private int rowCount;
   private int minCode = Integer.MAX_VALUE;
@@ -40,6 +40,21 @@ public final class CodedColumn implements StoredColumn {
 
   public Dictionary getDictionary() {
     return dictionary;
+  }
+
+  /** Replaces the dictionary with one that has the same entries, and maybe further ones. */
+  void widenDictionary(Dictionary widened) {
+    dictionary = widened;
+  }
+
+  /** Appends {@code count} rows of {@code code}. */
+  void appendCopies(int code, int count) {
+    codes.ensureLength(rowCount + count);
+    for (int end = rowCount + count; rowCount < end; rowCount++) {
+      codes.setInt(rowCount, code);
+    }
+    minCode = Math.min(minCode, code);
+    maxCode = Math.max(maxCode, code);
   }
 
   public int getCode(int row) {

@@ -45,6 +45,11 @@ public final class RowStore {
     return rowCount;
   }
 
+  /** Replaces a column with one that has the same values. */
+  void replaceColumn(int index, StoredColumn column) {
+    columns[index] = column;
+  }
+
   public StoredColumn getColumn(int index) {
     return columns[index];
   }

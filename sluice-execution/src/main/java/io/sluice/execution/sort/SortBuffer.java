@@ -1,4 +1,5 @@
 package io.sluice.execution.sort;
+import io.sluice.execution.rows.NullPadding;
 
 import io.sluice.columnar.Batch;
 import io.sluice.execution.rows.ColumnEncoding;
@@ -15,6 +16,7 @@ final class SortBuffer {
   private final MemoryAccount memory;
   private final StateArena arena;
   private final RowStore store;
+private final @Nullable NullPadding padding;
   private @Nullable Reader reader;
   private int readCount;
 
@@ -29,6 +31,7 @@ final class SortBuffer {
     // A top-N keeps few rows, which should not keep a large dictionary alive.
     ColumnEncoding encoding = new ColumnEncoding(limit == RowLimit.UNLIMITED, false);
     this.store = new RowStore(order.getTypes(), _ -> encoding, arena);
+this.padding = encoding.keepsCodes() ? new NullPadding(store, order.getTypes().size(), arena) : null;
   }
 
   MemoryAccount getMemory() {
@@ -48,15 +51,16 @@ final class SortBuffer {
     return arena.isExhausted() || store.getRowCount() >= RowStore.MAX_ROW_COUNT;
   }
 
-  /** See {@link RowStore#prepareAppend}. */
-  boolean prepareAppend(Batch batch) {
-    return store.prepareAppend(batch);
-  }
-
-  void appendBatch(Batch batch) {
+  /** Appends {@code input}, or returns false after a step of {@link RowStore#prepareAppend}. */
+  boolean tryAppendBatch(Batch input) {
+    Batch batch = padding == null ? input : padding.encodeBatch(input);
+    if (!store.prepareAppend(batch)) {
+      return false;
+    }
     // Reserved now, so that the rows in memory can always be sorted.
     arena.reserveBytes((long) RowSorter.BYTES_PER_ROW * batch.getRowCount());
     store.appendBatch(batch);
+    return true;
   }
 
   /** Returns whether every row within the limit has been read. */

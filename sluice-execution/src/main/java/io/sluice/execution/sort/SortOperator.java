@@ -126,12 +126,12 @@ final class SortOperator implements Operator {
     if (buffer == null) {
       buffer = new SortBuffer(order, limit, context.getQuery().getMemory());
     }
-    if (!buffer.prepareAppend(batch)) {
+    if (!buffer.tryAppendBatch(batch)) {
       pendingInput = batch;
       return;
     }
     pendingInput = null;
-    buffer.appendBatch(batch);
+    
     if (buffer.getMemory().getReservedBytes() >= MIN_RUN_BYTES) {
       buffer.getMemory().markSpillable(context.getWaker());
     }
