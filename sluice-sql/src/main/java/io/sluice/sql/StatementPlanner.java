@@ -100,18 +100,18 @@ public final class StatementPlanner<P> {
     this.descriptions = new ShapeCache<>(descriptionBytes);
   }
 
+  public ViewChange describeChange(Map<String, View> views) {
+    return new ViewChange(
+        catalogSettings,
+        new CatalogSettings(catalogSettings.sharedTables(), views, catalogSettings.schemas()));
+  }
+
   /**
-   * Returns a planner with {@code views}. A planner's views never change, so no cached plan or
+   * Returns the planner after {@code change}. A planner's views never change, so no cached plan or
    * description outlives its definitions.
-   *
-   * @throws QueryException if the change adds or leaves a view that {@code snapshot} cannot serve,
-   *     other than an unchanged one that was unreadable before
    */
-  public StatementPlanner<P> withViews(Map<String, View> views, CatalogMetadata snapshot) {
-    CatalogSettings settings =
-        new CatalogSettings(catalogSettings.sharedTables(), views, catalogSettings.schemas());
-    ViewChange.checkChange(catalogSettings, settings, snapshot);
-    return new StatementPlanner<>(settings, cacheCapacityBytes, planCompiler, derivedColumns);
+  public StatementPlanner<P> applyChange(ViewChange change) {
+    return new StatementPlanner<>(change.next(), cacheCapacityBytes, planCompiler, derivedColumns);
   }
 
   /**

@@ -43,14 +43,15 @@ import io.sluice.runtime.transport.Transport;
 import io.sluice.sql.OptimizedQuery;
 import io.sluice.sql.StatementPlanner;
 import io.sluice.sql.StatementTypes;
+import io.sluice.sql.binder.ViewChange;
 import io.sluice.sql.catalog.View;
 import io.sluice.storage.catalog.Catalog;
 import io.sluice.storage.catalog.CatalogSnapshot;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -161,16 +162,22 @@ public final class Coordinator implements QueryService {
    * nothing if they are invalid for the current tables. Blocks; one thread at a time may call this.
    */
   public void replaceViews(Map<String, View> views) {
-    StatementPlanner<CachedQuery> planner = context.planner();
-    CompletableFuture<StatementPlanner<CachedQuery>> replacement =
-        context
-            .planningScheduler()
-            .submitTask("", () -> planner.withViews(views, context.catalog().peekSnapshot()));
-    try {
-      context.currentPlanner().set(replacement.join());
-    } catch (CompletionException _) {
-      throw QueryException.wrapFailure(replacement.exceptionNow());
+    ViewChange change = context.planner().describeChange(views);
+    CatalogSnapshot snapshot = context.catalog().peekSnapshot();
+    for (View view : change.listAffectedViews()) {
+      // Each view has the planning budget of one statement.
+      QueryException error =
+          context
+              .planningScheduler()
+              .submitTask("", () -> Optional.ofNullable(change.findNewError(view, snapshot)))
+              .exceptionally(failure -> Optional.of(QueryException.wrapFailure(failure)))
+              .join()
+              .orElse(null);
+      if (error != null) {
+        throw error;
+      }
     }
+    context.currentPlanner().set(context.planner().applyChange(change));
   }
 
   public void setDataPresence(boolean hasData) {

@@ -1,13 +1,14 @@
 package io.sluice.execution.rows;
-import java.util.stream.IntStream;
-import io.sluice.columnar.ColumnVector;
-import java.util.Arrays;
-import io.sluice.execution.operator.FastPath;
-import io.sluice.columnar.Layout;
-import io.sluice.execution.state.StateArena;
-import java.util.Objects;
+
 import io.sluice.columnar.Batch;
+import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DictionaryVector;
+import io.sluice.columnar.Layout;
+import io.sluice.execution.operator.FastPath;
+import io.sluice.execution.state.StateArena;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,9 +37,15 @@ public final class NullPadding {
     Batch result = batch;
     for (int index = 0; index < hasValues.length; index++) {
       ColumnVector vector = batch.getColumn(index);
-      if (vector.getLayout() == Layout.BYTES && encodeColumn(index, vector) instanceof DictionaryVector codes) {
+      if (vector.getLayout() == Layout.BYTES
+          && encodeColumn(index, vector) instanceof DictionaryVector codes) {
         if (result == batch) {
-          result = new Batch(batch.getRowCount(), IntStream.range(0, hasValues.length).mapToObj(batch::getColumn).toArray(ColumnVector[]::new));
+          result =
+              new Batch(
+                  batch.getRowCount(),
+                  IntStream.range(0, hasValues.length)
+                      .mapToObj(batch::getColumn)
+                      .toArray(ColumnVector[]::new));
         }
         result.setColumn(index, codes);
       }
@@ -53,14 +60,21 @@ public final class NullPadding {
       dictionaries[index] = isPadding ? addNullCode(index) : adoptDictionary(index, vector);
     }
     hasValues[index] |= !isPadding;
-    if (!(dictionaries[index] instanceof NullableDictionary nullable && store.getColumn(index) instanceof CodedColumn)) {
+    if (!(dictionaries[index] instanceof NullableDictionary nullable
+        && store.getColumn(index) instanceof CodedColumn)) {
       return null;
     }
-    DictionaryVector codes = vectors[index] = Objects.requireNonNullElseGet(vectors[index], DictionaryVector::new);
+    DictionaryVector codes =
+        vectors[index] = Objects.requireNonNullElseGet(vectors[index], DictionaryVector::new);
     if (isPadding) {
       FastPath.PADDED_CODES.recordUse();
-      Arrays.fill(codes.resetRows(nullable.dictionary(), vector.getRowCount()), 0, vector.getRowCount(), nullable.nullCode());
-    } else if (vector instanceof DictionaryVector source && source.getDictionary() == nullable.source()) {
+      Arrays.fill(
+          codes.resetRows(nullable.dictionary(), vector.getRowCount()),
+          0,
+          vector.getRowCount(),
+          nullable.nullCode());
+    } else if (vector instanceof DictionaryVector source
+        && source.getDictionary() == nullable.source()) {
       codes.copyCodes(source, nullable.dictionary());
     } else {
       return null;
@@ -71,7 +85,8 @@ public final class NullPadding {
   /** Lets a coded column hold NULLs. */
   private @Nullable NullableDictionary addNullCode(int index) {
     if (store.getColumn(index) instanceof CodedColumn column
-        && NullableDictionary.tryCreate(column.getDictionary(), store.getRowCount(), arena) instanceof NullableDictionary nullable) {
+        && NullableDictionary.tryCreate(column.getDictionary(), store.getRowCount(), arena)
+            instanceof NullableDictionary nullable) {
       column.widenDictionary(nullable.dictionary());
       return nullable;
     }
@@ -81,7 +96,9 @@ public final class NullPadding {
   /** Turns a column of only NULLs into codes of the dictionary of {@code vector}. */
   private @Nullable NullableDictionary adoptDictionary(int index, ColumnVector vector) {
     if (CodedColumn.hasShortDistinctValues(vector)
-        && NullableDictionary.tryCreate(((DictionaryVector) vector).getDictionary(), store.getRowCount(), arena) instanceof NullableDictionary nullable) {
+        && NullableDictionary.tryCreate(
+                ((DictionaryVector) vector).getDictionary(), store.getRowCount(), arena)
+            instanceof NullableDictionary nullable) {
       CodedColumn column = new CodedColumn(nullable.dictionary(), arena);
       column.appendCopies(nullable.nullCode(), store.getRowCount());
       store.replaceColumn(index, column);

@@ -1,8 +1,8 @@
 package io.sluice.execution.sort;
-import io.sluice.execution.rows.NullPadding;
 
 import io.sluice.columnar.Batch;
 import io.sluice.execution.rows.ColumnEncoding;
+import io.sluice.execution.rows.NullPadding;
 import io.sluice.execution.rows.RowStore;
 import io.sluice.execution.state.StateArena;
 import io.sluice.runtime.memory.MemoryAccount;
@@ -16,7 +16,7 @@ final class SortBuffer {
   private final MemoryAccount memory;
   private final StateArena arena;
   private final RowStore store;
-private final @Nullable NullPadding padding;
+  private final @Nullable NullPadding padding;
   private @Nullable Reader reader;
   private int readCount;
 
@@ -31,7 +31,8 @@ private final @Nullable NullPadding padding;
     // A top-N keeps few rows, which should not keep a large dictionary alive.
     ColumnEncoding encoding = new ColumnEncoding(limit == RowLimit.UNLIMITED, false);
     this.store = new RowStore(order.getTypes(), _ -> encoding, arena);
-this.padding = encoding.keepsCodes() ? new NullPadding(store, order.getTypes().size(), arena) : null;
+    this.padding =
+        encoding.keepsCodes() ? new NullPadding(store, order.getTypes().size(), arena) : null;
   }
 
   MemoryAccount getMemory() {

@@ -131,7 +131,7 @@ final class SortOperator implements Operator {
       return;
     }
     pendingInput = null;
-    
+
     if (buffer.getMemory().getReservedBytes() >= MIN_RUN_BYTES) {
       buffer.getMemory().markSpillable(context.getWaker());
     }

@@ -1,24 +1,22 @@
 package io.sluice.execution.sort;
-import io.sluice.columnar.Int64Vector;
-import java.util.stream.Stream;
-import io.sluice.columnar.FlatVector;
-import io.sluice.columnar.ColumnVector;
-import io.sluice.execution.operator.FastPath;
-import java.util.Arrays;
-import io.sluice.columnar.BytesVector;
-import io.sluice.columnar.Batch;
-import io.sluice.columnar.DictionaryVector;
-import io.sluice.columnar.Dictionary;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.sluice.columnar.Batch;
+import io.sluice.columnar.BytesVector;
+import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DataType;
+import io.sluice.columnar.Dictionary;
+import io.sluice.columnar.DictionaryVector;
+import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.Values;
 import io.sluice.columnar.order.ValueOrder;
 import io.sluice.execution.RandomRows;
 import io.sluice.execution.SimulatedStage;
+import io.sluice.execution.operator.FastPath;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.ColumnReference;
 import io.sluice.plan.Expressions;
@@ -27,10 +25,12 @@ import io.sluice.plan.SortKey;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 final class SortOperatorTest {
@@ -65,23 +65,36 @@ final class SortOperatorTest {
   @Test
   void keepsCodesBetweenBatchesOfNulls() {
     List<DataType> types = List.of(DataType.TEXT, DataType.TEXT, DataType.BIGINT);
-    List<SortKey> keys = IntStream.range(0, 3).mapToObj(index -> SortKey.createAscending(new ColumnReference(index, types.get(index)))).toList();
+    List<SortKey> keys =
+        IntStream.range(0, 3)
+            .mapToObj(
+                index -> SortKey.createAscending(new ColumnReference(index, types.get(index))))
+            .toList();
     long useCount = FastPath.PADDED_CODES.getUseCount();
     for (int seed = 0; seed < 200; seed++) {
       SplittableRandom random = new SplittableRandom(seed);
-      List<Dictionary> dictionaries = List.of(createDictionary("a", seed % 2 == 0), createDictionary("b", false));
+      List<Dictionary> dictionaries =
+          List.of(createDictionary("a", seed % 2 == 0), createDictionary("b", false));
       List<Batch> batches = new ArrayList<>();
       List<List<Value>> rows = new ArrayList<>();
       while (batches.size() < 6) {
         int rowCount = 1 + random.nextInt(40);
         ColumnVector[] columns = {
-          drawPaddedColumn(dictionaries, rowCount, random), drawPaddedColumn(dictionaries, rowCount, random), new Int64Vector(random.longs(rowCount).toArray())
+          drawPaddedColumn(dictionaries, rowCount, random),
+          drawPaddedColumn(dictionaries, rowCount, random),
+          new Int64Vector(random.longs(rowCount).toArray())
         };
         batches.add(new Batch(rowCount, columns));
-        IntStream.range(0, rowCount).forEach(row -> rows.add(Stream.of(columns).map(column -> column.getValue(row)).toList()));
+        IntStream.range(0, rowCount)
+            .forEach(
+                row -> rows.add(Stream.of(columns).map(column -> column.getValue(row)).toList()));
       }
-      assertThat(new SimulatedStage(seed, AMPLE_MEMORY_BYTES).setInput(0, batches)
-              .runPlan(new PlanNode.Sort(new PlanNode.ExchangeSource(0, types), keys, null, null), 1))
+      assertThat(
+              new SimulatedStage(seed, AMPLE_MEMORY_BYTES)
+                  .setInput(0, batches)
+                  .runPlan(
+                      new PlanNode.Sort(new PlanNode.ExchangeSource(0, types), keys, null, null),
+                      1))
           .as("seed=%d", seed)
           .isEqualTo(rows.stream().sorted(createComparator(keys)).toList());
     }
@@ -98,7 +111,8 @@ final class SortOperatorTest {
   }
 
   /** Returns only NULLs, codes of the first dictionary, or rarely other codes or flat values. */
-  private static ColumnVector drawPaddedColumn(List<Dictionary> dictionaries, int rowCount, SplittableRandom random) {
+  private static ColumnVector drawPaddedColumn(
+      List<Dictionary> dictionaries, int rowCount, SplittableRandom random) {
     int choice = random.nextInt(12);
     FlatVector flat = new BytesVector();
     if (choice < 5) {
@@ -107,7 +121,8 @@ final class SortOperatorTest {
     }
     Dictionary dictionary = dictionaries.get(choice == 10 ? 1 : 0);
     DictionaryVector codes = new DictionaryVector();
-    Arrays.setAll(codes.resetRows(dictionary, rowCount), _ -> random.nextInt(dictionary.getEntryCount()));
+    Arrays.setAll(
+        codes.resetRows(dictionary, rowCount), _ -> random.nextInt(dictionary.getEntryCount()));
     return choice == 11 ? codes.flattenInto(flat) : codes;
   }
 

@@ -7,30 +7,40 @@ import io.sluice.sql.catalog.CatalogSettings;
 import io.sluice.sql.catalog.TenantRestriction;
 import io.sluice.sql.catalog.View;
 import io.sluice.sql.catalog.VisibleCatalog;
+import java.util.Comparator;
 import java.util.List;
-import java.util.TreeMap;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Validates a change of the views against the tables. */
-public final class ViewChange {
-  private ViewChange() {}
+/** A change of the views, which is validated against the tables one view at a time. */
+public record ViewChange(CatalogSettings previous, CatalogSettings next) {
+  /** Returns the views that the change may have made unreadable, the changed ones first. */
+  public List<View> listAffectedViews() {
+    if (previous.views().size() == next.views().size()
+        && next.views().values().stream().allMatch(this::isUnchanged)) {
+      return List.of();
+    }
+    return next.views().values().stream()
+        .sorted(Comparator.comparing(this::isUnchanged).thenComparing(View::name))
+        .toList();
+  }
 
   /**
-   * Throws the error of the first view of {@code next} that no session could read, unless {@code
-   * previous} has the same unreadable definition: a dropped table must not block other changes.
+   * Returns why no session could read {@code view}, or null. A view that is unchanged and was
+   * unreadable before has no error: a dropped table must not block other changes.
    */
-  public static void checkChange(
-      CatalogSettings previous, CatalogSettings next, CatalogMetadata snapshot) {
-    VisibleCatalog previousCatalog = createCatalog(previous, snapshot);
-    VisibleCatalog nextCatalog = createCatalog(next, snapshot);
-    for (View view : new TreeMap<>(next.views()).values()) {
-      if (findError(nextCatalog, view) instanceof QueryException error
-          && !(previous.views().get(view.name()) instanceof View known
-              && known.sql().equals(view.sql())
-              && findError(previousCatalog, known) != null)) {
-        throw error;
-      }
-    }
+  public @Nullable QueryException findNewError(View view, CatalogMetadata snapshot) {
+    QueryException error = findError(createCatalog(next, snapshot), view);
+    return error != null
+            && isUnchanged(view)
+            && findError(createCatalog(previous, snapshot), view) != null
+        ? null
+        : error;
+  }
+
+  private boolean isUnchanged(View view) {
+    return previous.views().get(view.name()) instanceof View known
+        && known.sql().equals(view.sql());
   }
 
   private static VisibleCatalog createCatalog(CatalogSettings settings, CatalogMetadata snapshot) {
@@ -57,7 +67,9 @@ public final class ViewChange {
               .bindView(view);
       return null;
     } catch (QueryException e) {
-      if (e.getSqlState() == SqlState.QUERY_CANCELED) {
+      // The scheduler repeats a task that has exceeded its first time limit.
+      if (Set.of(SqlState.QUERY_CANCELED, SqlState.STATEMENT_TOO_COMPLEX, SqlState.OUT_OF_MEMORY)
+          .contains(e.getSqlState())) {
         throw e;
       }
       return e;

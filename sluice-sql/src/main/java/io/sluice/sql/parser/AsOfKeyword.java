@@ -11,6 +11,9 @@ import io.sluice.sql.parser.grammar.SqlParser.NamedTableContext;
 import io.sluice.sql.parser.grammar.SqlParser.TableAliasContext;
 import io.sluice.sql.parser.grammar.SqlParser.TableContext;
 import io.sluice.sql.parser.grammar.SqlParser.TablePrimaryContext;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.antlr.v4.runtime.tree.ParseTree;
@@ -94,7 +97,17 @@ final class AsOfKeyword {
   }
 
   private static <T> Stream<T> listNodes(ParseTree root, Class<T> type) {
-    PlanningBudget.checkDeadline();
-    return Trees.getDescendants(root).stream().filter(type::isInstance).map(type::cast);
+    Stream.Builder<T> matches = Stream.builder();
+    Deque<ParseTree> pending = new ArrayDeque<>(List.of(root));
+    while (pending.poll() instanceof ParseTree node) {
+      PlanningBudget.checkDeadline();
+      if (type.isInstance(node)) {
+        matches.add(type.cast(node));
+      }
+      for (int index = 0; index < node.getChildCount(); index++) {
+        pending.add(node.getChild(index));
+      }
+    }
+    return matches.build();
   }
 }
