@@ -11,6 +11,7 @@ import psycopg
 import pyarrow as pa
 import requests
 
+pd.options.future.infer_string = True  # The default of pandas 3.
 SECRETS, PG_PORT, HTTP_PORT, QUERY = Path(sys.argv[1]), sys.argv[2], sys.argv[3], f"SELECT * FROM {sys.argv[4]}"
 PASSWORD = (SECRETS / "sluice.password").read_text().strip()
 URI = f"postgresql://sluice:{PASSWORD}@localhost:{PG_PORT}/sluice?sslmode=verify-full&sslrootcert={SECRETS}/ca.crt"

@@ -64,8 +64,8 @@ public final class NullPadding {
         && store.getColumn(index) instanceof CodedColumn)) {
       return null;
     }
-    DictionaryVector codes =
-        vectors[index] = Objects.requireNonNullElseGet(vectors[index], DictionaryVector::new);
+    DictionaryVector codes = Objects.requireNonNullElseGet(vectors[index], DictionaryVector::new);
+    vectors[index] = codes;
     if (isPadding) {
       FastPath.PADDED_CODES.recordUse();
       Arrays.fill(
