@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * offsets[0]} is 0. The range of a NULL row is valid, and its content is unspecified.
  */
 public final class BytesVector extends FlatVector {
+  private static final int SHORT_STRING_BYTES = 5 * Long.BYTES;
+
   private static final int MAX_DATA_BYTES = 1 << 30;
 
   /** A larger array grows by a quarter, so that a slightly longer value does not double it. */
@@ -225,7 +227,21 @@ public final class BytesVector extends FlatVector {
     for (int index = 0; index < count; index++) {
       int start = targetOffsets[targetRow + index];
       int length = targetOffsets[targetRow + index + 1] - start;
-      System.arraycopy(sourceData, sourceOffsets[rows[offset + index]], target, start, length);
+      int sourceStart = sourceOffsets[rows[offset + index]];
+      if (length <= SHORT_STRING_BYTES
+          && sourceStart <= sourceData.length - SHORT_STRING_BYTES
+          && start <= target.length - SHORT_STRING_BYTES) {
+        copyShortString(sourceData, sourceStart, target, start);
+      } else {
+        System.arraycopy(sourceData, sourceStart, target, start, length);
+      }
+    }
+  }
+
+  /** No branch depends on the length, so the cache misses of consecutive strings overlap. */
+  private static void copyShortString(byte[] source, int sourceStart, byte[] target, int start) {
+    for (int offset = 0; offset < SHORT_STRING_BYTES; offset += Long.BYTES) {
+      LittleEndian.writeLong(target, start + offset, LittleEndian.readLong(source, sourceStart + offset));
     }
   }
 

@@ -90,6 +90,34 @@ public final class PackedKernels {
         rows.getCodes(), count, (double) rows.getBase(), (double) rows.getStep(), target);
   }
 
+  /** The same for residuals that fit in an int. */
+  public static void computeResiduals(PackedRows rows, int count, int[] target) {
+    int[] codes = rows.getCodes();
+    double base = (double) rows.getBase();
+    double divisor = (double) rows.getStep();
+    double reciprocal = 1 / divisor;
+    double reciprocalError = computeReciprocalError(divisor);
+    double converter = getConverter(reciprocal);
+    int row = 0;
+    for (; IS_ENABLED && row <= count - LANES; row += LANES) {
+      DoubleVector digits =
+          ((DoubleVector) IntVector.fromArray(HALF_INTS, codes, row).convertShape(I2D, DOUBLES, 0))
+              .add(base);
+      DoubleVector quotients =
+          digits.fma(DoubleVector.broadcast(DOUBLES, reciprocal), digits.mul(reciprocalError));
+      // The low half of the converter's bits is 0.
+      ((IntVector) digits
+          .fma(DoubleVector.broadcast(DOUBLES, -reciprocal), quotients)
+          .add(converter)
+          .reinterpretAsLongs()
+          .convertShape(VectorOperators.L2I, HALF_INTS, 0))
+          .intoArray(target, row);
+    }
+    for (; row < count; row++) {
+      target[row] = (int) computeResidual(base + codes[row], divisor, reciprocal, converter);
+    }
+  }
+
   private static void computeResiduals(
       int[] codes, int count, double base, double divisor, long[] target) {
     double reciprocal = 1 / divisor;

@@ -1,5 +1,6 @@
 package io.sluice.expression;
 
+import java.util.Arrays;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.Dictionary;
@@ -173,6 +174,17 @@ final class CodeTableEvaluator extends PerCodeEvaluator {
     return true;
   }
 
+  private void storeFlags(long[] results, int count) {
+    for (int index = 0; index < count; index++) {
+      states[newCodes[index]] = (byte) (PRESENT | results[index]);
+    }
+    if (count > 0) {
+      lowerBound = Math.min(lowerBound, ~RowKernels.findGreatest(results, 0, count, -1));
+      upperBound = Math.max(upperBound, RowKernels.findGreatest(results, 0, count, 0));
+    }
+    presentCount += count;
+  }
+
   private int collectTrueBits() {
     int trueBits = 0;
     for (int code = 0; code < states.length; code++) {
@@ -188,11 +200,14 @@ final class CodeTableEvaluator extends PerCodeEvaluator {
     entries.appendRange(dictionary.getValues(), completedCount, count);
     if (tryEvaluateEntries(entries) instanceof Int64Vector results) {
       newCodes = ensureLength(newCodes, count);
-      for (int index = 0; index < count; index++, completedCount++) {
-        newCodes[index] = completedCount;
-        presentCount -= states[completedCount] == ABSENT ? 0 : 1;
-        states[completedCount] = PRESENT;
+      RowKernels.fillAscending(completedCount, count, newCodes);
+      int repeatedCount = 0;
+      for (int code = completedCount; code < completedCount + count; code++) {
+        repeatedCount += -states[code] >>> 31;
       }
+      presentCount -= repeatedCount;
+      Arrays.fill(states, completedCount, completedCount + count, PRESENT);
+      completedCount += count;
       storeResults(results);
     } else {
       completedCount = states.length;
@@ -204,21 +219,27 @@ final class CodeTableEvaluator extends PerCodeEvaluator {
     int rowCount = column.getRowCount();
     boolean listsAll = expression.isSpeculable() && states.length <= rowCount;
     int candidateCount = listsAll ? states.length : rowCount;
-    newCodes = ensureLength(newCodes, Math.min(candidateCount, states.length));
+    newCodes = ensureLength(newCodes, Math.min(candidateCount, states.length + 1));
+ int[] listedCodes = newCodes;
     int[] codes = column.getCodes();
     byte[] codeStates = states;
     int newCount = 0;
     for (int index = 0; index < candidateCount; index++) {
       int code = listsAll ? index : codes[index];
-      if (codeStates[code] == ABSENT) {
-        codeStates[code] = PRESENT;
-        newCodes[newCount++] = code;
-      }
+      int isNew = (codeStates[code] - 1) >>> 31;
+      codeStates[code] |= (byte) (isNew * PRESENT);
+      listedCodes[newCount] = code;
+      newCount += isNew;
     }
-    return newCount;
+
+return newCount;
   }
 
   private void storeResults(Int64Vector results) {
+    if (predicate && !results.mayHaveNulls()) {
+      storeFlags(results.getValues(), results.getRowCount());
+      return;
+    }
     for (int index = 0; index < results.getRowCount(); index++) {
       int code = newCodes[index];
       long value = results.getLong(index);

@@ -210,6 +210,24 @@ public final class Numerics {
    * sign, the decimal exponent and the leading digits of the value in {@code data[start, end)}.
    */
   public static long computeOrderWord(byte[] data, int start, int end) {
+    long unscaled = end - start <= MAX_NARROW_BYTES ? decodeUnscaled(data, start, end) : Long.MAX_VALUE;
+    long limit = Decimals.getPowerOfTen(ORDERED_DIGIT_COUNT);
+    if (unscaled <= -limit || unscaled >= limit) {
+      return computeRoundedOrderWord(data, start, end);
+    }
+    long magnitude = Math.abs(unscaled);
+    // 1233 / 4096 approximates log10(2).
+ int estimate = ((Long.SIZE - Long.numberOfLeadingZeros(magnitude)) * 1233) >> 12;
+    int digitCount = estimate + (magnitude >= Decimals.getPowerOfTen(estimate) ? 1 : 0);
+    return unscaled * Decimals.getPowerOfTen(ORDERED_DIGIT_COUNT - digitCount)
+        + Long.signum(unscaled) * getExponentBits(digitCount, decodeScale(data, start));
+  }
+
+  private static long getExponentBits(int digitCount, int scale) {
+    return ((long) digitCount - scale + 2 * MAX_DIGIT_COUNT) << ORDERED_DIGIT_BITS;
+  }
+
+  private static long computeRoundedOrderWord(byte[] data, int start, int end) {
     MutableInt128 digits = new MutableInt128();
     int scale = tryLoadNumber(data, start, end, digits);
     if (scale < 0) {
@@ -225,7 +243,7 @@ public final class Numerics {
     int digitCount = digits.countDigits();
     digits.scaleDown(digitCount - ORDERED_DIGIT_COUNT, RoundingMode.DOWN);
     digits.scaleUp(ORDERED_DIGIT_COUNT - digitCount);
-    long exponentBits = ((long) digitCount - scale + 2 * MAX_DIGIT_COUNT) << ORDERED_DIGIT_BITS;
+    long exponentBits = getExponentBits(digitCount, scale);
     return digits.getLow() + (digits.isNegative() ? -exponentBits : exponentBits);
   }
 

@@ -196,7 +196,12 @@ final class PartialAggregateOperator implements MergingAggregation {
         table = other;
         tableRowCount = other.getGroupCount();
       }
-      case TableCombiner.Merge(PartialTable other) -> inputTable = other;
+      case TableCombiner.Merge(PartialTable other) -> {
+        // Otherwise each of many instances would copy the groups of all that ended before it.
+        boolean isLarger = other.getGroupCount() > getTable().getGroupCount();
+        inputTable = isLarger ? table : other;
+        table = isLarger ? other : table;
+      }
       case TableCombiner.Emit(boolean hasAllRows) -> {
         flushing = true;
         flushesUniqueKeys =

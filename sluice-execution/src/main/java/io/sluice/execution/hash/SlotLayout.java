@@ -85,6 +85,28 @@ public final class SlotLayout {
     return widened.slotCount <= maxSlotCount && widened.containsLayout(this) ? widened : null;
   }
 
+  /**
+   * Returns the layout that contains {@code other} and differs from this one only by further slots
+   * at its end, or null if there is none. It has about {@code marginSlotCount} spare slots, as far
+   * as {@code maxSlotCount} permits.
+   */
+  public @Nullable SlotLayout tryExtend(SlotLayout other, int marginSlotCount, long maxSlotCount) {
+    CodeRange first = ranges[0];
+    CodeRange required = other.ranges[0];
+    if (first.nullable() || !first.sharesCodes(required) || required.min() < first.min()) {
+      return null;
+    }
+    long stride = slotCount / first.getSize();
+    CodeRange[] extended = ranges.clone();
+    extended[0] =
+        first.widenRange(
+            required, Math.min(marginSlotCount / stride, maxSlotCount / stride - first.getSize()));
+    SlotLayout layout = new SlotLayout(extended);
+    return !required.nullable() && layout.slotCount <= maxSlotCount && layout.containsLayout(other)
+        ? layout
+        : null;
+  }
+
   /** Returns this layout with all codes of each dictionary of which it has at least half. */
   public SlotLayout completeDictionaries() {
     CodeRange[] completed = ranges.clone();

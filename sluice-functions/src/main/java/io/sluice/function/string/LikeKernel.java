@@ -55,6 +55,11 @@ public final class LikeKernel implements Kernel {
       }
       boolean matches = candidateOffset < end && pattern.matches(texts.getData(), start, end);
       target[row] = matches != negated ? 1 : 0;
+      if (scanner != null) {
+        for (int[] offsets = texts.getOffsets(); row + 1 < count && offsets[row + 2] <= candidateOffset; ) {
+          target[++row] = negated ? 1 : 0;
+        }
+      }
     }
     result.setBounds(0, 1);
     return result;

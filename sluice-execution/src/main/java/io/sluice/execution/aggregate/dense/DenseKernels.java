@@ -33,6 +33,14 @@ final class DenseKernels {
     }
   }
 
+  /** Multiplying here costs less than writing and reading an array of increments. */
+  static void addCodes(
+      long[] words, int[] slots, int rowCount, int[] codes, long factor, long constant) {
+    for (int row = 0; row < rowCount; row++) {
+      words[slots[row]] += constant + codes[row] * factor;
+    }
+  }
+
   static void addIncrements(long[] words, int[] slots, int rowCount, long[] increments) {
     for (int row = 0; row < rowCount; row++) {
       words[slots[row]] += increments[row];
@@ -68,15 +76,15 @@ final class DenseKernels {
     }
   }
 
-  /** Raises the word of each row's slot to the row's value. */
+  /** Raises the word of each row's slot to {@code base + code * step}. */
   static void keepGreatest(
-      long[] words, int[] slots, int rowCount, long[] values, boolean isPredictable) {
+      long[] words, int[] slots, int rowCount, int[] codes, long base, long step, boolean isPredictable) {
     for (int row = 0; row < rowCount; row++) {
-      raiseWord(words, slots[row], values[row], isPredictable);
+      raiseWord(words, slots[row], base + codes[row] * step, isPredictable);
     }
   }
 
-  /** Raises the word of each listed row's slot to {@code value ^ complement}. */
+/** Raises the word of each listed row's slot to {@code value ^ complement}. */
   static void keepGreatest(
       long[] words,
       int[] slots,

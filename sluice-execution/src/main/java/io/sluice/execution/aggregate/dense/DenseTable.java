@@ -55,7 +55,9 @@ public final class DenseTable {
   /** A step builds arrays until they have this many words. */
   private static final int WORDS_PER_STEP = 1 << 16;
 
-  /** From this mean length, reducing runs of equal keys in registers is faster than this table. */
+  private static final int MAX_SPARE_SLOT_COUNT = 4096;
+
+ /** From this mean length, reducing runs of equal keys in registers is faster than this table. */
   private static final int MIN_LONG_RUN_LENGTH = 32;
 
   private final DensePlan plan;
@@ -303,6 +305,13 @@ public final class DenseTable {
     if (current != null && keepsSlots && fields == current.fields) {
       return true;
     }
+    if (current != null
+        && fields == current.fields
+        && tryExtendSlots(current, requiredSlots, current.capacity) instanceof SlotLayout extended) {
+      usedPaths.recordUse(FastPath.DENSE_EXTENDED_KEYS);
+      content = current.extendSlots(extended);
+      return true;
+    }
     long maxSlotCount =
         Math.min(
             Math.min(maxWordCount, maxBytes / Long.BYTES) / fields.getWordCount(),
@@ -317,7 +326,26 @@ public final class DenseTable {
     if (slots == null || slots.getSlotCount() > maxSlotCount) {
       return false;
     }
-    rebuiltContent = new SlotWords(slots, fields, inputs.length, arena);
+    int capacity = slots.getSlotCount();
+    if (current != null && !keepsSlots && tryExtendSlots(current, requiredSlots, capacity) instanceof SlotLayout extended) {
+      slots = extended;
+    }
+    rebuiltContent = new SlotWords(slots, capacity, fields, inputs.length, arena);
     return true;
+  }
+
+  /**
+   * Keys that ascend, such as the codes of sessions, get their slots in small steps. Those are
+   * still in the cache when their rows arrive, and few remain unused.
+   */
+  private static @Nullable SlotLayout tryExtendSlots(
+      SlotWords current, SlotLayout requiredSlots, int capacity) {
+    int slotCount = current.slots.getSlotCount();
+    SlotLayout extended =
+        current.slots.tryExtend(requiredSlots, Math.min(slotCount, MAX_SPARE_SLOT_COUNT), capacity);
+    return extended != null
+            && (long) (extended.getSlotCount() - slotCount) * current.fields.getWordCount() <= WORDS_PER_STEP
+        ? extended
+        : null;
   }
 }

@@ -44,7 +44,8 @@ final class MeasureInput {
   long divisor;
 
   private int[] maskBuffer = {};
-  private long[] valueBuffer = {};
+  private int[] codeBuffer = {};
+ private long[] valueBuffer = {};
   private @Nullable FlatVector decodedVector;
 
   MeasureInput(StateArena arena) {
@@ -78,7 +79,7 @@ final class MeasureInput {
     };
   }
 
-  /** Returns a bound on the codes of a sum's rows that count. */
+  /** Returns a bound on the magnitudes of the codes of a sum's rows that count. */
   double getMaxCode() {
     return (magnitude + Math.abs((double) base)) / Math.abs((double) step) + 1;
   }
@@ -169,11 +170,18 @@ final class MeasureInput {
       codes = rows.getCodes();
       base = rows.getBase();
       step = 1;
+    return true;
+    }
+    magnitude *= 2;
+    if (magnitude <= Integer.MAX_VALUE) {
+      codeBuffer = arena.ensureBuffer(codeBuffer, rowCount);
+      PackedKernels.computeResiduals(rows, rowCount, codeBuffer);
+      codes = codeBuffer;
+      step = 1;
     } else {
       valueBuffer = arena.ensureBuffer(valueBuffer, rowCount);
       PackedKernels.computeResiduals(rows, rowCount, valueBuffer);
       values = applyMask(valueBuffer, rowCount);
-      magnitude *= 2;
     }
     return true;
   }

@@ -11,12 +11,16 @@ import org.jspecify.annotations.Nullable;
 final class SlotWords {
   final SlotLayout slots;
   final FieldLayout fields;
-  private final int measureCount;
+  /** The arrays have room for this many slots. */
+ final int capacity;
+
+ private final int measureCount;
   private final StateArena arena;
   private final long[][] arrays;
   private int builtCount;
 
-  SlotWords(SlotLayout slots, FieldLayout fields, int measureCount, StateArena arena) {
+  SlotWords(SlotLayout slots, int capacity, FieldLayout fields, int measureCount, StateArena arena) {
+ this.capacity = capacity;
     this.slots = slots;
     this.fields = fields;
     this.measureCount = measureCount;
@@ -36,6 +40,17 @@ final class SlotWords {
             DenseKernels.combineWords(arrays[fields.getWeightWordIndex()], slots.getSlotCount()));
   }
 
+  /** Returns these arrays with the further slots of {@link SlotLayout#tryExtend}, which it clears. */
+  SlotWords extendSlots(SlotLayout extendedSlots) {
+    SlotWords extended = new SlotWords(extendedSlots, capacity, fields, measureCount, arena);
+    for (long[] words : arrays) {
+      Arrays.fill(
+          words, slots.getSlotCount(), extendedSlots.getSlotCount(), getEmptyWord(extended.builtCount));
+      extended.arrays[extended.builtCount++] = words;
+    }
+    return extended;
+  }
+
   boolean isComplete() {
     return builtCount == arrays.length;
   }
@@ -46,12 +61,13 @@ final class SlotWords {
    */
   boolean tryBuildNextArray(@Nullable SlotWords source) {
     int wordIndex = builtCount;
-    long[] words = arena.tryAcquireLongs(slots.getSlotCount());
+    long[] words = arena.tryAcquireLongs(capacity);
     if (words == null) {
       return false;
     }
     boolean isExtremum = wordIndex < fields.getWeightWordIndex();
-    Arrays.fill(words, 0, slots.getSlotCount(), isExtremum ? DenseTable.NO_EXTREMUM : 0);
+    
+    Arrays.fill(words, 0, slots.getSlotCount(), getEmptyWord(wordIndex));
     if (source != null && (isExtremum || source.fields == fields)) {
       source.slots.copyWords(source.arrays[wordIndex], slots, words);
     } else if (source != null && !tryRepackFields(source, wordIndex, words)) {
@@ -66,6 +82,10 @@ final class SlotWords {
       }
     }
     return true;
+  }
+
+  private long getEmptyWord(int wordIndex) {
+    return wordIndex < fields.getWeightWordIndex() ? DenseTable.NO_EXTREMUM : 0;
   }
 
   private boolean tryRepackFields(SlotWords source, int wordIndex, long[] target) {

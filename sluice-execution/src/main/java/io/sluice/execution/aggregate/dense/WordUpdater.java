@@ -99,13 +99,29 @@ final class WordUpdater {
   /** Returns the OR of the updated words if {@code combinesWords}, or else 0. */
   private long updateSums(
       SlotWords target, int wordIndex, int[] slots, int rowCount, boolean combinesWords) {
+    long[] words = target.getArray(wordIndex);
     long constant = 0;
+    int varyingCount = 0;
+    int varyingIndex = 0;
     for (int index = 0; index < inputs.length; index++) {
-      if (target.fields.isStoredIn(index, wordIndex) && inputs[index].mask == null) {
-        constant += inputs[index].base << target.fields.getField(index).shift();
+      MeasureInput input = inputs[index];
+      if (target.fields.isStoredIn(index, wordIndex)) {
+        constant += input.mask == null ? input.base << target.fields.getField(index).shift() : 0;
+        if (input.mask != null || input.codes != null || input.values != null) {
+          varyingCount++;
+          varyingIndex = index;
+        }
       }
     }
-    long[] increments = null;
+    MeasureInput varying = inputs[varyingIndex];
+    if (varyingCount == 1 && !combinesWords && varying.mask == null && varying.codes instanceof int[] codes) {
+      usedPaths.recordUse(FastPath.DENSE_ADDED_CODES);
+      long factor = varying.step << target.fields.getField(varyingIndex).shift();
+      DenseKernels.addCodes(words, slots, rowCount, codes, factor, constant);
+      return 0;
+    }
+
+long[] increments = null;
     for (int index = 0; index < inputs.length; index++) {
       if (target.fields.isStoredIn(index, wordIndex)) {
         increments =
@@ -117,7 +133,6 @@ final class WordUpdater {
                 rowCount);
       }
     }
-    long[] words = target.getArray(wordIndex);
     if (combinesWords) {
       if (increments == null) {
         operands = arena.ensureBuffer(operands, rowCount);
@@ -197,10 +212,9 @@ final class WordUpdater {
     long step = complement == 0 ? input.step : -input.step;
     if (count < rowCount) {
       DenseKernels.keepGreatest(words, slots, rows, count, codes, base, step, hasLargeGroups);
-      return;
+    } else {
+      DenseKernels.keepGreatest(words, slots, rowCount, codes, base, step, hasLargeGroups);
     }
-    operands = arena.ensureBuffer(operands, rowCount);
-    PackedKernels.decodeIntegers(codes, rowCount, base, step, operands);
-    DenseKernels.keepGreatest(words, slots, rowCount, operands, hasLargeGroups);
   }
+
 }

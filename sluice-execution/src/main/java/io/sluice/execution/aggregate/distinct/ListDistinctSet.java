@@ -242,7 +242,7 @@ public final class ListDistinctSet implements DistinctSet {
    */
   private boolean readStoredPairs(int maxCount, boolean isolatesOversized) {
     long previousBytes = pairValues.getRetainedBytes();
-    long[] target = pairValues.resetRows(maxCount);
+    long[] target = pairValues.resetRows(Math.min(maxCount, listsLength));
     arena.reserveBytes(pairValues.getRetainedBytes() - previousBytes);
     pairGroups.clearRuns();
     int count = 0;
