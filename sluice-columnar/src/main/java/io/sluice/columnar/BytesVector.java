@@ -241,7 +241,8 @@ public final class BytesVector extends FlatVector {
   /** No branch depends on the length, so the cache misses of consecutive strings overlap. */
   private static void copyShortString(byte[] source, int sourceStart, byte[] target, int start) {
     for (int offset = 0; offset < SHORT_STRING_BYTES; offset += Long.BYTES) {
-      LittleEndian.writeLong(target, start + offset, LittleEndian.readLong(source, sourceStart + offset));
+      LittleEndian.writeLong(
+          target, start + offset, LittleEndian.readLong(source, sourceStart + offset));
     }
   }
 

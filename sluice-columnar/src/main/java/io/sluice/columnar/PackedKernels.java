@@ -106,11 +106,12 @@ public final class PackedKernels {
       DoubleVector quotients =
           digits.fma(DoubleVector.broadcast(DOUBLES, reciprocal), digits.mul(reciprocalError));
       // The low half of the converter's bits is 0.
-      ((IntVector) digits
-          .fma(DoubleVector.broadcast(DOUBLES, -reciprocal), quotients)
-          .add(converter)
-          .reinterpretAsLongs()
-          .convertShape(VectorOperators.L2I, HALF_INTS, 0))
+      ((IntVector)
+              digits
+                  .fma(DoubleVector.broadcast(DOUBLES, -reciprocal), quotients)
+                  .add(converter)
+                  .reinterpretAsLongs()
+                  .convertShape(VectorOperators.L2I, HALF_INTS, 0))
           .intoArray(target, row);
     }
     for (; row < count; row++) {

@@ -1,6 +1,5 @@
 package io.sluice.expression;
 
-import java.util.Arrays;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.Dictionary;
@@ -12,6 +11,7 @@ import io.sluice.columnar.RowKernels;
 import io.sluice.columnar.TypeKind;
 import io.sluice.plan.Expression;
 import io.sluice.plan.FunctionNames;
+import java.util.Arrays;
 
 /** Keeps the 64-bit result for each code that has occurred, so other entries never raise errors. */
 final class CodeTableEvaluator extends PerCodeEvaluator {
@@ -220,7 +220,7 @@ final class CodeTableEvaluator extends PerCodeEvaluator {
     boolean listsAll = expression.isSpeculable() && states.length <= rowCount;
     int candidateCount = listsAll ? states.length : rowCount;
     newCodes = ensureLength(newCodes, Math.min(candidateCount, states.length + 1));
- int[] listedCodes = newCodes;
+    int[] listedCodes = newCodes;
     int[] codes = column.getCodes();
     byte[] codeStates = states;
     int newCount = 0;
@@ -232,7 +232,7 @@ final class CodeTableEvaluator extends PerCodeEvaluator {
       newCount += isNew;
     }
 
-return newCount;
+    return newCount;
   }
 
   private void storeResults(Int64Vector results) {

@@ -210,14 +210,15 @@ public final class Numerics {
    * sign, the decimal exponent and the leading digits of the value in {@code data[start, end)}.
    */
   public static long computeOrderWord(byte[] data, int start, int end) {
-    long unscaled = end - start <= MAX_NARROW_BYTES ? decodeUnscaled(data, start, end) : Long.MAX_VALUE;
+    long unscaled =
+        end - start <= MAX_NARROW_BYTES ? decodeUnscaled(data, start, end) : Long.MAX_VALUE;
     long limit = Decimals.getPowerOfTen(ORDERED_DIGIT_COUNT);
     if (unscaled <= -limit || unscaled >= limit) {
       return computeRoundedOrderWord(data, start, end);
     }
     long magnitude = Math.abs(unscaled);
     // 1233 / 4096 approximates log10(2).
- int estimate = ((Long.SIZE - Long.numberOfLeadingZeros(magnitude)) * 1233) >> 12;
+    int estimate = ((Long.SIZE - Long.numberOfLeadingZeros(magnitude)) * 1233) >> 12;
     int digitCount = estimate + (magnitude >= Decimals.getPowerOfTen(estimate) ? 1 : 0);
     return unscaled * Decimals.getPowerOfTen(ORDERED_DIGIT_COUNT - digitCount)
         + Long.signum(unscaled) * getExponentBits(digitCount, decodeScale(data, start));

@@ -182,14 +182,19 @@ public final class SlotLayout {
     copyBlock(0, source, 0, slotCount, wider, target, 0, wider.slotCount);
   }
 
+  /** The same for words of 32 bits. */
+  public void copyWords(int[] source, SlotLayout wider, int[] target) {
+    copyBlock(0, source, 0, slotCount, wider, target, 0, wider.slotCount);
+  }
+
   /** Copies the slots that agree in the columns before {@code column}. */
   private void copyBlock(
       int column,
-      long[] source,
+      Object source,
       int start,
       int length,
       SlotLayout wider,
-      long[] target,
+      Object target,
       int targetStart,
       int targetLength) {
     if (length == targetLength) {

@@ -7,6 +7,7 @@ import io.sluice.columnar.Batch;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Int64Vector;
+import io.sluice.columnar.PackedRows;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.VectorHasher;
 import io.sluice.execution.aggregate.DisturbedAggregation.Disturbance;
@@ -126,10 +127,89 @@ final class DenseAggregationTest {
         ReferenceAggregates.aggregateRows(AggregationRunner.listRows(batches), List.of(0), calls));
   }
 
+  /**
+   * The values jump now and then: to the ends of the range of an int, beyond it, or off its steps.
+   */
+  @Test
+  void matchesTheReferenceWithNarrowWords() {
+    long narrowCount = FastPath.DENSE_NARROW_WORDS.getUseCount();
+    long widenedCount = FastPath.DENSE_WIDENED_WORDS.getUseCount();
+    List<DataType> types = List.of(DataType.BIGINT, DataType.BIGINT, DataType.BOOLEAN);
+    ColumnReference filter = new ColumnReference(2, DataType.BOOLEAN);
+    for (int seed = 0; seed < 120; seed++) {
+      Random random = new Random(VectorHasher.hashLong(seed));
+      List<AggregateCall> calls = new ArrayList<>();
+      for (String name : List.of("min", "max", "max", "count", "sum")) {
+        AggregateCall call = createCall(name, 1, types);
+        if (random.nextInt(name.startsWith("m") ? 2 : 6) == 0) {
+          calls.add(
+              new AggregateCall(
+                  name,
+                  call.arguments(),
+                  false,
+                  random.nextBoolean() ? filter : null,
+                  List.of(),
+                  call.type()));
+        }
+      }
+      if (calls.isEmpty() || random.nextBoolean()) {
+        calls.add(ROW_COUNT);
+      }
+      long batchSeed = random.nextLong();
+      List<List<Value>> expected =
+          ReferenceAggregates.aggregateRows(
+              AggregationRunner.listRows(createJumpingBatches(batchSeed)), List.of(0), calls);
+      AggregationRunner runner =
+          new AggregationRunner(types, List.of(0), calls)
+              .limitMemory(random.nextInt(4) > 0 ? 1L << 30 : 40 << 20)
+              .setDisturbance(random.nextInt(4) > 0 ? Disturbance.NONE : Disturbance.STATES);
+
+      try {
+        assertSameRows(runner.runSingle(createJumpingBatches(batchSeed)), expected);
+      } catch (AssertionError | RuntimeException failure) {
+        throw new AssertionError("seed=" + seed + " calls=" + calls, failure);
+      }
+    }
+    assertThat(FastPath.DENSE_NARROW_WORDS.getUseCount()).isGreaterThan(narrowCount + 100);
+    assertThat(FastPath.DENSE_WIDENED_WORDS.getUseCount()).isGreaterThan(widenedCount + 20);
+  }
+
+  /** Returns batches of a sparse key, a packed value with NULLs, and a flag. */
+  private static List<Batch> createJumpingBatches(long seed) {
+    Random random = new Random(seed);
+    long step = new long[] {1, 1000, 1L << 28, 1L << 29}[random.nextInt(4)];
+    long firstBase = random.nextLong() >> random.nextInt(2, 60);
+    boolean isSorted = random.nextBoolean();
+    long middle = isSorted ? 7L << 28 : 0;
+    List<Batch> batches = new ArrayList<>();
+    for (int keyCount = 600; batches.size() < 6; keyCount += 200 * random.nextInt(2)) {
+      long[] distances = {0, 7, middle + Integer.MAX_VALUE - 9, middle - Integer.MAX_VALUE};
+      long distance = batches.isEmpty() ? 0 : distances[random.nextInt(distances.length)];
+      long error = batches.isEmpty() || random.nextBoolean() ? 0 : random.nextInt(-1, 2);
+      long base = firstBase + distance * step + (random.nextBoolean() ? error : error * step);
+      int[] codes = random.ints(500, 0, 10).sorted().toArray();
+      PackedRows packed = new PackedRows();
+      packed.setEncoding(base, step, false, isSorted);
+      System.arraycopy(codes, 0, packed.resetRows(codes.length), 0, codes.length);
+      Int64Vector values = new Int64Vector();
+      values.deferRows(codes.length, packed);
+      random.ints(random.nextInt(2) * 200L, 0, codes.length).forEach(values::setNull);
+      values.setBounds(base, base + 9 * step);
+      batches.add(
+          new Batch(
+              codes.length,
+              new ColumnVector[] {
+                new Int64Vector(
+                    random.longs(codes.length, 0, keyCount).map(key -> 61 * key).toArray()),
+                values,
+                new Int64Vector(random.longs(codes.length, 0, 2).toArray())
+              }));
+    }
+    return batches;
+  }
+
   private static Map<FastPath, Long> readCounts() {
     return EnumSet.range(FastPath.DENSE_ROWS, FastPath.DECIMAL_FRACTION_RUNS).stream()
-        .filter(path ->
-            path != FastPath.DENSE_FLUSH_FOR_MEMORY && path != FastPath.DENSE_UNMERGED_STATES)
         .collect(Collectors.toMap(path -> path, FastPath::getUseCount));
   }
 

@@ -56,7 +56,8 @@ public final class LikeKernel implements Kernel {
       boolean matches = candidateOffset < end && pattern.matches(texts.getData(), start, end);
       target[row] = matches != negated ? 1 : 0;
       if (scanner != null) {
-        for (int[] offsets = texts.getOffsets(); row + 1 < count && offsets[row + 2] <= candidateOffset; ) {
+        for (int[] offsets = texts.getOffsets();
+            row + 1 < count && offsets[row + 2] <= candidateOffset; ) {
           target[++row] = negated ? 1 : 0;
         }
       }

@@ -69,6 +69,13 @@ final class DenseKernels {
     return bits;
   }
 
+  /** Sets the int of each listed row's slot to 1. */
+  static void markSlots(int[] values, int[] slots, int[] rows, int count) {
+    for (int index = 0; index < count; index++) {
+      values[slots[rows[index]]] = 1;
+    }
+  }
+
   /** Sets the word of each listed row's slot to 1. */
   static void markSlots(long[] words, int[] slots, int[] rows, int count) {
     for (int index = 0; index < count; index++) {
@@ -78,13 +85,19 @@ final class DenseKernels {
 
   /** Raises the word of each row's slot to {@code base + code * step}. */
   static void keepGreatest(
-      long[] words, int[] slots, int rowCount, int[] codes, long base, long step, boolean isPredictable) {
+      long[] words,
+      int[] slots,
+      int rowCount,
+      int[] codes,
+      long base,
+      long step,
+      boolean isPredictable) {
     for (int row = 0; row < rowCount; row++) {
       raiseWord(words, slots[row], base + codes[row] * step, isPredictable);
     }
   }
 
-/** Raises the word of each listed row's slot to {@code value ^ complement}. */
+  /** Raises the word of each listed row's slot to {@code value ^ complement}. */
   static void keepGreatest(
       long[] words,
       int[] slots,
@@ -115,6 +128,21 @@ final class DenseKernels {
     }
   }
 
+  /** Raises the int of each listed row's slot to the wrapping {@code base + code * step}. */
+  static void keepGreatest(
+      int[] values, int[] slots, int[] rows, int count, int[] codes, int base, int step) {
+    for (int index = 0; index < count; index++) {
+      int row = rows[index];
+      values[slots[row]] = Math.max(values[slots[row]], base + codes[row] * step);
+    }
+  }
+
+  static void countRows(int[] counts, int[] slots, int rowCount) {
+    for (int row = 0; row < rowCount; row++) {
+      counts[slots[row]]++;
+    }
+  }
+
   /** With a predicted branch, a row does not wait for the previous one of its slot. */
   private static void raiseWord(long[] words, int slot, long value, boolean isPredictable) {
     if (!isPredictable) {
@@ -124,41 +152,43 @@ final class DenseKernels {
     }
   }
 
-  /** Makes {@code target[index]} nonzero if slot {@code startSlot + index} has an extremum. */
-  static void includeExtrema(long[] extrema, int startSlot, int count, long[] target) {
+  /**
+   * Makes {@code flags[index]} negative unless slot {@code startSlot + index} has {@code
+   * emptyWord}.
+   */
+  static void flagUsedSlots(long[] words, long emptyWord, int startSlot, int count, int[] flags) {
     int index = 0;
     for (; IS_ENABLED && index <= count - LANES; index += LANES) {
-      LongVector.fromArray(LONGS, extrema, startSlot + index)
-          .lanewise(VectorOperators.XOR, DenseTable.NO_EXTREMUM)
-          .or(LongVector.fromArray(LONGS, target, index))
-          .intoArray(target, index);
+      VectorMask<Integer> isUsed =
+          LongVector.fromArray(LONGS, words, startSlot + index)
+              .compare(NE, emptyWord)
+              .cast(HALF_INTS);
+      IntVector.fromArray(HALF_INTS, flags, index).blend(-1, isUsed).intoArray(flags, index);
     }
     for (; index < count; index++) {
-      target[index] |= extrema[startSlot + index] ^ DenseTable.NO_EXTREMUM;
+      flags[index] |= words[startSlot + index] == emptyWord ? 0 : -1;
     }
   }
 
   /**
-   * Appends {@code bias + index} for each index in {@code [start, end)} whose word is not 0 to the
-   * first {@code listedCount} of {@code slots}, which has room for the whole range. Returns the new
-   * count.
+   * Appends the slots in {@code [startSlot, endSlot)} whose word is not 0 to the first {@code
+   * listedCount} of {@code slots}, which has room for the whole range. Returns the new count.
    */
-  static int listUsedSlots(
-      long[] words, int start, int end, int bias, int[] slots, int listedCount) {
+  static int listUsedSlots(long[] words, int startSlot, int endSlot, int[] slots, int listedCount) {
     int count = listedCount;
-    int index = start;
-    for (; IS_ENABLED && index <= end - LANES; index += LANES) {
+    int slot = startSlot;
+    for (; IS_ENABLED && slot <= endSlot - LANES; slot += LANES) {
       VectorMask<Integer> isUsed =
-          LongVector.fromArray(LONGS, words, index).compare(NE, 0).cast(HALF_INTS);
+          LongVector.fromArray(LONGS, words, slot).compare(NE, 0).cast(HALF_INTS);
       IntVector.fromArray(HALF_INTS, IDENTITY, 0)
-          .add(bias + index)
+          .add(slot)
           .compress(isUsed)
           .intoArray(slots, count);
       count += isUsed.trueCount();
     }
-    for (; index < end; index++) {
-      slots[count] = bias + index;
-      count += (int) ((words[index] | -words[index]) >>> 63);
+    for (; slot < endSlot; slot++) {
+      slots[count] = slot;
+      count += (int) ((words[slot] | -words[slot]) >>> 63);
     }
     return count;
   }

@@ -85,6 +85,11 @@ public final class DensePlan {
     return !calls.isEmpty();
   }
 
+  /** Returns whether the weight is the only count or sum. */
+  boolean hasSoleWeight() {
+    return measures.stream().skip(WEIGHT + 1).allMatch(Measure::isExtremum);
+  }
+
   private boolean tryAddCall(AggregateCall call, AggregateSpec spec, int stateIndex) {
     List<Expression> arguments = call.arguments();
     if (AggregateCatalog.removesDuplicates(call)

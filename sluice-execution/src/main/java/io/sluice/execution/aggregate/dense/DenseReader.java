@@ -42,7 +42,7 @@ public final class DenseReader {
   private final CallReader[] callReaders;
   private int[] slots = {};
   private int[] scratch = {};
-  private long[] usedWords = {};
+
   private int groupCount;
   private int nextSlot;
   private long outputBytes;
@@ -111,7 +111,7 @@ public final class DenseReader {
 
   /** Lists the slots of the next groups, and returns their number, which may be 0. */
   public int listGroups(int maxGroupCount) {
-    long[] weights = content.getArray(content.fields.getWeightWordIndex());
+    int weightIndex = content.fields.getWeightWordIndex();
     int endSlot = Math.min(content.slots.getSlotCount(), nextSlot + SLOTS_PER_STEP);
     slots = arena.ensureBuffer(slots, Math.min(maxGroupCount, endSlot - nextSlot));
     groupCount = 0;
@@ -119,20 +119,28 @@ public final class DenseReader {
       int startSlot = nextSlot;
       nextSlot = Math.min(endSlot, startSlot + maxGroupCount - groupCount);
       groupCount =
-          plan.hasOnlyExtrema()
-              ? listSlotsWithExtrema(weights, startSlot, nextSlot - startSlot)
-              : DenseKernels.listUsedSlots(weights, startSlot, nextSlot, 0, slots, groupCount);
+          plan.hasOnlyExtrema() || content.findNarrowWords(weightIndex) != null
+              ? listFlaggedSlots(startSlot, nextSlot - startSlot)
+              : DenseKernels.listUsedSlots(
+                  content.getArray(weightIndex), startSlot, nextSlot, slots, groupCount);
     }
     return groupCount;
   }
 
-  private int listSlotsWithExtrema(long[] weights, int startSlot, int slotCount) {
-    usedWords = arena.ensureBuffer(usedWords, slotCount);
-    System.arraycopy(weights, startSlot, usedWords, 0, slotCount);
-    for (int word = 0; word < content.fields.getWeightWordIndex(); word++) {
-      DenseKernels.includeExtrema(content.getArray(word), startSlot, slotCount, usedWords);
+  private int listFlaggedSlots(int startSlot, int slotCount) {
+    scratch = arena.ensureBuffer(scratch, slotCount);
+    int[] flags = scratch;
+    Arrays.fill(flags, 0, slotCount, 0);
+    int weightIndex = content.fields.getWeightWordIndex();
+    for (int word = plan.hasOnlyExtrema() ? 0 : weightIndex; word <= weightIndex; word++) {
+      content.flagUsedSlots(word, startSlot, slotCount, flags);
     }
-    return DenseKernels.listUsedSlots(usedWords, 0, slotCount, startSlot, slots, groupCount);
+    int count = RowKernels.listNegativeRows(flags, slotCount, flags);
+    for (int index = 0; index < count; index++) {
+      flags[index] += startSlot;
+    }
+    System.arraycopy(flags, 0, slots, groupCount, count);
+    return groupCount + count;
   }
 
   private List<ColumnVector> readKeys() {
@@ -163,7 +171,7 @@ public final class DenseReader {
   private long[] readMeasure(int measureIndex, FlatVector target) {
     long[] values = resetWords(target);
     Field field = content.fields.getField(measureIndex);
-    DenseKernels.gatherWords(content.getArray(field.wordIndex()), slots, groupCount, values);
+    content.gatherWords(field.wordIndex(), slots, groupCount, values);
     Measure measure = plan.measures.get(measureIndex);
     if (measure.isExtremum()) {
       setNulls(values, DenseTable.NO_EXTREMUM, target);

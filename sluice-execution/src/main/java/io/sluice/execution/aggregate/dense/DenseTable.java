@@ -57,7 +57,7 @@ public final class DenseTable {
 
   private static final int MAX_SPARE_SLOT_COUNT = 4096;
 
- /** From this mean length, reducing runs of equal keys in registers is faster than this table. */
+  /** From this mean length, reducing runs of equal keys in registers is faster than this table. */
   private static final int MIN_LONG_RUN_LENGTH = 32;
 
   private final DensePlan plan;
@@ -133,6 +133,10 @@ public final class DenseTable {
       if (!tryLoadMeasures(batch, hasStates)) {
         return refuseBatch(FastPath.DENSE_FLUSH_FOR_VALUES);
       }
+      Outcome widening = widenNarrowWords(count);
+      if (widening != null) {
+        return widening;
+      }
       long totalRowCount =
           Math.max(expectedRowCount, rowCount + (long) ASSUMED_BATCH_COUNT * count);
       if (!tryChooseLayouts(
@@ -146,7 +150,10 @@ public final class DenseTable {
       if (wordCount >= WORDS_PER_STEP) {
         return Outcome.IN_PROGRESS;
       }
-      if (!rebuilt.tryBuildNextArray(content)) {
+      if (content == null
+          && tryCreateNarrowWords(rebuilt, hasStates) instanceof NarrowWords narrow) {
+        rebuilt.addNarrowWords(narrow);
+      } else if (!rebuilt.tryBuildNextArray(content)) {
         return refuseBatch(FastPath.DENSE_FLUSH_FOR_MEMORY);
       }
       wordCount += rebuilt.slots.getSlotCount();
@@ -165,6 +172,42 @@ public final class DenseTable {
     rowCount += count;
     usedPaths.recordUse(hasStates ? FastPath.DENSE_STATES : FastPath.DENSE_ROWS);
     return Outcome.ADDED;
+  }
+
+  /** Returns the next word of the first layout in 32 bits, if that suits the loaded batch. */
+  private @Nullable NarrowWords tryCreateNarrowWords(SlotWords target, boolean hasStates) {
+    if (hasStates || target.slots.getSlotCount() < NarrowWords.MIN_SLOT_COUNT) {
+      return null;
+    }
+    int wordIndex = target.getBuiltCount();
+    if (wordIndex >= target.fields.getWeightWordIndex()) {
+      return plan.hasSoleWeight() ? NarrowWords.tryCreateWeights(target.capacity, arena) : null;
+    }
+    int index = DensePlan.WEIGHT;
+    while (!target.fields.isStoredIn(index, wordIndex)) {
+      index++;
+    }
+    return NarrowWords.tryCreateExtrema(
+        inputs[index], plan.measures.get(index).getComplement(), target.capacity, arena);
+  }
+
+  /**
+   * Widens one narrow word that cannot take the loaded batch, or returns null if all can. The
+   * bounds then include that batch twice, which only loosens them.
+   */
+  private @Nullable Outcome widenNarrowWords(int batchRowCount) {
+    for (int index = 0; content instanceof SlotWords words && index < inputs.length; index++) {
+      int wordIndex = words.fields.getField(index).wordIndex();
+      if (words.findNarrowWords(wordIndex) instanceof NarrowWords narrow
+          && !(index == DensePlan.WEIGHT
+              ? inputs[index].isOne() && rowCount + batchRowCount <= Integer.MAX_VALUE
+              : narrow.acceptsExtrema(inputs[index], plan.measures.get(index).getComplement()))) {
+        return words.tryWidenWords(wordIndex, narrow)
+            ? Outcome.IN_PROGRESS
+            : refuseBatch(FastPath.DENSE_FLUSH_FOR_MEMORY);
+      }
+    }
+    return null;
   }
 
   private Outcome refuseBatch(FastPath reason) {
@@ -307,7 +350,8 @@ public final class DenseTable {
     }
     if (current != null
         && fields == current.fields
-        && tryExtendSlots(current, requiredSlots, current.capacity) instanceof SlotLayout extended) {
+        && tryExtendSlots(current, requiredSlots, current.capacity)
+            instanceof SlotLayout extended) {
       usedPaths.recordUse(FastPath.DENSE_EXTENDED_KEYS);
       content = current.extendSlots(extended);
       return true;
@@ -327,7 +371,9 @@ public final class DenseTable {
       return false;
     }
     int capacity = slots.getSlotCount();
-    if (current != null && !keepsSlots && tryExtendSlots(current, requiredSlots, capacity) instanceof SlotLayout extended) {
+    if (current != null
+        && !keepsSlots
+        && tryExtendSlots(current, requiredSlots, capacity) instanceof SlotLayout extended) {
       slots = extended;
     }
     rebuiltContent = new SlotWords(slots, capacity, fields, inputs.length, arena);
@@ -344,7 +390,8 @@ public final class DenseTable {
     SlotLayout extended =
         current.slots.tryExtend(requiredSlots, Math.min(slotCount, MAX_SPARE_SLOT_COUNT), capacity);
     return extended != null
-            && (long) (extended.getSlotCount() - slotCount) * current.fields.getWordCount() <= WORDS_PER_STEP
+            && (long) (extended.getSlotCount() - slotCount) * current.fields.getWordCount()
+                <= WORDS_PER_STEP
         ? extended
         : null;
   }

@@ -43,9 +43,15 @@ final class MeasureInput {
   /** The divisor of the digits of doubles, and otherwise 0. */
   long divisor;
 
+  /** For packed integers, bounds on the values that count, and whether they ascend. */
+  long lowerBound;
+
+  long upperBound;
+  boolean isSorted;
+
   private int[] maskBuffer = {};
   private int[] codeBuffer = {};
- private long[] valueBuffer = {};
+  private long[] valueBuffer = {};
   private @Nullable FlatVector decodedVector;
 
   MeasureInput(StateArena arena) {
@@ -82,6 +88,11 @@ final class MeasureInput {
   /** Returns a bound on the magnitudes of the codes of a sum's rows that count. */
   double getMaxCode() {
     return (magnitude + Math.abs((double) base)) / Math.abs((double) step) + 1;
+  }
+
+  /** Returns whether every row has the value 1. */
+  boolean isOne() {
+    return base == 1 && codes == null && values == null && mask == null;
   }
 
   private void loadFilter(ColumnVector condition) {
@@ -142,6 +153,9 @@ final class MeasureInput {
       codes = rows.getCodes();
       base = rows.getBase();
       step = rows.getStep();
+      lowerBound = longs.getLowerBound();
+      upperBound = longs.getUpperBound();
+      isSorted = rows.isSorted();
     } else if (column.getLayout() == Layout.INT64) {
       values = decodeWords(column);
     } else {
@@ -170,7 +184,7 @@ final class MeasureInput {
       codes = rows.getCodes();
       base = rows.getBase();
       step = 1;
-    return true;
+      return true;
     }
     magnitude *= 2;
     if (magnitude <= Integer.MAX_VALUE) {

@@ -51,12 +51,16 @@ final class WordUpdater {
       if (measures.get(index).kind() == Measure.Kind.DIGIT_SUM) {
         usedPaths.recordUse(FastPath.DENSE_DECIMAL_FRACTIONS);
       } else if (measures.get(index).isExtremum()) {
-        updateExtremum(index, target.getArray(fields.getField(index).wordIndex()), slots, rowCount);
+        updateExtremum(index, target, slots, rowCount);
       }
     }
     if (hasOnlyExtrema) {
-      markRowsWithoutExtrema(target.getArray(fields.getWeightWordIndex()), slots, rowCount);
+      markRowsWithoutExtrema(target, slots, rowCount);
       return 1;
+    }
+    if (target.findNarrowWords(fields.getWeightWordIndex()) instanceof NarrowWords weights) {
+      DenseKernels.countRows(weights.values, slots, rowCount);
+      return addedRowCount;
     }
     if (target.slots.getSlotCount() <= MaskedSums.MAX_SLOT_COUNT) {
       addMaskedSums(target, slots, rowCount);
@@ -71,7 +75,7 @@ final class WordUpdater {
   }
 
   /** An extremum shows that its group exists, so only the other rows need a weight. */
-  private void markRowsWithoutExtrema(long[] weights, int[] slots, int rowCount) {
+  private void markRowsWithoutExtrema(SlotWords target, int[] slots, int rowCount) {
     usedPaths.recordUse(FastPath.DENSE_OMITTED_WEIGHTS);
     scratch = arena.ensureBuffer(scratch, rowCount);
     Arrays.fill(scratch, 0, rowCount, -1);
@@ -81,8 +85,13 @@ final class WordUpdater {
       }
       DenseKernels.clearMaskedRows(mask, rowCount, scratch);
     }
-    DenseKernels.markSlots(
-        weights, slots, scratch, RowKernels.listNegativeRows(scratch, rowCount, scratch));
+    int count = RowKernels.listNegativeRows(scratch, rowCount, scratch);
+    int wordIndex = target.fields.getWeightWordIndex();
+    if (target.findNarrowWords(wordIndex) instanceof NarrowWords weights) {
+      DenseKernels.markSlots(weights.values, slots, scratch, count);
+    } else {
+      DenseKernels.markSlots(target.getArray(wordIndex), slots, scratch, count);
+    }
   }
 
   private void addMaskedSums(SlotWords target, int[] slots, int rowCount) {
@@ -114,14 +123,17 @@ final class WordUpdater {
       }
     }
     MeasureInput varying = inputs[varyingIndex];
-    if (varyingCount == 1 && !combinesWords && varying.mask == null && varying.codes instanceof int[] codes) {
+    if (varyingCount == 1
+        && !combinesWords
+        && varying.mask == null
+        && varying.codes instanceof int[] codes) {
       usedPaths.recordUse(FastPath.DENSE_ADDED_CODES);
       long factor = varying.step << target.fields.getField(varyingIndex).shift();
       DenseKernels.addCodes(words, slots, rowCount, codes, factor, constant);
       return 0;
     }
 
-long[] increments = null;
+    long[] increments = null;
     for (int index = 0; index < inputs.length; index++) {
       if (target.fields.isStoredIn(index, wordIndex)) {
         increments =
@@ -194,7 +206,9 @@ long[] increments = null;
     return operands;
   }
 
-  private void updateExtremum(int measureIndex, long[] words, int[] slots, int rowCount) {
+  private void updateExtremum(int measureIndex, SlotWords target, int[] slots, int rowCount) {
+    int wordIndex = target.fields.getField(measureIndex).wordIndex();
+    long[] words = target.getArray(wordIndex);
     MeasureInput input = inputs[measureIndex];
     long complement = measures.get(measureIndex).getComplement();
     scratch = arena.ensureBuffer(scratch, rowCount);
@@ -210,11 +224,19 @@ long[] increments = null;
     }
     long base = input.base ^ complement;
     long step = complement == 0 ? input.step : -input.step;
-    if (count < rowCount) {
+    if (target.findNarrowWords(wordIndex) instanceof NarrowWords narrow) {
+      DenseKernels.keepGreatest(
+          narrow.values,
+          slots,
+          rows,
+          count,
+          codes,
+          narrow.encodeBase(base),
+          narrow.encodeStep(step));
+    } else if (count < rowCount) {
       DenseKernels.keepGreatest(words, slots, rows, count, codes, base, step, hasLargeGroups);
     } else {
       DenseKernels.keepGreatest(words, slots, rowCount, codes, base, step, hasLargeGroups);
     }
   }
-
 }
