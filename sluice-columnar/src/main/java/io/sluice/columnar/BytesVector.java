@@ -155,7 +155,7 @@ public final class BytesVector extends FlatVector {
   }
 
   @Override
-  int getCapacity() {
+  public int getCapacity() {
     return offsets.length - 1;
   }
 

@@ -195,7 +195,8 @@ public abstract sealed class FlatVector extends ColumnVector
 
   abstract FlatVector shareValues();
 
-  abstract int getCapacity();
+  /** Returns the number of rows for which the arrays have room. */
+  public abstract int getCapacity();
 
   abstract long getValueArrayBytes();
 

@@ -74,7 +74,7 @@ public final class Int128Vector extends FlatVector {
   }
 
   @Override
-  int getCapacity() {
+  public int getCapacity() {
     return lowWords.length;
   }
 

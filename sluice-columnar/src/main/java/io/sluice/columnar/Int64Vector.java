@@ -147,7 +147,7 @@ public final class Int64Vector extends FlatVector {
   }
 
   @Override
-  int getCapacity() {
+  public int getCapacity() {
     return values.length;
   }
 

@@ -1,5 +1,6 @@
 package io.sluice.storage;
 
+import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
@@ -49,6 +50,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A node's storage whose clock and I/O queue the test drives. */
 public final class TestWorker implements Clock {
+  private static final int MAX_TIMELESS_ACTION_COUNT = 1000;
+
   private final Deque<Runnable> operations = new ArrayDeque<>();
   private final Deque<Runnable> timerActions = new ArrayDeque<>();
   private final IoExecutor executor = new QueuingExecutor();
@@ -128,7 +131,11 @@ public final class TestWorker implements Clock {
    */
   public int runOperations() {
     int count = 0;
-    for (; !operations.isEmpty() || !timerActions.isEmpty(); count++) {
+    for (int timerCount = 0; !operations.isEmpty() || !timerActions.isEmpty(); count++) {
+      // A retry may wait for memory that only idle items give up, which needs time to pass.
+      if (operations.isEmpty() && ++timerCount > MAX_TIMELESS_ACTION_COUNT) {
+        nanos += TimeUnit.SECONDS.toNanos(1);
+      }
       (operations.isEmpty() ? timerActions : operations).remove().run();
     }
     return count;

@@ -54,6 +54,23 @@ final class ColumnStore implements ColumnTarget {
   }
 
   @Override
+  public @Nullable EncodedColumn adoptValues(int segmentIndex, EncodedColumn values, int rowCount, DictionaryDomain domain) {
+    SharedDictionary dictionary = family.tryPinGrowingDictionary(segments.get(segmentIndex).getKey());
+    if (dictionary == null) {
+      return null;
+    }
+    try {
+      EncodedColumn adopted =
+          dictionary.getDomain() == domain && DictionaryDomain.countAdoptableValues(values) > 0
+              ? dictionary.adoptColumn(values, rowCount, false, budget)
+              : values;
+      return adopted.getDomain() == domain ? adopted : null;
+    } finally {
+      family.getResources().queue().release(dictionary.releaseAndEvict());
+    }
+  }
+
+  @Override
   public void addColumn(int segmentIndex, EncodedColumn built) {
     Segment segment = segments.get(segmentIndex);
     publishColumn(segment, family.shareColumn(built, segment, budget));

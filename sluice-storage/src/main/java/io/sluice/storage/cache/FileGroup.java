@@ -47,6 +47,13 @@ public final class FileGroup extends CacheItem {
   private static final int BYTES_PER_PART = 96;
   private static final int POOL_BYTES_PER_SMALL_ROW = 2048;
 
+  /**
+   * Merged arrivals stay small up to this size. Leaving it restores the dictionaries of all their
+   * tenants, whatever the number of rows (journal/production-profile.md).
+   */
+  private static final int MAX_SELF_CONTAINED_ROW_COUNT = 1 << 20;
+
+
   /** Every worker opens all files, once for each of its shards, so it cannot keep their footers. */
   private static final Duration OPEN_TIME = Duration.ofSeconds(15);
 
@@ -63,6 +70,7 @@ public final class FileGroup extends CacheItem {
   private final int[] firstRows;
   private final long id;
   private final long manifestKey;
+  private final int maxSmallRowCount;
   private final Map<SegmentKey, Segment> segments = new ConcurrentHashMap<>();
   private final AtomicReferenceArray<@Nullable BucketDirectory> directories =
       new AtomicReferenceArray<>(TenantBuckets.COUNT);
@@ -129,6 +137,18 @@ public final class FileGroup extends CacheItem {
    * @param manifestKey that of the manifest in which the parts were first seen
    */
   FileGroup(CachedTable table, List<FilePart> parts, long manifestKey) {
+    this(table, parts, manifestKey, false);
+  }
+
+  /** Creates such a group for the rows of {@code sources}. */
+  FileGroup(CachedTable table, List<FilePart> parts, long manifestKey, List<FileGroup> sources) {
+    this(table, parts, manifestKey, sources.stream().allMatch(FileGroup::isSelfContained));
+  }
+
+  private FileGroup(CachedTable table, List<FilePart> parts, long manifestKey, boolean hasSelfContainedSources) {
+    this.maxSmallRowCount = (int) Math.min(
+        hasSelfContainedSources ? MAX_SELF_CONTAINED_ROW_COUNT : SourceChunk.MAX_ROW_COUNT,
+        table.getResources().queue().getCapacityBytes() / POOL_BYTES_PER_SMALL_ROW);
     this.table = table;
     this.parts = parts;
     this.creationNanos = table.getResources().clock().getNanos();
@@ -170,10 +190,7 @@ public final class FileGroup extends CacheItem {
 
   /** Returns whether decoding all rows is so cheap that the group is loaded in one step. */
   public boolean isSmall() {
-    return getRowCount()
-        <= Math.min(
-            SourceChunk.MAX_ROW_COUNT,
-            getResources().queue().getCapacityBytes() / POOL_BYTES_PER_SMALL_ROW);
+    return getRowCount() <= maxSmallRowCount;
   }
 
   /** Returns whether the disk tier may have segments of the group. */

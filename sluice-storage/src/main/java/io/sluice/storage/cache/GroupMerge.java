@@ -76,7 +76,7 @@ final class GroupMerge {
       }
       inputs.add(new Input(group, firstRows));
     }
-    this.merged = new FileGroup(table, parts, largestInput.getManifestKey());
+    this.merged = new FileGroup(table, parts, largestInput.getManifestKey(), groups);
     merged.isPreloaded = true;
     merged.isMerged = true;
 

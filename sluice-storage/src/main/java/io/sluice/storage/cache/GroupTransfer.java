@@ -20,7 +20,7 @@ final class GroupTransfer {
 
   private GroupTransfer(FileGroup source, CachedTable table) {
     this.source = source;
-    this.target = new FileGroup(table, source.getParts(), source.getManifestKey());
+    this.target = new FileGroup(table, source.getParts(), source.getManifestKey(), List.of(source));
     for (CachedColumn column : source.listLoadedColumns()) {
       table.findEqualColumn(column).ifPresent(equal -> columns.put(column, equal));
     }

@@ -86,6 +86,10 @@ final class ColumnConcatenation {
     reserveEntries(0);
   }
 
+  int getRowCount() {
+    return rowCount;
+  }
+
   FlatVector getEntries() {
     return entries;
   }
@@ -134,8 +138,9 @@ final class ColumnConcatenation {
     return new StagedColumn(values, null, false);
   }
 
-  private void appendColumn(EncodedColumn column, int count) {
-    if (column instanceof DictionaryColumn encoded) {
+  /** A shared dictionary may be far larger than the column, so its values are copied by row. */
+  void appendColumn(EncodedColumn column, int count) {
+    if (column instanceof DictionaryColumn encoded && encoded.getDomain() == null) {
       encoded
           .getCodes()
           .copyCodes(count, appendDictionary(encoded.getEntries()), entryIndexes, rowCount);

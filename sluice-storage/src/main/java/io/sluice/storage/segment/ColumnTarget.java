@@ -1,4 +1,5 @@
 package io.sluice.storage.segment;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Receives one column of each segment of a load, and says how to encode it. Different segments may
@@ -13,6 +14,12 @@ public interface ColumnTarget {
 
   /** Returns whether a segment's column may keep its codes of {@code domain}. */
   boolean acceptsDomain(int segmentIndex, DictionaryDomain domain);
+
+  /**
+   * Adds the values of {@code column} to an accepted {@code domain}, and returns the column with its
+   * codes. Returns null if the domain does not take them.
+   */
+  @Nullable EncodedColumn adoptValues(int segmentIndex, EncodedColumn column, int rowCount, DictionaryDomain domain);
 
   /** Takes a column, and reserves the memory that it retains. */
   void addColumn(int segmentIndex, EncodedColumn column);

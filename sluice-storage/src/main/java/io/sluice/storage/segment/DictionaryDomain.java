@@ -65,7 +65,7 @@ public final class DictionaryDomain {
     this.id = id;
     this.owner = owner;
     this.entries = entries;
-    this.capacity = entries.getRowCount();
+    this.capacity = entries.getCapacity();
     this.dictionary = new Dictionary(entries.shareRows(), true, id, owner);
   }
 

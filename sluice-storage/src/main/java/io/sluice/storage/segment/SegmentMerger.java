@@ -1,5 +1,6 @@
 package io.sluice.storage.segment;
 
+import org.jspecify.annotations.Nullable;
 import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
@@ -75,21 +76,19 @@ public final class SegmentMerger {
   /** Merges one column of the inputs, and passes it to {@code target} as that of segment 0. */
   public void mergeColumn(int columnIndex, List<EncodedColumn> inputs, ColumnTarget target) {
     EncodedColumn first = inputs.getFirst();
-    DictionaryDomain domain = first.getDomain();
-    domain = domain != null && target.acceptsDomain(0, domain) ? domain : null;
+    DictionaryDomain domain =
+        inputs.stream()
+            .map(EncodedColumn::getDomain)
+            .filter(candidate -> candidate != null && target.acceptsDomain(0, candidate))
+            .findAny()
+            .orElse(null);
     if (inputs.size() == 1 && order.length == inputRowCount && domain == first.getDomain()) {
       target.addColumn(0, first);
       return;
     }
-    for (EncodedColumn input : inputs) {
-      domain = input.getDomain() == domain ? domain : null;
-    }
     try (ScopedBudget scratch = new ScopedBudget(budget)) {
-      target.addColumn(
-          0,
-          domain != null
-              ? mergeCodes(inputs, domain, scratch)
-              : mergeValues(columnIndex, inputs, target, scratch));
+      EncodedColumn merged = domain == null ? null : mergeCodes(layout.getType(columnIndex), inputs, domain, target, scratch);
+      target.addColumn(0, merged != null ? merged : mergeValues(columnIndex, inputs, target, scratch));
     }
   }
 
@@ -116,30 +115,69 @@ public final class SegmentMerger {
     }
   }
 
-  private EncodedColumn mergeCodes(
-      List<EncodedColumn> inputs, DictionaryDomain domain, MemoryBudget scratch) {
-    scratch.reserve(3L * Integer.BYTES * inputRowCount);
+  /** Returns null if {@code domain} does not take the values of the inputs that lack its codes. */
+  private @Nullable EncodedColumn mergeCodes(
+      DataType type, List<EncodedColumn> inputs, DictionaryDomain domain, ColumnTarget target, MemoryBudget scratch) {
+    scratch.reserve(4L * Integer.BYTES * inputRowCount);
+    // A row without a code has the complement of its position in otherRows.
     int[] codes = new int[inputRowCount];
+    int otherRowCount = 0;
+    for (int input = 0; input < inputs.size(); input++) {
+      otherRowCount += inputs.get(input).getDomain() == domain ? 0 : inputRowCounts[input];
+    }
+    ColumnConcatenation otherRows = new ColumnConcatenation(type, otherRowCount, 0, scratch);
     int meanValueBytes = 0;
     for (int input = 0, start = 0; input < inputs.size(); start += inputRowCounts[input++]) {
-      DictionaryColumn column = (DictionaryColumn) inputs.get(input);
-      column.getCodes().copyCodes(inputRowCounts[input], column.getFirstCode(), codes, start);
+      EncodedColumn column = inputs.get(input);
+      if (column instanceof DictionaryColumn encoded && column.getDomain() == domain) {
+        encoded.getCodes().copyCodes(inputRowCounts[input], encoded.getFirstCode(), codes, start);
+      } else {
+        for (int row = 0; row < inputRowCounts[input]; row++) {
+          codes[start + row] = ~(otherRows.getRowCount() + row);
+        }
+        otherRows.appendColumn(column, inputRowCounts[input]);
+      }
       meanValueBytes = Math.max(meanValueBytes, column.getMeanValueBytes());
     }
-    return DictionaryColumn.packCodes(gatherInOrder(codes), domain, meanValueBytes);
+    int[] ordered = gatherInOrder(codes);
+    // Omitted rows are deleted, or those of other tenants, so their values stay out of the domain.
+    int[] keptRows = Arrays.stream(ordered).filter(code -> code < 0).map(code -> ~code).toArray();
+    if (keptRows.length > 0) {
+      EncodedColumn kept =
+          new ColumnEncoder(type, otherRows.stageRows(keptRows, true), keptRows.length, scratch)
+              .encodeForCache(0, keptRows.length, true);
+      if (!(target.adoptValues(0, kept, keptRows.length, domain) instanceof DictionaryColumn adopted)) {
+        return null;
+      }
+      DictionaryEvent.MERGE_ADOPTED_ROWS.addCount(keptRows.length);
+      adopted.getCodes().copyCodes(keptRows.length, adopted.getFirstCode(), codes, 0);
+      for (int row = 0, next = 0; next < keptRows.length; row++) {
+        ordered[row] = ordered[row] < 0 ? codes[next++] : ordered[row];
+      }
+    }
+    return DictionaryColumn.packCodes(ordered, domain, meanValueBytes);
   }
 
   private EncodedColumn mergeValues(
       int columnIndex, List<EncodedColumn> inputs, ColumnTarget target, MemoryBudget scratch) {
     DataType type = layout.getType(columnIndex);
-    StagedColumn staged =
-        StagedColumn.reorderValues(
-            layout,
-            columnIndex,
-            target.hasDictionaries(),
-            concatenateValues(type, inputs, scratch),
-            order,
-            scratch);
+    StagedColumn staged;
+    if (inputs.stream().allMatch(DictionaryColumn.class::isInstance)) {
+      ColumnConcatenation rows = new ColumnConcatenation(type, inputRowCount, 0, scratch);
+      for (int input = 0; input < inputs.size(); input++) {
+        rows.appendColumn(inputs.get(input), inputRowCounts[input]);
+      }
+      staged = rows.stageRows(order, true);
+    } else {
+      staged =
+          StagedColumn.reorderValues(
+              layout,
+              columnIndex,
+              target.hasDictionaries(),
+              concatenateValues(type, inputs, scratch),
+              order,
+              scratch);
+    }
     return new ColumnEncoder(type, staged, order.length, scratch)
         .encodeForCache(0, order.length, target.requiresDictionary(0));
   }

@@ -218,6 +218,47 @@ class ChangingTableTest {
     }
   }
 
+  @ParameterizedTest
+  @MethodSource("listPeerSeeds")
+  void mergesArrivalsIntoTheCodesOfALargeGroup(long seed) {
+    createTable(seed, "tenant_id");
+    worker = new TestWorker("unused", 32 << 20);
+    long adoptedCount = DictionaryEvent.MERGE_ADOPTED_ROWS.getCount();
+
+    addLoadedFiles(20_000, 3000, 200);
+
+    assertThat(DictionaryEvent.MERGE_ADOPTED_ROWS.getCount()).isGreaterThan(adoptedCount);
+    assertThat(countDictionaries(1)).isEqualTo(1);
+    for (int scan = 0; scan < 8; scan++) {
+      checkScan(snapshots.getLast());
+    }
+  }
+
+  @Test
+  void keepsMergedArrivalsSelfContainedBeyondOneChunk() {
+    createTable(1, "tenant_id");
+    worker = new TestWorker("unused", 1 << 30);
+    addLoadedFiles(140_000);
+    addFile(70_000);
+    addFile(70_000);
+    CachedTable table = worker.getCache().getTable(definition);
+    List<FilePart> parts = TestWorker.listManifests(createSnapshot(Integer.MAX_VALUE).table()).stream()
+        .flatMap(manifest -> manifest.parts().stream()).filter(part -> part.rowCount() == 70_000).toList();
+    List<FileGroup> arrivals = parts.stream().map(part -> new FileGroup(table, List.of(part), 0)).toList();
+
+    assertThat(new GroupMerge(arrivals, worker.getCache().getLoader()).getMergedGroup().isSelfContained()).isTrue();
+    assertThat(new FileGroup(table, parts, 0).isSelfContained()).isFalse();
+  }
+
+  private void addLoadedFiles(int... rowCounts) {
+    for (int rowCount : rowCounts) {
+      addFile(rowCount);
+      snapshots.add(createSnapshot(Integer.MAX_VALUE));
+      worker.readTable(snapshots.getLast().table());
+      worker.runOperations();
+    }
+  }
+
   @Test
   void removesPartsThatBecomeObsoleteDuringMerge() {
     createTable(1, "tenant_id");
