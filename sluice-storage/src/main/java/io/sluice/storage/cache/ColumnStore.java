@@ -54,8 +54,10 @@ final class ColumnStore implements ColumnTarget {
   }
 
   @Override
-  public @Nullable EncodedColumn adoptValues(int segmentIndex, EncodedColumn values, int rowCount, DictionaryDomain domain) {
-    SharedDictionary dictionary = family.tryPinGrowingDictionary(segments.get(segmentIndex).getKey());
+  public @Nullable EncodedColumn adoptValues(
+      int segmentIndex, EncodedColumn values, int rowCount, DictionaryDomain domain) {
+    SharedDictionary dictionary =
+        family.tryPinGrowingDictionary(segments.get(segmentIndex).getKey());
     if (dictionary == null) {
       return null;
     }

@@ -53,7 +53,6 @@ public final class FileGroup extends CacheItem {
    */
   private static final int MAX_SELF_CONTAINED_ROW_COUNT = 1 << 20;
 
-
   /** Every worker opens all files, once for each of its shards, so it cannot keep their footers. */
   private static final Duration OPEN_TIME = Duration.ofSeconds(15);
 
@@ -145,10 +144,13 @@ public final class FileGroup extends CacheItem {
     this(table, parts, manifestKey, sources.stream().allMatch(FileGroup::isSelfContained));
   }
 
-  private FileGroup(CachedTable table, List<FilePart> parts, long manifestKey, boolean hasSelfContainedSources) {
-    this.maxSmallRowCount = (int) Math.min(
-        hasSelfContainedSources ? MAX_SELF_CONTAINED_ROW_COUNT : SourceChunk.MAX_ROW_COUNT,
-        table.getResources().queue().getCapacityBytes() / POOL_BYTES_PER_SMALL_ROW);
+  private FileGroup(
+      CachedTable table, List<FilePart> parts, long manifestKey, boolean hasSelfContainedSources) {
+    this.maxSmallRowCount =
+        (int)
+            Math.min(
+                hasSelfContainedSources ? MAX_SELF_CONTAINED_ROW_COUNT : SourceChunk.MAX_ROW_COUNT,
+                table.getResources().queue().getCapacityBytes() / POOL_BYTES_PER_SMALL_ROW);
     this.table = table;
     this.parts = parts;
     this.creationNanos = table.getResources().clock().getNanos();

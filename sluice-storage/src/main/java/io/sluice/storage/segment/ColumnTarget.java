@@ -1,4 +1,5 @@
 package io.sluice.storage.segment;
+
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,10 +17,11 @@ public interface ColumnTarget {
   boolean acceptsDomain(int segmentIndex, DictionaryDomain domain);
 
   /**
-   * Adds the values of {@code column} to an accepted {@code domain}, and returns the column with its
-   * codes. Returns null if the domain does not take them.
+   * Adds the values of {@code column} to an accepted {@code domain}, and returns the column with
+   * its codes. Returns null if the domain does not take them.
    */
-  @Nullable EncodedColumn adoptValues(int segmentIndex, EncodedColumn column, int rowCount, DictionaryDomain domain);
+  @Nullable EncodedColumn adoptValues(
+      int segmentIndex, EncodedColumn column, int rowCount, DictionaryDomain domain);
 
   /** Takes a column, and reserves the memory that it retains. */
   void addColumn(int segmentIndex, EncodedColumn column);

@@ -1,6 +1,5 @@
 package io.sluice.storage.segment;
 
-import org.jspecify.annotations.Nullable;
 import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
@@ -10,6 +9,7 @@ import io.sluice.storage.store.ScopedBudget;
 import io.sluice.storage.store.ScratchBudget;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Builds one segment from rows of several others, without reading their files. Columns that share a
@@ -87,8 +87,12 @@ public final class SegmentMerger {
       return;
     }
     try (ScopedBudget scratch = new ScopedBudget(budget)) {
-      EncodedColumn merged = domain == null ? null : mergeCodes(layout.getType(columnIndex), inputs, domain, target, scratch);
-      target.addColumn(0, merged != null ? merged : mergeValues(columnIndex, inputs, target, scratch));
+      EncodedColumn merged =
+          domain == null
+              ? null
+              : mergeCodes(layout.getType(columnIndex), inputs, domain, target, scratch);
+      target.addColumn(
+          0, merged != null ? merged : mergeValues(columnIndex, inputs, target, scratch));
     }
   }
 
@@ -117,7 +121,11 @@ public final class SegmentMerger {
 
   /** Returns null if {@code domain} does not take the values of the inputs that lack its codes. */
   private @Nullable EncodedColumn mergeCodes(
-      DataType type, List<EncodedColumn> inputs, DictionaryDomain domain, ColumnTarget target, MemoryBudget scratch) {
+      DataType type,
+      List<EncodedColumn> inputs,
+      DictionaryDomain domain,
+      ColumnTarget target,
+      MemoryBudget scratch) {
     scratch.reserve(4L * Integer.BYTES * inputRowCount);
     // A row without a code has the complement of its position in otherRows.
     int[] codes = new int[inputRowCount];
@@ -146,7 +154,8 @@ public final class SegmentMerger {
       EncodedColumn kept =
           new ColumnEncoder(type, otherRows.stageRows(keptRows, true), keptRows.length, scratch)
               .encodeForCache(0, keptRows.length, true);
-      if (!(target.adoptValues(0, kept, keptRows.length, domain) instanceof DictionaryColumn adopted)) {
+      if (!(target.adoptValues(0, kept, keptRows.length, domain)
+          instanceof DictionaryColumn adopted)) {
         return null;
       }
       DictionaryEvent.MERGE_ADOPTED_ROWS.addCount(keptRows.length);

@@ -242,11 +242,19 @@ class ChangingTableTest {
     addFile(70_000);
     addFile(70_000);
     CachedTable table = worker.getCache().getTable(definition);
-    List<FilePart> parts = TestWorker.listManifests(createSnapshot(Integer.MAX_VALUE).table()).stream()
-        .flatMap(manifest -> manifest.parts().stream()).filter(part -> part.rowCount() == 70_000).toList();
-    List<FileGroup> arrivals = parts.stream().map(part -> new FileGroup(table, List.of(part), 0)).toList();
+    List<FilePart> parts =
+        TestWorker.listManifests(createSnapshot(Integer.MAX_VALUE).table()).stream()
+            .flatMap(manifest -> manifest.parts().stream())
+            .filter(part -> part.rowCount() == 70_000)
+            .toList();
+    List<FileGroup> arrivals =
+        parts.stream().map(part -> new FileGroup(table, List.of(part), 0)).toList();
 
-    assertThat(new GroupMerge(arrivals, worker.getCache().getLoader()).getMergedGroup().isSelfContained()).isTrue();
+    assertThat(
+            new GroupMerge(arrivals, worker.getCache().getLoader())
+                .getMergedGroup()
+                .isSelfContained())
+        .isTrue();
     assertThat(new FileGroup(table, parts, 0).isSelfContained()).isFalse();
   }
 

@@ -1,0 +1,62 @@
+# The production benchmark's profile at full scale
+
+## Problem
+
+With 450 million rows on four workers of 987 MB and 8 cores, the mixed phase served about 900 light queries a second, and the goal is 2,050. All earlier profiles were of half that scale or less.
+
+Figures are single runs of 10 to 15 s on one set of filled disk tiers, with reuse off. The machine's other 22 cores were busy, and one build's rate varied by 10 to 20% between intervals.
+Shares of the CPU time and byte counts are steadier, so they decided.
+
+## Profile
+
+| Share of the workers' CPU time, before any change | Light queries alone | With arrivals and 2 heavy clients |
+|---|---|---|
+| Light queries a second | 1,400 | 760 to 830 |
+| Compute threads | 75% | 52% |
+| Disk threads | 10% | 8% |
+| Control and network threads | 7% | 6% |
+| Collector | 3% | 11% |
+| Merges, deletions, fill and extracts | 2% | 17 to 19% |
+| Compiler | 3% | 5% |
+
+The coordinator takes another 0.35 ms for each query, over a third of it in system calls.
+
+**Three tenants take two thirds of the compute time, and they are divided** into 4, 3 and 2 shards. No smaller benchmark divided them, so its profile had no exchanges.
+
+| ns for a scanned row | Tenant 1 | Tenants 2 and 3 | Tenants 4 to 10, undivided |
+|---|---|---|---|
+| `session_depth` | 17.6 | 19.4 | 6.3 |
+| `company_value` | 17.5 | 19.4 | 11.7 |
+| `top_referrers` | 10.2 | 10.0 | 7.7 |
+| `top_pages` | 7.5 | 8.1 | 4.8 |
+| All 14 | 6.8 | 7.4 | 5.8 |
+
+## Roofline
+
+A mean query scans 790,000 rows. At the 1 ns a row of hand-written kernels, with 0.5 ms of messages and protocol and 0.3 ms for 0.6 MB of reads, it would take 1.6 ms.
+Heavy queries must get about one core and arrivals need about 0.3, so the limit is about 4,000 a second. The goal allows 3.2 ms, and a query took 4.6.
+
+## Changes
+
+| Cause | Change | Its own effect |
+|---|---|---|
+| Under load, a divided tenant has one partition on each worker. Its plan still had a partial step, a local exchange and a final step for groups by the shard key, and sent few groups between all pairs of workers | A plan form for one partition on each worker | Relative to tenants 4 to 10, tenant 1's `company_value` went from 1.50 to 1.02 times their cost for a row, and `daily_active_users` from 0.89 to 0.79. `funnel` did not gain |
+| Each deleted group scanned the disk tier's index three times, and each deleted dictionary read the header of every record | Count each dictionary's columns, and list each file's dictionaries | 3.0 to 5.6% of the CPU time became 0.6% |
+| The first arriving file adds its partition column to the table. The fill then read all older files to store its NULLs | The fill omits a cold column that has only NULLs | Extracts took 2.4 to 4.1%, now 0.5%. Source reads fell from 8 to 12 MB/s to 1.4, which includes the arrivals |
+| A shard's rows are scattered in their files, so their row numbers took 4 bytes each | Varint runs | 74 MB of int arrays in a worker, now 16 MB of row numbers. Reads for each light query fell from 0.82 to 0.67 MB |
+| One input without the shared dictionary made a merge decode, hash and search all its rows. Every cascade of merges has one | Only that input's values are looked up | See the next row |
+| Each merge beyond 131,072 rows restored the dictionaries of all larger tenants, about 200 MB on each worker by calculation | Merged arrivals stay self-contained up to a 2,048th of the pool in rows | Together with the rows above and below: in mixed intervals, I/O threads took 0.22 cores instead of 0.53, and pauses 7.6% of the time instead of 11.9% |
+| A restored dictionary had room for new values, but did not know it, and copied itself for the first | It uses its capacity | Those copies were 10% of the bytes that survived young collections |
+
+Two further causes of reads with filled disks appeared:
+
+- Erased records kept their headers, so a restart indexed them again: 3,099 failed checksums in one run, and reloads of what they hid. Erasure now replaces the header.
+- A column that is stored before it is known as a join key is dropped at its first read. That reloaded 236 small segments of `users` once. It remains.
+
+## Wrong guesses and rejected options
+
+- **Dictionaries** were the first suspect. Light queries restore 0.07 MB each, for under 1% of the CPU time, so I did not page them. Their garbage came from merges.
+- **Soft instead of weak references to free pages.** Pages were 56% of the surviving bytes. Young pauses fell from 4.3 to 3.5% of the time, but 130 MB more stayed live, and full ones rose from 4.6 to 5.1%.
+- **Starting a light query at its predicted level,** first come first served within a tenant, and quanta of 4 ms should each reduce the state that is live at once. Their rates were within the noise, in eight intervals of 10 s.
+- **Idle cores.** One core of eight was idle while the compute threads waited 1.8 cores' worth in the kernel's queues. I attribute that to the busy machine, since earlier runs on an idle one had none.
+- **Not dividing tenants 2 and 3** would save about 0.25 ms for each query, by calculation. It needs other thresholds, which would fit only this benchmark.
