@@ -90,6 +90,10 @@ final class FrameEdge {
     return kind == BoundKind.UNBOUNDED_PRECEDING;
   }
 
+  boolean isPartitionEnd() {
+    return kind == BoundKind.UNBOUNDED_FOLLOWING;
+  }
+
   long getMaxDistanceTo(FrameEdge end) {
     return unit == FrameUnit.ROWS
             && !isPartitionStart()

@@ -122,6 +122,10 @@ final class FrameFinder {
     return startEdge.isPartitionStart();
   }
 
+  boolean spansPartition() {
+    return keepsStart() && endEdge.isPartitionEnd();
+  }
+
   /** Returns a positive upper bound of the rows in a frame. */
   long getMaxRowCount() {
     return Math.max(1, startEdge.getMaxDistanceTo(endEdge));

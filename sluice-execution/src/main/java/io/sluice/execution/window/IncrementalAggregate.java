@@ -52,6 +52,8 @@ final class IncrementalAggregate implements WindowFunction {
     IncrementalState state = null;
     if (IncrementalSum.canCompute(call)) {
       state = new IncrementalSum(call);
+    } else if (IncrementalMoments.canCompute(call) && !frames.spansPartition()) {
+      state = new IncrementalMoments(call);
     } else if (IncrementalExtremum.canCompute(call)
         && queuedRowCount <= IncrementalExtremum.MAX_FRAME_ROW_COUNT) {
       state = new IncrementalExtremum(call, (int) queuedRowCount);

@@ -3,7 +3,7 @@ package io.sluice.execution.window;
 import io.sluice.columnar.FlatVector;
 
 /** The state of an aggregate whose values leave in the order in which they entered. */
-sealed interface IncrementalState permits IncrementalSum, IncrementalExtremum {
+sealed interface IncrementalState permits IncrementalSum, IncrementalExtremum, IncrementalMoments {
   void clear();
 
   /** Adds the non-NULL value at {@code index} of {@code values}. */
