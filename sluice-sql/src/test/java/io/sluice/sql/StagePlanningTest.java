@@ -66,7 +66,8 @@ class StagePlanningTest {
           hash gather                           | SELECT item, count(*) FROM visits GROUP BY 1
           local-hash gather                     | SELECT v.user_id, count(p.item) FROM visits v LEFT JOIN purchases p USING (user_id, item) GROUP BY 1
           hash gather                           | SELECT p.user_id, count(v.item) FROM visits v LEFT JOIN purchases p USING (user_id, item) GROUP BY 1
-          hash gather                           | SELECT user_id, count(*) FROM visits GROUP BY GROUPING SETS (user_id, item)
+          hash gather                           | SELECT user_id, count(*) FROM visits WHERE random() < 2 GROUP BY GROUPING SETS (user_id, item)
+          local-hash hash gather                | SELECT user_id, count(*) FROM visits GROUP BY GROUPING SETS (user_id, item)
           local-hash gather                     | SELECT lag(item) OVER (PARTITION BY user_id ORDER BY item) FROM visits
           local-distinctvalues gather           | SELECT count(DISTINCT user_id), sum(item) FROM visits
           distinctvalues gather                 | SELECT count(DISTINCT user_id), count(DISTINCT item) FROM visits

@@ -62,7 +62,8 @@ final class ShapeQueryGenerator {
             generator::generateLookupJoin,
             generator::generateNamedTotals,
             generator::generateMixedScales,
-            generator::generateWindowOffsets);
+            generator::generateWindowOffsets,
+            generator::generateGroupingSets);
     return LargeQueryGenerator.createDigest(shapes.get(Math.floorMod(seed, shapes.size())).get());
   }
 
@@ -229,6 +230,24 @@ final class ShapeQueryGenerator {
                 random.chooseText("ASC", "DESC"),
                 1 << random.drawInteger(0, 9),
                 random.drawInteger(0, 2) * 70));
+  }
+
+  private Relation generateGroupingSets() {
+    return createSelect(
+        List.of(
+            "kind",
+            "country",
+            "grouping(kind, country)",
+            random.chooseText("count(*)", "count(DISTINCT visitor_id)"),
+            "sum(amount)"),
+        "FROM events WHERE %s%s GROUP BY %s"
+            .formatted(
+                generateFilter(),
+                random.chooseText("", "", " AND bucket < 0"),
+                random.chooseText(
+                    "ROLLUP (kind, country)",
+                    "CUBE (kind, country)",
+                    "GROUPING SETS (kind, country, (), kind, ())")));
   }
 
   private Relation generateLookup() {

@@ -122,11 +122,10 @@ public final class CardinalityEstimator {
     return Math.min(estimateRowCount(plan), multiplyDistinctCounts(keys));
   }
 
-  /**
-   * Estimates the share of the left rows of {@code join} that {@code equality} finds a match for.
-   */
-  public double estimateMatchShare(Join join, Equality equality) {
-    return Math.min(1, estimateRowCount(join.right()) / getKeyDivisor(join, List.of(equality)));
+  /** Estimates the share of the left rows of {@code join} that its equalities find a match for. */
+  public double estimateMatchShare(Join join) {
+    return Math.min(
+        1, estimateRowCount(join.right()) / getKeyDivisor(join, Equality.listEqualities(join)));
   }
 
   /** Estimates the share of NULLs in a {@code column} of {@code plan}, before any filter. */

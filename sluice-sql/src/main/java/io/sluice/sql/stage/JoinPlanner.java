@@ -273,7 +273,7 @@ final class JoinPlanner {
     if (join.type().keepsUnmatchedLeftRows() || equality.nullsMatch()) {
       return false;
     }
-    return planner.getEstimator().estimateMatchShare(join, equality) <= MAX_FILTER_SHARE
+    return planner.getEstimator().estimateMatchShare(join) <= MAX_FILTER_SHARE
         || (estimateRowCount(join.left()) >= MIN_SPECULATIVE_FILTER_ROW_COUNT
             && hasFilter(join.right()));
   }
