@@ -10,7 +10,7 @@ import io.sluice.execution.state.PagedInts;
 import io.sluice.execution.state.StateArena;
 import org.jspecify.annotations.Nullable;
 
-/** Keys that are codes of one distinct dictionary. Their values are never read. */
+/** Keys that are codes of one dictionary. Their values are never read or compared. */
 final class CodeKeyColumn implements KeyColumn {
   private final Dictionary dictionary;
   private final PagedInts codes;

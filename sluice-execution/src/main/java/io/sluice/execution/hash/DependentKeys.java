@@ -2,6 +2,7 @@ package io.sluice.execution.hash;
 
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.ColumnVector;
+import io.sluice.columnar.Dictionary;
 import io.sluice.columnar.DictionaryVector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.Layout;
@@ -26,6 +27,9 @@ final class DependentKeys implements ProvisionalKeys {
 
   private static final int MAX_CACHED_COMBINATIONS_PER_CODE = 32;
 
+  /** A batch of such entries is decoded in one step. */
+  private static final int MAX_REPEATED_ENTRY_BYTES = 256;
+
   private final StateArena arena;
   private final int determinantIndex;
   private final KeyTable determinants;
@@ -43,11 +47,19 @@ final class DependentKeys implements ProvisionalKeys {
 
     int decodedCount;
 
+    /** Whether codes have differed whose values may be equal. */
+    boolean hasAmbiguousCodes;
+
     Dependent(int keyIndex, ColumnVector sample) {
       this.keyIndex = keyIndex;
-      this.column =
-          KeyColumn.createColumn(
-              sample.getLayout(), KeyColumn.findDistinctDictionary(sample), arena);
+      this.column = KeyColumn.createColumn(sample.getLayout(), findDictionary(sample), arena);
+    }
+
+    boolean mustDecode(ColumnVector vector) {
+      return column instanceof CodeKeyColumn
+          && (hasAmbiguousCodes
+              || decodedCount > 0
+              || !column.acceptsDictionary(findDictionary(vector)));
     }
 
     /** Does a bounded part of replacing the stored codes with their values. */
@@ -115,8 +127,7 @@ final class DependentKeys implements ProvisionalKeys {
   @Override
   public boolean insertKeys(ColumnVector[] keys, int rowCount, int[] ids) {
     for (Dependent dependent : dependents) {
-      if (!dependent.column.acceptsDictionary(
-          KeyColumn.findDistinctDictionary(keys[dependent.keyIndex]))) {
+      if (dependent.mustDecode(keys[dependent.keyIndex])) {
         dependent.decodeKeys(keys[dependent.keyIndex].getLayout());
         return false;
       }
@@ -133,13 +144,20 @@ final class DependentKeys implements ProvisionalKeys {
       // Rows with earlier ids all write the spare element at newCount.
       rows[Math.min((ids[row] - firstId) & Integer.MAX_VALUE, newCount)] = row;
     }
+    boolean isVerified = !violated;
     for (Dependent dependent : dependents) {
       KeyColumn column = dependent.column;
       column.loadRows(keys[dependent.keyIndex], rowCount);
       column.storeRows(rows, newCount, firstId);
-      violated = violated || column.findMismatch(ids, 0, rowCount) < rowCount;
+      if (!violated && column.findMismatch(ids, 0, rowCount) < rowCount) {
+        dependent.hasAmbiguousCodes =
+            column instanceof CodeKeyColumn
+                && KeyColumn.findDistinctDictionary(keys[dependent.keyIndex]) == null;
+        violated = !dependent.hasAmbiguousCodes;
+        isVerified = false;
+      }
     }
-    return !violated;
+    return isVerified;
   }
 
   @Override
@@ -160,13 +178,30 @@ final class DependentKeys implements ProvisionalKeys {
     return byteCount;
   }
 
+  /**
+   * A dictionary with repeated entries serves too, such as that of a join's table with an entry for
+   * each row.
+   */
+  private static @Nullable Dictionary findDictionary(ColumnVector vector) {
+    return vector instanceof DictionaryVector encoded
+            && (encoded.getDictionary().isDistinct()
+                || encoded.getDictionary().getMaxStringBytes() <= MAX_REPEATED_ENTRY_BYTES)
+        ? encoded.getDictionary()
+        : null;
+  }
+
   private static int findLargestDictionary(ColumnVector[] keys, int columnCount) {
     int largestIndex = 0;
     for (int index = 1; index < columnCount; index++) {
       largestIndex =
-          getEntryCount(keys[index]) > getEntryCount(keys[largestIndex]) ? index : largestIndex;
+          weighDictionary(keys[index]) > weighDictionary(keys[largestIndex]) ? index : largestIndex;
     }
     return largestIndex;
+  }
+
+  /** Entries that may repeat must be hashed, and probably have fewer values. */
+  private static int weighDictionary(ColumnVector column) {
+    return getEntryCount(column) / (KeyColumn.findDistinctDictionary(column) == null ? 2 : 1);
   }
 
   private static int getEntryCount(ColumnVector column) {

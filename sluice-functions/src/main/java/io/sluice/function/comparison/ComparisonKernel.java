@@ -6,6 +6,7 @@ import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int128Vector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.Layout;
+import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.order.ValueOrder;
 import io.sluice.function.kernel.ByteSearcher;
 import io.sluice.function.kernel.Invocation;
@@ -92,6 +93,11 @@ final class ComparisonKernel implements Kernel {
     Int128Vector left = (Int128Vector) call.getColumn(0);
     Int128Vector right = (Int128Vector) call.getVector(1);
     int rightMask = call.getRowMask(1);
+    if (type.kind() == TypeKind.DECIMAL && left.fitsInLowWords() && right.fitsInLowWords()) {
+      long[] rightWords = ((Int128Vector) call.getColumn(1)).getLowWords();
+      compareLongs(left.getLowWords(), rightWords, target, call.getRowCount());
+      return;
+    }
     for (int row = 0, count = call.getRowCount(); row < count; row++) {
       target[row] =
           comparison.testOrder(

@@ -39,6 +39,11 @@ public final class TimeExtraction implements Kernel {
   /** Twice this many days fit in {@link #EPOCH_TYPE}. */
   private static final int MAX_PLAIN_DAYS = 5_000_000;
 
+  /** Days and microseconds of these many bits stay below {@link #MAX_PLAIN_DAYS}. */
+  private static final int PLAIN_DAY_BITS = 22;
+
+  private static final int PLAIN_MICRO_BITS = 58;
+
   private static final int CACHED_DAY_COUNT = 512;
 
   /** A direct-mapped cache of a date field, whose entries are {@code epochDay << 32 | value}. */
@@ -196,10 +201,27 @@ public final class TimeExtraction implements Kernel {
     long[] highWords = intervals.getHighWords();
     long[] micros = intervals.getLowWords();
     long[] target = result.getValues();
+    if (field == TimeField.EPOCH && tryAddDays(highWords, micros, result.getRowCount(), target)) {
+      return;
+    }
     for (int row = 0, count = result.getRowCount(); row < count; row++) {
       target[row] =
           result.isNull(row) ? 0 : extractIntervalField(field, highWords[row], micros[row]);
     }
+  }
+
+  /** Computes the epochs of intervals, and returns whether none has months or is very long. */
+  private static boolean tryAddDays(long[] highWords, long[] micros, int count, long[] target) {
+    long excessBits = 0;
+    for (int row = 0; row < count; row++) {
+      long days = Intervals.getDays(highWords[row]);
+      excessBits |=
+          (highWords[row] >>> Integer.SIZE)
+              | ((days ^ (days >> 63)) >>> PLAIN_DAY_BITS)
+              | ((micros[row] ^ (micros[row] >> 63)) >>> PLAIN_MICRO_BITS);
+      target[row] = days * Dates.MICROS_PER_DAY + micros[row];
+    }
+    return excessBits == 0;
   }
 
   private int getDateField(TimeField field, long epochDay) {

@@ -5,6 +5,7 @@ import io.sluice.execution.state.PagedObjects;
 import io.sluice.execution.state.StateArena;
 import io.sluice.runtime.memory.PagePool;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -21,9 +22,15 @@ public final class ElementLists {
 
   private static final int MAX_LENGTH = 1 << 28;
 
+  /** With fewer for each group, a batch is not sorted by group before it is appended. */
+  private static final int MIN_ELEMENTS_PER_GROUP = 8;
+
   private final StateArena arena;
   private final PagedObjects<long[]> lists;
   private final PagedLongs lengths;
+  private int[] groupEnds = {};
+  private long[] sortedElements = {};
+  private int maxGroupCount;
 
   /** Null unless the owner can spill. */
   private @Nullable ArrayDeque<Part> overflowParts;
@@ -44,6 +51,7 @@ public final class ElementLists {
   }
 
   void ensureGroupCount(int groupCount) {
+    maxGroupCount = Math.max(maxGroupCount, groupCount);
     lengths.ensureLength(groupCount);
   }
 
@@ -68,6 +76,34 @@ public final class ElementLists {
     }
     list[length] = element;
     lengths.setLong(group, length + 1);
+  }
+
+  /** Appends each of the first {@code count} of {@code elements} to the list of its group. */
+  void distributeElements(int[] groupIds, long[] elements, int count) {
+    int groupCount = maxGroupCount;
+    if (groupCount > count / MIN_ELEMENTS_PER_GROUP) {
+      for (int row = 0; row < count; row++) {
+        appendElement(groupIds[row], elements[row]);
+      }
+      return;
+    }
+    int[] ends = groupEnds = arena.ensureBuffer(groupEnds, groupCount + 1);
+    long[] sorted = sortedElements = arena.ensureBuffer(sortedElements, count);
+    Arrays.fill(ends, 0, groupCount + 1, 0);
+    for (int row = 0; row < count; row++) {
+      ends[groupIds[row] + 1]++;
+    }
+    for (int group = 0; group < groupCount; group++) {
+      ends[group + 1] += ends[group];
+    }
+    for (int row = 0; row < count; row++) {
+      sorted[ends[groupIds[row]]++] = elements[row];
+    }
+    for (int group = 0, start = 0; group < groupCount; start = ends[group++]) {
+      if (ends[group] > start) {
+        appendElements(group, sorted, start, ends[group] - start);
+      }
+    }
   }
 
   void appendElements(int group, long[] elements, int start, int count) {

@@ -102,10 +102,7 @@ public final class HolisticAccumulator extends Accumulator {
       }
       return;
     }
-    int[] ids = groups.getGroupIds();
-    for (int row = 0, rowCount = groups.getRowCount(); row < rowCount; row++) {
-      lists.appendElement(ids[row], batchElements[row]);
-    }
+    lists.distributeElements(groups.getGroupIds(), batchElements, groups.getRowCount());
   }
 
   @Override
