@@ -44,6 +44,7 @@ public final class BytesVector extends FlatVector {
   private static final int MIN_ROWS_PER_SINGLE_WRITE = 3;
 
   private @Nullable DeferredData deferredData;
+  private @Nullable StoredRows storedRows;
   private int singleWriteCount;
   private @Nullable GrowthListener growthListener;
   private byte[] data = NO_DATA;
@@ -76,6 +77,16 @@ public final class BytesVector extends FlatVector {
   public void clear() {
     super.clear();
     deferredData = null;
+    storedRows = null;
+  }
+
+  /** Declares the origin of the current rows, to which none may be appended. */
+  public void setStoredRows(StoredRows rows) {
+    storedRows = rows;
+  }
+
+  public @Nullable StoredRows findStoredRows() {
+    return storedRows;
   }
 
   public byte[] getData() {

@@ -6,9 +6,7 @@ import io.sluice.columnar.DataType;
 import io.sluice.columnar.Dictionary;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int64Vector;
-import io.sluice.columnar.Layout;
-import io.sluice.columnar.VectorHasher;
-import io.sluice.columnar.order.ValueOrder;
+import io.sluice.columnar.StoredRows;
 import io.sluice.plan.Expression;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +20,9 @@ public final class DictionaryMapping {
   public interface Cache {
     /** Returns null if the mapping is not worth building yet. */
     @Nullable Entry findEntry(Expression expression, long domainId);
+
+    /** Like {@link #findEntry}, for a column without a dictionary. */
+    @Nullable RowMapping findRowMapping(Expression expression, StoredRows rows);
   }
 
   /**
@@ -93,44 +94,44 @@ public final class DictionaryMapping {
 
   /** Only appends to its arrays, so that snapshots can share them. */
   private static final class Builder {
-    private final FlatVector results;
-    private final boolean isDistinct;
+    /** Strings are stored once each, so that grouping by them hashes nothing. */
+    private final ResultInterner strings;
+
+    private final FlatVector words;
     private int[] resultCodes = {};
-
-    /** A hash table of the strings in {@link #results}, as their codes plus one. */
-    private int[] slots = {};
-
     private long lowerBound = Long.MAX_VALUE;
     private long upperBound = Long.MIN_VALUE;
 
     Builder(DataType type) {
-      this.results = type.createVector();
-      this.isDistinct = results instanceof BytesVector && type.hasBitwiseEquality();
+      this.strings = new ResultInterner(type);
+      this.words = type.createVector();
     }
 
-    /** Strings are stored once each, so that grouping by them hashes nothing. */
     Snapshot appendResults(Snapshot previous, FlatVector values) {
       int sourceCount = previous.sourceCount() + values.getRowCount();
-      if (results instanceof BytesVector) {
+      Dictionary results;
+      if (values instanceof BytesVector) {
         if (resultCodes.length < sourceCount) {
           resultCodes = Arrays.copyOf(resultCodes, sourceCount + sourceCount / 4);
         }
         for (int row = 0; row < values.getRowCount(); row++) {
-          resultCodes[previous.sourceCount() + row] = internString(values, row);
+          resultCodes[previous.sourceCount() + row] = strings.internValue(values, row);
         }
+        results = strings.shareDictionary();
       } else {
-        results.appendRange(values, 0, values.getRowCount());
+        words.appendRange(values, 0, values.getRowCount());
         extendBounds(values);
+        results = new Dictionary(words.shareRows(), false);
       }
       return new Snapshot(
           sourceCount,
-          results.getRowCount() == sourceCount ? null : resultCodes,
-          results.getRowCount() == previous.results().getEntryCount()
-              ? previous.results()
-              : new Dictionary(results.shareRows(), isDistinct),
+          results.getEntryCount() == sourceCount ? null : resultCodes,
+          results,
           lowerBound,
           upperBound,
-          results.getRetainedBytes() + (long) Integer.BYTES * (resultCodes.length + slots.length));
+          strings.getRetainedBytes()
+              + words.getRetainedBytes()
+              + (long) Integer.BYTES * resultCodes.length);
     }
 
     private void extendBounds(FlatVector values) {
@@ -140,35 +141,6 @@ public final class DictionaryMapping {
           upperBound = Math.max(upperBound, longs.getLong(row));
         }
       }
-    }
-
-    private int internString(FlatVector values, int row) {
-      if (2 * results.getRowCount() >= slots.length) {
-        slots = new int[Math.max(16, 2 * slots.length)];
-        for (int code = 0; code < results.getRowCount(); code++) {
-          slots[findSlot(results, code)] = code + 1;
-        }
-      }
-      int slot = findSlot(values, row);
-      if (slots[slot] == 0) {
-        results.appendRow(values, row);
-        slots[slot] = results.getRowCount();
-      }
-      return slots[slot] - 1;
-    }
-
-    private int findSlot(FlatVector values, int row) {
-      int slot = (int) VectorHasher.hashRow(values, row) & (slots.length - 1);
-      while (slots[slot] != 0 && !matchesResult(slots[slot] - 1, values, row)) {
-        slot = (slot + 1) & (slots.length - 1);
-      }
-      return slot;
-    }
-
-    private boolean matchesResult(int code, FlatVector values, int row) {
-      return (results.isNull(code) || values.isNull(row))
-          ? results.isNull(code) == values.isNull(row)
-          : ValueOrder.compareRows(Layout.BYTES.getRawType(), results, code, values, row) == 0;
     }
   }
 }

@@ -4,6 +4,7 @@ import io.sluice.columnar.Batch;
 import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.StoredRows;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.text.FormatSettings;
 import io.sluice.columnar.text.TextBuffer;
@@ -245,6 +246,13 @@ public final class EvaluationContext implements CallBudget {
     return environment != null
             && environment.findMappingCache() instanceof DictionaryMapping.Cache cache
         ? cache.findEntry(expression, domainId)
+        : null;
+  }
+
+  @Nullable RowMapping findRowMapping(Expression expression, StoredRows rows) {
+    return environment != null
+            && environment.findMappingCache() instanceof DictionaryMapping.Cache cache
+        ? cache.findRowMapping(expression, rows)
         : null;
   }
 

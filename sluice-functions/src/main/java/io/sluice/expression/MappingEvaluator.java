@@ -1,6 +1,7 @@
 package io.sluice.expression;
 
 import io.sluice.columnar.Batch;
+import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Dictionary;
@@ -9,13 +10,16 @@ import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.Layout;
 import io.sluice.columnar.RowKernels;
+import io.sluice.columnar.StoredRows;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expressions;
+import java.lang.ref.WeakReference;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Looks up each code in the worker's {@link DictionaryMapping} of an expression. If that lacks
- * entries of a dictionary, each batch adds about as many as it has rows, for later queries.
+ * entries of a dictionary, each batch adds about as many as it has rows, for later queries. Scanned
+ * strings without a dictionary use a {@link RowMapping}.
  */
 final class MappingEvaluator extends PerCodeEvaluator {
   private static final int MIN_ENTRIES_PER_BATCH = 256;
@@ -27,6 +31,12 @@ final class MappingEvaluator extends PerCodeEvaluator {
   private static final int MAX_NODE_COUNT = 64;
 
   private final DictionaryVector encoded = new DictionaryVector();
+  private @Nullable Object sourceKey;
+
+  /** Weak, because only the cache accounts for it. */
+  private WeakReference<RowMapping> rowMappingReference = new WeakReference<>(null);
+
+  private int[] sourceRows = {};
   private DictionaryMapping.@Nullable Entry entry;
   private DictionaryMapping.@Nullable Snapshot snapshot;
 
@@ -45,6 +55,10 @@ final class MappingEvaluator extends PerCodeEvaluator {
 
   @Override
   public ColumnVector evaluate(Batch batch) {
+    if (batch.getColumn(expression.getColumnIndexes()[0]) instanceof BytesVector strings
+        && strings.findStoredRows() instanceof StoredRows rows) {
+      return evaluateStoredRows(batch, rows);
+    }
     if (!(findCachedColumn(batch) instanceof DictionaryVector column
         && snapshot instanceof DictionaryMapping.Snapshot mapped)) {
       return rowEvaluator.evaluate(batch);
@@ -65,6 +79,28 @@ final class MappingEvaluator extends PerCodeEvaluator {
       longs.setBounds(mapped.lowerBound(), mapped.upperBound());
     }
     return longs;
+  }
+
+  private ColumnVector evaluateStoredRows(Batch batch, StoredRows rows) {
+    if (rows.getSourceKey() != sourceKey) {
+      sourceKey = rows.getSourceKey();
+      rowMappingReference =
+          new WeakReference<>(context.findRowMapping(expression.getSource(), rows));
+    }
+    RowMapping rowMapping = rowMappingReference.get();
+    if (rowMapping == null || rowMapping.isRejected()) {
+      return rowEvaluator.evaluate(batch);
+    }
+    int rowCount = batch.getRowCount();
+    sourceRows = ensureLength(sourceRows, rowCount);
+    rows.listSourceRows(sourceRows);
+    if (rowMapping.tryReadRows(sourceRows, rowCount, encoded)) {
+      ExpressionCounters.ROW_MAPPING_HITS.increment();
+      return encoded.getLayout() == Layout.BYTES ? encoded : flattenVector(encoded);
+    }
+    FlatVector results = rowEvaluator.evaluateFlat(batch);
+    rowMapping.addRows(sourceRows, rowCount, results);
+    return results;
   }
 
   @Override

@@ -56,6 +56,21 @@ class SpecializedPathsTest {
             GROUP BY 1, 2 ORDER BY 3 DESC, 2 LIMIT 100\
             """),
         new Shape(
+            FastPath.ROW_MAPPING_HITS,
+            "SELECT split_part(url{ || left(amount::text, 0)}, '?', 1), sum(length(url{ || left(amount::text, 0)})) FROM e WHERE amount > $number GROUP BY 1 ORDER BY 1"),
+        new Shape(
+            FastPath.ROW_MAPPING_HITS,
+            "SELECT max(upper(url{ || left(amount::text, 0)})), sum(split_part(url{ || left(amount::text, 0)}, '=', 2)::int / 100) FROM e WHERE amount < 1000"),
+        new Shape(
+            FastPath.WINDOW_SLIDING_MOMENTS,
+            """
+            SELECT sum(x) OVER w, avg(x) OVER w, stddev_samp(x) OVER w, var_pop(x) OVER w
+            FROM (SELECT *, CASE amount WHEN 1 THEN 'NaN' WHEN 2 THEN 'Infinity' WHEN 3 THEN '-Infinity' WHEN 4 THEN 1e-170 WHEN 5 THEN -1e150
+                            ELSE amount / 7 * power(1.1::float8, amount % ($number / 7 + 1)) END AS x FROM e WHERE visitor_id % 10 < 1) v
+            WINDOW w AS (PARTITION BY visitor_id % 3 ORDER BY event_time, url ROWS BETWEEN $number % 20 + 2 PRECEDING AND 1 PRECEDING{ EXCLUDE CURRENT ROW})
+            ORDER BY event_time, url\
+            """),
+        new Shape(
             FastPath.UNPACKED_NUMERIC_BATCHES,
             "SELECT max(greatest(amount, $number.5){::text::numeric} + 1) FROM e GROUP BY visitor_id % 7 ORDER BY 1"),
         new Shape(

@@ -56,14 +56,12 @@ public final class BlockIndexLookup implements BlockIndex.Cache {
     StateKey key =
         new StateKey(
             FRAGMENT, 0, List.of(new StateKey.Rows(List.of(identity, column), 0, 0, rowCount)));
-    CachedResult found = cache.findResult(key, _ -> true);
-    if (found == null
-        && !cache.isMemoryShort()
-        && cache.countRequest(key.hashCode()) >= MIN_REQUEST_COUNT) {
-      cache.resetRequests(key.hashCode());
-      cache.addResult(key, new CachedIndex(new BlockIndex(rowCount), rowCount), tenant);
-      found = cache.findResult(key, _ -> true);
-    }
+    CachedResult found =
+        cache.findOrAdmitResult(
+            key,
+            MIN_REQUEST_COUNT,
+            () -> new CachedIndex(new BlockIndex(rowCount), rowCount),
+            tenant);
     return found == null ? null : ((CachedIndex) found).index();
   }
 }

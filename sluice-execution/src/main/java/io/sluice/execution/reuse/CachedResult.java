@@ -5,6 +5,7 @@ sealed interface CachedResult
     permits PartialState,
         JoinTableLookup.VersionedTable,
         MappingLookup.CachedMapping,
+        MappingLookup.CachedRowMapping,
         BlockIndexLookup.CachedIndex {
   /** Returns the rows that a scan would visit instead. */
   long getSourceRowCount();

@@ -1,8 +1,11 @@
 package io.sluice.execution.reuse;
 
+import io.sluice.columnar.Dictionary;
+import io.sluice.columnar.StoredRows;
 import io.sluice.columnar.Value;
 import io.sluice.execution.operator.QueryContext;
 import io.sluice.expression.DictionaryMapping;
+import io.sluice.expression.RowMapping;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expressions;
 import java.util.ArrayList;
@@ -15,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 public final class MappingLookup implements DictionaryMapping.Cache {
   /** A statement that runs once does not repay the entries that its rows lack. */
   private static final int MIN_REQUEST_COUNT = 2;
+
+  /** Each instance of a query makes a request of its own for the same rows. */
+  private static final int MIN_ROW_REQUEST_COUNT = 4;
 
   /** Evaluating an entry costs about as much as scanning this many rows. */
   private static final int ROWS_PER_ENTRY = 32;
@@ -44,6 +50,23 @@ public final class MappingLookup implements DictionaryMapping.Cache {
     }
   }
 
+  record CachedRowMapping(RowMapping mapping, long expressionBytes) implements CachedResult {
+    @Override
+    public long getSourceRowCount() {
+      return isRejected() ? 1 : (long) ROWS_PER_ENTRY * mapping.getRowCount();
+    }
+
+    @Override
+    public long getRetainedBytes() {
+      return RowMapping.estimateBytes(isRejected() ? 0 : mapping.getRowCount()) + expressionBytes;
+    }
+
+    @Override
+    public boolean isRejected() {
+      return mapping.isRejected();
+    }
+  }
+
   private final StateCache cache;
   private final QueryContext query;
 
@@ -54,7 +77,7 @@ public final class MappingLookup implements DictionaryMapping.Cache {
 
   @Override
   public DictionaryMapping.@Nullable Entry findEntry(Expression expression, long domainId) {
-    StateKey key = createKey(expression, domainId);
+    StateKey key = createKey(expression, List.of(), domainId);
     CachedMapping found = (CachedMapping) cache.findResult(key, _ -> true);
     if (found == null
         && (cache.isMemoryShort() || cache.countRequest(key.hashCode()) < MIN_REQUEST_COUNT)) {
@@ -83,8 +106,28 @@ public final class MappingLookup implements DictionaryMapping.Cache {
         cached.mapping(), Math.min(MAX_MAPPING_BYTES, maxBytes), storeAction);
   }
 
+  @Override
+  public @Nullable RowMapping findRowMapping(Expression expression, StoredRows rows) {
+    int rowCount = rows.getSourceRowCount();
+    if (RowMapping.estimateBytes(rowCount)
+        > Math.min(MAX_MAPPING_BYTES, cache.getMaxStateBytes())) {
+      return null;
+    }
+    StateKey key = createKey(expression, rows.getSourceKey(), Dictionary.NO_DOMAIN);
+    CachedResult found =
+        cache.findOrAdmitResult(
+            key,
+            MIN_ROW_REQUEST_COUNT,
+            () ->
+                new CachedRowMapping(
+                    new RowMapping(expression.type(), rowCount),
+                    (long) BYTES_PER_NODE * Expressions.countNodes(expression)),
+            query.getTaskGroup().getTenant());
+    return found == null ? null : ((CachedRowMapping) found).mapping();
+  }
+
   /** The key has no index of a column or a parameter, so that all statements share a mapping. */
-  private StateKey createKey(Expression expression, long domainId) {
+  private StateKey createKey(Expression expression, Object sourceKey, long domainId) {
     List<Value> operands = new ArrayList<>();
     Expression shape =
         Expressions.rewriteBottomUp(
@@ -102,7 +145,9 @@ public final class MappingLookup implements DictionaryMapping.Cache {
         new FragmentKey(
             FragmentDefinition.MAPPINGS, -1, operands, query.getFormatSettings(), List.of());
     return new StateKey(
-        fragment, fragment.hashCode(), List.of(new StateKey.Rows(shape, domainId, 0, 0)));
+        fragment,
+        fragment.hashCode(),
+        List.of(new StateKey.Rows(List.of(shape, sourceKey), domainId, 0, 0)));
   }
 
   private static Expression addOperand(Value value, Expression literal, List<Value> operands) {

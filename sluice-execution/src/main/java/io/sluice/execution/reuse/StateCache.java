@@ -16,6 +16,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -208,6 +209,21 @@ public final class StateCache {
     recordUse(entry);
     entry.lastHitPeriod = workingSet.recordHit(entry.lastHitPeriod, entry.byteCount);
     return entry.result;
+  }
+
+  /**
+   * Returns the result of {@code key}, which {@code factory} creates at its {@code
+   * minRequestCount}th request.
+   */
+  @Nullable CachedResult findOrAdmitResult(
+      StateKey key, int minRequestCount, Supplier<CachedResult> factory, String tenant) {
+    CachedResult found = findResult(key, _ -> true);
+    if (found != null || isMemoryShort() || countRequest(key.hashCode()) < minRequestCount) {
+      return found;
+    }
+    resetRequests(key.hashCode());
+    addResult(key, factory.get(), tenant);
+    return findResult(key, _ -> true);
   }
 
   /** Returns null if the caller now computes the state, and otherwise the other computation. */

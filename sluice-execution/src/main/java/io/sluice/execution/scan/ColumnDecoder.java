@@ -1,13 +1,19 @@
 package io.sluice.execution.scan;
 
 import io.sluice.columnar.Batch;
+import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.Column;
 import io.sluice.columnar.ColumnVector;
+import io.sluice.columnar.Layout;
+import io.sluice.columnar.StoredRows;
+import io.sluice.storage.scan.RowRun;
 import io.sluice.storage.segment.ColumnBuffer;
 import io.sluice.storage.segment.DictionaryVersions;
 import io.sluice.storage.segment.EncodedColumn;
 import io.sluice.storage.segment.RowSelection;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes the columns of an instance's current run into buffers that it reuses. */
@@ -15,7 +21,11 @@ final class ColumnDecoder {
   /** A decoded row takes up to this much in each column besides the bytes of a string. */
   private static final int FIXED_BYTES_PER_VALUE = Integer.BYTES + Long.BYTES;
 
+  /** The results of an expression for fewer rows are not worth an entry of a cache. */
+  private static final int MIN_MAPPED_ROW_COUNT = 2 * Batch.MAX_ROW_COUNT;
+
   private final List<Column> columns;
+  private final @Nullable Origin[] origins;
   private final DictionaryVersions versions;
   private final @Nullable ColumnBuffer[] buffers;
   private EncodedColumn[] encodedColumns = {};
@@ -24,11 +34,26 @@ final class ColumnDecoder {
 
   ColumnDecoder(List<Column> columns, DictionaryVersions versions) {
     this.versions = versions;
+    this.origins = new Origin[columns.size()];
     this.columns = columns;
     this.buffers = new ColumnBuffer[columns.size()];
   }
 
-  void setColumns(EncodedColumn[] encodedColumns) {
+  void setRun(RowRun run) {
+    setColumns(run.getColumns());
+    for (int position = 0; position < origins.length; position++) {
+      if (columns.get(position).type().getLayout() == Layout.BYTES
+          && encodedColumns[position].getDomain() == null
+          && run.getSegmentRowCount() >= MIN_MAPPED_ROW_COUNT
+          && run.getIdentity() instanceof Object identity) {
+        origins[position] =
+            new Origin(List.of(identity, columns.get(position)), run.getSegmentRowCount());
+      }
+    }
+  }
+
+  private void setColumns(EncodedColumn[] encodedColumns) {
+    Arrays.fill(origins, null);
     this.encodedColumns = encodedColumns;
     int maxValueBytes = 1;
     rowBytes = FIXED_BYTES_PER_VALUE;
@@ -72,6 +97,38 @@ final class ColumnDecoder {
       buffer = new ColumnBuffer(columns.get(position).type().getLayout(), versions);
       buffers[position] = buffer;
     }
-    return encodedColumns[position].readRows(selection, buffer);
+    ColumnVector vector = encodedColumns[position].readRows(selection, buffer);
+    if (origins[position] instanceof Origin origin && vector instanceof BytesVector strings) {
+      origin.rows = buffer.copySelection(selection);
+      strings.setStoredRows(origin);
+    }
+    return vector;
+  }
+
+  /** The rows of a column of strings that were last decoded. */
+  private static final class Origin implements StoredRows {
+    private final Object sourceKey;
+    private final int sourceRowCount;
+    private @Nullable RowSelection rows;
+
+    Origin(Object sourceKey, int sourceRowCount) {
+      this.sourceKey = sourceKey;
+      this.sourceRowCount = sourceRowCount;
+    }
+
+    @Override
+    public Object getSourceKey() {
+      return sourceKey;
+    }
+
+    @Override
+    public int getSourceRowCount() {
+      return sourceRowCount;
+    }
+
+    @Override
+    public void listSourceRows(int[] target) {
+      Objects.requireNonNull(rows).listRows(target);
+    }
   }
 }

@@ -209,7 +209,7 @@ final class ScanOperator implements Operator {
     /** The scan has released the run, so the pool no longer accounts for its columns. */
     private void clearRun() {
       run = null;
-      lookups.forEach(ValueLookup::finishRun);
+
       filters.clear();
       decoder.releaseColumns();
     }
@@ -219,7 +219,7 @@ final class ScanOperator implements Operator {
       endRow = cursor.getEndRow();
       if (run != cursor.getRun()) {
         run = cursor.getRun();
-        decoder.setColumns(run.getColumns());
+        decoder.setRun(run);
         for (ValueLookup lookup : lookups) {
           lookup.startRun(run);
         }

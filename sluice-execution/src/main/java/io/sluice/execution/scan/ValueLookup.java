@@ -12,6 +12,7 @@ import io.sluice.storage.scan.RowRun;
 import io.sluice.storage.segment.DictionaryDomain;
 import io.sluice.storage.segment.EncodedColumn;
 import io.sluice.storage.segment.RowSelection;
+import java.lang.ref.WeakReference;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +35,10 @@ final class ValueLookup {
   private final ColumnDecoder decoder;
   private long @Nullable [] valueHashes;
   private long[] rowHashes = {};
-  private @Nullable BlockIndex index;
+
+  /** Weak, because only the cache accounts for the index. */
+  private @Nullable WeakReference<BlockIndex> indexReference;
+
   private int segmentRowCount;
 
   /**
@@ -54,7 +58,7 @@ final class ValueLookup {
   }
 
   void startRun(RowRun run) {
-    index = null;
+    indexReference = null;
     segmentRowCount = run.getSegmentRowCount();
     if (segmentRowCount < MIN_ROW_COUNT || !isScatteredIdentifier(run.getColumns()[position])) {
       return;
@@ -64,17 +68,15 @@ final class ValueLookup {
       VectorHasher.hashRows(
           new Batch(values.getRowCount(), new ColumnVector[] {values}), FIRST_COLUMN, valueHashes);
     }
-    index = valueHashes == null ? null : cache.findIndex(run, column);
-  }
-
-  /** Drops the index, which the cache may have evicted. */
-  void finishRun() {
-    index = null;
+    if (valueHashes != null && cache.findIndex(run, column) instanceof BlockIndex index) {
+      indexReference = new WeakReference<>(index);
+    }
   }
 
   /** Returns whether the index rules out the block of {@code row}. */
   boolean excludesBlock(int row) {
     int block = row / BLOCK_ROW_COUNT;
+    BlockIndex index = findIndex();
     return index != null
         && valueHashes != null
         && index.hasBlock(block)
@@ -86,6 +88,7 @@ final class ValueLookup {
    */
   void indexBlock(int firstRow, int endRow, RowSelection scratch) {
     int rowCount = Math.min(BLOCK_ROW_COUNT, segmentRowCount - firstRow);
+    BlockIndex index = findIndex();
     if (index == null
         || firstRow % BLOCK_ROW_COUNT != 0
         || firstRow + rowCount > endRow
@@ -101,6 +104,10 @@ final class ValueLookup {
     scratch.clear();
     index.addBlock(firstRow / BLOCK_ROW_COUNT, rowHashes, rowCount);
     FastPath.INDEXED_BLOCKS.recordUse();
+  }
+
+  private @Nullable BlockIndex findIndex() {
+    return indexReference == null ? null : indexReference.get();
   }
 
   private boolean isScatteredIdentifier(EncodedColumn encoded) {

@@ -71,7 +71,7 @@ public final class ColumnBuffer {
   }
 
   /** Returns a copy of {@code selection} that stays valid for as long as the decoded vector. */
-  RowSelection copySelection(RowSelection selection) {
+  public RowSelection copySelection(RowSelection selection) {
     if (selectionCopy == null) {
       selectionCopy = new RowSelection();
     }

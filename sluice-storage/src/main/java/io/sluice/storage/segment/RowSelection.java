@@ -1,5 +1,6 @@
 package io.sluice.storage.segment;
 
+import io.sluice.columnar.RowKernels;
 import java.util.Arrays;
 
 /**
@@ -38,6 +39,14 @@ public final class RowSelection {
 
   int getRow(int index) {
     return isRange ? firstRow + index : rows[index];
+  }
+
+  public void listRows(int[] target) {
+    if (isRange()) {
+      RowKernels.fillAscending(getFirstRow(), getRowCount(), target);
+    } else {
+      System.arraycopy(getRows(), 0, target, 0, getRowCount());
+    }
   }
 
   /** Returns the first row, which must exist. */
