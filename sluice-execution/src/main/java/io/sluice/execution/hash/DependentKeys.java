@@ -8,6 +8,7 @@ import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.Layout;
 import io.sluice.columnar.RowKernels;
 import io.sluice.columnar.VectorRows;
+import io.sluice.execution.operator.FastPath;
 import io.sluice.execution.state.StateArena;
 import java.util.ArrayList;
 import java.util.List;
@@ -153,6 +154,9 @@ final class DependentKeys implements ProvisionalKeys {
         dependent.hasAmbiguousCodes =
             column instanceof CodeKeyColumn
                 && KeyColumn.findDistinctDictionary(keys[dependent.keyIndex]) == null;
+        if (dependent.hasAmbiguousCodes) {
+          FastPath.AMBIGUOUS_KEY_CODES.recordUse();
+        }
         violated = !dependent.hasAmbiguousCodes;
         isVerified = false;
       }

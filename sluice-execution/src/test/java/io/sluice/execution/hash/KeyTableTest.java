@@ -9,6 +9,7 @@ import io.sluice.columnar.DictionaryVector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.Layout;
 import io.sluice.columnar.Value;
+import io.sluice.execution.operator.FastPath;
 import io.sluice.execution.state.StateArena;
 import io.sluice.runtime.memory.MemoryPool;
 import java.util.Arrays;
@@ -19,6 +20,7 @@ import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class KeyTableTest {
@@ -84,17 +86,7 @@ final class KeyTableTest {
                 .toArray()),
         users
       };
-      boolean inserted = false;
-      while (!inserted) {
-        inserted = pairs.insertKeys(keys, BATCH_ROW_COUNT, ids);
-      }
-      ColumnVector[] stored = new ColumnVector[2];
-      pairs.readKeys(ids, BATCH_ROW_COUNT, stored);
-      for (int row = 0; row < BATCH_ROW_COUNT; row++) {
-        List<Value> key = List.of(keys[0].getValue(row), keys[1].getValue(row));
-        assertThat(List.of(stored[0].getValue(row), stored[1].getValue(row))).isEqualTo(key);
-        expected.add(key);
-      }
+      insertAndVerifyPairs(pairs, keys, ids, expected);
     }
     assertThat(pairs.getKeyCount()).isEqualTo(expected.size());
   }
@@ -119,6 +111,41 @@ final class KeyTableTest {
     }
   }
 
+  /**
+   * The second dictionary has each value twice. From {@code firstAmbiguousBatch} on, rows use both
+   * codes, and from {@code firstViolatingBatch} on, some have the value of another key.
+   */
+  @ParameterizedTest
+  @CsvSource({"0, 9", "3, 9", "3, 3", "9, 3", "2, 5"})
+  void comparesValuesOfDependentCodesThatDiffer(int firstAmbiguousBatch, int firstViolatingBatch) {
+    int valueCount = 5_000;
+    KeyTable pairs = new KeyTable(new Layout[] {Layout.INT64, Layout.INT64}, arena);
+    Dictionary identifiers =
+        new Dictionary(new Int64Vector(LongStream.range(0, 3 * valueCount).toArray()), true);
+    Dictionary attributes =
+        new Dictionary(
+            new Int64Vector(LongStream.range(0, 2 * valueCount).map(code -> code / 2).toArray()),
+            false);
+    Random random = new Random(6);
+    Set<List<Value>> expected = new HashSet<>();
+    long initialCount = FastPath.AMBIGUOUS_KEY_CODES.getUseCount();
+    int[] ids = new int[BATCH_ROW_COUNT];
+    for (int batch = 0; batch < 8; batch++) {
+      DictionaryVector determinant = new DictionaryVector();
+      DictionaryVector dependent = new DictionaryVector();
+      int[] determinantCodes = determinant.resetRows(identifiers, BATCH_ROW_COUNT);
+      int[] dependentCodes = dependent.resetRows(attributes, BATCH_ROW_COUNT);
+      for (int row = 0; row < BATCH_ROW_COUNT; row++) {
+        determinantCodes[row] = random.nextInt(valueCount);
+        int value = batch >= firstViolatingBatch && row % 50 == 0 ? 0 : determinantCodes[row];
+        dependentCodes[row] = 2 * value + (batch >= firstAmbiguousBatch ? random.nextInt(2) : 0);
+      }
+      insertAndVerifyPairs(pairs, new ColumnVector[] {determinant, dependent}, ids, expected);
+    }
+    assertThat(pairs.getKeyCount()).isEqualTo(expected.size());
+    assertThat(FastPath.AMBIGUOUS_KEY_CODES.getUseCount()).isGreaterThan(initialCount);
+  }
+
   @Test
   void longSetReturnsEachValueOnce() {
     LongSet set = new LongSet(arena);
@@ -136,6 +163,22 @@ final class KeyTableTest {
       count = set.readNextValues(buffer, 1000);
     }
     assertThat(expected).isEmpty();
+  }
+
+  /** Checks that each row's id reads back as its key, and adds the keys to {@code expected}. */
+  private static void insertAndVerifyPairs(
+      KeyTable pairs, ColumnVector[] keys, int[] ids, Set<List<Value>> expected) {
+    boolean inserted = false;
+    while (!inserted) {
+      inserted = pairs.insertKeys(keys, BATCH_ROW_COUNT, ids);
+    }
+    ColumnVector[] stored = new ColumnVector[2];
+    pairs.readKeys(ids, BATCH_ROW_COUNT, stored);
+    for (int row = 0; row < BATCH_ROW_COUNT; row++) {
+      List<Value> key = List.of(keys[0].getValue(row), keys[1].getValue(row));
+      assertThat(List.of(stored[0].getValue(row), stored[1].getValue(row))).isEqualTo(key);
+      expected.add(key);
+    }
   }
 
   private int[] insertKeys(long[] keys) {

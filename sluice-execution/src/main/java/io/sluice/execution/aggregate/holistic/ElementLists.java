@@ -87,8 +87,10 @@ public final class ElementLists {
       }
       return;
     }
-    int[] ends = groupEnds = arena.ensureBuffer(groupEnds, groupCount + 1);
-    long[] sorted = sortedElements = arena.ensureBuffer(sortedElements, count);
+    groupEnds = arena.ensureBuffer(groupEnds, groupCount + 1);
+    sortedElements = arena.ensureBuffer(sortedElements, count);
+    int[] ends = groupEnds;
+    long[] sorted = sortedElements;
     Arrays.fill(ends, 0, groupCount + 1, 0);
     for (int row = 0; row < count; row++) {
       ends[groupIds[row] + 1]++;
