@@ -121,10 +121,10 @@ final class KeyTableTest {
     int valueCount = 5_000;
     KeyTable pairs = new KeyTable(new Layout[] {Layout.INT64, Layout.INT64}, arena);
     Dictionary identifiers =
-        new Dictionary(new Int64Vector(LongStream.range(0, 3 * valueCount).toArray()), true);
+        new Dictionary(new Int64Vector(LongStream.range(0, 3L * valueCount).toArray()), true);
     Dictionary attributes =
         new Dictionary(
-            new Int64Vector(LongStream.range(0, 2 * valueCount).map(code -> code / 2).toArray()),
+            new Int64Vector(LongStream.range(0, 2L * valueCount).map(code -> code / 2).toArray()),
             false);
     Random random = new Random(6);
     Set<List<Value>> expected = new HashSet<>();
