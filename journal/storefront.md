@@ -1,0 +1,48 @@
+# A sixth schema: paged lists and money
+
+`workloads/storefront` was written and timed before any change. All figures are CPU milliseconds a query with reuse off, over 12 million rows, on three cores of a machine with a load average of 50 to 400. Untouched queries varied by 30%.
+The mix took 6.3 ms in commit 0d8e8795, 5.3 before these changes and 10.2 in DuckDB 1.5 on one thread. With one partition for every query, Sluice took 3.4.
+About 150 further statements on this schema, `observability` and `families` were timed beside DuckDB, and the worst ratios chose the work.
+
+## What each change gained
+
+Each query had one partition.
+
+| Change | Query | Before | After | DuckDB |
+|---|---|---|---|---|
+| Nested `numeric` operations without encoding | `product_margins` | 10.1 | 6.1 | 21.9 |
+| | A sum of discounted prices | 7.6 | 3.4 | |
+| Sums of mixed scales at a fixed scale | `product_margins` | 6.1 | 3.3 | |
+| | A sum of discounted prices | 3.4 | 0.88 | |
+| | A sum of `greatest` | 2.4 | 0.48 | |
+| A page's subqueries for its rows only | `order_list` | 7.6 | 1.47 | 17.8 |
+| | A page of customers with two counts | 6.0 | 1.7 | |
+| [Block indexes](block-index.md) | `order_list` | 1.47 | 0.50 | |
+| Totals as the join's table, and no regrouping after a unique join | `top_customers` | 3.4 | 1.1 | 8.8 |
+| One sort word for a window's partition and order | `time_in_status` | 2.9 | 2.0 | |
+| | `credit_exhaustion` | 3.8 | 3.2 | |
+| Mappings of rows | `traffic_sources` | 3.7 | 0.33 | 6.1 |
+| Sliding exact moments | A moving average and deviation of doubles | 95 | 25 | 34 |
+| A scan for each grouping set | `CUBE` with a distinct count | 7.7 | 2.8 | 18.2 |
+
+Not timed apart: percentile inputs appended by group, dependent keys verified by code, and runtime filters chosen by the selectivity of all keys.
+
+## Decisions
+
+**Mixed scales.** `price * (1 - coalesce(discount, 0))` has a scale in each row, because the literal has none. The value is now summed at the greatest scale in 64 or 128 bits.
+A second call takes the greatest scale that a row would have had, and the sum is rounded to it, which drops only zeros. 1,500 seeded statements match PostgreSQL's text.
+
+**Pages.** The rows of the first ranks are selected before the left joins that the order does not read. Ties stay, so a subquery's result may still break them.
+Semi-join reduction then restricts each subquery to the page's keys, and the block index finds them. This needed the tenant to be a constant of the subquery, and not a second correlation key.
+
+**Mappings of rows.** A [mapping](query-shapes.md#decisions) needed a dictionary, which a URL with a click identifier lacks. Its host or path still repeats, so a segment gets a code for each row, in 2 bytes, and the strings are not decompressed again.
+A first execution gains nothing, and neither does an expression whose results hardly repeat.
+
+**Moments.** Exact sums can be subtracted, so a frame slides instead of merging partial states. Values within nine digits of the first are summed in fixed point.
+
+**Windows that stream by partition code** were rejected before any code. A tenant's segments overlap in time, ties need the full order, and the state of all partitions could not spill.
+
+## Mistakes
+
+- Evaluating `numeric` without encoding was expected to suffice. It left 45 ns a row, and the optimizer's rewrite gained more than it had.
+- The first fuzz shape for pages ordered by the subquery's value, and never reached the rewrite. The count of its plans showed it.
