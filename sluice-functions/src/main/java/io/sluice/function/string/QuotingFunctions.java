@@ -1,18 +1,15 @@
 package io.sluice.function.string;
 
 import io.sluice.columnar.BytesVector;
-import io.sluice.columnar.DataType;
 import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.text.TextBuffer;
-import io.sluice.columnar.text.TextParser;
 import io.sluice.function.kernel.Registry;
 import io.sluice.function.kernel.Row;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
-import java.time.ZoneOffset;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Locale;
-import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -30,9 +27,6 @@ public final class QuotingFunctions {
   private static final Pattern NAME_PART =
       Pattern.compile(
           "\\s*(?:\"((?:[^\"]++|\"\")++)\"|([a-zA-Z_\\P{ASCII}][\\w$\\P{ASCII}]*+))\\s*(\\.?)");
-  private static final Pattern FORMAT_SPECIFIER =
-      Pattern.compile(
-          "%(?:(\\d{1,6})\\$)?(-*+)(\\*(?:(\\d{1,6})\\$)?|\\d{0,9})(.?)", Pattern.DOTALL);
 
   /** PostgreSQL's keywords that are not allowed everywhere as names. */
   private static final Set<String> KEYWORDS =
@@ -67,17 +61,17 @@ public final class QuotingFunctions {
     registry.addNonStrictFunction(
         "quote_nullable(any) text", row -> row.returnText(quoteLiteral(castArgument(row))));
     registry.addRowFunction("parse_ident(text, bool?) text[]", QuotingFunctions::parseIdentifier);
-    registry.addNonStrictFunction("format(text) text", QuotingFunctions::formatText);
-    registry.addNonStrictFunction("format(text, any...) text", QuotingFunctions::formatText);
+    registry.addNonStrictFunction("format(text) text", FormatTemplate::formatText);
+    registry.addNonStrictFunction("format(text, any...) text", FormatTemplate::formatText);
   }
 
-  private static String quoteIdentifier(String name) {
+  static String quoteIdentifier(String name) {
     return PLAIN_IDENTIFIER.matcher(name).matches() && !KEYWORDS.contains(name)
         ? name
         : '"' + name.replace("\"", "\"\"") + '"';
   }
 
-  private static String quoteLiteral(@Nullable String text) {
+  static String quoteLiteral(@Nullable String text) {
     return text == null
         ? "NULL"
         : (text.contains("\\") ? "E'" : "'") + text.replace("\\", "\\\\").replace("'", "''") + "'";
@@ -87,16 +81,20 @@ public final class QuotingFunctions {
   private static @Nullable String castArgument(Row row) {
     return row.getType(0).kind() == TypeKind.BOOLEAN && !row.isNull(0)
         ? Boolean.toString(row.getLong(0) != 0)
-        : formatArgument(row, 0);
+        : formatArgument(row, 0, row.startBuffer());
   }
 
-  private static @Nullable String formatArgument(Row row, int index) {
+  /** Returns the output form of an argument. Uses the space after the end of {@code buffer}. */
+  static @Nullable String formatArgument(Row row, int index, TextBuffer buffer) {
     if (row.isNull(index)) {
       return null;
     }
-    TextBuffer buffer = row.startBuffer();
+    int start = buffer.getLength();
     row.formatArgument(index, buffer);
-    return buffer.toString();
+    String text =
+        new String(buffer.getBytes(), start, buffer.getLength() - start, StandardCharsets.UTF_8);
+    buffer.setLength(start);
+    return text;
   }
 
   private static void parseIdentifier(Row row) {
@@ -121,81 +119,6 @@ public final class QuotingFunctions {
     }
     throw new QueryException(
         SqlState.INVALID_PARAMETER_VALUE, "string is not a valid identifier: \"" + text + "\"");
-  }
-
-  private static void formatText(Row row) {
-    if (row.isNull(0)) {
-      row.returnNull();
-      return;
-    }
-    String template = row.getText(0);
-    StringBuilder text = new StringBuilder();
-    int argumentIndex = 0;
-    int copiedEnd = 0;
-    for (Matcher matcher = FORMAT_SPECIFIER.matcher(template);
-        matcher.find();
-        copiedEnd = matcher.end()) {
-      text.append(template, copiedEnd, matcher.start());
-      if (matcher.group().equals("%%")) {
-        text.append('%');
-        continue;
-      }
-      long width = 0;
-      if (matcher.group(3).startsWith("*")) {
-        argumentIndex =
-            matcher.group(4) != null ? Integer.parseInt(matcher.group(4)) : argumentIndex + 1;
-        width = readWidth(row, argumentIndex);
-      } else if (!matcher.group(3).isEmpty()) {
-        width = Integer.parseInt(matcher.group(3));
-      }
-      boolean padsLeft = matcher.group(2).isEmpty() && width >= 0;
-      width = Math.abs(width);
-      argumentIndex =
-          matcher.group(1) != null ? Integer.parseInt(matcher.group(1)) : argumentIndex + 1;
-      String value = convertArgument(row, argumentIndex, matcher.group(5));
-      row.checkResultSize(width);
-      row.reserveObjects(10L * Math.max(width, value.length()));
-      String padding =
-          " ".repeat(Math.max(0, (int) width - value.codePointCount(0, value.length())));
-      text.append(padsLeft ? padding + value : value + padding);
-      row.checkResultSize(text.length());
-    }
-    row.returnText(text.append(template, copiedEnd, template.length()).toString());
-  }
-
-  private static @Nullable String readArgument(Row row, int index) {
-    if (index < 1 || index >= row.getArgumentCount()) {
-      throw new QueryException(
-          SqlState.INVALID_PARAMETER_VALUE, "format() has no argument " + index);
-    }
-    return formatArgument(row, index);
-  }
-
-  private static long readWidth(Row row, int index) {
-    String text = readArgument(row, index);
-    return text == null
-        ? 0
-        : TextParser.parseValue(DataType.INTEGER, text, ZoneOffset.UTC).toLong();
-  }
-
-  private static String convertArgument(Row row, int index, String conversion) {
-    String value = readArgument(row, index);
-    return switch (conversion) {
-      case "s" -> Objects.requireNonNullElse(value, "");
-      case "L" -> quoteLiteral(value);
-      case "I" -> {
-        if (value == null) {
-          throw new QueryException(
-              SqlState.NULL_VALUE_NOT_ALLOWED,
-              "null values cannot be formatted as an SQL identifier");
-        }
-        yield quoteIdentifier(value);
-      }
-      default ->
-          throw new QueryException(
-              SqlState.INVALID_PARAMETER_VALUE,
-              "unrecognized format() type specifier \"" + conversion + "\"");
-    };
   }
 
   private static void formatRow(Row row) {
