@@ -141,14 +141,21 @@ public final class SlotLayout {
 
   /** Returns the slot of each row, either in {@code buffer} or in an array of a column. */
   public int[] computeSlots(ColumnVector[] columns, int rowCount, int[] buffer) {
-    boolean startsWithCodes =
-        ranges.length > 0 && ranges[0].dictionary() != null && ranges[0].min() == 0;
-    int[] slots = startsWithCodes ? ((DictionaryVector) columns[0]).getCodes() : buffer;
+    boolean startsWithCodes = ranges.length > 0 && ranges[0].dictionary() != null;
+    int[] slots = buffer;
     if (!startsWithCodes) {
       Arrays.fill(buffer, 0, rowCount, 0);
+    } else if (ranges[0].min() == 0) {
+      slots = ((DictionaryVector) columns[0]).getCodes();
+    } else {
+      int[] codes = ((DictionaryVector) columns[0]).getCodes();
+      for (int row = 0, minCode = (int) ranges[0].min(); row < rowCount; row++) {
+        buffer[row] = codes[row] - minCode;
+      }
     }
     for (int column = startsWithCodes ? 1 : 0; column < ranges.length; column++) {
-      ranges[column].combineOffsets(columns[column], rowCount, slots, buffer);
+
+ranges[column].combineOffsets(columns[column], rowCount, slots, buffer);
       slots = buffer;
     }
     return slots;

@@ -244,8 +244,10 @@ final class BitPacking {
       int wordShift,
       int start,
       int end,
-      int[] target,
-      int index) {
+      int[] target, int index) {
+    if (slope == 0) {
+      return compressFrame(bytes, position, width, base, bitmap, wordShift, start, end, target, index);
+    }
     IntVector bits = IntVector.fromArray(INTS, LANE_INDEXES, 0).mul(width);
     IntVector lowWords = bits.lanewise(LSHR, 5);
     IntVector highWords = bits.add(Integer.SIZE - 1).lanewise(LSHR, 5);
@@ -339,6 +341,32 @@ final class BitPacking {
           .add(base)
           .intoArray(target, index);
     }
+  }
+
+  /** Like {@link #compressValues} without a slope. */
+  private static int compressFrame(
+      byte[] bytes, int position, int width, int base, long[] bitmap, int wordShift, int start, int end, int[] target, int index) {
+    IntVector bits = IntVector.fromArray(INTS, LANE_INDEXES, 0).mul(width);
+    IntVector lowWords = bits.lanewise(LSHR, 5);
+    IntVector highWords = bits.add(Integer.SIZE - 1).lanewise(LSHR, 5);
+    IntVector highShifts = bits.neg();
+    int mask = (int) ((1L << width) - 1);
+    int next = index;
+    int source = position + (start >>> 3) * width;
+    for (int row = start; row < end; row += LANES, source += LANES / Byte.SIZE * width) {
+      long selected = (bitmap[wordShift + (row >>> 6)] >>> row) & VectorKernels.LANE_MASK;
+      IntVector words = ByteVector.fromArray(BYTES, bytes, source).reinterpretAsInts();
+      lowWords
+          .selectFrom(words)
+          .lanewise(LSHR, bits)
+          .or(highWords.selectFrom(words).lanewise(LSHL, highShifts))
+          .and(mask)
+          .add(base)
+          .compress(VectorMask.fromLong(INTS, selected))
+          .intoArray(target, next);
+      next += Long.bitCount(selected);
+    }
+    return next;
   }
 
   private static long sumVectors(byte[] bytes, int position, int width, int start, int end) {

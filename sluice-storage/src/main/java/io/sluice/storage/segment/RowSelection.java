@@ -81,8 +81,15 @@ public final class RowSelection {
     if (getLastRow() < endRow) {
       return rowCount;
     }
-    int end = isRange ? endRow - firstRow : Arrays.binarySearch(rows, index, rowCount, endRow);
-    return end < 0 ? ~end : end;
+    if (isRange) {
+      return endRow - firstRow;
+    }
+    // Each column repeats this search, whose branches would be unpredictable.
+    int last = index;
+    for (int length = rowCount - index; length > 1; length -= length >>> 1) {
+      last += (length >>> 1) & ((rows[last + (length >>> 1)] - endRow) >> 31);
+    }
+    return last + 1;
   }
 
   /** Keeps the rows at the first {@code count} of the ascending {@code indexes}. */

@@ -18,7 +18,8 @@ import jdk.incubator.vector.VectorSpecies;
 final class DenseKernels {
   private static final VectorSpecies<Long> LONGS = LongVector.SPECIES_PREFERRED;
 
-  private static final VectorSpecies<Integer> HALF_INTS =
+  private static final VectorSpecies<Integer> INTS = IntVector.SPECIES_PREFERRED;
+ private static final VectorSpecies<Integer> HALF_INTS =
       VectorSpecies.of(int.class, VectorShape.forBitSize(Math.max(64, LONGS.vectorBitSize() / 2)));
 
   private static final boolean IS_ENABLED = LONGS.vectorBitSize() >= 256;
@@ -167,6 +168,19 @@ final class DenseKernels {
     }
     for (; index < count; index++) {
       flags[index] |= words[startSlot + index] == emptyWord ? 0 : -1;
+    }
+  }
+
+  /** The same for ints. C2 does not vectorize two arrays of one type at different offsets. */
+  static void flagUsedSlots(int[] values, int emptyValue, int startSlot, int count, int[] flags) {
+    int index = 0;
+    for (int end = IS_ENABLED ? INTS.loopBound(count) : 0; index < end; index += INTS.length()) {
+      IntVector.fromArray(INTS, flags, index)
+          .blend(-1, IntVector.fromArray(INTS, values, startSlot + index).compare(NE, emptyValue))
+          .intoArray(flags, index);
+    }
+    for (; index < count; index++) {
+      flags[index] |= values[startSlot + index] == emptyValue ? 0 : -1;
     }
   }
 

@@ -88,15 +88,10 @@ final class NarrowWords {
 
   /** Makes {@code flags[index]} negative if slot {@code startSlot + index} is not empty. */
   void flagUsedSlots(int startSlot, int count, int[] flags) {
-    int[] ints = values;
-    int emptyValue = getEmptyValue();
-    for (int index = 0; index < count; index++) {
-      int difference = ints[startSlot + index] ^ emptyValue;
-      flags[index] |= difference | -difference;
-    }
-  }
+    DenseKernels.flagUsedSlots(values, getEmptyValue(), startSlot, count, flags);
+}
 
-  /** Writes the words of the listed {@code slots} to the start of {@code target}. */
+/** Writes the words of the listed {@code slots} to the start of {@code target}. */
   void gatherWords(int[] slots, int count, long[] target) {
     for (int index = 0; index < count; index++) {
       target[index] = getWord(slots[index]);
