@@ -185,6 +185,7 @@ final class LargeQueryGenerator {
             "min(${number})${filter}",
             "max(${number})${filter}",
             "max(event_time)${filter}",
+ "min(event_time)${filter}",
             "round(avg(bucket)${filter} * count(bucket)${filter})::bigint",
             "round(100 * sum(price)${filter})::bigint",
             "round(100 * min(price)${filter})::bigint",

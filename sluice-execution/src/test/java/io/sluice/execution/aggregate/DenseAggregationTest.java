@@ -1,5 +1,7 @@
 package io.sluice.execution.aggregate;
 
+import java.util.stream.IntStream;
+import java.util.function.Supplier;
 import static io.sluice.execution.aggregate.AggregationRunner.assertSameRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -174,6 +176,39 @@ final class DenseAggregationTest {
     assertThat(FastPath.DENSE_WIDENED_WORDS.getUseCount()).isGreaterThan(widenedCount + 20);
   }
 
+  /** The times of each batch ascend, but now and then a batch steps back or adds lower keys. */
+  @ParameterizedTest
+  @ValueSource(longs = {10, 1L << 27})
+  void skipsOnlyTheMinimaThatAreSettled(long batchDistance) {
+    List<DataType> types = List.of(DataType.BIGINT, DataType.BIGINT, DataType.BOOLEAN);
+    AggregateCall minimum = createCall("min", 1, types);
+    List<AggregateCall> calls =
+        List.of(
+            minimum,
+            createCall("max", 1, types),
+            new AggregateCall(
+                "min", minimum.arguments(), false, new ColumnReference(2, DataType.BOOLEAN), List.of(), minimum.type()));
+    Supplier<List<Batch>> createBatches =
+        () -> {
+          Random random = new Random(1);
+          return IntStream.range(0, 90)
+              .mapToObj(index ->
+                  createTimedBatch(
+                      random,
+                      random.longs(2_000, index < 45 ? 0 : -100, 4_000).map(key -> 9 * key).toArray(),
+                      index * batchDistance - (index % 7 == 0 ? random.nextLong(3 * batchDistance) : 0),
+                      1,
+                      true))
+              .toList();
+        };
+    long initialCount = FastPath.DENSE_SETTLED_MINIMA.getUseCount();
+
+    assertSameRows(
+        new AggregationRunner(types, List.of(0), calls).runSingle(createBatches.get()),
+        ReferenceAggregates.aggregateRows(AggregationRunner.listRows(createBatches.get()), List.of(0), calls));
+    assertThat(FastPath.DENSE_SETTLED_MINIMA.getUseCount()).isGreaterThan(initialCount);
+  }
+
   /** Returns batches of a sparse key, a packed value with NULLs, and a flag. */
   private static List<Batch> createJumpingBatches(long seed) {
     Random random = new Random(seed);
@@ -187,28 +222,27 @@ final class DenseAggregationTest {
       long distance = batches.isEmpty() ? 0 : distances[random.nextInt(distances.length)];
       long error = batches.isEmpty() || random.nextBoolean() ? 0 : random.nextInt(-1, 2);
       long base = firstBase + distance * step + (random.nextBoolean() ? error : error * step);
-      int[] codes = random.ints(500, 0, 10).sorted().toArray();
-      PackedRows packed = new PackedRows();
-      packed.setEncoding(base, step, false, isSorted);
-      System.arraycopy(codes, 0, packed.resetRows(codes.length), 0, codes.length);
-      Int64Vector values = new Int64Vector();
-      values.deferRows(codes.length, packed);
-      random.ints(random.nextInt(2) * 200L, 0, codes.length).forEach(values::setNull);
-      values.setBounds(base, base + 9 * step);
-      batches.add(
-          new Batch(
-              codes.length,
-              new ColumnVector[] {
-                new Int64Vector(
-                    random.longs(codes.length, 0, keyCount).map(key -> 61 * key).toArray()),
-                values,
-                new Int64Vector(random.longs(codes.length, 0, 2).toArray())
-              }));
+      long[] keys = random.longs(500, 0, keyCount).map(key -> 61 * key).toArray();
+      batches.add(createTimedBatch(random, keys, base, step, isSorted));
     }
     return batches;
   }
 
-  private static Map<FastPath, Long> readCounts() {
+  /** Adds ten ascending values from {@code base} on, with NULLs, and a flag to {@code keys}. */
+  private static Batch createTimedBatch(Random random, long[] keys, long base, long step, boolean isSorted) {
+    int[] codes = random.ints(keys.length, 0, 10).sorted().toArray();
+    PackedRows packed = new PackedRows();
+    packed.setEncoding(base, step, false, isSorted);
+    System.arraycopy(codes, 0, packed.resetRows(codes.length), 0, codes.length);
+    Int64Vector values = new Int64Vector();
+    values.deferRows(codes.length, packed);
+    random.ints(random.nextInt(2) * 200L, 0, codes.length).forEach(values::setNull);
+    values.setBounds(base, base + 9 * step);
+    Int64Vector flags = new Int64Vector(random.longs(codes.length, 0, 2).toArray());
+    return new Batch(codes.length, new ColumnVector[] {new Int64Vector(keys), values, flags});
+  }
+
+private static Map<FastPath, Long> readCounts() {
     return EnumSet.range(FastPath.DENSE_ROWS, FastPath.DECIMAL_FRACTION_RUNS).stream()
         .collect(Collectors.toMap(path -> path, FastPath::getUseCount));
   }

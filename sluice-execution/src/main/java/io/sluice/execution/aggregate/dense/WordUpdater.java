@@ -1,5 +1,6 @@
 package io.sluice.execution.aggregate.dense;
 
+import io.sluice.execution.hash.SlotLayout;
 import static java.util.Objects.requireNonNull;
 
 import io.sluice.columnar.PackedKernels;
@@ -29,6 +30,13 @@ final class WordUpdater {
   private @Nullable MaskedSums maskedSums;
   private long[] operands = {};
   private int[] scratch = {};
+  private int[] unsettledRows = {};
+
+  /** By measure, for {@link #currentSlots}. */
+  private final @Nullable SettledSlots[] settledSlots;
+
+  private @Nullable SlotLayout currentSlots;
+  private long rowCountInLayout;
   private long addedRowCount;
   private boolean hasLargeGroups;
 
@@ -36,13 +44,16 @@ final class WordUpdater {
     this.measures = plan.measures;
     this.hasOnlyExtrema = plan.hasOnlyExtrema();
     this.inputs = inputs;
+ this.settledSlots = new SettledSlots[inputs.length];
     this.arena = arena;
   }
 
   /** Returns a bound on the weights of the updated slots if {@code measuresWeights}, or else 0. */
   long addRows(SlotWords target, int[] slots, int rowCount, boolean measuresWeights) {
     FieldLayout fields = target.fields;
-    addedRowCount += rowCount;
+    trackLayout(target.slots);
+ rowCountInLayout += rowCount;
+ addedRowCount += rowCount;
     hasLargeGroups = addedRowCount > (long) MIN_LARGE_GROUP_SIZE * target.slots.getSlotCount();
     for (int index = 0; index < inputs.length; index++) {
       if (inputs[index].mask != null) {
@@ -72,6 +83,31 @@ final class WordUpdater {
       updateSums(target, word, slots, rowCount, false);
     }
     return fields.getField(DensePlan.WEIGHT).extractValue(weightBits);
+  }
+
+  private void trackLayout(SlotLayout slots) {
+    if (slots != currentSlots) {
+      currentSlots = slots;
+      rowCountInLayout = 0;
+      for (int index = 0; index < settledSlots.length; index++) {
+        if (settledSlots[index] instanceof SettledSlots settled) {
+          settled.releaseBits(arena);
+          settledSlots[index] = null;
+        }
+      }
+    }
+  }
+
+  /** Returns null until a large table has had a row for each slot, and for other measures. */
+  private @Nullable SettledSlots findSettledSlots(int measureIndex, int slotCount) {
+    if (settledSlots[measureIndex] == null
+        && inputs[measureIndex].isSorted
+        && measures.get(measureIndex).kind() == Measure.Kind.MIN
+        && slotCount >= NarrowWords.MIN_SLOT_COUNT
+        && rowCountInLayout >= slotCount) {
+      settledSlots[measureIndex] = SettledSlots.tryCreate(slotCount, arena);
+    }
+    return settledSlots[measureIndex];
   }
 
   /** An extremum shows that its group exists, so only the other rows need a weight. */
@@ -224,6 +260,13 @@ final class WordUpdater {
     }
     long base = input.base ^ complement;
     long step = complement == 0 ? input.step : -input.step;
+    if (findSettledSlots(measureIndex, target.slots.getSlotCount()) instanceof SettledSlots settled
+        && settled.coversWords(~input.lowerBound)) {
+      usedPaths.recordUse(FastPath.DENSE_SETTLED_MINIMA);
+      unsettledRows = arena.ensureBuffer(unsettledRows, count);
+      count = settled.listUnsettledRows(slots, rows, count, ~input.upperBound, unsettledRows);
+      rows = unsettledRows;
+    }
     if (target.findNarrowWords(wordIndex) instanceof NarrowWords narrow) {
       DenseKernels.keepGreatest(
           narrow.values,
