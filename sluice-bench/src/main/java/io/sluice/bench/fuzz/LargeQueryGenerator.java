@@ -135,7 +135,36 @@ final class LargeQueryGenerator {
                 key));
   }
 
+  /** A large table of extrema, with values that ascend or outgrow 32 bits. */
+  private Relation generateFunnel() {
+    List<String> columns = new ArrayList<>(List.of(random.chooseText("visitor_id", "url")));
+    for (int count = random.drawInteger(1, 4); count > 0; count--) {
+      columns.add(
+          "%s(%s)%s"
+              .formatted(
+                  random.chooseText("min", "min", "max"),
+                  random.chooseText("event_time", "event_time", "id", "volume", "bucket"),
+                  random.drawChance(60)
+                      ? " FILTER (WHERE " + random.chooseItem(CONDITIONS) + ")"
+                      : ""));
+    }
+    if (random.drawChance(30)) {
+      columns.add("count(*)");
+    }
+    return createSelect(
+        columns,
+        "FROM events WHERE tenant_id = 1 AND %s GROUP BY 1"
+            .formatted(
+                random.chooseText(
+                    "true",
+                    "kind < 5",
+                    "trace <> repeat(md5('%d'), 100)".formatted(random.drawLiteral(0, 900)))));
+  }
+
   private Relation generateCodedGroups() {
+    if (random.drawChance(10)) {
+      return generateFunnel();
+    }
     if (random.drawChance(10)) {
       return generateDimensionGroups();
     }
@@ -185,7 +214,7 @@ final class LargeQueryGenerator {
             "min(${number})${filter}",
             "max(${number})${filter}",
             "max(event_time)${filter}",
- "min(event_time)${filter}",
+            "min(event_time)${filter}",
             "round(avg(bucket)${filter} * count(bucket)${filter})::bigint",
             "round(100 * sum(price)${filter})::bigint",
             "round(100 * min(price)${filter})::bigint",

@@ -155,7 +155,7 @@ public final class SlotLayout {
     }
     for (int column = startsWithCodes ? 1 : 0; column < ranges.length; column++) {
 
-ranges[column].combineOffsets(columns[column], rowCount, slots, buffer);
+      ranges[column].combineOffsets(columns[column], rowCount, slots, buffer);
       slots = buffer;
     }
     return slots;

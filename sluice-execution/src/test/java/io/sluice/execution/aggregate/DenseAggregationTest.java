@@ -1,7 +1,5 @@
 package io.sluice.execution.aggregate;
 
-import java.util.stream.IntStream;
-import java.util.function.Supplier;
 import static io.sluice.execution.aggregate.AggregationRunner.assertSameRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -24,7 +22,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.LongUnaryOperator;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -187,7 +187,12 @@ final class DenseAggregationTest {
             minimum,
             createCall("max", 1, types),
             new AggregateCall(
-                "min", minimum.arguments(), false, new ColumnReference(2, DataType.BOOLEAN), List.of(), minimum.type()));
+                "min",
+                minimum.arguments(),
+                false,
+                new ColumnReference(2, DataType.BOOLEAN),
+                List.of(),
+                minimum.type()));
     Supplier<List<Batch>> createBatches =
         () -> {
           Random random = new Random(1);
@@ -195,8 +200,12 @@ final class DenseAggregationTest {
               .mapToObj(index ->
                   createTimedBatch(
                       random,
-                      random.longs(2_000, index < 45 ? 0 : -100, 4_000).map(key -> 9 * key).toArray(),
-                      index * batchDistance - (index % 7 == 0 ? random.nextLong(3 * batchDistance) : 0),
+                      random
+                          .longs(2_000, index < 45 ? 0 : -100, 4_000)
+                          .map(key -> 9 * key)
+                          .toArray(),
+                      index * batchDistance
+                          - (index % 7 == 0 ? random.nextLong(3 * batchDistance) : 0),
                       1,
                       true))
               .toList();
@@ -205,7 +214,8 @@ final class DenseAggregationTest {
 
     assertSameRows(
         new AggregationRunner(types, List.of(0), calls).runSingle(createBatches.get()),
-        ReferenceAggregates.aggregateRows(AggregationRunner.listRows(createBatches.get()), List.of(0), calls));
+        ReferenceAggregates.aggregateRows(
+            AggregationRunner.listRows(createBatches.get()), List.of(0), calls));
     assertThat(FastPath.DENSE_SETTLED_MINIMA.getUseCount()).isGreaterThan(initialCount);
   }
 
@@ -229,7 +239,8 @@ final class DenseAggregationTest {
   }
 
   /** Adds ten ascending values from {@code base} on, with NULLs, and a flag to {@code keys}. */
-  private static Batch createTimedBatch(Random random, long[] keys, long base, long step, boolean isSorted) {
+  private static Batch createTimedBatch(
+      Random random, long[] keys, long base, long step, boolean isSorted) {
     int[] codes = random.ints(keys.length, 0, 10).sorted().toArray();
     PackedRows packed = new PackedRows();
     packed.setEncoding(base, step, false, isSorted);
@@ -242,7 +253,7 @@ final class DenseAggregationTest {
     return new Batch(codes.length, new ColumnVector[] {new Int64Vector(keys), values, flags});
   }
 
-private static Map<FastPath, Long> readCounts() {
+  private static Map<FastPath, Long> readCounts() {
     return EnumSet.range(FastPath.DENSE_ROWS, FastPath.DECIMAL_FRACTION_RUNS).stream()
         .collect(Collectors.toMap(path -> path, FastPath::getUseCount));
   }

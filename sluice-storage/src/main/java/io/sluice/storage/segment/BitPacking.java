@@ -244,9 +244,11 @@ final class BitPacking {
       int wordShift,
       int start,
       int end,
-      int[] target, int index) {
+      int[] target,
+      int index) {
     if (slope == 0) {
-      return compressFrame(bytes, position, width, base, bitmap, wordShift, start, end, target, index);
+      return compressFrame(
+          bytes, position, width, base, bitmap, wordShift, start, end, target, index);
     }
     IntVector bits = IntVector.fromArray(INTS, LANE_INDEXES, 0).mul(width);
     IntVector lowWords = bits.lanewise(LSHR, 5);
@@ -345,7 +347,16 @@ final class BitPacking {
 
   /** Like {@link #compressValues} without a slope. */
   private static int compressFrame(
-      byte[] bytes, int position, int width, int base, long[] bitmap, int wordShift, int start, int end, int[] target, int index) {
+      byte[] bytes,
+      int position,
+      int width,
+      int base,
+      long[] bitmap,
+      int wordShift,
+      int start,
+      int end,
+      int[] target,
+      int index) {
     IntVector bits = IntVector.fromArray(INTS, LANE_INDEXES, 0).mul(width);
     IntVector lowWords = bits.lanewise(LSHR, 5);
     IntVector highWords = bits.add(Integer.SIZE - 1).lanewise(LSHR, 5);

@@ -19,7 +19,7 @@ final class DenseKernels {
   private static final VectorSpecies<Long> LONGS = LongVector.SPECIES_PREFERRED;
 
   private static final VectorSpecies<Integer> INTS = IntVector.SPECIES_PREFERRED;
- private static final VectorSpecies<Integer> HALF_INTS =
+  private static final VectorSpecies<Integer> HALF_INTS =
       VectorSpecies.of(int.class, VectorShape.forBitSize(Math.max(64, LONGS.vectorBitSize() / 2)));
 
   private static final boolean IS_ENABLED = LONGS.vectorBitSize() >= 256;

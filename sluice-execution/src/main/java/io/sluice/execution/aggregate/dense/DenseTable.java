@@ -57,7 +57,9 @@ public final class DenseTable {
 
   private static final int MAX_SPARE_SLOT_COUNT = 4096;
 
-  /** The first batches have more new keys for each row than later ones, so they project too many. */
+  /**
+   * The first batches have more new keys for each row than later ones, so they project too many.
+   */
   private static final int MAX_PROJECTED_GROWTH = 8;
 
   /** From this mean length, reducing runs of equal keys in registers is faster than this table. */
@@ -145,7 +147,8 @@ public final class DenseTable {
       if (!tryChooseLayouts(
           requiredSlots,
           MIN_WORD_LIMIT
-              + MAX_WORDS_PER_ROW * totalRowCount / (keys.length == 1 ? 1 : PRODUCT_WORD_COST), expectedRowCount)) {
+              + MAX_WORDS_PER_ROW * totalRowCount / (keys.length == 1 ? 1 : PRODUCT_WORD_COST),
+          expectedRowCount)) {
         return refuseBatch(FastPath.DENSE_FLUSH_FOR_KEYS);
       }
     }
@@ -341,7 +344,8 @@ public final class DenseTable {
   /**
    * Starts to rebuild the arrays if the batch needs that. Returns false if they would be too large.
    */
-  private boolean tryChooseLayouts(SlotLayout requiredSlots, long maxWordCount, long expectedRowCount) {
+  private boolean tryChooseLayouts(
+      SlotLayout requiredSlots, long maxWordCount, long expectedRowCount) {
     SlotWords current = content;
     boolean keepsSlots = current != null && current.slots.containsLayout(requiredSlots);
     FieldLayout fields =
@@ -379,7 +383,11 @@ public final class DenseTable {
         && tryExtendSlots(current, requiredSlots, capacity) instanceof SlotLayout extended) {
       slots = extended;
       long projectedCount = extended.getSlotCount() * (expectedRowCount / (rowCount + 1));
-      capacity = Math.clamp(projectedCount, capacity, (int) Math.min(maxSlotCount, (long) MAX_PROJECTED_GROWTH * capacity));
+      capacity =
+          Math.clamp(
+              projectedCount,
+              capacity,
+              (int) Math.min(maxSlotCount, (long) MAX_PROJECTED_GROWTH * capacity));
     }
     rebuiltContent = new SlotWords(slots, capacity, fields, inputs.length, arena);
     return true;

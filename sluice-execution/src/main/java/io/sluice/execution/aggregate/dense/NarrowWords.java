@@ -89,9 +89,9 @@ final class NarrowWords {
   /** Makes {@code flags[index]} negative if slot {@code startSlot + index} is not empty. */
   void flagUsedSlots(int startSlot, int count, int[] flags) {
     DenseKernels.flagUsedSlots(values, getEmptyValue(), startSlot, count, flags);
-}
+  }
 
-/** Writes the words of the listed {@code slots} to the start of {@code target}. */
+  /** Writes the words of the listed {@code slots} to the start of {@code target}. */
   void gatherWords(int[] slots, int count, long[] target) {
     for (int index = 0; index < count; index++) {
       target[index] = getWord(slots[index]);

@@ -1,11 +1,11 @@
 package io.sluice.execution.aggregate.dense;
 
-import io.sluice.execution.hash.SlotLayout;
 import static java.util.Objects.requireNonNull;
 
 import io.sluice.columnar.PackedKernels;
 import io.sluice.columnar.RowKernels;
 import io.sluice.columnar.VectorRows;
+import io.sluice.execution.hash.SlotLayout;
 import io.sluice.execution.operator.FastPath;
 import io.sluice.execution.operator.UsedPaths;
 import io.sluice.execution.state.StateArena;
@@ -44,7 +44,7 @@ final class WordUpdater {
     this.measures = plan.measures;
     this.hasOnlyExtrema = plan.hasOnlyExtrema();
     this.inputs = inputs;
- this.settledSlots = new SettledSlots[inputs.length];
+    this.settledSlots = new SettledSlots[inputs.length];
     this.arena = arena;
   }
 
@@ -52,8 +52,8 @@ final class WordUpdater {
   long addRows(SlotWords target, int[] slots, int rowCount, boolean measuresWeights) {
     FieldLayout fields = target.fields;
     trackLayout(target.slots);
- rowCountInLayout += rowCount;
- addedRowCount += rowCount;
+    rowCountInLayout += rowCount;
+    addedRowCount += rowCount;
     hasLargeGroups = addedRowCount > (long) MIN_LARGE_GROUP_SIZE * target.slots.getSlotCount();
     for (int index = 0; index < inputs.length; index++) {
       if (inputs[index].mask != null) {
