@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares queries that use cached states and join tables with equivalent ones that cannot. */
 @Tag("slow")
@@ -131,6 +132,36 @@ class CachedResultsTest {
       }
     }
     assertThat(path.getUseCount()).isGreaterThan(initialCount);
+    cluster.assertReleasedWithin(Duration.ofSeconds(5));
+  }
+
+  /** No two executions have the same middle, and rows pass from one period to the other. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT kind, count(*) FILTER (WHERE event_time >= '%1$s'), count(*) FROM e GROUP BY 1 ORDER BY 1",
+        "SELECT TIMESTAMP '%1$s' > event_time, count(DISTINCT page) FROM e GROUP BY 1 ORDER BY 1",
+        "SELECT kind, sum(amount) FROM e WHERE event_time > TIMESTAMPTZ '%1$s' - INTERVAL '1 hour' GROUP BY 1 ORDER BY 1",
+        "SELECT plan, sum(CASE WHEN event_time <= '%1$s' THEN amount ELSE -1 END) FROM e JOIN u USING (user_id) GROUP BY 1 ORDER BY 1"
+      })
+  void reusesStatesOnBothSidesOfAMovingTime(String statement, @TempDir Path directory) {
+    Random random = new Random(8);
+    SimulatedCluster cluster = startStoringCluster(new ChangingCatalog(random), directory);
+    long initialCount = FastPath.TIME_CONDITIONS.getUseCount();
+    for (int step = 0; step < 24; step++) {
+      LocalDateTime middle = LocalDate.EPOCH.atStartOfDay().plusMinutes(200 + 25 * step);
+      if (step == 16) {
+        restartNode(cluster);
+      }
+      checkStatement(
+          cluster,
+          statement.formatted(middle),
+          "tenant_id = 1",
+          "true",
+          () -> cluster.getSimulation().runFor(Duration.ofSeconds(1)));
+    }
+    assertThat(FastPath.TIME_CONDITIONS.getUseCount()).isGreaterThan(initialCount);
+    assertThat(readMetric(cluster, "sluice_reused_rows_total")).isGreaterThan(10_000);
     cluster.assertReleasedWithin(Duration.ofSeconds(5));
   }
 

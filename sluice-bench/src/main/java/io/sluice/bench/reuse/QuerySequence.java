@@ -16,7 +16,7 @@ final class QuerySequence {
   private static final String KEY =
       """
       {kind|page|f.member_id|amount % [5;7]|coalesce(kind, '[none;kind-1]')|amount > [0;500]\
-      |date_trunc('{hour|day|week}', time)|(time AT TIME ZONE 'UTC')::date|upper(kind)|round(price / 100)\
+      |time < '<middle>'|date_trunc('{hour|day|week}', time)|(time AT TIME ZONE 'UTC')::date|upper(kind)|round(price / 100)\
       |date_trunc('day', time AT TIME ZONE 'UTC' AT TIME ZONE '[Asia/Kathmandu;Europe/Berlin]')}\
       """;
 
@@ -26,7 +26,8 @@ final class QuerySequence {
       |count(DISTINCT {f.member_id|page|kind|amount|price})|sum(DISTINCT amount)|bool_or(amount > 890)\
       |approx_count_distinct(page)|corr(amount, score)|bit_xor(amount)|any_value(kind)|sum(amount * [2;3])\
       |max(time - TIMESTAMP '<start>')|avg(time - TIMESTAMP '2026-01-01')|max_by(page, score)}\
-      {||| FILTER (WHERE amount > [100;200])| FILTER (WHERE kind = 'kind-[1;2]')}\
+      {||| FILTER (WHERE amount > [100;200])| FILTER (WHERE kind = 'kind-[1;2]')\
+      | FILTER (WHERE time {<|>=} '<middle>'{|::timestamptz})}\
       """;
 
   private static final String MEMBERS =
@@ -35,7 +36,8 @@ final class QuerySequence {
   private static final String CONDITION =
       """
       WHERE {f.tenant_id = <tenant>|f.tenant_id = <tenant>|f.tenant_id IN (<tenant>, 3)|true}
-      AND {time {>|>=} '<start>' AND time {<|<=} '<end>'|time BETWEEN '<start>' AND '<end>'|time >= '<start>'}
+      AND {time {>|>=} '<start>' AND time {<|<=} '<end>'|time BETWEEN '<start>' AND '<end>'|time >= '<start>'\
+      |time >= '<start>Z'::timestamptz AND time < '<end>'::timestamptz}
       {|||AND amount < [300;600]|AND page LIKE '%[1;2]%'|AND kind IS NOT NULL|AND time <> '<start>'\
       |AND extract(hour FROM time) < [6;18]|AND f.member_id {|NOT }IN (SELECT member_id FROM <members> WHERE plan = 'plan-[1;2]')}\
       """;
@@ -100,6 +102,7 @@ final class QuerySequence {
     return resolveChoices(template, QUERY_CHOICE, ";")
         .replace("<tenant>", random.nextInt(4) == 0 ? "2" : "1")
         .replace("<start>", startTime.toString())
+        .replace("<middle>", startTime.plusMinutes(lengthMinutes / 2).toString())
         .replace("<end>", startTime.plusMinutes(lengthMinutes).toString());
   }
 

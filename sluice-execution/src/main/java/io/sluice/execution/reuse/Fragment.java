@@ -55,6 +55,7 @@ public final class Fragment implements MergingAggregation.Factory {
   private final List<PlanNode.Scan> joinedScans = new ArrayList<>();
   private final IdentityHashMap<PlanNode, OperatorFactory> factories = new IdentityHashMap<>();
   private final Map<Integer, int[]> keyParametersByTimePosition = new ConcurrentHashMap<>();
+  private final Map<Integer, TimeConditions> conditionsByTimePosition = new ConcurrentHashMap<>();
 
   private Fragment(
       FragmentDefinition definition,
@@ -244,6 +245,16 @@ public final class Fragment implements MergingAggregation.Factory {
     return new FragmentKey(definition, timePosition, parameters, settings, joinedVersions);
   }
 
+  /**
+   * Returns those of the lowest fragment, whose states determine those of all fragments above it.
+   */
+  TimeConditions getTimeConditions(int timePosition) {
+    return lowerFragment != null
+        ? lowerFragment.getTimeConditions(timePosition)
+        : conditionsByTimePosition.computeIfAbsent(
+            timePosition, _ -> new TimeConditions(stateInput, factScan, timePosition));
+  }
+
   /** Creates a scan of the facts of all times. */
   TableScan createScanWithoutWindow(QueryContext query, int timePosition) {
     List<ScanPredicate> predicates = new ArrayList<>(factScan.predicates());
@@ -294,7 +305,9 @@ public final class Fragment implements MergingAggregation.Factory {
   }
 
   private int[] listKeyParameters(int timePosition) {
-    return definition.listParametersOutside(listWindowPredicates(timePosition));
+    return definition.listParametersOutside(
+        List.of(
+            listWindowPredicates(timePosition), getTimeConditions(timePosition).listOperands()));
   }
 
   private List<ScanPredicate> listWindowPredicates(int timePosition) {

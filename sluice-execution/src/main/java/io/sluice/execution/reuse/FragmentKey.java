@@ -9,7 +9,8 @@ import java.util.List;
  * Everything besides a span's rows on which the span's state depends.
  *
  * @param timePosition the scan column whose range predicates all rows of a span satisfy, or -1
- * @param parameters those that the fragment uses outside these predicates; one is the tenant
+ * @param parameters those that the fragment uses outside these predicates and its {@link
+ *     TimeConditions}; one is the tenant
  * @param joinedVersions the rows of each of the fragment's other scans
  */
 record FragmentKey(

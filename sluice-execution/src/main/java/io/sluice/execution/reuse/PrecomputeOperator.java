@@ -120,7 +120,12 @@ final class PrecomputeOperator implements Operator {
 
   private void planRun(RowRun run) {
     List<Span> roots = new ArrayList<>();
-    Span.divideRun(run, timePosition, cache.getMinStoredRowCount(), roots);
+    Span.divideRun(
+        run,
+        timePosition,
+        fragment.getTimeConditions(timePosition).computeCuts(context.getQuery()),
+        cache.getMinStoredRowCount(),
+        roots);
     roots.removeIf(root -> storedStates.findRecords(root) == null);
     plannedRowCount += roots.isEmpty() ? 0 : run.getSegmentRowCount();
     for (Span root : roots) {

@@ -2,12 +2,15 @@ package io.sluice.execution.reuse;
 
 import io.sluice.storage.scan.RowRun;
 import io.sluice.storage.scan.TableScan;
+import io.sluice.storage.segment.EncodedColumn;
 import io.sluice.storage.segment.Interval;
+import io.sluice.storage.source.Int64Range;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 
 /**
  * The rows {@code [startRow, endRow)} of a run. A span starts at a multiple of its level's size,
@@ -17,17 +20,73 @@ record Span(RowRun run, StateKey.Rows rows) {
   /** The size of each level of spans over that of the level below. */
   static final int LEVEL_RATIO = 4;
 
-  /** Adds the largest spans within {@code run}, if it is ordered by {@code timePosition}. */
-  static void divideRun(RowRun run, int timePosition, long minRowCount, List<Span> spans) {
+  /**
+   * Adds the largest spans within {@code run} in ascending order, if it is ordered by {@code
+   * timePosition}. None has a time within one of the {@link TimeConditions#computeCuts cuts}.
+   */
+  static void divideRun(
+      RowRun run, int timePosition, List<Int64Range> cuts, long minRowCount, List<Span> spans) {
     if (run.getRowCount() < minRowCount / 2
         || run.getSortColumnPosition() != timePosition
         || !(run.getIdentity() instanceof Object identity)) {
       return;
     }
-    long domainsHash = run.hashDomains();
-    int endRow = run.getInnerRows().end();
+    Interval inner = run.getInnerRows();
+    List<StateKey.Rows> regions =
+        List.of(new StateKey.Rows(identity, run.hashDomains(), inner.start(), inner.end()));
+    for (int index = 0; index < cuts.size(); index++) {
+      regions = cutRegions(regions, run.getColumns()[timePosition], cuts.get(index), 1L << index);
+    }
+    for (StateKey.Rows region : regions) {
+      divideRegion(run, region, minRowCount, spans);
+    }
+  }
+
+  private static List<StateKey.Rows> cutRegions(
+      List<StateKey.Rows> regions, EncodedColumn times, Int64Range cut, long sideBit) {
+    List<StateKey.Rows> parts = new ArrayList<>();
+    for (StateKey.Rows region : regions) {
+      int earlierEnd = findFirstRow(region, row -> times.getUpperBound(row, row) >= cut.low());
+      int laterStart = findFirstRow(region, row -> times.getLowerBound(row, row) > cut.high());
+      if (earlierEnd > region.startRow()) {
+        parts.add(region.withRows(region.startRow(), earlierEnd));
+      }
+      if (laterStart < region.endRow()) {
+        parts.add(
+            new StateKey.Rows(
+                region.runIdentity(),
+                region.domainsHash(),
+                region.sides() | sideBit,
+                laterStart,
+                region.endRow()));
+      }
+    }
+    return parts;
+  }
+
+  /**
+   * Returns a row that passes {@code test} or ends the region, and whose predecessor in the region
+   * fails it. Only the bounds of blocks are searched, because a located run has no values.
+   */
+  private static int findFirstRow(StateKey.Rows region, IntPredicate test) {
+    int low = region.startRow();
+    int high = region.endRow();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (test.test(middle)) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    return low;
+  }
+
+  private static void divideRegion(
+      RowRun run, StateKey.Rows region, long minRowCount, List<Span> spans) {
+    int endRow = region.endRow();
     long lastEndRow = endRow == run.getSegmentRowCount() ? Long.MAX_VALUE : endRow;
-    long startRow = Math.ceilDiv(run.getInnerRows().start(), minRowCount) * minRowCount;
+    long startRow = Math.ceilDiv(region.startRow(), minRowCount) * minRowCount;
     while (startRow + minRowCount <= lastEndRow && startRow + minRowCount / 2 <= endRow) {
       long size = minRowCount;
       while (startRow + size < endRow
@@ -36,7 +95,7 @@ record Span(RowRun run, StateKey.Rows rows) {
         size *= LEVEL_RATIO;
       }
       int row = (int) Math.min(startRow + size, endRow);
-      spans.add(new Span(run, new StateKey.Rows(identity, domainsHash, (int) startRow, row)));
+      spans.add(new Span(run, region.withRows((int) startRow, row)));
       startRow = row;
     }
   }
@@ -92,10 +151,7 @@ record Span(RowRun run, StateKey.Rows rows) {
     List<Span> children = new ArrayList<>(LEVEL_RATIO);
     for (long startRow = rows.startRow(); startRow < rows.endRow(); startRow += size) {
       int endRow = (int) Math.min(startRow + size, rows.endRow());
-      children.add(
-          new Span(
-              run,
-              new StateKey.Rows(rows.runIdentity(), rows.domainsHash(), (int) startRow, endRow)));
+      children.add(new Span(run, rows.withRows((int) startRow, endRow)));
     }
     return children;
   }

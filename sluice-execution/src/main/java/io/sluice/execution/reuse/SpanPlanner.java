@@ -10,6 +10,7 @@ import io.sluice.storage.cache.StateRecords;
 import io.sluice.storage.scan.RowRun;
 import io.sluice.storage.scan.TableScan;
 import io.sluice.storage.segment.Interval;
+import io.sluice.storage.source.Int64Range;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
@@ -145,8 +146,13 @@ final class SpanPlanner {
 
   /** Finds the states that are in memory, and returns the end of the reads of those on disk. */
   CompletableFuture<?> findStates() {
+    int timePosition = factLevel.key().timePosition();
+    List<Int64Range> cuts = fragment.getTimeConditions(timePosition).computeCuts(query);
+    if (!cuts.isEmpty()) {
+      FastPath.TIME_CONDITIONS.recordUse();
+    }
     for (RowRun run : runs) {
-      Span.divideRun(run, factLevel.key().timePosition(), cache.getMinSpanRowCount(), spans);
+      Span.divideRun(run, timePosition, cuts, cache.getMinSpanRowCount(), spans);
     }
     if (!spans.isEmpty()) {
       window = findStates(spans, Long.highestOneBit(Span.countRows(spans)) / CORE_SHARE_DIVISOR);
@@ -350,18 +356,13 @@ final class SpanPlanner {
     int spanIndex = 0;
     for (RowRun run : runs) {
       rowCount += run.getRowCount();
-      int firstIndex = spanIndex;
-      while (spanIndex < spans.size() && spans.get(spanIndex).run() == run) {
-        spanIndex++;
+      List<Interval> ranges = rangesByRun.getOrDefault(run, new ArrayList<>(2));
+      int row = run.getStartRow();
+      for (; spanIndex < spans.size() && spans.get(spanIndex).run() == run; spanIndex++) {
+        ranges.add(new Interval(row, spans.get(spanIndex).rows().startRow()));
+        row = spans.get(spanIndex).rows().endRow();
       }
-      if (spanIndex == firstIndex) {
-        scan.returnRows(run, run.getStartRow(), run.getEndRow());
-        continue;
-      }
-      // The spans of a run are adjacent.
-      List<Interval> ranges = rangesByRun.computeIfAbsent(run, _ -> new ArrayList<>(2));
-      ranges.add(new Interval(run.getStartRow(), spans.get(firstIndex).rows().startRow()));
-      ranges.add(new Interval(spans.get(spanIndex - 1).rows().endRow(), run.getEndRow()));
+      ranges.add(new Interval(row, run.getEndRow()));
       int returnedRowCount = 0;
       for (Interval range : Span.uniteIntervals(ranges)) {
         scan.returnRows(run, range.start(), range.end());

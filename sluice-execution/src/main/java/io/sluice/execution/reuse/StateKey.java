@@ -5,17 +5,33 @@ import java.util.List;
 
 /** Identifies the state of a fragment over some spans. */
 final class StateKey {
-  /** The rows {@code [startRow, endRow)} of a run, whose codes {@code domainsHash} identifies. */
-  record Rows(Object runIdentity, long domainsHash, int startRow, int endRow, int hash) {
+  /**
+   * The rows {@code [startRow, endRow)} of a run, whose codes {@code domainsHash} identifies.
+   *
+   * @param sides a bit for each of the {@link TimeConditions}, which is set if the rows are later
+   *     than its operand
+   */
+  record Rows(
+      Object runIdentity, long domainsHash, long sides, int startRow, int endRow, int hash) {
     Rows(Object runIdentity, long domainsHash, int startRow, int endRow) {
+      this(runIdentity, domainsHash, 0, startRow, endRow);
+    }
+
+    Rows(Object runIdentity, long domainsHash, long sides, int startRow, int endRow) {
       this(
           runIdentity,
           domainsHash,
+          sides,
           startRow,
           endRow,
           Long.hashCode(
               VectorHasher.hashWords(
-                  domainsHash + runIdentity.hashCode(), (long) startRow << Integer.SIZE | endRow)));
+                  domainsHash + runIdentity.hashCode() + sides,
+                  (long) startRow << Integer.SIZE | endRow)));
+    }
+
+    Rows withRows(int firstRow, int limitRow) {
+      return new Rows(runIdentity, domainsHash, sides, firstRow, limitRow);
     }
 
     /** Sorting and several keys use it, so it is computed once. */

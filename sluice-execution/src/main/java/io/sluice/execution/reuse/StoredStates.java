@@ -35,7 +35,7 @@ final class StoredStates {
    */
   @Nullable StateRecords findRecords(Span span) {
     return span.getRowCount() >= cache.getMinStoredRowCount() && findStore() != null
-        ? span.run().findStateRecords(getName())
+        ? span.run().findStateRecords(getName(), span.rows().sides())
         : null;
   }
 

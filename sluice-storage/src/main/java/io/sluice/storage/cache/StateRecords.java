@@ -28,7 +28,8 @@ public final class StateRecords {
     /**
      * Returns the records of a fragment, or null if the segment is not in the disk tier.
      *
-     * @param maskHash identifies the rows of the segment that the scan omits
+     * @param maskHash identifies the rows of the segment that the scan omits, and the states'
+     *     variant
      */
     public @Nullable StateRecords findRecords(
         StateStore.FragmentName fragment, long maskHash, EncodedColumn[] encoded) {

@@ -93,11 +93,16 @@ public final class RowRun {
 
   /**
    * Returns the stored states of a fragment over the run's segment, or null if it can have none.
+   *
+   * @param variant tells apart different states of the fragment over the same rows
    */
-  public @Nullable StateRecords findStateRecords(StateStore.FragmentName fragment) {
+  public @Nullable StateRecords findStateRecords(StateStore.FragmentName fragment, long variant) {
     RowMask mask = rows.mask();
     return rows.source() instanceof StateRecords.Source source && rows.tenantConstraint() == null
-        ? source.findRecords(fragment, mask == null ? 0 : mask.getHash(), getColumns())
+        ? source.findRecords(
+            fragment,
+            VectorHasher.hashWords(mask == null ? 0 : mask.getHash(), variant),
+            getColumns())
         : null;
   }
 

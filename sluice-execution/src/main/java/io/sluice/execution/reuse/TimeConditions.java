@@ -1,0 +1,192 @@
+package io.sluice.execution.reuse;
+
+import io.sluice.columnar.TypeKind;
+import io.sluice.columnar.Value;
+import io.sluice.execution.operator.QueryContext;
+import io.sluice.expression.CompiledExpression;
+import io.sluice.expression.ConstantContext;
+import io.sluice.expression.ExpressionCompiler;
+import io.sluice.plan.Expression;
+import io.sluice.plan.Expressions;
+import io.sluice.plan.FunctionNames;
+import io.sluice.plan.PlanNode;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.storage.source.Int64Range;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.zone.ZoneOffsetTransition;
+import java.time.zone.ZoneRules;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Set;
+
+/**
+ * A fragment's comparisons of its time column with parameters, besides the window's bounds: the
+ * periods of a comparison, or a bound in the session's time zone. Each has one result in a span
+ * that lies on one side of its operand, so a state's key holds that side instead of the parameters.
+ * Immutable.
+ */
+final class TimeConditions {
+  private static final int MAX_CONDITION_COUNT = Long.SIZE;
+  private static final Set<String> OPERATORS =
+      Set.of(
+          FunctionNames.LESS,
+          FunctionNames.LESS_OR_EQUAL,
+          FunctionNames.GREATER,
+          FunctionNames.GREATER_OR_EQUAL);
+  private static final Set<TypeKind> TIMESTAMP_KINDS =
+      Set.of(TypeKind.TIMESTAMP, TypeKind.TIMESTAMPTZ);
+
+  /** A time that is further from an operand is on the same side of it at every offset. */
+  private static final Duration OFFSET_SEARCH_RADIUS = Duration.ofDays(4);
+
+  private static final long MICROS_PER_SECOND = 1_000_000;
+
+  /** Adding offsets to a time of this magnitude cannot overflow. */
+  private static final long MAX_CONVERTED_MICROS = 1L << 62;
+
+  /**
+   * @param offsetSign 1 if the column's times are the operand's plus the zone's offset, -1 for
+   *     minus, and 0 if both have one type
+   */
+  private record Condition(
+      Expression operand, CompiledExpression compiledOperand, int offsetSign) {}
+
+  private final List<Condition> conditions = new ArrayList<>();
+  private final PlanNode.Scan scan;
+  private final int timePosition;
+
+  /**
+   * Finds the conditions in {@code input} on the column of {@code scan} at {@code timePosition}.
+   */
+  TimeConditions(PlanNode input, PlanNode.Scan scan, int timePosition) {
+    this.scan = scan;
+    this.timePosition = timePosition;
+    if (timePosition >= 0) {
+      var _ = collectConditions(input);
+    }
+  }
+
+  /** Returns one operand for each occurrence of a condition. */
+  List<Expression> listOperands() {
+    return conditions.stream().map(Condition::operand).toList();
+  }
+
+  /**
+   * Returns for each condition a range of times, below and above which it has one result. It has
+   * all times if the operand is NULL, is out of range or fails.
+   */
+  List<Int64Range> computeCuts(QueryContext query) {
+    if (conditions.isEmpty()) {
+      return List.of();
+    }
+    try (ConstantContext constants = new ConstantContext(query)) {
+      return conditions.stream()
+          .map(condition ->
+              constants.evaluate(condition.compiledOperand()) instanceof Value.Int64(long time)
+                  ? computeCut(
+                      time, condition.offsetSign(), query.getFormatSettings().timeZone().getRules())
+                  : Int64Range.ALL)
+          .toList();
+    } catch (QueryException _) {
+      // The scan's own operators raise the error, if a row reaches the condition.
+      return List.of(Int64Range.ALL);
+    }
+  }
+
+  /** The conversion is not monotonic around a transition, and may round to whole seconds. */
+  static Int64Range computeCut(long time, int offsetSign, ZoneRules rules) {
+    if (offsetSign == 0) {
+      return new Int64Range(time, time);
+    } else if (time < -MAX_CONVERTED_MICROS || time > MAX_CONVERTED_MICROS) {
+      return Int64Range.ALL;
+    }
+    Instant center = Instant.ofEpochSecond(Math.floorDiv(time, MICROS_PER_SECOND));
+    Instant start = center.minus(OFFSET_SEARCH_RADIUS);
+    LongSummaryStatistics shifts = new LongSummaryStatistics();
+    shifts.accept((long) offsetSign * rules.getOffset(start).getTotalSeconds());
+    for (ZoneOffsetTransition transition = rules.nextTransition(start);
+        transition != null && !transition.getInstant().isAfter(center.plus(OFFSET_SEARCH_RADIUS));
+        transition = rules.nextTransition(transition.getInstant())) {
+      shifts.accept((long) offsetSign * transition.getOffsetAfter().getTotalSeconds());
+    }
+    return new Int64Range(
+        time + (shifts.getMin() - 1) * MICROS_PER_SECOND,
+        time + (shifts.getMax() + 1) * MICROS_PER_SECOND);
+  }
+
+  /** Returns the outputs of {@code node} that are the time column. */
+  private BitSet collectConditions(PlanNode node) {
+    BitSet outputs = new BitSet();
+    switch (node) {
+      case PlanNode.Scan source when source.scanId() == scan.scanId() -> {
+        outputs.set(timePosition);
+        if (source.filter() instanceof Expression filter) {
+          collectConditions(filter, outputs);
+        }
+        outputs.set(timePosition, timePosition < source.outputColumnCount());
+      }
+      case PlanNode.Filter filter -> {
+        outputs.or(collectConditions(filter.input()));
+        collectConditions(filter.predicate(), outputs);
+      }
+      case PlanNode.Project project -> {
+        BitSet inputs = collectConditions(project.input());
+        for (int index = 0; index < project.expressions().size(); index++) {
+          collectConditions(project.expressions().get(index), inputs);
+          outputs.set(index, isTimeColumn(project.expressions().get(index), inputs));
+        }
+      }
+      case PlanNode.Join join -> {
+        BitSet inputs = collectConditions(join.left());
+        int leftCount = join.left().getOutputTypes().size();
+        BitSet rightInputs = collectConditions(join.right());
+        rightInputs.stream().forEach(index -> inputs.set(leftCount + index));
+        for (int index = 0; index < join.outputIndexes().size(); index++) {
+          outputs.set(index, inputs.get(join.outputIndexes().get(index)));
+        }
+      }
+      default -> node.getInputs().forEach(this::collectConditions);
+    }
+    return outputs;
+  }
+
+  private void collectConditions(Expression expression, BitSet timeColumns) {
+    if (!(expression instanceof Expression.Call call) || timeColumns.isEmpty()) {
+      return;
+    }
+    if (OPERATORS.contains(call.name()) && call.arguments().size() == 2) {
+      addCondition(call.getArgument(0), call.getArgument(1), timeColumns);
+      addCondition(call.getArgument(1), call.getArgument(0), timeColumns);
+    }
+    call.arguments().forEach(argument -> collectConditions(argument, timeColumns));
+  }
+
+  private void addCondition(Expression time, Expression operand, BitSet timeColumns) {
+    TypeKind kind = time.type().kind();
+    if (conditions.size() == MAX_CONDITION_COUNT
+        || operand.type().kind() != kind
+        || !Expressions.isRowIndependent(operand)) {
+      return;
+    }
+    if (isTimeColumn(time, timeColumns)
+        && (kind == TypeKind.DATE || TIMESTAMP_KINDS.contains(kind))) {
+      conditions.add(new Condition(operand, ExpressionCompiler.compile(operand), 0));
+    } else if (time instanceof Expression.Call cast
+        && cast.name().equals(FunctionNames.CAST)
+        && cast.arguments().size() == 1
+        && isTimeColumn(cast.getArgument(0), timeColumns)
+        && Set.copyOf(List.of(kind, cast.getArgument(0).type().kind())).equals(TIMESTAMP_KINDS)) {
+      conditions.add(
+          new Condition(
+              operand, ExpressionCompiler.compile(operand), kind == TypeKind.TIMESTAMPTZ ? 1 : -1));
+    }
+  }
+
+  private static boolean isTimeColumn(Expression expression, BitSet timeColumns) {
+    return expression instanceof Expression.ColumnReference column
+        && timeColumns.get(column.index());
+  }
+}
