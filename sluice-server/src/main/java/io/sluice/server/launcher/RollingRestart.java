@@ -1,5 +1,7 @@
 package io.sluice.server.launcher;
 
+import java.util.HashSet;
+import java.util.Set;
 import io.sluice.cluster.membership.FailureDomains;
 import io.sluice.server.config.ConfigurationException;
 import java.io.IOException;
@@ -102,11 +104,11 @@ public final class RollingRestart {
     waitForNodes(nodes, node -> describeUnreadiness(node, workerCount));
   }
 
-  /** Waits until {@code describeWait} returns null for all. A changed description is progress. */
+  /** Waits until {@code describeWait} returns null for all. Only a description that is new is progress: arriving files make the fill fall and rise for ever. */
   void waitForNodes(
       List<NodeDefinition> nodes, Function<NodeDefinition, @Nullable String> describeWait)
       throws InterruptedException {
-    List<String> previousWaits = List.of();
+    Set<String> seenWaits = new HashSet<>();
     long progressNanos = System.nanoTime();
     long printNanos = progressNanos;
     while (true) {
@@ -116,8 +118,7 @@ public final class RollingRestart {
         return;
       }
       long nanos = System.nanoTime();
-      progressNanos = waits.equals(previousWaits) ? progressNanos : nanos;
-      previousWaits = waits;
+      progressNanos = seenWaits.addAll(waits) ? nanos : progressNanos;
       if (nanos - progressNanos > readyTimeout.toNanos()) {
         throw new ConfigurationException(
             "no further node is restarted: no progress within --ready-timeout=%ds: %s"
