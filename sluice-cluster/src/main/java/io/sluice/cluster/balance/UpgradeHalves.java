@@ -32,7 +32,7 @@ public record UpgradeHalves(Set<Long> firstHashes) {
         workers.stream().mapToDouble(worker -> worker.getUsage().fillShare()).average().orElse(0);
     return isHalved(view.workers().getMap())
             && workers.stream()
-                .allMatch(worker -> worker.getCacheProgress().hasStoredAssignedRows())
+                .allMatch(worker -> !worker.isCatchingUp())
         ? 100
         : (int) (99 * fillShare);
   }

@@ -12,9 +12,6 @@ public final class CacheProgress {
   /** Columns become hot one after another, so a shorter pause does not end the first loads. */
   private static final long FILL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-  /** The furthest state since the worker's rows last changed. */
-  private volatile PreloadState reachedState = PreloadState.LOADING_FIRST;
-
   private volatile PreloadState currentState = PreloadState.MEMORY_LOADED;
   private volatile boolean hasFilledCache;
   private OwnedRows.Units heldUnits = OwnedRows.Units.createEmpty();
@@ -35,11 +32,6 @@ public final class CacheProgress {
     return currentState == PreloadState.STORED;
   }
 
-  /** Returns whether the worker has stored all of its rows since they last changed. */
-  public boolean hasStoredAssignedRows() {
-    return hasReachedState(PreloadState.STORED);
-  }
-
   /** Returns the placement keys of the units that the worker has caught up on. Immutable. */
   Set<Long> getHeldKeys() {
     return heldKeys;
@@ -53,23 +45,12 @@ public final class CacheProgress {
     return heldUnits;
   }
 
-  private boolean hasReachedState(PreloadState expected) {
-    return reachedState.compareTo(expected) >= 0;
-  }
-
-  void recordChangedRows() {
-    reachedState = PreloadState.LOADING_FIRST;
-  }
-
   void recordStatus(StatusMessage status, long nanos) {
     if (!status.heldUnits().equals(heldUnits)) {
       heldUnits = status.heldUnits();
       heldKeys = heldUnits.listPlacementKeys();
     }
     currentState = status.preloadState();
-    if (!status.isLoading() && !hasReachedState(currentState)) {
-      reachedState = currentState;
-    }
     if (currentState == PreloadState.LOADING_FIRST) {
       loadingNanos = nanos;
     } else if (loadingNanos != null && nanos - loadingNanos > FILL_TIMEOUT_NANOS) {

@@ -393,9 +393,6 @@ public final class Member {
     hasNewActivity = false;
     detector.recordProbe();
     boolean isChanged = needsRows(ownedRows);
-    if (isChanged) {
-      cacheProgress.recordChangedRows();
-    }
     sentRows = ownedRows != null ? ownedRows : sentRows;
     sendMessage(
         new ProbeMessage(
