@@ -31,8 +31,7 @@ public record UpgradeHalves(Set<Long> firstHashes) {
     double fillShare =
         workers.stream().mapToDouble(worker -> worker.getUsage().fillShare()).average().orElse(0);
     return isHalved(view.workers().getMap())
-            && workers.stream()
-                .allMatch(worker -> !worker.isCatchingUp())
+            && workers.stream().allMatch(worker -> !worker.isCatchingUp())
         ? 100
         : (int) (99 * fillShare);
   }

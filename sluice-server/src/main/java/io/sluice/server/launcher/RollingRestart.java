@@ -1,15 +1,15 @@
 package io.sluice.server.launcher;
 
-import java.util.HashSet;
-import java.util.Set;
 import io.sluice.cluster.membership.FailureDomains;
 import io.sluice.server.config.ConfigurationException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -104,7 +104,10 @@ public final class RollingRestart {
     waitForNodes(nodes, node -> describeUnreadiness(node, workerCount));
   }
 
-  /** Waits until {@code describeWait} returns null for all. Only a description that is new is progress: arriving files make the fill fall and rise for ever. */
+  /**
+   * Waits until {@code describeWait} returns null for all. Only a description that is new is
+   * progress: arriving files make the fill fall and rise for ever.
+   */
   void waitForNodes(
       List<NodeDefinition> nodes, Function<NodeDefinition, @Nullable String> describeWait)
       throws InterruptedException {
