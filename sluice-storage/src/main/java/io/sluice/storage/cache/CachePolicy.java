@@ -108,12 +108,9 @@ public final class CachePolicy {
   static List<List<FilePart>> divideNewParts(
       List<FilePart> parts, Manifest manifest, boolean isLasting, long poolBytes) {
     boolean isSorted = manifest.isClustered() && isLasting;
-    double targetRowCount =
+    long targetRowCount =
         isSorted
-            ? (double) countRows(manifest.parts())
-                * poolBytes
-                / POOL_BYTES_PER_TENANT_ROW
-                / manifest.largestTenantRowCount()
+            ? computeMaxGroupRows(manifest, poolBytes)
             : Math.min(UNSORTED_GROUP_ROW_COUNT, poolBytes / POOL_BYTES_PER_UNSORTED_ROW);
     List<List<FilePart>> groups = new ArrayList<>();
     long rowCount = 0;
@@ -129,8 +126,16 @@ public final class CachePolicy {
     return groups;
   }
 
-  private static long countRows(List<FilePart> parts) {
-    return parts.stream().mapToLong(FilePart::rowCount).sum();
+  /**
+   * Returns the rows of {@code manifest} among which its largest tenant fills a load. They are the
+   * same on all workers of one size, so that those can copy each other's groups.
+   */
+  static long computeMaxGroupRows(Manifest manifest, long poolBytes) {
+    double rowCount = manifest.parts().stream().mapToLong(FilePart::rowCount).sum();
+    return manifest.largestTenantRowCount() == 0
+        ? Long.MAX_VALUE
+        : (long)
+            (rowCount * poolBytes / POOL_BYTES_PER_TENANT_ROW / manifest.largestTenantRowCount());
   }
 
   /**

@@ -114,6 +114,7 @@ final class MergeScheduler {
     List<FileGroup> bySize =
         limitToOneLoad(
             table,
+            manifest,
             candidates.stream().sorted(Comparator.comparingInt(FileGroup::getRowCount)).toList());
     Set<FileGroup> inputs =
         Set.copyOf(
@@ -130,19 +131,23 @@ final class MergeScheduler {
    * Returns the first of {@code groups} whose rows on this worker one load can build. A merge of
    * more loses the buckets that do not fit in memory, and each load of those decodes all its files.
    */
-  private List<FileGroup> limitToOneLoad(CachedTable table, List<FileGroup> groups) {
+  private List<FileGroup> limitToOneLoad(
+      CachedTable table, Manifest manifest, List<FileGroup> groups) {
     BitSet buckets = ownership.listActiveBuckets(table, true);
     Set<CachedColumn> columns = new HashSet<>(table.listColumns(table.listUsedColumns()));
     groups.forEach(group -> columns.addAll(group.listLoadedColumns()));
     long remainingRowCount = cache.getLoader().computeMaxLoadRowCount(List.copyOf(columns));
+    long remainingGroupRowCount =
+        CachePolicy.computeMaxGroupRows(manifest, cache.getCapacityBytes());
     for (int index = 0; index < groups.size(); index++) {
       FileGroup group = groups.get(index);
+      remainingGroupRowCount -= group.getRowCount();
       remainingRowCount -=
           group.listEntries(buckets).stream().mapToLong(BucketDirectory.Entry::rowCount).sum()
               + (long) group.getRowCount()
                   * group.findUnknownBuckets(buckets).cardinality()
                   / TenantBuckets.COUNT;
-      if (remainingRowCount < 0 && !group.isSmall()) {
+      if (Math.min(remainingRowCount, remainingGroupRowCount) < 0 && !group.isSmall()) {
         return groups.subList(0, index);
       }
     }

@@ -64,14 +64,18 @@ public record SegmentLoad(
               .sorted((left, right) -> compareKeys(group.getLayout(), left.key(), right.key()))
               .toList();
     }
-    targetRowCount = Math.min(targetRowCount, maxScratchBytes / getScratchRowBytes(columns));
+    long maxRowCount = maxScratchBytes / getScratchRowBytes(columns);
+    targetRowCount = Math.min(targetRowCount, maxRowCount);
     List<SegmentLoad> loads = new ArrayList<>();
     List<SegmentKey> keys = new ArrayList<>();
     long rowCount = 0;
     for (BucketDirectory.Entry entry : entries) {
+      // A bucket's tenants share their slices, so they stay together while they fit.
       if (rowCount > 0
-          && rowCount + entry.rowCount() > targetRowCount
-          && !(isByBucket && keys.getLast().getBucket() == entry.key().getBucket())) {
+          && rowCount + entry.rowCount()
+              > (isByBucket && keys.getLast().getBucket() == entry.key().getBucket()
+                  ? maxRowCount
+                  : targetRowCount)) {
         loads.add(forKeys(group, keys, columns, rowCount));
         keys = new ArrayList<>();
         rowCount = 0;
