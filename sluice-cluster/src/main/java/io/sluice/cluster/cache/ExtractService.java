@@ -84,7 +84,15 @@ public final class ExtractService implements ExtractSource, AutoCloseable {
   private volatile boolean hasSentRequest;
 
   private final Map<Long, PendingRequest> pendingRequests = new ConcurrentHashMap<>();
+
+  /** The peers that have recently missed a timeout or lost their link. */
   private final Set<NodeAddress> failedPeers = ConcurrentHashMap.newKeySet();
+
+  /**
+   * Those of them that have lost their link. The others still get requests for background copies.
+   */
+  private final Set<NodeAddress> unreachablePeers = ConcurrentHashMap.newKeySet();
+
   private volatile PeerDirectory peers = PeerDirectory.EMPTY;
 
   @GuardedBy("this")
@@ -106,7 +114,7 @@ public final class ExtractService implements ExtractSource, AutoCloseable {
     this.lastRequestId = new AtomicLong(runtime.seed());
     transport.registerHandler(ExtractRequestMessage.TYPE, this::handleRequest);
     transport.registerHandler(ExtractReplyMessage.TYPE, (_, reply) -> handleReply(reply));
-    transport.addLinkListener((peer, _) -> abandonPeer(peer));
+    transport.addLinkListener((peer, _) -> handleLinkFailure(peer));
   }
 
   @Override
@@ -173,12 +181,12 @@ public final class ExtractService implements ExtractSource, AutoCloseable {
         timer.scheduleAction(
             priority.getPeerTimeout().toNanos(),
             () -> {
-              if (priority == RequestPriority.BACKGROUND
+              if ((priority == RequestPriority.BACKGROUND || isBackgroundCopy(request, priority))
                   && pendingRequests.remove(requestId) != null) {
                 // The peer answers with the time that its queries leave, so silence shows no fault.
                 pending.content().complete(Optional.of(PeerReplies.createBusy()));
               } else if (pendingRequests.containsKey(requestId)) {
-                abandonPeer(peer);
+                handleTimeout(peer);
               }
             });
     transport.send(
@@ -194,8 +202,10 @@ public final class ExtractService implements ExtractSource, AutoCloseable {
   private @Nullable NodeAddress choosePeer(
       PeerRequest request, RequestPriority priority, @Nullable NodeAddress previousPeer) {
     long readId = request.computeReadId();
+    Set<NodeAddress> excludedPeers =
+        isBackgroundCopy(request, priority) ? unreachablePeers : failedPeers;
     Predicate<NodeAddress> isAvailable =
-        peer -> !failedPeers.contains(peer) && !peer.equals(previousPeer);
+        peer -> !excludedPeers.contains(peer) && !peer.equals(previousPeer);
     if (request instanceof UnitRequest) {
       return peers
           .streamOwners(readId, priority.isRepeatable())
@@ -285,12 +295,28 @@ public final class ExtractService implements ExtractSource, AutoCloseable {
     }
   }
 
-  private void abandonPeer(NodeAddress peer) {
-    if (peers.workers().contains(peer) && failedPeers.add(peer)) {
-      recordFailure();
-      timer.scheduleAction(BACKOFF_TIME.toNanos(), () -> failedPeers.remove(peer));
-    }
+  /** Waiting for such a copy costs far less than decoding the row groups of its bucket. */
+  private static boolean isBackgroundCopy(PeerRequest request, RequestPriority priority) {
+    return request instanceof UnitRequest && priority.isRepeatable();
+  }
+
+  private void handleTimeout(NodeAddress peer) {
+    startBackoff(peer, failedPeers);
+    endRequests(pending ->
+        pending.peer().equals(peer) && !isBackgroundCopy(pending.request(), pending.priority()));
+  }
+
+  private void handleLinkFailure(NodeAddress peer) {
+    startBackoff(peer, failedPeers);
+    startBackoff(peer, unreachablePeers);
     endRequests(pending -> pending.peer().equals(peer));
+  }
+
+  private void startBackoff(NodeAddress peer, Set<NodeAddress> excludedPeers) {
+    if (peers.workers().contains(peer) && excludedPeers.add(peer)) {
+      recordFailure();
+      timer.scheduleAction(BACKOFF_TIME.toNanos(), () -> excludedPeers.remove(peer));
+    }
   }
 
   /** Ignores failures before the first request, since starting workers are often suspected. */

@@ -202,7 +202,10 @@ public final class SliceFetcher {
         while (window.size() < Math.min(maxRequestCount, requests.size() - index)) {
           window.add(peers.sendRequest(requests.get(index + window.size()), priority));
         }
-        byte[] reply = awaitReply(window.remove());
+        byte[] reply =
+            requests.get(index) instanceof CopyRequest && priority.isRepeatable()
+                ? window.remove().join().orElseGet(() -> new byte[0])
+                : awaitReply(window.remove());
         if (requests.get(index) instanceof ExtractRequest && PeerReplies.isBusy(reply)) {
           throw new QueryException(
               SqlState.OUT_OF_MEMORY, "another worker has no memory for an extract");

@@ -184,6 +184,33 @@ class CopySimulationTest {
   }
 
   @Test
+  void keepsCopyingFromAHolderThatHasMissedAnotherTimeout() {
+    Simulation simulation = new Simulation(1);
+    CacheNode holder = startNode(simulation, ADDRESSES.getFirst());
+    CacheNode receiver = startNode(simulation, ADDRESSES.getLast());
+    loadPart(holder, CURRENT_PART);
+    simulation.runFor(Duration.ofSeconds(5));
+    receiver
+        .service()
+        .setPeers(
+            new PeerDirectory(
+                ADDRESSES, ADDRESSES.size(), Map.of(REQUEST.computeReadId(), List.of(0))));
+    simulation.getNetwork().setDelay(ADDRESSES.getFirst(), Duration.ofMillis(1200).toNanos());
+
+    var runningReply = receiver.service().sendRequest(REQUEST, RequestPriority.BACKGROUND);
+    var lateReply = receiver.service().sendRequest(REQUEST, RequestPriority.ARRIVAL);
+    simulation.runFor(Duration.ofMillis(1100));
+    simulation.getNetwork().setDelay(ADDRESSES.getFirst(), 0);
+    var laterReply = receiver.service().sendRequest(REQUEST, RequestPriority.BACKGROUND);
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(lateReply).isCompletedWithValue(Optional.empty());
+    assertThat(runningReply.resultNow().orElseThrow())
+        .hasSizeGreaterThan(200_000)
+        .isEqualTo(laterReply.resultNow().orElseThrow());
+  }
+
+  @Test
   void freesAnEvictedChunkBeforeItsTimerRuns() {
     List<Runnable> timerActions = new ArrayList<>();
     MemoryPool pool = new MemoryPool(64 << 20);
