@@ -5,6 +5,8 @@ import io.sluice.storage.cache.OwnedRows;
 import io.sluice.storage.cache.PreloadState;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What a coordinator knows of one worker's loads. Only the membership's event loop changes it. */
@@ -16,6 +18,7 @@ public final class CacheProgress {
   private volatile boolean hasFilledCache;
   private OwnedRows.Units heldUnits = OwnedRows.Units.createEmpty();
   private volatile Set<Long> heldKeys = Set.of();
+  private volatile Set<Long> everHeldKeys = Set.of();
 
   /** The last time at which the worker was loading its own rows; null before it began. */
   private @Nullable Long loadingNanos;
@@ -37,6 +40,11 @@ public final class CacheProgress {
     return heldKeys;
   }
 
+  /** Also returns the keys that it has given up, whose rows usually stay on its disk. Immutable. */
+  Set<Long> getEverHeldKeys() {
+    return everHeldKeys;
+  }
+
   public boolean holdsUnit(long placementKey) {
     return heldKeys.contains(placementKey);
   }
@@ -49,6 +57,9 @@ public final class CacheProgress {
     if (!status.heldUnits().equals(heldUnits)) {
       heldUnits = status.heldUnits();
       heldKeys = heldUnits.listPlacementKeys();
+      everHeldKeys =
+          Stream.concat(everHeldKeys.stream(), heldKeys.stream())
+              .collect(Collectors.toUnmodifiableSet());
     }
     currentState = status.preloadState();
     if (currentState == PreloadState.LOADING_FIRST) {

@@ -49,6 +49,8 @@ public final class WorkerRing {
   /** By worker index, the placement keys that it held when the ring was created. */
   private final List<Set<Long>> heldKeys;
 
+  private final List<Set<Long>> everHeldKeys;
+
   /** For each hot key, the indexes of the workers besides its owners, by descending score. */
   private final Map<Owners, int[]> replicaIndexes = new ConcurrentHashMap<>();
 
@@ -68,6 +70,8 @@ public final class WorkerRing {
     hashes = Arrays.stream(workers).mapToLong(Member::getPlacementHash).toArray();
     heldKeys =
         Arrays.stream(workers).map(worker -> worker.getCacheProgress().getHeldKeys()).toList();
+    everHeldKeys =
+        Arrays.stream(workers).map(worker -> worker.getCacheProgress().getEverHeldKeys()).toList();
     threadCount = members.stream().mapToInt(member -> member.getDescription().threadCount()).sum();
     cachedOwners = new Owners[workers.length > 1 ? CACHE_SIZE : 1];
   }
@@ -226,6 +230,14 @@ public final class WorkerRing {
         return index;
       }
     }
-    return findOwnerOffset(key, 0, workers.length, index -> index != excludedIndex);
+    // A former owner lacks only the files that have arrived since.
+    int formerIndex =
+        entry == null || excludedIndex >= 0
+            ? -1
+            : findOwnerOffset(
+                key, 0, workers.length, index -> everHeldKeys.get(index).contains(key));
+    return formerIndex >= 0
+        ? formerIndex
+        : findOwnerOffset(key, 0, workers.length, index -> index != excludedIndex);
   }
 }

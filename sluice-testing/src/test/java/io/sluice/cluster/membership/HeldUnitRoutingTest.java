@@ -9,6 +9,8 @@ import io.sluice.storage.source.TenantBuckets;
 import java.util.BitSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Workers 0 and 1 own one unit, and any of four workers may hold it. */
 class HeldUnitRoutingTest {
@@ -70,6 +72,16 @@ class HeldUnitRoutingTest {
 
     setHolders(0, 3);
     assertThat(listLoadingWorkers(tracker)).containsExactly(workers.get(0), workers.get(1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void substitutesAFormerHolderForTwoAbsentOwners(int formerIndex) {
+    setHolders(formerIndex);
+    setHolders(0, 1);
+
+    assertThat(findFirstOwner(TestMembers.createView(workers.subList(2, 4), map)))
+        .isSameAs(workers.get(formerIndex));
   }
 
   private List<Member> listLoadingWorkers(OwnershipTracker tracker) {
