@@ -52,6 +52,9 @@ final class LargeQueryGenerator {
       List.of("kind < 3", "country = 'us'", "bucket IS NULL", "score > 700", "url LIKE '%a'");
   private static final int DIGEST_CHARACTER_COUNT = 3;
 
+  /** The value {@code repeat(md5('0'), 100)} as a literal, which storage can test. */
+  private static final String FIRST_TRACE = "cfcd208495d565ef66e7dff9f98764da".repeat(100);
+
   /** A SELECT whose columns are named {@code c0}, {@code c1} and so on. */
   record Relation(String sql, int columnCount) {}
 
@@ -143,7 +146,7 @@ final class LargeQueryGenerator {
           "%s(%s)%s"
               .formatted(
                   random.chooseText("min", "min", "max"),
-                  random.chooseText("event_time", "event_time", "id", "volume", "bucket"),
+                  random.chooseText("event_time", "id", "volume", "volume", "bucket"),
                   random.drawChance(60)
                       ? " FILTER (WHERE " + random.chooseItem(CONDITIONS) + ")"
                       : ""));
@@ -153,15 +156,13 @@ final class LargeQueryGenerator {
     }
     return createSelect(
         columns,
-        "FROM events WHERE tenant_id = 1 AND %s GROUP BY 1"
+        "FROM events WHERE tenant_id = 1 AND id >= %d AND %s GROUP BY 1"
             .formatted(
-                random.chooseText(
-                    "true",
-                    "kind < 5",
-                    "trace <> repeat(md5('%d'), 100)".formatted(random.drawLiteral(0, 900)))));
+                random.drawLiteral(0, 600_000),
+                random.chooseText("true", "true", "kind < 5", "trace <> '" + FIRST_TRACE + "'")));
   }
 
-  private Relation generateCodedGroups() {
+private Relation generateCodedGroups() {
     if (random.drawChance(10)) {
       return generateFunnel();
     }
