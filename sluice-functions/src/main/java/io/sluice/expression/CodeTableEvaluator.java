@@ -24,7 +24,7 @@ final class CodeTableEvaluator extends PerCodeEvaluator {
   /**
    * LIKE searches this many consecutive entries in the time that it takes to collect a single one.
    */
-  private static final int MAX_SEARCHED_ENTRIES_PER_ROW = 4;
+  private static final int MAX_SEARCHED_ENTRIES_PER_ROW = 16;
 
   /** The states of a code. The lowest bit is the value of a predicate. */
   private static final byte ABSENT = 0;

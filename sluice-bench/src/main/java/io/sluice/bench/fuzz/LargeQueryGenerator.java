@@ -162,7 +162,7 @@ final class LargeQueryGenerator {
                 random.chooseText("true", "true", "kind < 5", "trace <> '" + FIRST_TRACE + "'")));
   }
 
-private Relation generateCodedGroups() {
+  private Relation generateCodedGroups() {
     if (random.drawChance(10)) {
       return generateFunnel();
     }

@@ -39,10 +39,10 @@ public final class DenseTable {
   static final long NO_EXTREMUM = Long.MIN_VALUE;
 
   /** Clearing and scanning this many words costs about as much as the table saves for a row. */
-  private static final int MAX_WORDS_PER_ROW = 8;
+  private static final int MAX_WORDS_PER_ROW = 16;
 
   /** With several keys, the arrays are rebuilt more often, and in short pieces. */
-  private static final int PRODUCT_WORD_COST = 4;
+  private static final int PRODUCT_WORD_COST = 8;
 
   /** Without an estimate of the input, a batch is taken to be one of this many. */
   private static final int ASSUMED_BATCH_COUNT = 8;
