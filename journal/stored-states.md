@@ -23,6 +23,25 @@ A located run admitted whole columns into memory, which made a first refresh rea
 **A wrong guess.** The first version looked for segments in bucket directories, and waited for columns to become hot. One tenant that is loaded from sorted files showed no precomputation, and its second owner had no rows.
 The poll now also looks at resident segments, and reports the columns as hot. The first case below has not been repeated with that change.
 
+## The audit of the key
+
+The code was reverted once as unchecked. Reading the key again found one wrong answer.
+
+| A state depends on | The key has |
+|---|---|
+| The table, its shard, its time column and the files' versions | The group's id |
+| The tenant | The segment's key, in full. Rows that a tenant filter selects from a shared segment are never stored. |
+| The tenants of a shared segment | **Nothing, at first.** A merge keeps a small tenant separate and a load does not, so one group can have two such segments. `StateRecordsTest` failed until their hash was added. |
+| Deleted rows | The mask's hash |
+| The schema | Each column's id, and the types in the plan's digest |
+| Dictionary codes | A checkpoint in the record, which a later generation lacks |
+| The time zone, its rules and `extra_float_digits` | The settings and the JDK's version, in the digest |
+
+The regression script's failure after a failover had two causes. Its wait ended after a quiet period, and now ends at a count of precomputed rows. Its rewrite showed old and new files together,
+which were then merged, so any count was reached early; it now replaces one file. A guess that was no cause, but a gap: a table's first scan took no run before its cover was open.
+
+A fragment's records carry its tag in the field of a dictionary id, and its label is that "dictionary". So the index gives the sizes for `system.partial_results` after a restart, with no ledger, and the label is erased with the last state.
+
 ## Results
 
 `regression/hangs/first_refresh_scans_all_rows.py`: two workers on one core, 3.6 million rows in a window that no earlier query had. One run.
@@ -47,7 +66,7 @@ so they are no longer filtered when a base state's results are. That was not tim
 
 ## Remaining distance
 
-- Not measured: the production benchmark, ten times the rows, rows beyond memory, and workloads that never repeat.
+- [Later work](whole-windows.md) has the measurements under memory pressure.
 - Locating a segment reads its columns' heads, about 20 bytes for 2,048 rows each. That still follows the rows.
 - A plan's parallelism follows its estimated rows, not those that it scans.
 - No state serves a fragment with fewer keys or coarser buckets, and percentiles have no states.
