@@ -41,6 +41,11 @@ final class ReuseBenefit {
     deficit = Math.min(MAX_DEFICIT, deficit + REUSES_PER_COMPUTATION);
   }
 
+  /** Records a state of several spans that was too large, whose rows were then aggregated twice. */
+  void recordRejectedMerge() {
+    deficit = Math.min(MAX_DEFICIT, deficit + DEFICIT_PER_REQUEST);
+  }
+
   void recordReuse() {
     int previous = deficit;
     if (previous > 0) {

@@ -100,6 +100,10 @@ final class SpanPlanner {
     @Nullable PartialState findUsableState() {
       return state == null || state.isRejected() ? null : state;
     }
+
+    boolean isRejected() {
+      return state != null && state.isRejected();
+    }
   }
 
   /**
@@ -234,6 +238,8 @@ final class SpanPlanner {
         mayJoin
             && joined != null
             && joined.state() == null
+            && lookup.parts().stream()
+                .noneMatch(part -> part.joined() != null && part.joined().isRejected())
             && !cache.isMemoryShort()
             && cache.countRequestSinceEviction(joined.key().hashCode())
                 >= requireNonNull(joinedLevel).minRequestCount();
@@ -308,9 +314,13 @@ final class SpanPlanner {
 
   /** Records a request for several spans without a common state of their facts. */
   private boolean shouldMergeParts(Lookup lookup, StateKey key, Plan parts) {
+    Lookup first = lookup.parts().getFirst();
+    boolean hasCore = first.spans().size() > 1;
+    if (hasCore && first.facts() != null && first.facts().isRejected()) {
+      return false;
+    }
     boolean copiesLargeCore =
-        lookup.parts().getFirst().spans().size() > 1
-            && !parts.factStates.values().stream().allMatch(PartialState::isSmall);
+        hasCore && !parts.factStates.values().stream().allMatch(PartialState::isSmall);
     int requiredCount =
         Math.min(
             RequestCounter.MAX_COUNT,

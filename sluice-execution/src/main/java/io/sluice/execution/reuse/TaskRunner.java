@@ -287,6 +287,8 @@ final class TaskRunner {
       var _ =
           new StoredStates(cache, task.key().getFragmentKey(), query)
               .startWrite(task.spans().getFirst(), state);
+    } else if (state.isRejected()) {
+      task.fragment().getBenefit().recordRejectedMerge();
     }
     (state.isRejected() ? ReuseOutcome.STATE_TOO_LARGE : ReuseOutcome.COMPUTED)
         .recordOutcome(context);
