@@ -53,10 +53,25 @@ Two further causes of reads with filled disks appeared:
 - Erased records kept their headers, so a restart indexed them again: 3,099 failed checksums in one run, and reloads of what they hid. Erasure now replaces the header.
 - A column that is stored before it is known as a join key is dropped at its first read. That reloaded 236 small segments of `users` once. It remains.
 
+## Load
+
+With default settings and without arrivals, after the changes above:
+
+| Load | Light queries a second |
+|---|---|
+| 32 clients | 1,610; p99 0.22 s |
+| 4,000 clients, in intervals of 5 s | 1,609 to 2,207; p99 18 s. With the time to finish the backlog, 1,330 |
+| Open loop of 9,000 a second for 12 s, with the time to finish the backlog | 1,866 |
+| 32 clients right afterwards | 1,765; p99 0.27 s in the first 5 s |
+
+A run with arrivals and heavy clients had no wrong answer among 30 sampled ones.
+
 ## Wrong guesses and rejected options
 
 - **Dictionaries** were the first suspect. Light queries restore 0.07 MB each, for under 1% of the CPU time, so I did not page them. Their garbage came from merges.
 - **Soft instead of weak references to free pages.** Pages were 56% of the surviving bytes. Young pauses fell from 4.3 to 3.5% of the time, but 130 MB more stayed live, and full ones rose from 4.6 to 5.1%.
 - **Starting a light query at its predicted level,** first come first served within a tenant, and quanta of 4 ms should each reduce the state that is live at once. Their rates were within the noise, in eight intervals of 10 s.
+- **A steadier cache,** from a peak of 30 s instead of 5 and an admission threshold that decays an eighth as fast, did not change the full collections for each query beyond the noise. Nor did sizing the stamps of `DISTINCT` by a window's codes.
+- **`-XX:-ClassUnloading`.** A quarter of a full collection of 110 ms is logged as class unloading, but it stayed: that phase walks the compiled code.
 - **Idle cores.** One core of eight was idle while the compute threads waited 1.8 cores' worth in the kernel's queues. I attribute that to the busy machine, since earlier runs on an idle one had none.
 - **Not dividing tenants 2 and 3** would save about 0.25 ms for each query, by calculation. It needs other thresholds, which would fit only this benchmark.
