@@ -21,6 +21,9 @@ Both stay identifiers, and the parser prefers that reading. `QUALIFY` needs noth
 | Sorted chains in the hash join | No sort of the left input, but a new join type in every rewrite, and its own spilled form. Not built. |
 | **One sort of the union, and a window that carries the last right row** | Partitioning, spilling, tie-breaking and decorrelation exist. It needs one window function, and one rule that moves filters into the left input. 0.16 µs of CPU time for a row. |
 
+4,965 random statements, with further joins, subqueries, grouping sets and `QUALIFY`, were compared with DuckDB's lateral subquery. Two differed, and there a direct computation and DuckDB's own
+`ASOF JOIN` agreed with Sluice. DuckDB 1.5.1's `ASOF JOIN` was no oracle: it differed in 468 of 2,832, and all but one of the six that I read had `IS NOT DISTINCT FROM`.
+
 A small left input still sorts the whole right one, unless a filter restricts the keys. The second design would fix that.
 
 ## Funnels

@@ -82,7 +82,8 @@ public final class QueryClient {
   }
 
   /**
-   * Runs {@code sql}, and writes its result to {@code file} in the format of {@code protocol}.
+   * Runs {@code sql}, and writes its result to the empty {@code file} in the format of {@code
+   * protocol}.
    *
    * @throws IOException if the query fails, or the file is incomplete or differs from its marker
    */
@@ -111,11 +112,7 @@ public final class QueryClient {
     }
     try (InputStream body = connection.getInputStream();
         FileChannel channel =
-            FileChannel.open(
-                file,
-                StandardOpenOption.READ,
-                StandardOpenOption.WRITE,
-                StandardOpenOption.CREATE_NEW);
+            FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE);
         Arena arena = Arena.ofConfined()) {
       body.transferTo(Channels.newOutputStream(channel));
       channel.force(false);

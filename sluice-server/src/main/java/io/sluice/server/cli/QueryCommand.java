@@ -130,6 +130,11 @@ final class QueryCommand implements Callable<Integer> {
         file.resolveSibling(
             ".%s.%d.partial".formatted(file.getFileName(), ProcessHandle.current().pid()));
     try {
+      Files.createFile(partialFile);
+    } catch (IOException e) {
+      throw new ConfigurationException("cannot write --output=" + file, e);
+    }
+    try {
       QueryClient.EndMarker marker =
           client.downloadResult(
               sql, settings, ResultFormat.Protocol.valueOf(format.name()), partialFile);
