@@ -14,13 +14,17 @@ import io.sluice.plan.Expression.Call;
 import io.sluice.plan.Expression.ColumnReference;
 import io.sluice.plan.Expressions;
 import io.sluice.plan.FunctionNames;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Formats each day once, for a cast of a date or a {@code to_char} without fields of the time. It
- * turns the rows' days into codes of a range of days, so the text is dictionary-encoded, and
- * grouping by it hashes no string.
+ * Formats each day once, for text that reads no field of a timestamp's time. It turns the rows'
+ * days into codes of a range of days, so the text is dictionary-encoded, and grouping by it hashes
+ * no string.
  */
 final class DayTextEvaluator extends Evaluator {
   /** The range grows in whole blocks, so that its dictionary rarely changes. */
@@ -28,15 +32,22 @@ final class DayTextEvaluator extends Evaluator {
 
   private static final int MAX_DAY_COUNT = 4_096;
   private static final int NULL_CODE = 0;
+  private static final Set<String> FIELD_FUNCTIONS = Set.of("extract", "date_part", "date_trunc");
+  private static final Set<String> DATE_UNITS =
+      Set.of("day", "dow", "isodow", "doy", "week", "month", "quarter", "year", "isoyear");
 
   /**
    * A call as the text of a day.
    *
    * @param text an expression over the value of {@code day} as column 0
-   * @param template the parts are equivalent to the call only if it has no field of the time
+   * @param fields the templates or units, each of which must pass {@code dateTest} for the parts to
+   *     be equivalent to the call
    */
   record Parts(
-      CompiledExpression day, CompiledExpression text, @Nullable CompiledExpression template) {}
+      CompiledExpression day,
+      CompiledExpression text,
+      List<CompiledExpression> fields,
+      Predicate<String> dateTest) {}
 
   private final Parts parts;
   private final Evaluator rowEvaluator;
@@ -44,7 +55,7 @@ final class DayTextEvaluator extends Evaluator {
   private final Batch dayBatch = new Batch(1);
   private @Nullable Evaluator dayEvaluator;
   private @Nullable Evaluator textEvaluator;
-  private boolean hasCheckedTemplate;
+  private boolean hasCheckedFields;
   private @Nullable Dictionary days;
   private long firstDay = Long.MAX_VALUE;
   private long lastDay = Long.MIN_VALUE;
@@ -62,32 +73,70 @@ final class DayTextEvaluator extends Evaluator {
     }
     Expression value = call.getArgument(0);
     Expression day = new ColumnReference(0, DataType.DATE);
+    Expression midnight = Expressions.createCall(FunctionNames.CAST, DataType.TIMESTAMP, day);
     if (call.name().equals(FunctionNames.CAST) && value.type().equals(DataType.DATE)) {
       return new Parts(
           ExpressionCompiler.compile(value),
           ExpressionCompiler.compilePerCode(Expressions.createCall(call.name(), call.type(), day)),
-          null);
+          List.of(),
+          DATE_UNITS::contains);
     }
     if (!call.name().equals("to_char")
         || !value.type().isDateOrTimestamp()
         || call.getArgument(1) instanceof Call
         || call.getArgument(1) instanceof ColumnReference) {
-      return null;
+      return splitDateFields(call, midnight);
     }
-    Expression midnight = Expressions.createCall(FunctionNames.CAST, DataType.TIMESTAMP, day);
     return new Parts(
         ExpressionCompiler.compile(
             Expressions.createCall(FunctionNames.CAST, DataType.DATE, value)),
         ExpressionCompiler.compilePerCode(
             Expressions.createCall(call.name(), call.type(), midnight, call.getArgument(1))),
-        ExpressionCompiler.compile(call.getArgument(1)));
+        List.of(ExpressionCompiler.compile(call.getArgument(1))),
+        TimeTemplateFormatter::readsOnlyDate);
+  }
+
+  /** Splits a call such as {@code 'Q' || extract(quarter FROM t)}, which reads one column. */
+  private static @Nullable Parts splitDateFields(Call call, Expression midnight) {
+    ColumnReference column = Expressions.collectColumns(call).iterator().next();
+    List<Expression> units = new ArrayList<>();
+    if (!column.type().equals(DataType.TIMESTAMP) || !tryCollectUnits(call, units)) {
+      return null;
+    }
+    return new Parts(
+        ExpressionCompiler.compile(
+            Expressions.createCall(FunctionNames.CAST, DataType.DATE, column)),
+        ExpressionCompiler.compilePerCode((Call) Expressions.replaceColumns(call, _ -> midnight)),
+        ExpressionCompiler.compileAll(units),
+        DATE_UNITS::contains);
+  }
+
+  /** Returns false unless the column is read only as a date, or by the collected {@code units}. */
+  private static boolean tryCollectUnits(Expression expression, List<Expression> units) {
+    if (!(expression instanceof Call call)) {
+      return !(expression instanceof ColumnReference);
+    }
+    if (call.name().equals(FunctionNames.CAST)
+        && call.type().equals(DataType.DATE)
+        && call.getArgument(0) instanceof ColumnReference) {
+      return true;
+    }
+    if (FIELD_FUNCTIONS.contains(call.name())
+        && call.arguments().size() == 2
+        && (call.getArgument(0) instanceof Expression.Constant
+            || call.getArgument(0) instanceof Expression.Parameter)
+        && call.getArgument(1) instanceof ColumnReference) {
+      units.add(call.getArgument(0));
+      return true;
+    }
+    return call.arguments().stream().allMatch(argument -> tryCollectUnits(argument, units));
   }
 
   @Override
   public ColumnVector evaluate(Batch batch) {
-    if (!hasCheckedTemplate) {
-      hasCheckedTemplate = true;
-      if (parts.template() == null || isDateTemplate(parts.template())) {
+    if (!hasCheckedFields) {
+      hasCheckedFields = true;
+      if (parts.fields().stream().allMatch(this::isDateField)) {
         dayEvaluator = parts.day().createEvaluator(context);
         textEvaluator = parts.text().createEvaluator(context);
       }
@@ -100,10 +149,10 @@ final class DayTextEvaluator extends Evaluator {
     return textEvaluator.evaluate(dayBatch);
   }
 
-  private boolean isDateTemplate(CompiledExpression template) {
+  private boolean isDateField(CompiledExpression field) {
     Value text =
-        template.createEvaluator(context).evaluateOperand(ScalarEvaluator.ONE_ROW).getValue(0);
-    return !text.isNull() && TimeTemplateFormatter.readsOnlyDate(text.toText());
+        field.createEvaluator(context).evaluateOperand(ScalarEvaluator.ONE_ROW).getValue(0);
+    return !text.isNull() && parts.dateTest().test(text.toText());
   }
 
   /** Returns {@code values} as codes, or as they are if their range is too long. */
@@ -125,6 +174,7 @@ final class DayTextEvaluator extends Evaluator {
       return values;
     }
     if (days == null || lower != firstDay || upper != lastDay) {
+      ExpressionCounters.DAY_TEXT_DICTIONARIES.increment();
       days = listDays(lower, upper);
       firstDay = lower;
       lastDay = upper;

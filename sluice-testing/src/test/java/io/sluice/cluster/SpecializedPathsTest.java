@@ -71,6 +71,23 @@ class SpecializedPathsTest {
             ORDER BY event_time, url\
             """),
         new Shape(
+            FastPath.WINDOW_WRAPPED_SUMS,
+            """
+            SELECT sum(x) OVER w, avg(x) OVER w
+            FROM (SELECT *, (amount * CASE WHEN amount % 50 = 0 OR visitor_id % 3 = 0 THEN 1.9e32 ELSE 0.01 END)::numeric(38, 2){::text::numeric} AS x
+                  FROM e WHERE visitor_id % 10 < 1) v
+            WINDOW w AS (PARTITION BY visitor_id % 3 ORDER BY event_time, url ROWS $number % 20 + 2 PRECEDING)
+            ORDER BY event_time, url\
+            """),
+        new Shape(
+            FastPath.DAY_TEXT_DICTIONARIES,
+            """
+            SELECT extract(year FROM t) || '-Q' || extract(quarter FROM t) || date_trunc('week', t)::text || t::date{ || left(amount::text, 0)},
+              max(lpad(date_part('dow', t)::text, 2, '0') || extract(hour FROM t){ || left(amount::text, 0)}), count(*)
+            FROM (SELECT amount, to_timestamp(amount * ($number * 30 + 1))::timestamp AS t FROM e ORDER BY event_time, url LIMIT 3000) v
+            GROUP BY 1 ORDER BY 1\
+            """),
+        new Shape(
             FastPath.UNPACKED_NUMERIC_BATCHES,
             "SELECT max(greatest(amount, $number.5){::text::numeric} + 1) FROM e GROUP BY visitor_id % 7 ORDER BY 1"),
         new Shape(

@@ -63,7 +63,8 @@ final class ShapeQueryGenerator {
             generator::generateNamedTotals,
             generator::generateMixedScales,
             generator::generateWindowOffsets,
-            generator::generateGroupingSets);
+            generator::generateGroupingSets,
+            generator::generateDateLabels);
     return LargeQueryGenerator.createDigest(shapes.get(Math.floorMod(seed, shapes.size())).get());
   }
 
@@ -157,6 +158,23 @@ final class ShapeQueryGenerator {
   }
 
   /** The sums of {@code volume} outgrow 64 bits. */
+  private Relation generateDateLabels() {
+    String field = "extract(%s FROM event_time)::integer";
+    String label =
+        "%s::text || '/' || %s"
+            .formatted(
+                field.formatted(random.chooseText("year", "quarter", "month", "week", "isodow")),
+                random.chooseText(
+                    "lpad(%s::text, 3, '0')"
+                        .formatted(field.formatted(random.chooseText("day", "doy", "hour"))),
+                    "date_trunc('%s', event_time)::timestamp::text"
+                        .formatted(random.chooseText("week", "day", "hour")),
+                    "event_time::date::text"));
+    return createSelect(
+        List.of(label, "count(*)", "sum(id)"),
+        "FROM events WHERE %s GROUP BY 1".formatted(generateFilter()));
+  }
+
   private Relation generateWindowSum() {
     return createSelect(
         List.of(

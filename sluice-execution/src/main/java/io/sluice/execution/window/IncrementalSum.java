@@ -5,12 +5,15 @@ import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.TypeKind;
-import io.sluice.columnar.decimal.DecimalTypes;
 import io.sluice.columnar.decimal.MutableInt128;
 import io.sluice.columnar.decimal.NumericRounding;
+import io.sluice.columnar.decimal.Numerics;
+import io.sluice.execution.operator.FastPath;
 import io.sluice.plan.WindowCall;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
+import java.math.BigDecimal;
+import java.math.BigInteger;
 
 /** {@code count}, and {@code sum} and {@code avg} of exact numbers, which have exact inverses. */
 final class IncrementalSum implements IncrementalState {
@@ -21,6 +24,9 @@ final class IncrementalSum implements IncrementalState {
   private final MutableInt128 sum = new MutableInt128();
   private final MutableInt128 number = new MutableInt128();
   private long count;
+
+  /** The multiples of 2^128 that {@link #sum} lacks. */
+  private long wrapCount;
 
   IncrementalSum(WindowCall call) {
     this.onlyCounts = call.name().equals("count");
@@ -34,14 +40,15 @@ final class IncrementalSum implements IncrementalState {
       return call.name().equals("count") && call.arguments().size() <= 1;
     }
     DataType type = call.arguments().getFirst().type();
-    return !call.type().isFloatingPoint()
-        && (type.isInteger()
-            || (type.kind() == TypeKind.DECIMAL
-                && type.precision() <= DecimalTypes.MAX_SUMMED_PRECISION));
+    return !call.type().isFloatingPoint() && (type.isInteger() || type.kind() == TypeKind.DECIMAL);
   }
 
   boolean onlyCounts() {
     return onlyCounts;
+  }
+
+  boolean hasNarrowSum() {
+    return wrapCount == 0 && sum.fitsInLong();
   }
 
   MutableInt128 getSum() {
@@ -60,6 +67,7 @@ final class IncrementalSum implements IncrementalState {
   @Override
   public void clear() {
     sum.set(0);
+    wrapCount = 0;
     count = 0;
   }
 
@@ -68,7 +76,7 @@ final class IncrementalSum implements IncrementalState {
     count++;
     if (!onlyCounts) {
       number.loadRow(values, index);
-      sum.add(number.getHigh(), number.getLow());
+      addNumber();
     }
   }
 
@@ -78,7 +86,7 @@ final class IncrementalSum implements IncrementalState {
     if (!onlyCounts) {
       number.loadRow(values, index);
       number.negate();
-      sum.add(number.getHigh(), number.getLow());
+      addNumber();
     }
   }
 
@@ -88,13 +96,32 @@ final class IncrementalSum implements IncrementalState {
       ((Int64Vector) results).appendLong(count);
     } else if (count == 0) {
       results.appendNull();
+    } else if (wrapCount != 0) {
+      appendWrappedResult((BytesVector) results);
     } else if (averages) {
       number.set(sum.getHigh(), sum.getLow());
       NumericRounding.appendAverage(number, inputScale, count, (BytesVector) results);
     } else if (resultType.isInteger() && !sum.fitsInLong()) {
       throw new QueryException(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "bigint out of range");
+    } else if (results instanceof BytesVector numbers) {
+      Numerics.appendUnscaled(sum, inputScale, numbers);
     } else {
       sum.storeRow(results, results.extendRows(1));
     }
+  }
+
+  private void addNumber() {
+    if (!sum.add(number.getHigh(), number.getLow())) {
+      FastPath.WINDOW_WRAPPED_SUMS.recordUse();
+      wrapCount += number.isNegative() ? -1 : 1;
+    }
+  }
+
+  private void appendWrappedResult(BytesVector results) {
+    BigInteger wrapped = BigInteger.valueOf(wrapCount).shiftLeft(2 * Long.SIZE);
+    BigDecimal total = sum.toBigDecimal(inputScale).add(new BigDecimal(wrapped, inputScale));
+    Numerics.appendNumber(
+        averages ? NumericRounding.divideNumbers(total, BigDecimal.valueOf(count)) : total,
+        results);
   }
 }

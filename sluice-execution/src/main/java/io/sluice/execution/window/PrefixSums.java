@@ -42,7 +42,7 @@ final class PrefixSums {
     }
     MutableInt128 sum = state.getSum();
     return hasSmallValues
-        && sum.fitsInLong()
+        && state.hasNarrowSum()
         && (sum.getLow() ^ sum.getHigh()) >>> MAX_CARRIED_BITS == 0;
   }
 
