@@ -1,6 +1,7 @@
 package io.sluice.cluster.cache;
 
-import com.google.errorprone.annotations.concurrent.GuardedBy;
+import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.sluice.cluster.config.NodeRuntime;
@@ -34,6 +35,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -60,12 +62,6 @@ public final class ExtractService implements ExtractSource, AutoCloseable {
   /** A worker that has failed to answer gets no requests for this long. */
   private static final Duration BACKOFF_TIME = Duration.ofSeconds(30);
 
-  /**
-   * Failures tend to recur, so for this long after one, workers prefer to read local files
-   * directly.
-   */
-  private static final Duration UNRELIABLE_TIME = Duration.ofMinutes(1);
-
   private record PendingRequest(
       NodeAddress peer,
       PeerRequest request,
@@ -81,7 +77,6 @@ public final class ExtractService implements ExtractSource, AutoCloseable {
   private final OldestFirstExecutor serverExecutor;
   private final Executor backgroundExecutor;
   private final AtomicLong lastRequestId;
-  private volatile boolean hasSentRequest;
 
   private final Map<Long, PendingRequest> pendingRequests = new ConcurrentHashMap<>();
 
@@ -93,10 +88,10 @@ public final class ExtractService implements ExtractSource, AutoCloseable {
    */
   private final Set<NodeAddress> unreachablePeers = ConcurrentHashMap.newKeySet();
 
-  private volatile PeerDirectory peers = PeerDirectory.EMPTY;
+  /** When each peer has last supplied the rows of a chunk that something was waiting for. */
+  private final Map<NodeAddress, Long> lastReplyNanos = new ConcurrentHashMap<>();
 
-  @GuardedBy("this")
-  private int recentFailureCount;
+  private volatile PeerDirectory peers = PeerDirectory.EMPTY;
 
   /** Creates the service, which registers its handlers and becomes the peers of {@code cache}. */
   public ExtractService(
@@ -128,10 +123,9 @@ public final class ExtractService implements ExtractSource, AutoCloseable {
 
   void setPeers(PeerDirectory directory) {
     List<NodeAddress> current = directory.listActiveWorkers();
-    if (!current.isEmpty() && !current.containsAll(peers.listActiveWorkers())) {
-      recordFailure();
-    }
+
     peers = directory;
+    lastReplyNanos.keySet().retainAll(Set.copyOf(current));
     // A worker that is still loading is not among the peers.
     int peerCount = current.size() + (current.contains(transport.getLocalAddress()) ? 0 : 1);
     cache.getLoader().setPeers(this, peerCount);
@@ -166,7 +160,7 @@ public final class ExtractService implements ExtractSource, AutoCloseable {
     if (peer == null || releaseAction == null) {
       return CompletableFuture.completedFuture(Optional.empty());
     }
-    hasSentRequest = true;
+
     long requestId = lastRequestId.incrementAndGet();
     PendingRequest pending =
         new PendingRequest(
@@ -177,26 +171,49 @@ public final class ExtractService implements ExtractSource, AutoCloseable {
             Unpooled.buffer(0),
             new CompletableFuture<>());
     pendingRequests.put(requestId, pending);
-    Timer.Timeout expiry =
-        timer.scheduleAction(
-            priority.getPeerTimeout().toNanos(),
-            () -> {
-              if ((priority == RequestPriority.BACKGROUND || isBackgroundCopy(request, priority))
-                  && pendingRequests.remove(requestId) != null) {
-                // The peer answers with the time that its queries leave, so silence shows no fault.
-                pending.content().complete(Optional.of(PeerReplies.createBusy()));
-              } else if (pendingRequests.containsKey(requestId)) {
-                handleTimeout(peer);
-              }
-            });
+    AtomicReference<Timer.Timeout> expiry = new AtomicReference<>();
+    scheduleExpiry(requestId, pending, priority.getPeerTimeout().toNanos(), expiry);
     transport.send(
         peer, PRIORITY, new ExtractRequestMessage(requestId, priority, ageNanos, request));
     return pending
         .content()
         .whenComplete((_, _) -> {
-          expiry.cancel();
+          requireNonNull(expiry.get()).cancel();
           releaseAction.run();
         });
+  }
+
+  /**
+   * A peer that keeps answering other requests is only busy. Reading its chunks here as well would
+   * add to the load that delays it.
+   */
+  private void scheduleExpiry(
+      long requestId,
+      PendingRequest pending,
+      long delayNanos,
+      AtomicReference<Timer.Timeout> expiry) {
+    RequestPriority priority = pending.priority();
+    Runnable action =
+        () -> {
+          long remainingNanos =
+              priority != RequestPriority.ARRIVAL
+                      && lastReplyNanos.get(pending.peer()) instanceof Long replyNanos
+                  ? replyNanos + priority.getPeerTimeout().toNanos() - clock.getNanos()
+                  : 0;
+          if (!pendingRequests.containsKey(requestId)) {
+            return;
+          } else if (priority == RequestPriority.BACKGROUND
+              || isBackgroundCopy(pending.request(), priority)) {
+            // The peer answers with the time that its queries leave, so silence shows no fault.
+            pendingRequests.remove(requestId);
+            pending.content().complete(Optional.of(PeerReplies.createBusy()));
+          } else if (remainingNanos > 0 && !(pending.request() instanceof DeleteRequest)) {
+            scheduleExpiry(requestId, pending, remainingNanos, expiry);
+          } else {
+            handleTimeout(pending.peer());
+          }
+        };
+    expiry.set(timer.scheduleAction(delayNanos, action));
   }
 
   private @Nullable NodeAddress choosePeer(
@@ -272,6 +289,10 @@ public final class ExtractService implements ExtractSource, AutoCloseable {
     if (pending == null) {
       return;
     }
+    if (pending.request() instanceof ExtractRequest
+        && pending.priority() != RequestPriority.BACKGROUND) {
+      lastReplyNanos.put(pending.peer(), clock.getNanos());
+    }
     ByteBuf received = pending.receivedBytes();
     boolean isInSequence;
     synchronized (received) {
@@ -314,24 +335,8 @@ public final class ExtractService implements ExtractSource, AutoCloseable {
 
   private void startBackoff(NodeAddress peer, Set<NodeAddress> excludedPeers) {
     if (peers.workers().contains(peer) && excludedPeers.add(peer)) {
-      recordFailure();
       timer.scheduleAction(BACKOFF_TIME.toNanos(), () -> excludedPeers.remove(peer));
     }
-  }
-
-  /** Ignores failures before the first request, since starting workers are often suspected. */
-  private void recordFailure() {
-    if (!hasSentRequest) {
-      return;
-    }
-
-    addRecentFailures(1);
-    timer.scheduleAction(UNRELIABLE_TIME.toNanos(), () -> addRecentFailures(-1));
-  }
-
-  private synchronized void addRecentFailures(int count) {
-    recentFailureCount += count;
-    cache.getLoader().setPeersReliable(recentFailureCount == 0);
   }
 
   private void endRequests(Predicate<PendingRequest> filter) {

@@ -18,9 +18,6 @@ public final class CachePolicy {
    */
   private static final int MISSES_BETWEEN_PASSES = 256;
 
-  /** While workers are failing, fewer than this many each decode an arriving small file. */
-  private static final int MIN_UNRELIABLE_PEER_COUNT = 17;
-
   /** A group is merged with the smaller ones once it has at most this many times their rows. */
   private static final int MERGE_RATIO = 1;
 
@@ -86,16 +83,6 @@ public final class CachePolicy {
   /** Returns whether a column's miss number {@code missCount} loads it for all owned tenants. */
   public static boolean startsPass(Miss miss, int missCount) {
     return missCount % MISSES_BETWEEN_PASSES == getHotMissCount(miss);
-  }
-
-  /**
-   * Returns whether workers divide the decoding of a group, and ship each other the rows.
-   *
-   * @param avoidsPeers whether workers have been failing, and the files are quick to read
-   */
-  static boolean usesPeers(int peerCount, boolean isArrival, boolean avoidsPeers, boolean isSmall) {
-    return peerCount > 1
-        && (!isSmall || (isArrival && (!avoidsPeers || peerCount >= MIN_UNRELIABLE_PEER_COUNT)));
   }
 
   /**

@@ -55,7 +55,6 @@ public final class SegmentLoader {
   private volatile ExtractSource peers = ExtractSource.NONE;
   private volatile int peerCount;
   private final LongAdder scannedExtractCount = new LongAdder();
-  private volatile boolean arePeersReliable = true;
 
   SegmentLoader(
       EvictionQueue queue,
@@ -116,26 +115,17 @@ public final class SegmentLoader {
     return peerRequestCount.get() > 0;
   }
 
-  /** Sets whether no worker has recently failed to answer a request, or has left. */
-  public void setPeersReliable(boolean areReliable) {
-    arePeersReliable = areReliable;
-  }
-
   PartDeletes.Reader createDeleteReader(FooterCache footers) {
     return new SharedDeleteReader(this::sendRequest, peerCount, footers);
   }
 
   /** Returns whether loads of {@code group} take their rows from other workers. */
   public boolean usesPeers(FileGroup group, LoadCause cause) {
-    if (!group.hasTenants() || group.hasOversizedChunk) {
-      return false;
-    }
-    boolean avoidsPeers = !arePeersReliable && !isRemote(group);
-    return CachePolicy.usesPeers(
-        peerCount,
-        cause == LoadCause.ARRIVAL,
-        avoidsPeers,
-        group.isSmall() && group.getParts().size() <= MAX_CHEAP_PART_COUNT);
+    boolean isCheap = group.isSmall() && group.getParts().size() <= MAX_CHEAP_PART_COUNT;
+    return peerCount > 1
+        && group.hasTenants()
+        && !group.hasOversizedChunk
+        && (!isCheap || cause == LoadCause.ARRIVAL);
   }
 
   static boolean isRemote(FileGroup group) {

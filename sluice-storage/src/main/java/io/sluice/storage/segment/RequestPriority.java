@@ -5,26 +5,24 @@ import java.time.Duration;
 /** What waits for the reply to a {@link PeerRequest}. */
 public enum RequestPriority {
   /** A snapshot with new local files, which coordinators publish after this timeout anyway. */
-  ARRIVAL(1, 5),
+  ARRIVAL(1),
 
   /** A query or a merge. On a cold cluster, every worker has a queue of chunks to decode. */
-  DEMAND(10, 5),
+  DEMAND(10),
 
   /** The disk fill, while queries miss the cache. It would starve beside them otherwise. */
-  URGENT_FILL(30, 20),
+  URGENT_FILL(30),
 
   /**
    * Nothing. The other worker answers with the CPU time that its queries leave, so a timeout only
    * repeats the load later.
    */
-  BACKGROUND(30, 60);
+  BACKGROUND(30);
 
   private final Duration peerTimeout;
-  private final Duration loadTimeout;
 
-  RequestPriority(int peerTimeoutSeconds, int loadTimeoutSeconds) {
+  RequestPriority(int peerTimeoutSeconds) {
     this.peerTimeout = Duration.ofSeconds(peerTimeoutSeconds);
-    this.loadTimeout = Duration.ofSeconds(loadTimeoutSeconds);
   }
 
   /** Returns whether the load is repeated later if the other worker has no memory for it. */
@@ -35,10 +33,5 @@ public enum RequestPriority {
   /** Returns the time after which a worker that has not answered gets no requests for a while. */
   public Duration getPeerTimeout() {
     return peerTimeout;
-  }
-
-  /** Returns how long a load waits for one reply before it continues without other workers. */
-  Duration getLoadTimeout() {
-    return loadTimeout;
   }
 }

@@ -10,6 +10,7 @@ import io.sluice.storage.source.TableDefinition;
 import io.sluice.storage.source.TenantBuckets;
 import io.sluice.storage.store.MemoryBudget;
 import io.sluice.storage.store.ScopedBudget;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -36,6 +37,9 @@ public final class SliceFetcher {
 
   /** It has fewer if so many of its largest reply would exceed this size. */
   private static final int MAX_WINDOW_BYTES = 4 << 20;
+
+  /** A load that something waits for continues without other workers after one such wait. */
+  private static final Duration LOAD_TIMEOUT = Duration.ofSeconds(5);
 
   /** Whether a load asks other owners for their segments. */
   public enum CopyMode {
@@ -202,10 +206,7 @@ public final class SliceFetcher {
         while (window.size() < Math.min(maxRequestCount, requests.size() - index)) {
           window.add(peers.sendRequest(requests.get(index + window.size()), priority));
         }
-        byte[] reply =
-            requests.get(index) instanceof CopyRequest && priority.isRepeatable()
-                ? window.remove().join().orElseGet(() -> new byte[0])
-                : awaitReply(window.remove());
+        byte[] reply = awaitReply(window.remove());
         if (requests.get(index) instanceof ExtractRequest && PeerReplies.isBusy(reply)) {
           throw new QueryException(
               SqlState.OUT_OF_MEMORY, "another worker has no memory for an extract");
@@ -219,7 +220,10 @@ public final class SliceFetcher {
   }
 
   private byte[] awaitReply(CompletableFuture<Optional<byte[]>> reply) {
-    long timeoutNanos = peers == ExtractSource.NONE ? 0 : priority.getLoadTimeout().toNanos();
+    if (priority.isRepeatable()) {
+      return reply.join().orElseGet(() -> new byte[0]);
+    }
+    long timeoutNanos = peers == ExtractSource.NONE ? 0 : LOAD_TIMEOUT.toNanos();
     Optional<byte[]> content =
         reply.copy().completeOnTimeout(Optional.empty(), timeoutNanos, TimeUnit.NANOSECONDS).join();
     if (!reply.isDone()) {
