@@ -42,6 +42,9 @@ public final class SegmentLoader {
   /** Opening more files costs more than asking other workers, however few rows they have. */
   private static final int MAX_CHEAP_PART_COUNT = 32;
 
+  /** An outstanding extract of a scan reserves up to an eighth of this. */
+  private static final int POOL_BYTES_PER_EXTRACT = 8 << 20;
+
   private final EvictionQueue queue;
   private final ExtractServer extractServer;
   private final BackgroundQueue steps;
@@ -50,6 +53,7 @@ public final class SegmentLoader {
   private final long maxScratchBytes;
   private final long maxSliceBytes;
   private final LoadClaims claims;
+  private final ExtractPermits extractPermits;
   private final SegmentWriter segmentWriter;
   private final AtomicInteger peerRequestCount = new AtomicInteger();
   private volatile ExtractSource peers = ExtractSource.NONE;
@@ -70,6 +74,9 @@ public final class SegmentLoader {
     this.maxScratchBytes = queue.getCapacityBytes() / SCRATCH_CAPACITY_DIVISOR;
     this.maxSliceBytes = queue.getCapacityBytes() / SLICE_CAPACITY_DIVISOR;
     this.claims = new LoadClaims(maxScratchBytes, stalls);
+    this.extractPermits =
+        new ExtractPermits(
+            Math.clamp(queue.getCapacityBytes() / POOL_BYTES_PER_EXTRACT, 1, Integer.MAX_VALUE));
     this.segmentWriter = new SegmentWriter(queue, steps);
   }
 
@@ -78,6 +85,10 @@ public final class SegmentLoader {
     this.peers = peers;
     this.peerCount = peerCount;
     steps.setHasPeers(peerCount > 1);
+  }
+
+  public ExtractPermits getExtractPermits() {
+    return extractPermits;
   }
 
   /** Asks the decoder of a chunk for rows that a query waits for. Does not block. */

@@ -6,8 +6,9 @@ import io.sluice.plan.ScanPredicate;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.runtime.memory.MemoryGrant;
+import io.sluice.storage.cache.ExtractPermits;
 import io.sluice.storage.cache.GroupView;
-import io.sluice.storage.cache.SegmentLoader;
+import io.sluice.storage.cache.SegmentCache;
 import io.sluice.storage.segment.ChunkRead;
 import io.sluice.storage.segment.EncodedColumn;
 import io.sluice.storage.segment.RowMask;
@@ -18,7 +19,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -31,13 +31,16 @@ final class ExtractTask implements ColdTask {
   /** Decoders answer in order of arrival, so a large scan needs a share of their queues. */
   private static final int PIPELINE_DEPTH = 4;
 
-  private final SegmentLoader loader;
+  private final SegmentCache cache;
   private final GroupView view;
   private final List<Value> tenants;
   private final ChunkRead read;
   private final Supplier<List<ColdTask>> fileStreams;
   private final long grantBytes;
-  private final LongSupplier ageNanos;
+  private final long startNanos;
+
+  /** Set until the request is sent. The task runs only once it is granted. */
+  private ExtractPermits.@Nullable Permit permit;
 
   /** Both are set from the request until its reply is consumed. */
   private @Nullable MemoryGrant grant;
@@ -51,15 +54,15 @@ final class ExtractTask implements ColdTask {
    *     arrives or fits
    */
   ExtractTask(
-      SegmentLoader loader,
+      SegmentCache cache,
       GroupView view,
       List<Value> tenants,
       ChunkRead read,
       long estimatedBytes,
-      LongSupplier ageNanos,
+      long startNanos,
       Supplier<List<ColdTask>> fileStreams) {
-    this.ageNanos = ageNanos;
-    this.loader = loader;
+    this.startNanos = startNanos;
+    this.cache = cache;
     this.view = view;
     this.tenants = tenants;
     this.read = read;
@@ -100,11 +103,15 @@ final class ExtractTask implements ColdTask {
 
   @Override
   public boolean hasBuffers() {
-    return grant != null;
+    return grant != null || permit != null;
   }
 
   @Override
   public void releaseBuffers() {
+    if (permit != null) {
+      permit.releasePermit();
+    }
+    permit = null;
     if (grant != null) {
       grant.close();
     }
@@ -130,10 +137,26 @@ final class ExtractTask implements ColdTask {
   }
 
   private void sendRequest(Output output) {
-    grant = output.takeGrant(grantBytes);
-    if (grant != null) {
-      reply = loader.requestExtract(read.request(), ageNanos.getAsLong());
-      output.addTaskAfter(CompletableFuture.allOf(reply), this);
+    ExtractPermits.Permit held =
+        permit != null ? permit : cache.getLoader().getExtractPermits().requestPermit(startNanos);
+    permit = held;
+    if (!held.getGranted().isDone()) {
+      output.addTaskAfter(held.getGranted(), this);
+      return;
+    }
+    permit = null;
+    try {
+      grant = output.takeGrant(grantBytes);
+      if (grant != null) {
+        reply =
+            cache
+                .getLoader()
+                .requestExtract(read.request(), cache.getClock().getNanos() - startNanos);
+        output.addTaskAfter(CompletableFuture.allOf(reply), this);
+      }
+    } finally {
+      // A task that waits for memory keeps no permit, because other scans may hold that memory.
+      var _ = (reply == null ? held.getGranted() : reply).thenRun(held::releasePermit);
     }
   }
 

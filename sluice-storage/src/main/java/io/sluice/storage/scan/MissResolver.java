@@ -151,12 +151,12 @@ final class MissResolver {
             index.countRows(chunkRowGroups) * CachedColumn.estimateRowBytes(columns);
         tasks.add(
             new ExtractTask(
-                loader,
+                cache,
                 view,
                 tenants,
                 read,
                 Math.min(estimatedBytes, MAX_ESTIMATED_EXTRACT_BYTES),
-                () -> cache.getClock().getNanos() - pinner.nanos(),
+                pinner.nanos(),
                 () -> planStreams(bucketMiss, view.openFiles(), chunkRowGroups)));
       }
     }
