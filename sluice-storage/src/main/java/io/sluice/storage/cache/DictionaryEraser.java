@@ -38,6 +38,9 @@ public final class DictionaryEraser {
   /** The stored columns of this many dictionaries are found by one pass over the tier's index. */
   private static final int DICTIONARIES_PER_STEP = 64;
 
+  /** An hour of retries, for a fill or for memory. */
+  private static final int MAX_RETRY_COUNT = 720;
+
   private final SegmentCache cache;
   private final CacheResources resources;
   private final ColumnFamilies families;
@@ -120,16 +123,16 @@ public final class DictionaryEraser {
   }
 
   /** A load or a merge that was running may still give a segment the sealed {@code dictionary}. */
-  private void releaseSealed(SharedDictionary dictionary) {
+  private void releaseSealed(SharedDictionary dictionary, int retryCount) {
     dictionary.evictLease();
-    if (!dictionary.isEvicted()) {
+    if (!dictionary.isEvicted() && retryCount < MAX_RETRY_COUNT) {
       resources
           .timer()
           .scheduleAction(
               RETRY_DELAY.toNanos(),
               () -> {
                 new DictionaryUsers(cache, dictionary).replaceSegments();
-                releaseSealed(dictionary);
+                releaseSealed(dictionary, retryCount + 1);
               });
     }
   }
@@ -139,6 +142,7 @@ public final class DictionaryEraser {
     private final Deque<DictionaryReference> remaining;
     private final long maxPauseNanos;
     private final Set<Integer> sealedIds = new HashSet<>();
+    private int retryCount;
 
     Pass(Collection<DictionaryReference> references) {
       this.remaining = new ArrayDeque<>(references);
@@ -156,7 +160,10 @@ public final class DictionaryEraser {
       }
       long startNanos = resources.clock().getNanos();
       // A fill copies a dictionary before the columns that use it.
-      boolean hasRun = !cache.getDiskFill().hasRunningBatch() && tryCleanDictionaries();
+      boolean hasRun =
+          (retryCount >= MAX_RETRY_COUNT || !cache.getDiskFill().hasRunningBatch())
+              && tryCleanDictionaries();
+      retryCount += hasRun ? 0 : 1;
       long pauseNanos =
           Math.min(maxPauseNanos, PAUSE_FACTOR * (resources.clock().getNanos() - startNanos));
       resources.timer().scheduleAction(hasRun ? pauseNanos : RETRY_DELAY.toNanos(), this::runStep);
@@ -177,7 +184,14 @@ public final class DictionaryEraser {
         if (!LoadBudget.isRefusal(failure)) {
           throw failure;
         }
-        remaining.addLast(remaining.removeFirst());
+        DictionaryReference refused = remaining.removeFirst();
+        if (retryCount < MAX_RETRY_COUNT) {
+          remaining.addLast(refused);
+        } else {
+          // Its stored columns are then loaded from their files again.
+          refused.family().retireDictionary(refused.key());
+          sealedIds.add(refused.family().computeDictionaryId(refused.key()));
+        }
         return false;
       }
     }
@@ -196,7 +210,7 @@ public final class DictionaryEraser {
       } finally {
         resources.queue().release(dictionary.releaseAndEvict());
         if (dictionary.isSealed()) {
-          releaseSealed(dictionary);
+          releaseSealed(dictionary, 0);
         }
       }
     }

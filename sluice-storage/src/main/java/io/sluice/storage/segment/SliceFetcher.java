@@ -156,8 +156,7 @@ public final class SliceFetcher {
           if (ExtractCodec.isIntact(reply, columnIndexes.size())) {
             collector.accept(reply, 0);
             copiedBuckets.set(request.bucket());
-          } else if (PeerReplies.isBusy(reply)
-              || (request.mayWait() && PeerReplies.isPending(reply))) {
+          } else if (request.mayWait() && PeerReplies.isPending(reply)) {
             throw new CopyPendingException(request.bucket());
           }
         });
@@ -207,7 +206,7 @@ public final class SliceFetcher {
           window.add(peers.sendRequest(requests.get(index + window.size()), priority));
         }
         byte[] reply = awaitReply(window.remove());
-        if (requests.get(index) instanceof ExtractRequest && PeerReplies.isBusy(reply)) {
+        if (priority.isRepeatable() && PeerReplies.isBusy(reply)) {
           throw new QueryException(
               SqlState.OUT_OF_MEMORY, "another worker has no memory for an extract");
         }
