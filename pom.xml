@@ -136,6 +136,7 @@
             <aws.disableEc2Metadata>true</aws.disableEc2Metadata>
             <sluice.home>${maven.multiModuleProjectDirectory}</sluice.home>
             <junit.jupiter.execution.timeout.default>10m</junit.jupiter.execution.timeout.default>
+            <junit.jupiter.execution.timeout.threaddump.enabled>true</junit.jupiter.execution.timeout.threaddump.enabled>
           </systemPropertyVariables>
         </configuration>
       </plugin>

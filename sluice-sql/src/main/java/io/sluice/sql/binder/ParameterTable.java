@@ -47,6 +47,8 @@ final class ParameterTable {
 
   private record LiteralKey(String text, boolean numeric) {}
 
+  private record ArrayKey(List<String> texts, BitSet negatedIndexes, DataType elementType) {}
+
   /** The literals of the statement, and then those of its views. */
   private final List<Literal> literals;
 
@@ -54,6 +56,7 @@ final class ParameterTable {
   private final Map<LiteralKey, Integer> viewLiteralIndexes = new HashMap<>();
   private final List<DataType> placeholderTypes;
   private final Map<LiteralKey, Integer> representativeIndexes = new HashMap<>();
+  private final Map<ArrayKey, ParameterSource.LiteralArray> representativeArrays = new HashMap<>();
   private final BitSet boundLiterals = new BitSet();
   private final BitSet readLiterals = new BitSet();
   private final List<ParameterSource> sources = new ArrayList<>();
@@ -96,13 +99,27 @@ final class ParameterTable {
     return addParameter(new LiteralToken(index, type), type);
   }
 
-  /** Returns null in a view, whose literals are not those of the statement. */
+  /**
+   * Returns null in a view, whose literals are not those of the statement. Equal lists share a
+   * parameter, so that an expression matches its repetition in GROUP BY, and are pinned.
+   */
   @Nullable Expression bindLiteralArray(ParameterSource.LiteralArray source) {
     if (isInView) {
       return null;
     }
-    boundLiterals.set(source.firstIndex(), source.firstIndex() + source.count());
-    return addParameter(source, DataType.createArray(source.elementType()));
+    int endIndex = source.firstIndex() + source.count();
+    boundLiterals.set(source.firstIndex(), endIndex);
+    ArrayKey key =
+        new ArrayKey(
+            literals.subList(source.firstIndex(), endIndex).stream().map(Literal::text).toList(),
+            source.negatedIndexes(),
+            source.elementType());
+    ParameterSource.LiteralArray first = representativeArrays.computeIfAbsent(key, _ -> source);
+    if (!first.equals(source)) {
+      readLiterals.set(first.firstIndex(), first.firstIndex() + first.count());
+      readLiterals.set(source.firstIndex(), endIndex);
+    }
+    return addParameter(first, DataType.createArray(source.elementType()));
   }
 
   private int addViewLiteral(Literal literal) {
