@@ -23,6 +23,7 @@ With arrivals and a worker of 1 GB, reuse skipped 80% of the rows and gave 1,876
 | Joins | Both levels in one plan. A joined state is derived from the facts' states at the cost of the join that the query runs anyway. | Built first: one level for each query, chosen by a count. It scanned every window that did not recur. |
 | The share of memory | 1.25 times the bytes with a hit in the last minute, up to a third | A fixed third would keep the states of closed dashboards for ever. |
 | Admission | Requests for a state that cannot be stored count only since a quarter of the cache was last evicted | Counts without decay computed each evicted state again at its second request. |
+| Repayment | A fragment's deficit counts rows: twice the input of a computation, against the rows that a hit saves after four for each merged group | Built first: three hits for each computation, whatever their sizes. At full scale, windows at random times lost 6 to 26% in their first half minute. |
 | Outer aggregations | Subtract the touched groups from the cached state over all groups | A state for each batch of groups: the active users are in every batch. |
 | Moving times | Cut spans at each operand, and key them by their side | Rewriting to a union of windows multiplies the scans, and cannot express a conversion near a transition. |
 | `count(DISTINCT)` by day | Skip batches whose range of days no other input has | Bitmaps for each group: 30 days of 240,000 codes take 900 KB, as much as the pairs. |

@@ -8,6 +8,9 @@ final class PartialState implements CachedResult {
   /** The stored form of a {@link io.sluice.execution.aggregate.StateBatch}. */
   record Part(int distinctIndex, int rowCount, List<CompactVector> columns) {}
 
+  /** Reading and merging a row of a state costs about as much as aggregating this many rows. */
+  private static final int ROWS_PER_MERGED_ROW = 4;
+
   private static final int MIN_SMALL_ROWS_PER_BYTE = 4;
   private static final int ALWAYS_SMALL_BYTES = 4 << 10;
 
@@ -56,6 +59,11 @@ final class PartialState implements CachedResult {
   /** Returns whether such states for all levels of spans take far less space than their rows. */
   boolean isSmall() {
     return retainedBytes <= Math.max(ALWAYS_SMALL_BYTES, sourceRowCount / MIN_SMALL_ROWS_PER_BYTE);
+  }
+
+  /** Returns the number of rows whose aggregation costs as much as merging this state. */
+  long estimateMergeCost() {
+    return ROWS_PER_MERGED_ROW * rowCount;
   }
 
   List<Part> getParts() {

@@ -5,11 +5,8 @@ package io.sluice.execution.reuse;
  * lock: a lost update only changes when a state is computed.
  */
 final class ReuseBenefit {
-  /**
-   * A computation repeats the fragment's setup and encodes its result, which this many reuses
-   * repay.
-   */
-  private static final int REUSES_PER_COMPUTATION = 3;
+  /** A computation costs about this many scans of its rows besides the one that it replaces. */
+  private static final int SCANS_PER_COMPUTATION = 2;
 
   private static final int COVERAGE_DECAY_DIVISOR = 16;
   private static final int MIN_REQUEST_COUNT = 2;
@@ -18,8 +15,8 @@ final class ReuseBenefit {
   private static final int MAX_DEFICIT =
       (MAX_REQUEST_COUNT - MIN_REQUEST_COUNT) * DEFICIT_PER_REQUEST;
 
-  /** The reuses that are missing to repay the computations. */
-  private int deficit;
+  /** The scans of a smallest span that have yet to be saved to repay the computations. */
+  private double deficit;
 
   /** A decaying sum of the rows that had a state, minus those that were scanned. */
   private long coverageBalance;
@@ -34,11 +31,12 @@ final class ReuseBenefit {
 
   /** Returns the number of recent requests for a span from which its state is computed. */
   int getMinRequestCount() {
-    return MIN_REQUEST_COUNT + deficit / DEFICIT_PER_REQUEST;
+    return MIN_REQUEST_COUNT + (int) deficit / DEFICIT_PER_REQUEST;
   }
 
-  void recordComputation() {
-    deficit = Math.min(MAX_DEFICIT, deficit + REUSES_PER_COMPUTATION);
+  /** {@code spanCount} is the input, as a multiple of the rows of the smallest span. */
+  void recordComputation(double spanCount) {
+    deficit = Math.min(MAX_DEFICIT, deficit + SCANS_PER_COMPUTATION * spanCount);
   }
 
   /** Records a state of several spans that was too large, whose rows were then aggregated twice. */
@@ -46,10 +44,11 @@ final class ReuseBenefit {
     deficit = Math.min(MAX_DEFICIT, deficit + DEFICIT_PER_REQUEST);
   }
 
-  void recordReuse() {
-    int previous = deficit;
+  /** {@code spanCount} is the saved work in the same unit. */
+  void recordReuse(double spanCount) {
+    double previous = deficit;
     if (previous > 0) {
-      deficit = previous - 1;
+      deficit = Math.clamp(previous - spanCount, 0, MAX_DEFICIT);
     }
   }
 }

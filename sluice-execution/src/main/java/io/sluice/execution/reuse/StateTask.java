@@ -16,6 +16,11 @@ record StateTask(
     List<PartialState> states,
     List<PartialState> lowerStates,
     List<Span> scannedSpans) {
+  /** Returns the cost of the input in rows, without the joins, which the query needs anyway. */
+  long estimateInputCost() {
+    return Span.countRows(scannedSpans) + states.stream().mapToLong(PartialState::estimateMergeCost).sum();
+  }
+
   long getSourceRowCount() {
     return Span.countRows(spans);
   }

@@ -37,9 +37,6 @@ import org.jspecify.annotations.Nullable;
  * computation waits only for storage.
  */
 final class TaskRunner {
-  /** A group of a state costs a general table about as much as this many rows. */
-  private static final int ROWS_PER_MERGED_GROUP = 4;
-
   private final Fragment fragment;
   private final StateCache cache;
   private final OperatorContext context;
@@ -181,7 +178,7 @@ final class TaskRunner {
         reuseState(fragment, state);
       }
       if (state != largest.getValue() || aggregation == table) {
-        inputRowCount += ROWS_PER_MERGED_GROUP * state.getRowCount();
+        inputRowCount += state.estimateMergeCost();
       }
     }
     table.setExpectedRowCount(otherRowCount < 0 ? scan.getEstimatedRowCount() : inputRowCount);
@@ -279,7 +276,7 @@ final class TaskRunner {
     }
     PartialState state = current.computation().getState();
     StateTask task = current.task();
-    task.fragment().getBenefit().recordComputation();
+    task.fragment().getBenefit().recordComputation((double) task.estimateInputCost() / cache.getMinSpanRowCount());
     // If the state is evicted, it must be requested as often again.
     cache.resetRequests(task.key().hashCode());
     cache.addResult(task.key(), state, query.getTaskGroup().getTenant());
@@ -372,7 +369,7 @@ final class TaskRunner {
   private void recordReuse(Fragment owner, PartialState state) {
     ReuseOutcome.HIT.recordOutcome(context);
     inputs.addReusedRows(state.getSourceRowCount());
-    owner.getBenefit().recordReuse();
+    owner.getBenefit().recordReuse((double) (state.getSourceRowCount() - state.estimateMergeCost()) / cache.getMinSpanRowCount());
     cache.addReusedRows(state.getSourceRowCount());
   }
 
