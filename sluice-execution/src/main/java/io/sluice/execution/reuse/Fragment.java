@@ -144,13 +144,13 @@ public final class Fragment implements MergingAggregation.Factory {
     return new ReusingAggregateOperator(this, cache, context);
   }
 
-  ReuseBenefit getBenefit() {
-    return definition.getBenefit();
+  ReuseBenefit getBenefit(StateCache cache) {
+    return cache.getBenefit(definition);
   }
 
   /** Returns whether states have replaced most rows of recent executions. */
-  boolean coversMostRows() {
-    return getBenefit().getCoverageBalance() >= 0;
+  boolean coversMostRows(StateCache cache) {
+    return getBenefit(cache).getCoverageBalance() >= 0;
   }
 
   PlanNode.Aggregate getNode() {

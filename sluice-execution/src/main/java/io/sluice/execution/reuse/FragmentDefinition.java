@@ -47,7 +47,6 @@ final class FragmentDefinition {
   /** One element for each use of a parameter. */
   private final List<Integer> parameterUses = new ArrayList<>();
 
-  private final ReuseBenefit benefit = new ReuseBenefit();
 
   private long retainedBytes;
   private boolean isVolatile;
@@ -95,10 +94,6 @@ final class FragmentDefinition {
       digest = known;
     }
     return known;
-  }
-
-  ReuseBenefit getBenefit() {
-    return benefit;
   }
 
   /** Names the operator and the scanned columns. */

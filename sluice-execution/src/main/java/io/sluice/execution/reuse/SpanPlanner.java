@@ -79,13 +79,13 @@ final class SpanPlanner {
   /** {@code minRowCount} is that of the spans for which a state is computed. */
   private record Level(
       Fragment fragment, FragmentKey key, int keyHashCode, int minRequestCount, long minRowCount) {
-    static Level createLevel(Fragment fragment, QueryContext query, int timePosition) {
+    static Level createLevel(Fragment fragment, StateCache cache, QueryContext query, int timePosition) {
       FragmentKey key = fragment.createKey(query, timePosition);
       return new Level(
           fragment,
           key,
           key.hashCode(),
-          fragment.getBenefit().getMinRequestCount(),
+          fragment.getBenefit(cache).getMinRequestCount(),
           fragment.estimateJoinedRowCount(query) / JOINED_SHARE_DIVISOR);
     }
 
@@ -141,9 +141,9 @@ final class SpanPlanner {
     this.query = query;
     this.cache = cache;
     this.runs = runs;
-    this.factLevel = Level.createLevel(fragment.getLowestFragment(), query, timePosition);
+    this.factLevel = Level.createLevel(fragment.getLowestFragment(), cache, query, timePosition);
     this.joinedLevel =
-        factLevel.fragment() == fragment ? null : Level.createLevel(fragment, query, timePosition);
+        factLevel.fragment() == fragment ? null : Level.createLevel(fragment, cache, query, timePosition);
     this.storedStates = new StoredStates(cache, factLevel.key(), query);
     this.restoration = new StateRestoration(memory);
   }
@@ -383,6 +383,6 @@ final class SpanPlanner {
       }
     }
     plan.otherRowCount = rowCount - coveredRowCount;
-    fragment.getBenefit().recordCoverage(coveredRowCount, plan.otherRowCount);
+    fragment.getBenefit(cache).recordCoverage(coveredRowCount, plan.otherRowCount);
   }
 }

@@ -1,4 +1,5 @@
 package io.sluice.execution.reuse;
+import com.github.benmanes.caffeine.cache.Caffeine;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.runtime.io.Clock;
@@ -81,6 +82,7 @@ public final class StateCache {
   private final Map<StateKey, Entry> entries = new ConcurrentHashMap<>();
   private final Map<StateKey, PendingState> pendingStates = new ConcurrentHashMap<>();
   private final WorkingSet workingSet;
+  private final Map<FragmentDefinition, ReuseBenefit> benefits = Caffeine.newBuilder().weakKeys().executor(Runnable::run).<FragmentDefinition, ReuseBenefit>build().asMap();
   private final RequestCounter requests = new RequestCounter();
   private final LongAdder reusedRowCount = new LongAdder();
   private final AtomicLong pendingWriteBytes = new AtomicLong();
@@ -144,6 +146,10 @@ public final class StateCache {
    */
   boolean isMemoryShort() {
     return clock.getNanos() - shortageEndNanos < 0;
+  }
+
+  ReuseBenefit getBenefit(FragmentDefinition definition) {
+    return benefits.computeIfAbsent(definition, _ -> new ReuseBenefit());
   }
 
   Clock getClock() {

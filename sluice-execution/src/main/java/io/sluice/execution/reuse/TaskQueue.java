@@ -120,7 +120,7 @@ final class TaskQueue {
     List<RowRun> runs =
         isLocating
             ? scan.takeCachedAndStoredRuns(
-                cursor, cache.getMinSpanRowCount(), !fragment.coversMostRows())
+                cursor, cache.getMinSpanRowCount(), !fragment.coversMostRows(cache))
             : scan.takeCachedRuns();
     if (runs == null) {
       return null;

@@ -276,7 +276,7 @@ final class TaskRunner {
     }
     PartialState state = current.computation().getState();
     StateTask task = current.task();
-    task.fragment().getBenefit().recordComputation((double) task.estimateInputCost() / cache.getMinSpanRowCount());
+    task.fragment().getBenefit(cache).recordComputation((double) task.estimateInputCost() / cache.getMinSpanRowCount());
     // If the state is evicted, it must be requested as often again.
     cache.resetRequests(task.key().hashCode());
     cache.addResult(task.key(), state, query.getTaskGroup().getTenant());
@@ -285,7 +285,7 @@ final class TaskRunner {
           new StoredStates(cache, task.key().getFragmentKey(), query)
               .startWrite(task.spans().getFirst(), state);
     } else if (state.isRejected()) {
-      task.fragment().getBenefit().recordRejectedMerge();
+      task.fragment().getBenefit(cache).recordRejectedMerge();
     }
     (state.isRejected() ? ReuseOutcome.STATE_TOO_LARGE : ReuseOutcome.COMPUTED)
         .recordOutcome(context);
@@ -369,7 +369,7 @@ final class TaskRunner {
   private void recordReuse(Fragment owner, PartialState state) {
     ReuseOutcome.HIT.recordOutcome(context);
     inputs.addReusedRows(state.getSourceRowCount());
-    owner.getBenefit().recordReuse((double) (state.getSourceRowCount() - state.estimateMergeCost()) / cache.getMinSpanRowCount());
+    owner.getBenefit(cache).recordReuse((double) (state.getSourceRowCount() - state.estimateMergeCost()) / cache.getMinSpanRowCount());
     cache.addReusedRows(state.getSourceRowCount());
   }
 
