@@ -56,7 +56,10 @@ class PartialResultsTest {
           .isGreaterThan(100_000);
       assertThat(measureReusedRows(statement, "SELECT sum(random()) FROM facts f" + WINDOW))
           .isZero();
-      assertThat(measureReusedRows(statement, "SELECT DISTINCT price, page FROM facts f" + WINDOW))
+      // Not the facts: while a replaced file of theirs is masked, its spans have small states.
+      assertThat(
+              measureReusedRows(
+                  statement, "SELECT DISTINCT member_id FROM accounts WHERE tenant_id = 1"))
           .isZero();
       // Each execution joins other rows, as if the joined table had changed.
       String changingJoin =

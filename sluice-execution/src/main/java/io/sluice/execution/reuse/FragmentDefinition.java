@@ -47,7 +47,6 @@ final class FragmentDefinition {
   /** One element for each use of a parameter. */
   private final List<Integer> parameterUses = new ArrayList<>();
 
-
   private long retainedBytes;
   private boolean isVolatile;
 

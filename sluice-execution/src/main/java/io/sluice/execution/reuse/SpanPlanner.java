@@ -79,7 +79,8 @@ final class SpanPlanner {
   /** {@code minRowCount} is that of the spans for which a state is computed. */
   private record Level(
       Fragment fragment, FragmentKey key, int keyHashCode, int minRequestCount, long minRowCount) {
-    static Level createLevel(Fragment fragment, StateCache cache, QueryContext query, int timePosition) {
+    static Level createLevel(
+        Fragment fragment, StateCache cache, QueryContext query, int timePosition) {
       FragmentKey key = fragment.createKey(query, timePosition);
       return new Level(
           fragment,
@@ -143,7 +144,9 @@ final class SpanPlanner {
     this.runs = runs;
     this.factLevel = Level.createLevel(fragment.getLowestFragment(), cache, query, timePosition);
     this.joinedLevel =
-        factLevel.fragment() == fragment ? null : Level.createLevel(fragment, cache, query, timePosition);
+        factLevel.fragment() == fragment
+            ? null
+            : Level.createLevel(fragment, cache, query, timePosition);
     this.storedStates = new StoredStates(cache, factLevel.key(), query);
     this.restoration = new StateRestoration(memory);
   }

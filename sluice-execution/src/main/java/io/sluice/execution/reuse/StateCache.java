@@ -1,6 +1,6 @@
 package io.sluice.execution.reuse;
-import com.github.benmanes.caffeine.cache.Caffeine;
 
+import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.runtime.io.Clock;
 import io.sluice.runtime.memory.CacheMemory;
@@ -82,7 +82,12 @@ public final class StateCache {
   private final Map<StateKey, Entry> entries = new ConcurrentHashMap<>();
   private final Map<StateKey, PendingState> pendingStates = new ConcurrentHashMap<>();
   private final WorkingSet workingSet;
-  private final Map<FragmentDefinition, ReuseBenefit> benefits = Caffeine.newBuilder().weakKeys().executor(Runnable::run).<FragmentDefinition, ReuseBenefit>build().asMap();
+  private final Map<FragmentDefinition, ReuseBenefit> benefits =
+      Caffeine.newBuilder()
+          .weakKeys()
+          .executor(Runnable::run)
+          .<FragmentDefinition, ReuseBenefit>build()
+          .asMap();
   private final RequestCounter requests = new RequestCounter();
   private final LongAdder reusedRowCount = new LongAdder();
   private final AtomicLong pendingWriteBytes = new AtomicLong();

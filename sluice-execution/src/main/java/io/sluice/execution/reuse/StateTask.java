@@ -18,7 +18,8 @@ record StateTask(
     List<Span> scannedSpans) {
   /** Returns the cost of the input in rows, without the joins, which the query needs anyway. */
   long estimateInputCost() {
-    return Span.countRows(scannedSpans) + states.stream().mapToLong(PartialState::estimateMergeCost).sum();
+    return Span.countRows(scannedSpans)
+        + states.stream().mapToLong(PartialState::estimateMergeCost).sum();
   }
 
   long getSourceRowCount() {

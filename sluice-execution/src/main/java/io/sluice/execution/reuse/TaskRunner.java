@@ -276,7 +276,9 @@ final class TaskRunner {
     }
     PartialState state = current.computation().getState();
     StateTask task = current.task();
-    task.fragment().getBenefit(cache).recordComputation((double) task.estimateInputCost() / cache.getMinSpanRowCount());
+    task.fragment()
+        .getBenefit(cache)
+        .recordComputation((double) task.estimateInputCost() / cache.getMinSpanRowCount());
     // If the state is evicted, it must be requested as often again.
     cache.resetRequests(task.key().hashCode());
     cache.addResult(task.key(), state, query.getTaskGroup().getTenant());
@@ -369,7 +371,11 @@ final class TaskRunner {
   private void recordReuse(Fragment owner, PartialState state) {
     ReuseOutcome.HIT.recordOutcome(context);
     inputs.addReusedRows(state.getSourceRowCount());
-    owner.getBenefit(cache).recordReuse((double) (state.getSourceRowCount() - state.estimateMergeCost()) / cache.getMinSpanRowCount());
+    owner
+        .getBenefit(cache)
+        .recordReuse(
+            (double) (state.getSourceRowCount() - state.estimateMergeCost())
+                / cache.getMinSpanRowCount());
     cache.addReusedRows(state.getSourceRowCount());
   }
 
