@@ -1,10 +1,12 @@
 package io.sluice.storage.cache;
 
+import io.sluice.runtime.io.Timer;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +15,16 @@ import org.jspecify.annotations.Nullable;
  * scan gets the next permit. Thread-safe.
  */
 public final class ExtractPermits {
+  /** A scan whose client has stopped reading runs no task, and must not keep its permits. */
+  private static final Duration USE_TIMEOUT = Duration.ofMillis(250);
+
+  private enum State {
+    UNUSED,
+    USED,
+    RELEASED
+  }
+
+  private final Timer timer;
   private final Queue<Permit> waitingPermits =
       new PriorityQueue<>(Comparator.comparingLong(permit -> permit.startNanos));
   private int freeCount;
@@ -21,7 +33,7 @@ public final class ExtractPermits {
   public final class Permit {
     private final long startNanos;
     private final CompletableFuture<Void> granted = new CompletableFuture<>();
-    private final AtomicBoolean isReleased = new AtomicBoolean();
+    private final AtomicReference<State> state = new AtomicReference<>(State.UNUSED);
 
     private Permit(long startNanos) {
       this.startNanos = startNanos;
@@ -31,16 +43,32 @@ public final class ExtractPermits {
       return granted;
     }
 
-    /** Passes the granted permit on. Further calls do nothing. */
+    /** Returns false if the granted permit has expired. Otherwise the caller must release it. */
+    public boolean tryUsePermit() {
+      return state.compareAndSet(State.UNUSED, State.USED);
+    }
+
     public void releasePermit() {
-      if (isReleased.compareAndSet(false, true) && pollWaitingPermit() instanceof Permit next) {
+      passOn(State.USED);
+    }
+
+    /** Passes the granted permit on at once, unless it has been used or has expired. */
+    public void expirePermit() {
+      passOn(State.UNUSED);
+    }
+
+    private void passOn(State expected) {
+      if (state.compareAndSet(expected, State.RELEASED)
+          && pollWaitingPermit() instanceof Permit next) {
+        timer.scheduleAction(USE_TIMEOUT.toNanos(), next::expirePermit);
         next.granted.complete(null);
       }
     }
   }
 
-  ExtractPermits(int permitCount) {
+  ExtractPermits(int permitCount, Timer timer) {
     this.freeCount = permitCount;
+    this.timer = timer;
   }
 
   /** Requests a permit for a scan that began at {@code startNanos}. */

@@ -83,7 +83,8 @@ public final class SegmentCache {
     this.steps =
         new BackgroundQueue(
             ioExecutor, timer, clock, () -> queue.getUsedShare(0) < DEFERRED_WRITE_MEMORY_LIMIT);
-    this.loader = new SegmentLoader(queue, extractServer, steps, ownership, getStallMonitor());
+    this.loader =
+        new SegmentLoader(queue, extractServer, steps, ownership, timer, getStallMonitor());
     this.diskFill = new DiskFill(this, resources, steps, ownership);
     this.preloader = new Preloader(this, loader, steps, ownership, diskFill);
     this.heldUnits = new HeldUnits(this, ownership, steps);

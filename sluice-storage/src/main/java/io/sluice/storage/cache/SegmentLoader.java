@@ -2,6 +2,7 @@ package io.sluice.storage.cache;
 
 import static java.util.Objects.requireNonNull;
 
+import io.sluice.runtime.io.Timer;
 import io.sluice.storage.disk.DiskTier;
 import io.sluice.storage.segment.BucketDirectory;
 import io.sluice.storage.segment.ExtractRequest;
@@ -65,6 +66,7 @@ public final class SegmentLoader {
       ExtractServer extractServer,
       BackgroundQueue steps,
       Ownership ownership,
+      Timer timer,
       @Nullable StallMonitor stalls) {
     this.steps = steps;
     this.ownership = ownership;
@@ -76,7 +78,8 @@ public final class SegmentLoader {
     this.claims = new LoadClaims(maxScratchBytes, stalls);
     this.extractPermits =
         new ExtractPermits(
-            Math.clamp(queue.getCapacityBytes() / POOL_BYTES_PER_EXTRACT, 1, Integer.MAX_VALUE));
+            Math.clamp(queue.getCapacityBytes() / POOL_BYTES_PER_EXTRACT, 1, Integer.MAX_VALUE),
+            timer);
     this.segmentWriter = new SegmentWriter(queue, steps);
   }
 

@@ -103,13 +103,13 @@ final class ExtractTask implements ColdTask {
 
   @Override
   public boolean hasBuffers() {
-    return grant != null || permit != null;
+    return grant != null;
   }
 
   @Override
   public void releaseBuffers() {
     if (permit != null) {
-      permit.releasePermit();
+      permit.expirePermit();
     }
     permit = null;
     if (grant != null) {
@@ -145,6 +145,10 @@ final class ExtractTask implements ColdTask {
       return;
     }
     permit = null;
+    if (!held.tryUsePermit()) {
+      output.addTasks(List.of(this));
+      return;
+    }
     try {
       grant = output.takeGrant(grantBytes);
       if (grant != null) {
