@@ -24,6 +24,9 @@ Each query had one partition.
 | Mappings of rows | `traffic_sources` | 3.7 | 0.33 | 6.1 |
 | Sliding exact moments | A moving average and deviation of doubles | 95 | 25 | 34 |
 | A scan for each grouping set | `CUBE` with a distinct count | 7.7 | 2.8 | 18.2 |
+| Labels computed for each day | Groups by the year, `'-'` and the padded month | 4.3 | 0.41 to 0.70 | 6.0 |
+| | Groups by `date_trunc('month', t)::text` | 1.9 | 0.50 | |
+| Sliding sums of 38 digits | A running share of totals | 3.3 | 2.1 to 2.8 | 6.9 |
 
 Not timed apart: percentile inputs appended by group, dependent keys verified by code, and runtime filters chosen by the selectivity of all keys.
 
@@ -41,6 +44,18 @@ A first execution gains nothing, and neither does an expression whose results ha
 **Moments.** Exact sums can be subtracted, so a frame slides instead of merging partial states. Values within nine digits of the first are summed in fixed point.
 
 **Windows that stream by partition code** were rejected before any code. A tenant's segments overlap in time, ties need the full order, and the state of all partitions could not spill.
+
+## Statements that were written afterwards
+
+Forty further statements were timed once all but the last three rows of that table had been built. They took 1.53 ms on average against DuckDB's 7.45, or 4.9 times less. These remain slow:
+
+| Statement | Sluice | DuckDB | Cause |
+|---|---|---|---|
+| The most frequent of nearly unique URLs | 3.8 | 3.6 | Decompression, hashing, and ties that compare strings |
+| `sum(round(amount * 0.029 + 0.30, 2))` and `sum(amount / 1.19)` | 1.5 | 2.3 | A 128-bit division for each row |
+| `substr(t::text, 1, 10)` | 2.6 | 4.6 | Each time is formatted |
+| `exp`, `ln`, `sqrt` and `power` of 200,000 decimals, an earlier test | 57 to 161 | 13 to 16 | [Exact digits](decimal-functions.md); DuckDB uses doubles |
+| A rolling distinct count, an earlier test | 2.1 to 2.8 | 11.7 | About four times the daily count. At this size no method has 8% of the profile. |
 
 ## Mistakes
 
