@@ -71,6 +71,9 @@ class SpecializedPathsTest {
             ORDER BY event_time, url\
             """),
         new Shape(
+            FastPath.DENSE_MASKED_SUMS,
+            "SELECT sum(visitor_id), count(*) FROM e WHERE amount > -$number GROUP BY (amount > 0)::int{::float8} ORDER BY 1"),
+        new Shape(
             FastPath.WINDOW_WRAPPED_SUMS,
             """
             SELECT sum(x) OVER w, avg(x) OVER w

@@ -58,14 +58,14 @@ class LargeRandomQueryTest {
       Fuzzer fuzzer = new Fuzzer(cluster.getJdbcUrl(), data, null, List.of(0, 0), false, 1, LIMITS);
       List<String> reports = Collections.synchronizedList(new ArrayList<>());
 
-      fuzzer.checkCodedAggregations(1, 35, reports::add);
+      fuzzer.checkCodedAggregations(81, 28, reports::add);
 
       assertThat(reports).isEmpty();
       NodeApi node = new NodeApi(URI.create(cluster.getHttpUrl()), Credentials.NONE);
       for (String path :
           List.of(
               "results",
-              "masked_sums",
+              "masked_int_sums",
               "decimal_fractions",
               "widened_keys",
               "widened_fields",
