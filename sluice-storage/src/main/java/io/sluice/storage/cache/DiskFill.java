@@ -6,6 +6,7 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.storage.cache.BackgroundQueue.LoadPriority;
 import io.sluice.storage.disk.DiskTier;
+import io.sluice.storage.segment.CopyPendingException;
 import io.sluice.storage.source.Manifest;
 import io.sluice.storage.source.TenantBuckets;
 import java.time.Duration;
@@ -400,7 +401,7 @@ public final class DiskFill {
     public CompletableFuture<Void> runStep() {
       if (batch == null) {
         startBatch();
-      } else if (batch.runNextLoad() instanceof Duration delay) {
+      } else if (runNextLoad(batch) instanceof Duration delay) {
         var _ =
             delay.isZero()
                 ? steps.submitLast(priority, this)
@@ -411,6 +412,28 @@ public final class DiskFill {
         startRunners();
       }
       return BackgroundQueue.DONE;
+    }
+
+    /**
+     * A batch waits for an earlier stage of another worker, whose batches may wait for one of this
+     * worker. It therefore keeps its runner only while no earlier stage is pending here.
+     */
+    private @Nullable Duration runNextLoad(FillBatch runningBatch) {
+      try {
+        return runningBatch.runNextLoad();
+      } catch (CopyPendingException pending) {
+        synchronized (DiskFill.this) {
+          if (!(findPendingStage() instanceof FillStage first && first.compareTo(stage) < 0)) {
+            throw pending;
+          }
+          remainingTargets.add(requireNonNull(currentTarget));
+          for (Target target : remainingTargets) {
+            completeTarget(target);
+            target.pendingBuckets[stage.ordinal()].or(buckets);
+          }
+        }
+        return null;
+      }
     }
 
     private void startBatch() {

@@ -15,7 +15,9 @@ import io.sluice.storage.catalog.RefreshingCatalog;
 import io.sluice.storage.catalog.Split;
 import io.sluice.storage.catalog.TableSnapshot;
 import io.sluice.storage.segment.ExtractRequest;
+import io.sluice.storage.segment.PeerReplies;
 import io.sluice.storage.segment.PeerRequest;
+import io.sluice.storage.segment.RecordRequest;
 import io.sluice.storage.segment.SegmentKey;
 import io.sluice.storage.segment.SourceChunk;
 import io.sluice.storage.segment.UnitRequest;
@@ -292,6 +294,46 @@ class ClusterFillTest {
     assertThat(unstored.isEmpty()).isTrue();
     assertThat(cache.getDiskFill().listUnstoredBuckets(FillStage.FIRST_HOT))
         .isEqualTo(selectUnits(1).listAllBuckets());
+  }
+
+  /** The other owner's cold stage may itself wait for this worker, and so never end. */
+  @Test
+  void storesHotColumnsOfNewUnitsWhileColdColumnsWaitForAnotherWorker() throws Exception {
+    startCluster("tenant_id, event_time LIMIT 250000");
+    OwnedRows.Units units = selectUnits(0);
+    loadUnits(workers.getFirst(), units, NO_UNITS);
+    TestWorker worker = workers.getLast();
+    SegmentCache cache = worker.getCache();
+    List<PeerRequest> pendingRequests = new ArrayList<>();
+    cache
+        .getLoader()
+        .setPeers(
+            (request, _) -> {
+              if (request instanceof RecordRequest copy
+                  && copy.awaitedStage() == FillStage.FIRST_COLD.ordinal()) {
+                pendingRequests.add(request);
+                return CompletableFuture.completedFuture(Optional.of(PeerReplies.createPending()));
+              }
+              return sendRequest(worker, request);
+            },
+            WORKER_COUNT);
+    cache.setOwnership(new OwnedRows(new BitSet(), new BitSet()));
+    cache
+        .getPreloader()
+        .addTargets(TestWorker.listManifests(table), BitSet.valueOf(new long[] {0b111}));
+    worker.getPool().createQueryMemory().createAccount().reserve(POOL_BYTES / 8 * 5);
+    Random random = new Random(1);
+
+    for (int bucketCount = 16; bucketCount <= TenantBuckets.COUNT; bucketCount += 16) {
+      cache.setOwnership(new OwnedRows(new BitSet(), units.buckets().get(0, bucketCount)));
+      for (int step = 0; step < 1_000; step++) {
+        worker.runRandomOperation(random);
+      }
+    }
+
+    assertThat(pendingRequests).isNotEmpty();
+    assertThat(cache.getDiskFill().listUnstoredBuckets(FillStage.SECOND_HOT).isEmpty()).isTrue();
+    assertThat(cache.getDiskFill().listUnstoredBuckets(FillStage.SECOND_COLD).isEmpty()).isFalse();
   }
 
   @Test
