@@ -76,7 +76,7 @@ At 112 million rows a query took 0.6 to 0.8 ms, or about 3 ns a row against the 
 | System calls, 7%; about 18% with four workers and 40 million rows | A write and a wake-up for each hop | Write from the compute thread |
 
 On this processor, scalar loops and vector gathers are level: 0.3 to 0.6 ns against 0.4 to 0.6, and 0.7 to 0.9 against 0.9 to 1.1 for the test of an extremum. A byte for each DISTINCT code takes 0.28 ns, but [lost on Intel](fused-aggregation.md#what-failed).
-Each of these steps was estimated at 1 to 3% of the mix, so none was built. Arrays by session still span the whole dictionary; a directory of chunks would size them by the window.
+Each of these steps was estimated at 1 to 3% of the mix, so none was built. Arrays by session still span the whole dictionary; a directory of chunks would size them by the window. [row-loops.md](row-loops.md) continues from here.
 
 ## Shapes that remain slow
 
