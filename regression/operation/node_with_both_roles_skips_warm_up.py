@@ -1,26 +1,26 @@
-"""A restarted node with both roles is not ready during its worker's warm-up, which takes at least 10 s.
+"""A restarted node with both roles waits for its worker's compilers, and is not ready before that warm-up has ended.
 
 CONTROL=1 restarts it as a worker.
 """
 
 import contextlib
+import re
 import subprocess
 import time
 import urllib.request
+from datetime import datetime
 from pathlib import Path
 
 import duckdb
 import psycopg
 from harness import BASE_PORT, IS_CONTROL, SLUICE, create_temp_directory, run_check, wait_until
 
-MIN_WARM_UP_SECONDS = 10
-
 
 def start_node(stack: contextlib.ExitStack, data: Path, index: int, role: str = "both") -> subprocess.Popen:
     node = subprocess.Popen([SLUICE, "node", f"--role={role}", f"--data={data}", f"--state-directory={data}/.state-{index}", "--threads=1",
                              "--memory=256MB", f"--pg-port={BASE_PORT + index}", f"--http-port={BASE_PORT + 5 + index}",
                              f"--internal-port={BASE_PORT + 10 + index}", f"--join=127.0.0.1:{BASE_PORT + 10},127.0.0.1:{BASE_PORT + 11}"],
-                            stderr=subprocess.DEVNULL)
+                            stderr=stack.enter_context((data / f".log-{index}").open("w")))
     stack.callback(node.wait)
     stack.callback(node.kill)
     return node
@@ -34,6 +34,12 @@ def is_answered(index: int, path: str) -> bool:
         return False
 
 
+def read_state_times(log: Path) -> dict[str, float]:
+    """Returns when the warm-up reached each of its states."""
+    matches = re.findall(r'"time":"([^"]+)".*warm-up has reached state=(\w+)', log.read_text())
+    return {state: datetime.fromisoformat(text).timestamp() for text, state in matches}
+
+
 def find_violations() -> list[str]:
     with create_temp_directory() as data, contextlib.ExitStack() as stack:
         (data / "events").mkdir()
@@ -45,12 +51,13 @@ def find_violations() -> list[str]:
                 connection.execute(f"SELECT sum(id) FROM events WHERE tenant_id = {index % 20} AND id % 1000 <> {index}")
         nodes[1].terminate()
         nodes[1].wait()
-        start_time = time.monotonic()
         start_node(stack, data, 1, "worker" if IS_CONTROL else "both")
         assert wait_until(lambda: is_answered(1, "ready"), 240), "the restarted node did not become ready"
-        elapsed_seconds = time.monotonic() - start_time
-        print(f"{elapsed_seconds=:.1f}")
-        return [] if elapsed_seconds >= MIN_WARM_UP_SECONDS else [f"ready after {elapsed_seconds=:.1f}"]
+        ready_time, log = time.time(), data / ".log-1"
+        assert wait_until(lambda: "READY" in read_state_times(log), 240), "the warm-up did not end"
+        state_times = read_state_times(log)
+        has_waited = "COMPILING" in state_times and state_times["READY"] <= ready_time
+        return [] if has_waited else [f"{ready_time=} with {state_times=}"]
 
 
 run_check(find_violations)
