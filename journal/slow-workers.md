@@ -53,4 +53,4 @@ Three workers of 256 MB with 0.7 GB each in their disk tiers, 40 million rows, 5
 
 - A core that runs slowly but is not taken away, as under thermal throttling, changes none of the three delays.
 - With only heavy queries, healthy workers run nothing in the foreground, so a worker that lacks CPU time has no median to differ from.
-- Nine or more workers, arrivals and concurrent heavy clients were not measured.
+- Nine workers with arrivals and heavy clients were measured [only on a busy machine](resilience-benchmark.md).

@@ -54,9 +54,37 @@ All nodes and the load generator shared three cores. Single runs.
 
 The aim of a p99 under 1 s in a roll at 60% is missed. Without one of three domains the others are 90% busy, and here the new process's compilers also took their cores. The backlog then ends the shadow phase early.
 
+## Stopping a coordinator
+
+A draining coordinator refused the next query of every session, and PostgreSQL's protocol cannot ask a client to move.
+
+| Option | Verdict |
+|---|---|
+| Pass the sockets to the new process | Not built. The JDK cannot export a TLS session's state, and the successor may be on another machine. |
+| Close each session after its next result | Not built. HikariCP does not test a connection that it has just used. |
+| Refuse logins, and serve open sessions until their pools replace them | Chosen. It ends once all have been idle for 2 s, after which pools test a connection, or after 40 s. |
+
+`maintenance_fails_no_query.py` no longer permits any error, and had none in 3,200 queries through a roll and an upgrade. A client that keeps a busy connection for longer still gets one retryable error.
+
+## The steps of a roll
+
+A step now has at most a quarter of the workers, so that a cluster at 60% of its peak is 80% busy instead of 90%. Three domains therefore take six steps. That gain is computed, not measured.
+
+A roll also waits while `degraded_percent` exceeds twice its initial value plus 2. `/health` needs no password, so it has a share and no counts. The denominator is at least 100, or one slow query on an idle cluster would stop a roll.
+
+## The end of compilation
+
+Fixed intervals of 10 s made a worker ready 8 to 18 s after its compilers became idle. A sliding window of 5 s takes about 4 s. Both figures follow from the rule; the time on one whole core was not measured again.
+
+On a third of a core and with about 15 queries a second, a restarted worker used 17 s for compilation in its first 80 s, and its compilers were still active. After 12 minutes, its predecessor had used 40 s in C2 alone.
+The JVM reports the wall-clock time of compilations, so on such busy cores three of four warm-ups reached the timeout of 90 s.
+
+## From commit 0d8e8795
+
+This build's `cluster upgrade` moved two workers and two coordinators of that release in 87 s. One client had 466 right answers, and two errors 57P03 from an old coordinator's drain. The disk tiers are rebuilt.
+
 ## Open
 
-- A coordinator's restart fails its clients' next statement with a retryable error. PostgreSQL's protocol cannot ask a client to move.
-- A worker on one core is ready after about 50 s, not 30. Its rate at that moment was not measured. Shadow attempts compile no exchange.
-- `cluster roll` judges health by readiness, not by latency or errors.
-- No test upgrades between two different builds. One build rehearses it with `-Dsluice.protocol.version`.
+- The aims of a p99 under 1 s in a roll, and of readiness in 30 s on one core, are [not shown](resilience-benchmark.md). Shadow attempts compile no exchange.
+- Method profiles were measured only on saturated workers. They might help one with few queries, whose counters rise slowly.
+- No upgrade that keeps the disk tiers has run between two different builds. One build rehearses it with `-Dsluice.protocol.version`.
