@@ -48,10 +48,26 @@ Heavy queries must get about one core and arrivals need about 0.3, so the limit 
 | Each merge beyond 131,072 rows restored the dictionaries of all larger tenants, about 200 MB on each worker by calculation | Merged arrivals stay self-contained up to a 2,048th of the pool in rows | Together with the rows above and below: in mixed intervals, I/O threads took 0.22 cores instead of 0.53, and pauses 7.6% of the time instead of 11.9% |
 | A restored dictionary had room for new values, but did not know it, and copied itself for the first | It uses its capacity | Those copies were 10% of the bytes that survived young collections |
 
-Two further causes of reads with filled disks appeared:
+Light queries alone then read 0.4 MB of source files in 25 s, after 20 MB on each worker at its start. Two further defects appeared:
 
-- Erased records kept their headers, so a restart indexed them again: 3,099 failed checksums in one run, and reloads of what they hid. Erasure now replaces the header.
+- Erased records kept their headers, so a restart indexed them again: 3,099 failed checksums in one run. Erasure now replaces the header. Whether this caused the [collapse after a restart](self-contained-arrivals.md#source-reads-despite-filled-disks) is not established; none of six later restarts had one.
 - A column that is stored before it is known as a join key is dropped at its first read. That reloaded 236 small segments of `users` once. It remains.
+
+## Result
+
+**The goal is missed.** Warm intervals of 5 s with arrivals and heavy clients had 1,110 to 1,660 light queries a second, and whole runs of 60 to 330 s had 1,180 to 1,330, with a p99 of 0.3 s.
+Runs that began with cold JVMs had 670 to 1,040, and one that shared its cores with a test suite had 680. Without arrivals, warm intervals had 1,410 to 1,870.
+These builds also have faster aggregation kernels, and none was timed on an idle machine.
+
+| Heavy queries, seconds | `attribution` | `company_usage` | `export` | `page_reach` | A minute |
+|---|---|---|---|---|---|
+| Alone | 8.0 | 10.1 | 5.1 | 18.2 | 12.0 |
+| Mixed, 330 s, on a later build and a busier machine | 57 | 68 | 35 | 94 | 1.5 |
+
+That is 16% by their durations, and 12% by the count, which omits the two that were running at the end. A pair of runs under equal outside load gave 23%. The scheduler's floor is unchanged.
+
+With direct reads and two heavy clients, a cluster that got 4 of its 8 cores served 542 a second and read 0.54 GB/s. Four readers of 64 KB got 1.4 GB/s from that virtual disk.
+Beside four heavy clients, 96.9% of one client's queries stayed within 3 times their idle latency, on a busy machine.
 
 ## Load
 
@@ -72,6 +88,14 @@ A run with arrivals and heavy clients had no wrong answer among 30 sampled ones.
 - **Soft instead of weak references to free pages.** Pages were 56% of the surviving bytes. Young pauses fell from 4.3 to 3.5% of the time, but 130 MB more stayed live, and full ones rose from 4.6 to 5.1%.
 - **Starting a light query at its predicted level,** first come first served within a tenant, and quanta of 4 ms should each reduce the state that is live at once. Their rates were within the noise, in eight intervals of 10 s.
 - **A steadier cache,** from a peak of 30 s instead of 5 and an admission threshold that decays an eighth as fast, did not change the full collections for each query beyond the noise. Nor did sizing the stamps of `DISTINCT` by a window's codes.
+- **80 MB less cache** gave 20 to 40% fewer full collections for each query, 15 to 45% more bytes read, and the same CPU time, in five alternating pairs.
 - **`-XX:-ClassUnloading`.** A quarter of a full collection of 110 ms is logged as class unloading, but it stayed: that phase walks the compiled code.
-- **Idle cores.** One core of eight was idle while the compute threads waited 1.8 cores' worth in the kernel's queues. I attribute that to the busy machine, since earlier runs on an idle one had none.
+- **Idle cores.** One core of eight was idle while the compute threads waited 1.8 cores' worth in the kernel's queues. The busy machine may be the cause, since earlier runs on an idle one had none. So may pauses: a divided tenant's query waits for every worker.
 - **Not dividing tenants 2 and 3** would save about 0.25 ms for each query, by calculation. It needs other thresholds, which would fit only this benchmark.
+
+## Next
+
+- Groups of divided tenants by another key than the shard's still cost about 0.5 ms of a mean query, in a flat profile of copies and hashes. Sessions never span shards in this data, but nothing proves that to the planner.
+- Arrivals triple the full collections, to one in 3 s. Each takes 130 to 160 ms, of which compaction is a small part.
+- Only about 290 MB of a worker's 987 hold segments. Dictionaries take 90 to 120 MB, and the queries' recent peak 180 to 260.
+- Dictionary entries are still uncompressed.
