@@ -1,4 +1,4 @@
-"""In a rolling restart of nodes with both roles, each waits for its warm-up, which takes at least 10 s.
+"""In a rolling restart of nodes with both roles, the warm-up of each waits for its compilers.
 
 A node that has had no remote advice for 3 s, as on a busy machine, may skip its warm-up. It is then restarted again.
 CONTROL=1 restarts only the first node.
@@ -16,7 +16,6 @@ import psycopg
 from harness import BASE_PORT, IS_CONTROL, SLUICE, create_temp_directory, run_check, wait_until
 
 NODE_COUNT = 3
-MIN_WARM_UP_SECONDS = 10
 ADVICE_TIMEOUT_SECONDS = 3
 MAX_RESTART_COUNT = 5
 
@@ -25,7 +24,8 @@ def start_node(stack: contextlib.ExitStack, data: Path, index: int) -> subproces
     addresses = ",".join(f"127.0.0.1:{BASE_PORT + 10 + peer}" for peer in range(NODE_COUNT))
     node = subprocess.Popen([SLUICE, "node", "--role=both", f"--data={data}", f"--state-directory={data}/.state-{index}", "--threads=1",
                              "--memory=256MB", f"--pg-port={BASE_PORT + index}", f"--http-port={BASE_PORT + 5 + index}",
-                             f"--internal-port={BASE_PORT + 10 + index}", f"--join={addresses}"], stderr=subprocess.DEVNULL)
+                             f"--internal-port={BASE_PORT + 10 + index}", f"--join={addresses}"],
+                            stderr=stack.enter_context((data / f".log-{index}").open("w")))
     stack.callback(node.wait)
     stack.callback(node.kill)
     return node
@@ -60,6 +60,11 @@ def measure_warm_up(index: int, start_time: float) -> float:
     return time.monotonic() - start_time
 
 
+def has_waited_for_compilers(log: Path) -> bool:
+    assert wait_until(lambda: "state=READY" in log.read_text(), 60), f"{log=} lacks the end of the warm-up"
+    return "state=COMPILING" in log.read_text()
+
+
 def find_violations() -> list[str]:
     with create_temp_directory() as data, contextlib.ExitStack() as stack:
         (data / "events").mkdir()
@@ -75,11 +80,12 @@ def find_violations() -> list[str]:
                 start_time = time.monotonic()
                 nodes[index] = start_node(stack, data, index)
                 elapsed_seconds = measure_warm_up(index, start_time)
-                print(f"{index=} {elapsed_seconds=:.1f}")
-                if not ADVICE_TIMEOUT_SECONDS <= elapsed_seconds < MIN_WARM_UP_SECONDS:
+                has_waited = has_waited_for_compilers(data / f".log-{index}")
+                print(f"{index=} {elapsed_seconds=:.1f} {has_waited=}")
+                if has_waited or elapsed_seconds < ADVICE_TIMEOUT_SECONDS:
                     break
-            if elapsed_seconds < MIN_WARM_UP_SECONDS:
-                violations.append(f"node {index=} was ready after {elapsed_seconds=:.1f}")
+            if not has_waited:
+                violations.append(f"node {index=} skipped its warm-up, and was ready after {elapsed_seconds=:.1f}")
         return violations
 
 
