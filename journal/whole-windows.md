@@ -36,10 +36,26 @@ A sum's count is exact only for averages, so the subtraction compiles each sum a
 
 ## Results
 
-With arrivals, one heavy client and a worker of 1 GB, and with half of the queries on the ten largest tenants, as on a worker at full scale: 1,254 queries a second with reuse and 886 without.
+CPU milliseconds are those of the worker for a query, without its compiler threads. The first two rows have half of the queries on the ten largest tenants, as a worker has at full scale.
+
+| Measurement | Result | Target |
+|---|---|---|
+| Arrivals, one heavy client, a worker of 1 GB; before the last two changes | 1,254 queries a second with reuse, 886 without | 2.5 times |
+| The same worker, windows at random times, from no states | Off: 1.31 to 1.42 ms. On, in steps of 5 s: 2.13, 1.47, 1.53, 1.35, and then 0.88 to 1.14 | No loss |
+| `rolling-windows`, 40 million rows, one node | 0d8e8795: 1,552 a second. Now: 2,364 after 40 s of warm-up, and 2,885 after 55 s | 5 times |
+| A new literal in each query, three alternating runs | On: 0.84, 0.99, 1.03 ms. Off: 0.81, 1.11, 1.00. The noise exceeds the target. | 3% |
+| Eight groups over 90 days, in memory, at 4 and 40 million rows | 0.30 ms; 0.55 and 0.61 ms. Both scan about 11,000 rows. | 1.5 times |
+| `bench reuse` with kills and schema changes; before the last two changes | No difference in 4,800 sequences, with 4 restarts and 3 failovers | 100,000 |
+
+The production benchmark at full scale ran only with the first of these changes: 941, 810 and 1,102 a second with reuse, and 975, 774 and 987 without.
+Four workers on `rolling-windows`, and rows of ten times the memory, were not measured.
+
+**A test found a dependency on other tests.** A fragment's deficit lived on its interned definition, which all simulated clusters of a JVM shared until a collection. It now belongs to the worker.
 
 ## Remaining distance
 
+- The first 20 s of a new workload are slower than without reuse. A state is built in the general table, not the dense one, and its code has yet to be compiled.
+- The log of stored states drops its oldest file, so large states of sessions displace small ones that save far more. It filled its 437 MB in a minute.
 - A window that does not recur merges about 15 states. With a group for each user they reduce the rows only 3 to 9 times, and a merged group costs several rows, so that gains at most a factor of two.
 - `company_value` takes a fifth of the mix: it joins two aggregations with `users`, and its orders hardly reduce.
 - `top_referrers` hashes its 4,500 computed keys at each refresh. A stored hash for each group would let any key bypass the table, as codes do.
