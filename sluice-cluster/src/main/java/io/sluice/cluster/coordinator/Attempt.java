@@ -66,6 +66,7 @@ final class Attempt {
   private int runningWorkerCount;
   private long cpuNanos;
   private long scannedRowCount;
+  private long reusedRowCount;
   private boolean isProfiled;
 
   /** What the attempt adds to the interactive load of each worker, or null if nothing. */
@@ -445,6 +446,7 @@ final class Attempt {
     usages[usage.workerIndex()] = usage;
     cpuNanos += usage.cpuNanos() - previous.cpuNanos();
     scannedRowCount += usage.scannedRowCount() - previous.scannedRowCount();
+    reusedRowCount += usage.reusedRowCount() - previous.reusedRowCount();
     record.addUsage(previous, usage);
     return true;
   }
@@ -510,7 +512,9 @@ final class Attempt {
     if (state == State.STOPPING && runningWorkerCount == 0) {
       state = state.transitionTo(State.ENDED);
       context.attempts().remove(attemptId);
-      context.placer().recordAttempt(supervisor.getPrunedQuery(), scannedRowCount);
+      // The placement map must not depend on which states are cached.
+      long rowCount = scannedRowCount + reusedRowCount;
+      context.placer().recordAttempt(supervisor.getPrunedQuery(), rowCount);
       if (settlementAction != null) {
         settlementAction.run();
       }
