@@ -47,7 +47,9 @@ CPU milliseconds are those of the worker for a query, without its compiler threa
 | Eight groups over 90 days, in memory, at 4 and 40 million rows | 0.30 ms; 0.55 and 0.61 ms. Both scan about 11,000 rows. | 1.5 times |
 | `bench reuse` with kills and schema changes; before the last two changes | No difference in 4,800 sequences, with 4 restarts and 3 failovers | 100,000 |
 
-The production benchmark at full scale ran only with the first of these changes: 941, 810 and 1,102 a second with reuse, and 975, 774 and 987 without.
+At full scale, the production benchmark has shown no gain. With the first of these changes it had 941, 810 and 1,102 a second with reuse, and 975, 774 and 987 without.
+One later run, before deficits counted rows, had 638 against 1,182. In it the host took 0.9 cores, and the workers reloaded rows from files, which they did not without reuse.
+A likely cause is that placement measured tenants by scanned rows alone, so they seemed to shrink as their states were computed. It now counts reused rows too. No run has confirmed the cause or the fix.
 Four workers on `rolling-windows`, and rows of ten times the memory, were not measured.
 
 **A test found a dependency on other tests.** A fragment's deficit lived on its interned definition, which all simulated clusters of a JVM shared until a collection. It now belongs to the worker.
