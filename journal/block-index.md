@@ -23,6 +23,8 @@ Scans fill it as they pass, from a segment's eighth lookup, because hashing a co
 | The same without a tenant, 4 million rows; DuckDB takes 23 | 12 | 7 to 17 |
 | By an integer without a tenant; DuckDB takes 1.0 | 3.4 | 3.5 to 5.8 |
 
+**PostgreSQL is still five times as fast.** One row by tenant and text key took it 0.03 to 0.05 ms, with a B-tree over 250,000 of the rows and the simple protocol. Sluice took 0.22 to 0.26 ms once compiled, about the cost of its cheapest queries.
+
 **Lookups without a tenant gained nothing.** Most tenants' segments have too few rows for an index. Finding and pinning them takes a quarter of the time, and compressing the operand with each segment's symbols 14%.
 Only an index above the segments removes that.
 

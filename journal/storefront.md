@@ -57,6 +57,32 @@ Forty further statements were timed once all but the last three rows of that tab
 | `exp`, `ln`, `sqrt` and `power` of 200,000 decimals, an earlier test | 57 to 161 | 13 to 16 | [Exact digits](decimal-functions.md); DuckDB uses doubles |
 | A rolling distinct count, an earlier test | 2.1 to 2.8 | 11.7 | About four times the daily count. At this size no method has 8% of the profile. |
 
+## The mixes
+
+Both builds ran with default settings and 3 GB, alternately, three times for 100 bindings of each query, after 12 such passes. One client ran, so large tenants' queries had several partitions. The load average was 40 to 100.
+The figures include all changes since 0d8e8795. DuckDB 1.5 ran earlier on one thread, so its ratios are rough. `storefront` had 12 million rows, `error-tracking` 6 and the others 10.
+
+| Mix | 0d8e8795 | Now | Ratio of medians | DuckDB |
+|---|---|---|---|---|
+| `storefront`, which was tuned | 6.94, 7.04, 7.01 | 2.45, 2.57, 2.30 | 2.9 | 10.1 |
+| `helpdesk` | 2.16, 2.44, 2.45 | 1.21, 1.15, 1.14 | 2.1 | 5.2 |
+| `billing` | 2.16, 2.34, 2.32 | 2.18, 2.29, 1.92 | 1.1 | 9.6 |
+| `web-analytics` | 1.24, 1.11, 0.95 | 0.93, 0.95, 0.74 | 1.2 | 7.1 |
+| `error-tracking`, still compiling | 2.74, 2.45, 1.48 | 1.43, 2.03, 1.08 | 1.7 | 33.4 |
+| `observability`, after 4 passes and still compiling | 0.67, 0.97, 0.84 | 1.26, 0.77, 0.66 | 1.1 | 10.1 |
+
+**Only two mixes have twice the rate of 0d8e8795, and only the last two have ten times DuckDB's.** With one partition for every query, an earlier build took 1.24 ms for `storefront`, 0.75 for `helpdesk`, 1.17 for `billing` and 0.66 for `web-analytics`.
+Plans with several partitions are therefore the next step. `product_margins` takes 9.4 ms in them instead of 3.3, and `deduplicated_usage`, 45% of `billing`, 10.9 instead of about 4.5.
+
+`period_comparison` took 1.1 to 1.4 ms against 0.3 to 0.4 in 0d8e8795, and 0.42 in a build that already had all but the last changes above. A fresh node repeated it. Growing the heap was 19% of its profile, and the rest is unexplained.
+`bought_together` is 17% slower than in 0d8e8795.
+
+## Coverage
+
+`bench fuzz --large` has eight new shapes. About 900 queries matched DuckDB on the builds in between: the shapes' seeds 1 to 152, 1000 to 1079 and 5000 to 5399, 44 more of three new shapes, and 186 of the older kinds from seeds 1000 and 5000 on.
+Of 1,500 small queries and 1,500 exact statements, one differed from PostgreSQL, as it did before these changes: in exact seed 760, a conjunct overflows beside a NULL constant.
+`SpecializedPathsTest` compares each path with the general one while files change, and checks its counter.
+
 ## Mistakes
 
 - Evaluating `numeric` without encoding was expected to suffice. It left 45 ns a row, and the optimizer's rewrite gained more than it had.
