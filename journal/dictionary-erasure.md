@@ -23,6 +23,8 @@ The current generation is the highest one on disk, so it needs no record of its 
 
 A segment in memory is replaced by a new object that shares its other columns. Swapping the column in place would need a moment without pins, which a busy tenant may never have.
 
+A seeded test that runs timers in random order found a gap, in one of 76 runs: a pass that preceded the deletion of an evicted group's records took their values for used. Deleting such records has to request a pass too.
+
 ## Costs that remain
 
 - A scan adds the values of small arriving groups to the shared dictionary, where no column has their codes yet. A pass takes them for unused, and rebuilds that dictionary. This costs the tenant's partial results, at most every 5 minutes.
