@@ -76,6 +76,7 @@ final class MergeScheduler {
                 group.getTable().findGroupsToRewrite(group.getParts()).forEach(this::rewriteGroup);
                 // A group that was evicted meanwhile is never rewritten.
                 cache.deleteStoredGroups(new HashSet<>(Set.of(group.getId())));
+                cache.getEraser().requestPass();
               });
     }
   }

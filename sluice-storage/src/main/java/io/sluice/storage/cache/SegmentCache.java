@@ -233,7 +233,15 @@ public final class SegmentCache {
     extractServer.deleteParts(partIds);
     resources
         .timer()
-        .scheduleAction(0, () -> deleteStoredGroups(resources.storedGroups().findGroups(partIds)));
+        .scheduleAction(
+            0,
+            () -> {
+              Set<Long> groupIds = resources.storedGroups().findGroups(partIds);
+              deleteStoredGroups(groupIds);
+              if (!groupIds.isEmpty()) {
+                eraser.requestPass();
+              }
+            });
   }
 
   /** Starts removing the parts that {@code view} masks, because their files cannot be read. */
