@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntFunction;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,6 +39,9 @@ final class OwnershipTracker {
   /** Null if the view or a map has changed since it was computed. */
   private @Nullable Map<Member, OwnedRows> ownedRows;
 
+  /** The same for the latest map alone. */
+  private @Nullable Map<Member, OwnedRows> latestRows;
+
   PlacementMap getActiveMap() {
     return activeMap;
   }
@@ -61,6 +63,7 @@ final class OwnershipTracker {
 
   void handleViewChange() {
     ownedRows = null;
+    latestRows = null;
   }
 
   /** Counts a tick, and returns whether the latest map has become active. */
@@ -68,10 +71,12 @@ final class OwnershipTracker {
     if (activeMap == latestMap) {
       return false;
     }
+    // Workers drop the active map's units once another coordinator has activated the latest.
+    Map<Member, OwnedRows> rows =
+        latestRows != null ? latestRows : assignRows(view, List.of(latestMap));
+    latestRows = rows;
     List<Member> loadingWorkers =
-        view.members().stream()
-            .filter(member -> !member.holdsRows(findOwnedRows(member, view)))
-            .toList();
+        view.members().stream().filter(member -> !member.holdsRows(rows.get(member))).toList();
     double fillShare =
         loadingWorkers.stream().mapToDouble(worker -> worker.getUsage().fillShare()).sum();
     pendingTickCount = fillShare > pendingFillShare ? 0 : pendingTickCount + 1;
@@ -87,7 +92,7 @@ final class OwnershipTracker {
   /** Returns null unless {@code member} is a worker for which the latest map was planned. */
   @Nullable OwnedRows findOwnedRows(Member member, ClusterView view) {
     if (ownedRows == null) {
-      ownedRows = assignRows(view);
+      ownedRows = assignRows(view, List.of(activeMap, latestMap));
     }
     return ownedRows.get(member);
   }
@@ -96,14 +101,14 @@ final class OwnershipTracker {
    * A worker that is suspected or loading keeps its rows. It is soon back, and every change makes
    * the others plan their loads again.
    */
-  private Map<Member, OwnedRows> assignRows(ClusterView view) {
-    Map<Member, OwnedRows> rows = assignRows(view.listJoinedWorkers());
+  private Map<Member, OwnedRows> assignRows(ClusterView view, List<PlacementMap> maps) {
+    Map<Member, OwnedRows> rows = assignRows(view.listJoinedWorkers(), maps);
     Set<Long> plannedHashes = Set.copyOf(latestMap.getWorkerHashes());
     rows.keySet().removeIf(worker -> !plannedHashes.contains(worker.getPlacementHash()));
     return rows;
   }
 
-  private Map<Member, OwnedRows> assignRows(List<Member> workers) {
+  private Map<Member, OwnedRows> assignRows(List<Member> workers, List<PlacementMap> maps) {
     Map<Member, OwnedRows> rows = new HashMap<>();
     for (Member worker : workers) {
       rows.put(
@@ -114,9 +119,7 @@ final class OwnershipTracker {
               latestMap.getShardKeys()));
     }
     if (!workers.isEmpty()) {
-      Stream.of(activeMap, latestMap)
-          .distinct()
-          .forEach(map -> addUnits(new WorkerRing(workers, map), rows));
+      maps.stream().distinct().forEach(map -> addUnits(new WorkerRing(workers, map), rows));
     }
     return rows;
   }
