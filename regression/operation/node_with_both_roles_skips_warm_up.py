@@ -4,16 +4,15 @@ CONTROL=1 restarts it as a worker.
 """
 
 import contextlib
-import re
 import subprocess
 import time
 import urllib.request
-from datetime import datetime
 from pathlib import Path
 
 import duckdb
 import psycopg
 from harness import BASE_PORT, IS_CONTROL, SLUICE, create_temp_directory, run_check, wait_until
+from warm_up_log import read_state_times
 
 
 def start_node(stack: contextlib.ExitStack, data: Path, index: int, role: str = "both") -> subprocess.Popen:
@@ -34,12 +33,6 @@ def is_answered(index: int, path: str) -> bool:
         return False
 
 
-def read_state_times(log: Path) -> dict[str, float]:
-    """Returns when the warm-up reached each of its states."""
-    matches = re.findall(r'"time":"([^"]+)".*warm-up has reached state=(\w+)', log.read_text())
-    return {state: datetime.fromisoformat(text).timestamp() for text, state in matches}
-
-
 def find_violations() -> list[str]:
     with create_temp_directory() as data, contextlib.ExitStack() as stack:
         (data / "events").mkdir()
@@ -54,7 +47,6 @@ def find_violations() -> list[str]:
         start_node(stack, data, 1, "worker" if IS_CONTROL else "both")
         assert wait_until(lambda: is_answered(1, "ready"), 240), "the restarted node did not become ready"
         ready_time, log = time.time(), data / ".log-1"
-        assert wait_until(lambda: "READY" in read_state_times(log), 240), "the warm-up did not end"
         state_times = read_state_times(log)
         has_waited = "COMPILING" in state_times and state_times["READY"] <= ready_time
         return [] if has_waited else [f"{ready_time=} with {state_times=}"]

@@ -14,6 +14,7 @@ from pathlib import Path
 import duckdb
 import psycopg
 from harness import BASE_PORT, IS_CONTROL, SLUICE, create_temp_directory, run_check, wait_until
+from warm_up_log import read_state_times
 
 NODE_COUNT = 3
 ADVICE_TIMEOUT_SECONDS = 3
@@ -60,11 +61,6 @@ def measure_warm_up(index: int, start_time: float) -> float:
     return time.monotonic() - start_time
 
 
-def has_waited_for_compilers(log: Path) -> bool:
-    assert wait_until(lambda: "state=READY" in log.read_text(), 60), f"{log=} lacks the end of the warm-up"
-    return "state=COMPILING" in log.read_text()
-
-
 def find_violations() -> list[str]:
     with create_temp_directory() as data, contextlib.ExitStack() as stack:
         (data / "events").mkdir()
@@ -80,7 +76,11 @@ def find_violations() -> list[str]:
                 start_time = time.monotonic()
                 nodes[index] = start_node(stack, data, index)
                 elapsed_seconds = measure_warm_up(index, start_time)
-                has_waited = has_waited_for_compilers(data / f".log-{index}")
+                ready_time = time.time()
+                state_times = read_state_times(data / f".log-{index}")
+                if state_times["READY"] > ready_time:
+                    violations.append(f"node {index=} had {ready_time=} before the end of {state_times=}")
+                has_waited = "COMPILING" in state_times
                 print(f"{index=} {elapsed_seconds=:.1f} {has_waited=}")
                 if has_waited or elapsed_seconds < ADVICE_TIMEOUT_SECONDS:
                     break
