@@ -51,6 +51,7 @@ The 43 s are probably the hold time, which earlier verdicts had doubled. The wor
 
 - **A deadlock between disk fills.** Dividing the units for an upgrade stopped at 87%, and no worker copied a byte for 4 minutes. A copy of cold columns waits for the other owner's earlier stage, and held its runner meanwhile. A new map made that stage pending again on both workers, whose runners were all waiting. A batch now gives its buckets back if it must wait while an earlier stage is pending. The cause was found by reading, and a test of one worker reproduces it; the upgrade was not repeated.
 - **An upgrade waited for columns that no query reads.** It now waits for the hot ones.
+- **A second coordinator kept the old map.** `maintenance_fails_no_query.py` passed twice on busy cores, and stopped at `halved_percent=99` three times on idle ones. A coordinator waited until workers held the units of both maps, but they drop those of the old one once another coordinator has activated the new. It now waits only for those of the new map.
 - **A roll could wait for ever,** because it took each change of a fill percentage for progress, and arrivals change it all the time.
 
 ## Open
