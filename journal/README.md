@@ -6,11 +6,13 @@ Each file records one decision: its problem, the options with their figures, and
 - [A cache that new files do not invalidate](file-groups.md)
 - [A cache that survives a new column and a new coordinator](schema-changes.md)
 - [A catalog of a million files](catalog-scale.md)
+- [A sixth schema: paged lists and money](storefront.md)
 - [Admission and cancellation](admission.md)
 - [Admission and reads of ranges](range-reads.md)
 - [Aggregates of overlapping periods](rolling-aggregates.md)
 - [Aggregating over codes without group ids](fused-aggregation.md)
 - [Aggregations whose keys are nearly unique](unique-keys.md)
+- [An index of identifiers by block](block-index.md)
 - [Arriving rows outside the shared dictionaries](self-contained-arrivals.md)
 - [Audit of the promises after the rewrites](audit.md)
 - [Balancing bytes and load without agreement](placement-map.md)
@@ -19,20 +21,26 @@ Each file records one decision: its problem, the options with their figures, and
 - [Checking the promises under faults](fault-harness.md)
 - [Client protocols](client-protocols.md)
 - [Cloud catalogs, schemas, variants and tokens](catalog-connections.md)
+- [Cold scans under overload, and fills of many workers](cold-overload.md)
+- [Configuration without restarts](shared-config.md)
+- [Cost of the corrections in 0.3.0](cost-of-corrections.md)
 - [Data that exceeds memory](disk-tier.md)
 - [Decoding each row group once, and copying segments](extracts-and-copies.md)
 - [Deletes and compactions without stalls](iceberg-maintenance.md)
 - [Dividing a large tenant](shards.md)
+- [Erasing deleted values from shared dictionaries](dictionary-erasure.md)
 - [Exact averages and variances](exact-aggregates.md)
 - [Exchange: one credit stream for each pair of nodes](exchange.md)
 - [Expression evaluation](expression-evaluation.md)
 - [Fan-out and placement](placement.md)
+- [Faults and maintenance under load](resilience-benchmark.md)
 - [Files that are replaced faster than they are loaded](replaced-files.md)
 - [Filling disk tiers unit by unit, and scanning extracts meanwhile](disk-fill.md)
 - [Finding wrong values in functions and casts](function-probing.md)
 - [Floating-point sums](floating-point-sums.md)
 - [From 8 workers to 200 and 1,000](scale.md)
 - [Garbage collector and heap pages](garbage-collector.md)
+- [Generated filters](generated-filters.md)
 - [Generating TPC-H in parallel](tpch-generation.md)
 - [Hash aggregation](hash-aggregation.md)
 - [Hash join](hash-join.md)
@@ -41,6 +49,7 @@ Each file records one decision: its problem, the options with their figures, and
 - [History checks after the memory and segment redesigns](history-checks-after-redesign.md)
 - [How far the cached scan is from its roofline](cached-scan.md)
 - [Isolation: the queues outside the scheduler](isolation.md)
+- [JSON columns are jsonb](json-columns.md)
 - [JSON extraction: templates, matched a column at a time](json-extraction.md)
 - [JVM options](jvm-options.md)
 - [Joins on OR, and evicting an outer join](join-alternatives.md)
@@ -68,11 +77,14 @@ Each file records one decision: its problem, the options with their figures, and
 - [Parallelism that follows idle threads](elastic-parallelism.md)
 - [Plan cache: shapes, parameters and pinned literals](plan-cache.md)
 - [Promises that the documents stated in two strengths](stronger-promises.md)
+- [QUALIFY, ASOF JOIN, funnels and approximate percentiles](event-analytics.md)
 - [Refreshing tables, and Iceberg while data arrives](table-refresh.md)
 - [Regular expressions](regular-expressions.md)
 - [Restarts and upgrades](upgrades.md)
+- [Results as Arrow and Parquet](result-formats.md)
 - [Reuse of partial results](partial-results.md)
 - [Roots, logarithms and powers of decimals](decimal-functions.md)
+- [Routing by what a worker holds](routing-by-unit.md)
 - [Row order and tie-breakers](row-order.md)
 - [Scheduler](scheduler.md)
 - [Segment encodings: bit-packed blocks that scans read in place](segment-encodings.md)
@@ -87,18 +99,22 @@ Each file records one decision: its problem, the options with their figures, and
 - [Spill](spill.md)
 - [Spilling in a small footprint](spill-by-key.md)
 - [State machines, tenant slots and queries that kill workers](query-state-machines.md)
+- [Statements of tools](tool-statements.md)
+- [States of whole windows, joins and outer aggregations](whole-windows.md)
 - [Stored and precomputed states](stored-states.md)
 - [Streaming or loading on a cold node](cold-start.md)
 - [Suspected storage bugs that did not show](storage-leads.md)
 - [TPC-H](tpch.md)
 - [Tenant isolation and hostile input](tenant-isolation.md)
 - [The cost of merging reused states](state-merging.md)
+- [The dashboard's row loops](row-loops.md)
 - [The light mix on one node](light-mix.md)
 - [The live benchmark](live-benchmark.md)
 - [The memory cap](memory-cap.md)
 - [The memory of footers, schemas and projections](metadata-memory.md)
 - [The nearest row of each key](as-of-joins.md)
 - [The production benchmark](production-benchmark.md)
+- [The production benchmark's profile at full scale](production-profile.md)
 - [The recorded stalls, on 8 cores](stalls.md)
 - [The simulator](simulator.md)
 - [The slowest functions and operators](slow-functions.md)
@@ -106,6 +122,7 @@ Each file records one decision: its problem, the options with their figures, and
 - [Three more schemas](other-workloads.md)
 - [Time to warm up](cold-loads.md)
 - [Trailing zeros of decimals](decimal-scales.md)
+- [Two intermittent storage tests](intermittent-tests.md)
 - [Unreadable files and columns](unreadable-data.md)
 - [Views](views.md)
 - [Where a multistage query's CPU time goes](multistage-cost.md)

@@ -51,3 +51,7 @@ Half the scale gave 1,031 on half the cores, because its tenants have half the r
 
 At full scale the check ended with "Invalid Input Error: Invalid result set" in two of three runs, whenever its sample held `heavy_page_reach`. DuckDB's driver reports every failure of a streamed result that way.
 Without streaming, the message names the limit of its spill files: with 24 threads and 8 GB, 16 GB of them do not suffice. With 30 GB the query ends in 48 s. The check now has a third of the machine's memory.
+
+## Beside DuckDB
+
+Commit fbcefe02 answered 903, 884 and 934 light queries a second in `MIXED`, alternating with DuckDB's 197, 208 and 207. Its heavy queries kept 10% of their rate alone, which was 13 a minute.
