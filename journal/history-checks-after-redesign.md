@@ -21,3 +21,4 @@ Sluice's own buffers were not the cause. Of the 29 MB in the code cache, 19 MB w
 | 5,000 | Not read | 311 MB with faults, on overloaded cores that served a seventh of the usual requests |
 
 These are single runs. Heaps of up to 512 MB now use 2,000; on larger ones the bound has room. Limiting the code cache was not tried, because the serial collector frees code only in full collections.
+With that limit, the Iceberg check with seed 96 passed (9,089 requests), at 339 MB against the bound of 340.8.

@@ -88,3 +88,8 @@ This build's `cluster upgrade` moved two workers and two coordinators of that re
 - The aims of a p99 under 1 s in a roll, and of readiness in 30 s on one core, are [not shown](resilience-benchmark.md). Shadow attempts compile no exchange.
 - Method profiles were measured only on saturated workers. They might help one with few queries, whose counters rise slowly.
 - No upgrade that keeps the disk tiers has run between two different builds. One build rehearses it with `-Dsluice.protocol.version`.
+
+## Serving sessions in a drain is off by default
+
+It was first on, for 40 s. The history check with seed 95 then reported four drains of coordinators that took 28 to over 60 s, where it allows 27 s. Its clients keep their connections, as pools do by default,
+so they gained nothing and only delayed the stop. The option helps only together with a short connection lifetime, so the two are now set together.

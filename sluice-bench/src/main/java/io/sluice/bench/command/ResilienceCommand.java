@@ -113,6 +113,10 @@ final class ResilienceCommand implements Callable<Integer> {
     ConfigurationException.checkRange("--coordinators", nodes.coordinatorCount, 2, 100);
     ConfigurationException.checkRange(
         "--domains", nodes.domainCount, nodes.coordinatorCount + 1, 100);
+    // The clients' pools replace their connections within this time.
+    nodes.nodeOptions =
+        Stream.concat(Stream.of("--session-drain-timeout=40s"), nodes.nodeOptions.stream())
+            .toList();
     var history = new TableHistory();
     try (var answers = new AnswerLog(RECORDED_SHARE)) {
       try (var tables = new DirectoryTables(dataDirectory)) {

@@ -159,11 +159,16 @@ public final class CommonOptions {
       description = "Time that running queries get after SIGTERM. Default: 5min.")
   public Duration drainTimeout = Duration.ofMinutes(5);
 
+  /**
+   * Spares clients the error of a stopping coordinator, but only if their pools replace connections
+   * within this time. It is off because any other session just delays the stop. Set it together
+   * with the pools' lifetime (journal/upgrades.md).
+   */
   @Option(
       names = "--session-drain-timeout",
       paramLabel = "DURATION",
-      description = "Part of a drain in which open sessions may start queries. Default: 40s.")
-  public Duration sessionDrainTimeout = Duration.ofSeconds(40);
+      description = "Part of a drain in which open sessions may start queries. Default: 0s.")
+  public Duration sessionDrainTimeout = Duration.ZERO;
 
   @Option(
       names = "--log-level",
