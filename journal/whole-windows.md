@@ -64,3 +64,8 @@ Four workers on `rolling-windows`, and rows of ten times the memory, were not me
 - A partial step has no bypass, and the sessions of a divided tenant cross an exchange whatever is cached.
 - Locating a stored segment reads its columns' heads, which follow the rows.
 - Exact percentiles have no states, and no state serves a fragment with fewer keys or coarser buckets.
+
+## Reuse on and off at full scale
+
+One filled cluster of commit aedc589c, with 450 million rows, arrivals and two heavy clients, alternated between both settings: 20 s of warm-up and 40 s timed, on 8 cores of a machine that also ran fault tests. No answer was checked.
+Off gave 955, 1,045 and 995 light queries a second, and on 1,059, 963 and 1,062. The earlier halving did not recur, and there is still no gain beyond the noise.
