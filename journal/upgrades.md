@@ -93,3 +93,4 @@ This build's `cluster upgrade` moved two workers and two coordinators of that re
 
 It was first on, for 40 s. The history check with seed 95 then reported four drains of coordinators that took 28 to over 60 s, where it allows 27 s. Its clients keep their connections, as pools do by default,
 so they gained nothing and only delayed the stop. The option helps only together with a short connection lifetime, so the two are now set together.
+With it off, the same seed still reported one drain of 30.2 s: a stalled `COPY` held it until its read timeout, which the `--drain-timeout` of 25 s used to cut short. The next step is to wait beyond 25 s only for queries whose clients read.
