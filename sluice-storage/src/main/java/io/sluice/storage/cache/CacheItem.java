@@ -7,8 +7,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * Something that holds cache memory. An item is evicted only while nobody has it pinned, and cannot
  * be pinned afterwards, so memory that a scan references is always accounted for.
  */
-abstract sealed class CacheItem
-    permits Segment, FileGroup, SharedDictionary, CachedChunk, DictionaryLease, StoredSegment {
+abstract class CacheItem {
   private static final int EVICTED = -1;
   private static final int SHRINKING = -2;
 
@@ -73,6 +72,11 @@ abstract sealed class CacheItem
 
   /** Returns whether the item is a segment of a large group. Those have most of the bytes. */
   boolean isBulkData() {
+    return false;
+  }
+
+  /** Returns whether the item is evicted only when no other is left. */
+  boolean isEvictedLast() {
     return false;
   }
 

@@ -18,4 +18,21 @@ record CacheResources(
     StoredGroups storedGroups,
     FooterCache footers,
     Clock clock,
-    Timer timer) {}
+    Timer timer) {
+  /** Returns the bytes of stored segments and states. */
+  long getDiskBytes() {
+    return diskTier == null ? 0 : diskTier.getUsedBytes() + getStoredStateBytes();
+  }
+
+  long getStoredStateBytes() {
+    return storedGroups.findStateStore() instanceof StateStore store ? store.getUsedBytes() : 0;
+  }
+
+  boolean hasDiskTier() {
+    return diskTier != null;
+  }
+
+  boolean hasFreeDiskSpace() {
+    return diskTier != null && diskTier.hasFreeSpace();
+  }
+}

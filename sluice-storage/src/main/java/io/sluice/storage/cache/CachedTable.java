@@ -53,7 +53,7 @@ public final class CachedTable {
   private final List<CachedColumn> columns = new ArrayList<>();
   private final Map<Integer, CachedColumn> derivedColumns = new ConcurrentHashMap<>();
   private final Function<Column, ColumnFamily> families;
-  private final SegmentCache cache;
+  private final CachedTables tables;
 
   private final Map<Long, FileGroup> groupsByPart = new ConcurrentHashMap<>();
 
@@ -81,12 +81,12 @@ public final class CachedTable {
       TableDefinition definition,
       CacheResources resources,
       Function<Column, ColumnFamily> families,
-      SegmentCache cache) {
+      CachedTables tables) {
     this.definition = definition;
     this.resources = resources;
     this.partDeletes = new PartDeletes(definition);
     this.families = families;
-    this.cache = cache;
+    this.tables = tables;
     this.usedBuckets = new RecentUses(resources.clock().getNanos());
     this.tenantBuckets = new RecentUses(resources.clock().getNanos());
     this.churnEndNanos = resources.clock().getNanos();
@@ -195,7 +195,7 @@ public final class CachedTable {
       Consumer<CompletableFuture<Void>> deferralListener) {
     List<FilePart> parts =
         manifests.stream().flatMap(manifest -> manifest.parts().stream()).toList();
-    listTransferableGroups(parts).forEach(group -> GroupTransfer.transferGroup(group, this));
+    listTransferableGroups(parts).forEach(group -> getMaintenance().transferGroup(group, this));
     Map<Long, DeletedRows> deletes = new HashMap<>();
     List<PartDeletes.PendingRead> reads = partDeletes.planReads(parts, deletes);
     if (reads.stream().noneMatch(read -> read.unread().hasDeletes())) {
@@ -294,8 +294,8 @@ public final class CachedTable {
     return definition;
   }
 
-  SegmentCache getCache() {
-    return cache;
+  GroupMaintenance getMaintenance() {
+    return tables.getMaintenance();
   }
 
   CacheResources getResources() {
@@ -451,8 +451,7 @@ public final class CachedTable {
 
   /** Returns the groups that other schemas of the table have for {@code parts} without a group. */
   private List<FileGroup> listTransferableGroups(List<FilePart> parts) {
-    return cache
-        .streamTables()
+    return tables.streamTables()
         .filter(other ->
             other != this && other.definition.getRowOrderId() == definition.getRowOrderId())
         .flatMap(other ->
@@ -484,7 +483,7 @@ public final class CachedTable {
                       known.stream().filter(each -> each.manifest().id() != manifest.id()))
                   .limit(COVERS_PER_MANIFEST)
                   .toList());
-      cache.getMerges().scheduleMerge(manifest);
+      getMaintenance().scheduleMerge(manifest);
     }
     return cover;
   }

@@ -141,7 +141,7 @@ final class ColumnFamily {
    * Returns {@code column} of the pinned {@code segment} with the tenant's shared dictionary, or
    * unchanged if sharing does not pay. If it has that dictionary already, a pinned segment uses it.
    */
-  EncodedColumn shareColumn(EncodedColumn column, Segment segment, LoadBudget budget) {
+  EncodedColumn shareColumn(EncodedColumn column, DictionaryHolder segment, LoadBudget budget) {
     DictionaryDomain domain = column.getDomain();
     if (domain != null) {
       attachDomain(domain, segment);
@@ -149,18 +149,15 @@ final class ColumnFamily {
     }
     int valueCount = DictionaryDomain.countAdoptableValues(column);
     if (valueCount == 0
-        || segment.getGroup().isSelfContained()
+        || segment.isSelfContained()
         || !type.hasBitwiseEquality()
         || (segment.getRowCount() < MIN_EVIDENCE_COUNT && !hasDictionaries())) {
       return column;
     } else if (referencingTable == null && valueCount >= MIN_EVIDENCE_COUNT) {
-      referencingTable = segment.getGroup().getTable().getDefinition();
+      referencingTable = segment.getTableDefinition();
     }
     boolean keepsIndex =
-        segment.getGroup().isSmall()
-            || (segment.getGroup().isDivided
-                && resources.diskTier() == null
-                && !resources.queue().isFull());
+        segment.expectsMoreRows();
     if (keepsIndex) {
       scheduleSweep();
     }
@@ -195,7 +192,7 @@ final class ColumnFamily {
     dictionaries.remove(dictionary.getKey(), dictionary);
   }
 
-  private void attachDomain(DictionaryDomain domain, Segment segment) {
+  private void attachDomain(DictionaryDomain domain, DictionaryHolder segment) {
     for (int generation = getCurrentKey(segment.getKey()).generation();
         generation >= 0;
         generation--) {

@@ -41,7 +41,9 @@ public final class DictionaryEraser {
   /** An hour of retries, for a fill or for memory. */
   private static final int MAX_RETRY_COUNT = 720;
 
-  private final SegmentCache cache;
+  private final CachedTables tables;
+  private final SegmentLoader loader;
+  private final DiskFill diskFill;
   private final CacheResources resources;
   private final ColumnFamilies families;
 
@@ -56,8 +58,10 @@ public final class DictionaryEraser {
   @GuardedBy("this")
   private long nextPassNanos;
 
-  DictionaryEraser(SegmentCache cache, CacheResources resources, ColumnFamilies families) {
-    this.cache = cache;
+  DictionaryEraser(CachedTables tables, SegmentLoader loader, DiskFill diskFill, CacheResources resources, ColumnFamilies families) {
+    this.tables = tables;
+    this.loader = loader;
+    this.diskFill = diskFill;
     this.resources = resources;
     this.families = families;
     this.nextPassNanos = resources.clock().getNanos();
@@ -77,7 +81,7 @@ public final class DictionaryEraser {
   }
 
   public boolean mayHaveDictionaries() {
-    return cache.getDiskBytes() > 0 || families.hasResidentDictionaries();
+    return resources.getDiskBytes() > 0 || families.hasResidentDictionaries();
   }
 
   /**
@@ -93,8 +97,8 @@ public final class DictionaryEraser {
     RecordSelection records = selectRecords(references);
     return dictionary ->
         !dictionary.isSealed()
-            && cache.streamTables().noneMatch(CachedTable::hasObsoleteParts)
-            && !new DictionaryUsers(cache, dictionary).hasUnusedEntries(records);
+            && tables.streamTables().noneMatch(CachedTable::hasObsoleteParts)
+            && !new DictionaryUsers(tables, loader, dictionary).hasUnusedEntries(records);
   }
 
   private void startPass() {
@@ -131,7 +135,7 @@ public final class DictionaryEraser {
           .scheduleAction(
               RETRY_DELAY.toNanos(),
               () -> {
-                new DictionaryUsers(cache, dictionary).replaceSegments();
+                new DictionaryUsers(tables, loader, dictionary).replaceSegments();
                 releaseSealed(dictionary, retryCount + 1);
               });
     }
@@ -161,7 +165,7 @@ public final class DictionaryEraser {
       long startNanos = resources.clock().getNanos();
       // A fill copies a dictionary before the columns that use it.
       boolean hasRun =
-          (retryCount >= MAX_RETRY_COUNT || !cache.getDiskFill().hasRunningBatch())
+          (retryCount >= MAX_RETRY_COUNT || !diskFill.hasRunningBatch())
               && tryCleanDictionaries();
       retryCount += hasRun ? 0 : 1;
       long pauseNanos =
@@ -202,7 +206,7 @@ public final class DictionaryEraser {
         dictionary = reference.family().pinDictionary(reference.key(), budget);
       }
       try {
-        DictionaryUsers users = new DictionaryUsers(cache, dictionary);
+        DictionaryUsers users = new DictionaryUsers(tables, loader, dictionary);
         if (users.hasUnusedEntries(records)) {
           users.recodeColumns();
           sealedIds.add(reference.family().computeDictionaryId(reference.key()));

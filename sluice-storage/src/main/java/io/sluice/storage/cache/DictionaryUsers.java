@@ -34,7 +34,8 @@ final class DictionaryUsers {
     void visitColumn(RecordKey key, EncodedColumn column, int rowCount, LoadBudget budget);
   }
 
-  private final SegmentCache cache;
+  private final CachedTables tables;
+  private final SegmentLoader loader;
   private final SharedDictionary dictionary;
   private final ColumnFamily family;
   private final SegmentKey segmentKey;
@@ -43,8 +44,9 @@ final class DictionaryUsers {
   private final @Nullable DiskTier diskTier;
   private final int dictionaryId;
 
-  DictionaryUsers(SegmentCache cache, SharedDictionary dictionary) {
-    this.cache = cache;
+  DictionaryUsers(CachedTables tables, SegmentLoader loader, SharedDictionary dictionary) {
+    this.tables = tables;
+    this.loader = loader;
     this.dictionary = dictionary;
     this.family = dictionary.getFamily();
     this.segmentKey = dictionary.getKey().segmentKey();
@@ -105,8 +107,7 @@ final class DictionaryUsers {
     visitSegments(original -> {
       FileGroup group = original.getGroup();
       LoadOutcome outcome =
-          cache
-              .getLoader()
+          loader
               .runClaimed(
                   SegmentLoad.forKeys(group, List.of(segmentKey), List.of(), 0),
                   () -> {
@@ -175,7 +176,7 @@ final class DictionaryUsers {
 
   private void visitSegments(Consumer<Segment> visitor) {
     for (FileGroup group :
-        cache.streamTables().flatMap(table -> table.listGroups().stream()).toList()) {
+        tables.streamTables().flatMap(table -> table.listGroups().stream()).toList()) {
       if (group.tryPinSegment(segmentKey, List.of()) instanceof Segment segment) {
         try {
           if (segment.listDictionaries().contains(dictionary)) {

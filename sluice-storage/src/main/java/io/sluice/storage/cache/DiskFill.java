@@ -93,7 +93,8 @@ public final class DiskFill {
   /** The targets that the next batches of {@code stage} span. */
   private record Window(FillStage stage, List<Target> targets) {}
 
-  private final SegmentCache cache;
+  private final CachedTables tables;
+  private final SegmentLoader loader;
   private final CacheResources resources;
   private final BackgroundQueue steps;
   private final Ownership ownership;
@@ -107,8 +108,9 @@ public final class DiskFill {
   private final Map<LoadPriority, Integer> runnerCounts = new EnumMap<>(LoadPriority.class);
 
   DiskFill(
-      SegmentCache cache, CacheResources resources, BackgroundQueue steps, Ownership ownership) {
-    this.cache = cache;
+      CachedTables tables, SegmentLoader loader, CacheResources resources, BackgroundQueue steps, Ownership ownership) {
+    this.tables = tables;
+    this.loader = loader;
     this.resources = resources;
     this.steps = steps;
     this.ownership = ownership;
@@ -169,7 +171,7 @@ public final class DiskFill {
     synchronized (this) {
       if (targets.get(manifestKey) instanceof Target target
           && !target.hotColumns.isEmpty()
-          && cache.hasFreeDiskSpace()) {
+          && resources.hasFreeDiskSpace()) {
         BitSet hotBuckets = target.addUnstoredBuckets(newBuckets, FillStage::isHot);
         BitSet coldBuckets = target.addUnstoredBuckets(newBuckets, stage -> !stage.isHot());
         for (FillStage stage : FillStage.values()) {
@@ -206,7 +208,7 @@ public final class DiskFill {
           estimateBytes(target, FillStage.FIRST_HOT)
               * ownership.listUnitBuckets(target.manifest.table(), false).cardinality();
     }
-    return byteCount / TenantBuckets.COUNT > cache.getCapacityBytes();
+    return byteCount / TenantBuckets.COUNT > resources.queue().getCapacityBytes();
   }
 
   private int getRunnerLimit() {
@@ -214,7 +216,7 @@ public final class DiskFill {
   }
 
   private long getMaxDictionaryBytes() {
-    return cache.getCapacityBytes() / DICTIONARY_CAPACITY_DIVISOR / getRunnerLimit();
+    return resources.queue().getCapacityBytes() / DICTIONARY_CAPACITY_DIVISOR / getRunnerLimit();
   }
 
   private void startRunners() {
@@ -263,7 +265,7 @@ public final class DiskFill {
     if (stage == null || stage.getPriority() != priority) {
       return null;
     }
-    int peerCount = cache.getLoader().getPeerCount();
+    int peerCount = loader.getPeerCount();
     long remainingBytes =
         peerCount > 1 ? diskTier.getCapacityBytes() / DISK_BYTES_PER_SPOOLED_BYTE * peerCount : 0;
     List<Target> selected = new ArrayList<>();
@@ -290,7 +292,7 @@ public final class DiskFill {
 
   /** Estimates the size of a stage's columns in all buckets of {@code target}. */
   private long estimateBytes(Target target, FillStage stage) {
-    CachedTable table = cache.getTable(target.manifest.table());
+    CachedTable table = tables.getTable(target.manifest.table());
     return target.rowCount
         * (CachedColumn.estimateRowBytes(table.listColumns(target.listColumnIndexes(stage))) - 1);
   }
@@ -301,13 +303,13 @@ public final class DiskFill {
     List<FillBatch.Item> items = new ArrayList<>();
     BitSet columnIndexes = target.listColumnIndexes(stage);
     if (targets.get(target.manifest.key()) == target && !columnIndexes.isEmpty()) {
-      for (Manifest shard : cache.listActiveShards(target.manifest)) {
+      for (Manifest shard : tables.listActiveShards(target.manifest)) {
         BitSet owned = ownership.listBuckets(shard.table(), stage.isStandby());
         owned.and(buckets);
         if (!owned.isEmpty()) {
           items.add(
               new FillBatch.Item(
-                  cache.getTable(shard.table()), shard, owned, columnIndexes, stage.isHot()));
+                  tables.getTable(shard.table()), shard, owned, columnIndexes, stage.isHot()));
         }
       }
     }
@@ -327,7 +329,7 @@ public final class DiskFill {
         try {
           for (FileGroup group : item.listStoredGroups()) {
             importer.importDirectories(group, item.buckets());
-            cache.getLoader().loadDirectories(group, item.buckets(), LoadCause.OVERFLOW);
+            loader.loadDirectories(group, item.buckets(), LoadCause.OVERFLOW);
             group
                 .listEntries(item.buckets())
                 .forEach(entry -> rowCounts[entry.key().getBucket()] += entry.rowCount());
@@ -445,9 +447,9 @@ public final class DiskFill {
       }
       stage = window.stage();
       RecordImporter importer =
-          new RecordImporter(cache.getLoader(), resources, stage, copiedBytes);
+          new RecordImporter(loader, resources, stage, copiedBytes);
       long[] rowCounts =
-          cache.getLoader().getPeerCount() > 1
+          loader.getPeerCount() > 1
               ? countPendingRows(window, importer)
               : new long[TenantBuckets.COUNT];
       synchronized (DiskFill.this) {
@@ -461,7 +463,7 @@ public final class DiskFill {
       remainingTargets.addAll(orderTargets(window.targets()));
       batch =
           new FillBatch(
-              cache.getLoader(),
+              loader,
               new RetainedDictionaries(
                   resources.queue(), resources.timer(), getMaxDictionaryBytes()),
               importer,
@@ -477,7 +479,7 @@ public final class DiskFill {
         currentTarget = remainingTargets.poll();
         if (currentTarget == null) {
           return null;
-        } else if (cache.hasFreeDiskSpace()) {
+        } else if (resources.hasFreeDiskSpace()) {
           items.addAll(listItems(currentTarget, stage, buckets));
         }
       }

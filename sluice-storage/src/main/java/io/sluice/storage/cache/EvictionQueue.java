@@ -232,7 +232,7 @@ final class EvictionQueue {
       evictedBytes +=
           admitItems(probationaryItems, Integer.MAX_VALUE, bytes - evictedBytes, minValue);
       if (includeProtected) {
-        evictedBytes += evictProtected(bytes - evictedBytes, item -> !(item instanceof FileGroup));
+        evictedBytes += evictProtected(bytes - evictedBytes, item -> !item.isEvictedLast());
         if (evictedBytes == 0) {
           long nanos = clock.getNanos();
           evictedBytes = evictProtected(bytes, item -> nanos - item.lastUseNanos >= minIdleNanos);

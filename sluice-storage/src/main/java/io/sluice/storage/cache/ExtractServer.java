@@ -1,5 +1,8 @@
 package io.sluice.storage.cache;
 
+import io.sluice.storage.segment.PeerReplies;
+import io.sluice.storage.store.ScopedBudget;
+
 import io.sluice.storage.disk.DiskTier;
 import io.sluice.storage.segment.ChunkReader;
 import io.sluice.storage.segment.CopyRequest;
@@ -45,7 +48,12 @@ public final class ExtractServer {
   /** A spooled chunk pins between 3 and 40 KB for the positions of its blocks. */
   private static final int POOL_BYTES_PER_SPOOLED_CHUNK = 256 << 10;
 
-  private final SegmentCache cache;
+  private final CachedTables tables;
+  private final SegmentLoader loader;
+  private final Preloader preloader;
+  private final DiskFill diskFill;
+  private final DictionaryEraser eraser;
+  private final Ownership ownership;
   private final @Nullable ChunkSpool spool;
   private final CacheResources resources;
   private final EvictionQueue queue;
@@ -56,8 +64,13 @@ public final class ExtractServer {
   /** An encoded extract, whose memory stays reserved until {@code releaseAction} runs. */
   public record Extract(byte[] content, Runnable releaseAction) {}
 
-  ExtractServer(SegmentCache cache, CacheResources resources) {
-    this.cache = cache;
+  ExtractServer(CachedTables tables, SegmentLoader loader, Preloader preloader, DiskFill diskFill, DictionaryEraser eraser, Ownership ownership, CacheResources resources) {
+    this.tables = tables;
+    this.loader = loader;
+    this.preloader = preloader;
+    this.diskFill = diskFill;
+    this.eraser = eraser;
+    this.ownership = ownership;
     this.spool =
         resources.diskTier() instanceof DiskTier diskTier ? new ChunkSpool(diskTier) : null;
     this.resources = resources;
@@ -67,9 +80,7 @@ public final class ExtractServer {
             queue, resources.timer(), queue.getCapacityBytes() / DICTIONARY_CAPACITY_DIVISOR);
   }
 
-  RetainedDictionaries getExportedDictionaries() {
-    return exportedDictionaries;
-  }
+  
 
   /** Returns the requested extract, or fails if it does not fit or cannot be read. Blocks. */
   public Extract createExtract(PeerRequest request) {
@@ -77,11 +88,11 @@ public final class ExtractServer {
       byte[] content =
           switch (request) {
             case ExtractRequest extract -> encodeExtract(extract, budget);
-            case CopyRequest copy -> SegmentExporter.exportSegments(cache, copy, budget);
+            case CopyRequest copy -> exportSegments(copy, budget);
             case RecordRequest records ->
-                RecordExporter.exportRecords(cache, resources.diskTier(), records, budget);
+                RecordExporter.exportRecords(diskFill, resources.diskTier(), records, budget);
             case DictionaryRequest dictionaries ->
-                RecordExporter.exportDictionaries(cache, dictionaries, budget);
+                RecordExporter.exportDictionaries(tables.getTable(dictionaries.table()), eraser, dictionaries, budget);
             case DeleteRequest deletes ->
                 readChunk(
                     deletes.computeReadId(),
@@ -117,6 +128,23 @@ public final class ExtractServer {
     chunks.values().forEach(chunk -> chunk.markObsolete(partIds));
   }
 
+  /** Returns the reply, which is empty unless all requested rows and columns are cached. */
+  private byte[] exportSegments(CopyRequest request, LoadBudget budget) {
+    CachedTable table = tables.getTable(request.table());
+    if (request.partIds().stream().anyMatch(partId -> table.findGroup(partId) == null)) {
+      preloader.restoreGroups(table, request.manifestKey());
+    }
+    // Read first, because the loads may end during the export.
+    boolean isPending =
+        request.mayWait()
+            && preloader.getState() == PreloadState.LOADING_FIRST
+            && ownership.listBuckets(table.getDefinition(), false).get(request.bucket());
+    try (ScopedBudget scratch = new ScopedBudget(budget)) {
+      byte[] extract = new SegmentExporter(table, request, loader, exportedDictionaries, scratch).tryExport(table);
+      return extract != null ? extract : isPending ? PeerReplies.createPending() : new byte[0];
+    }
+  }
+
   private byte[] encodeExtract(ExtractRequest request, LoadBudget budget) {
     return readChunk(
         request.computePartitioningId(),
@@ -129,7 +157,7 @@ public final class ExtractServer {
     Function<ExtractRequest, byte[]> extractor = request -> encodeExtract(request, budget);
     long partId = chunk.parts().getFirst().id();
     if (SourceChunk.needsIndex(chunk.parts())
-        && cache.getTable(chunk.table().selectShard(null)).findGroup(partId)
+        && tables.getTable(chunk.table().selectShard(null)).findGroup(partId)
             instanceof FileGroup group
         && (group.getParts().size() == 1 || group.findIndex() != null)) {
       int partIndex = group.getParts().stream().map(FilePart::id).toList().indexOf(partId);

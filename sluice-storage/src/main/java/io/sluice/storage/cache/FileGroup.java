@@ -389,7 +389,7 @@ public final class FileGroup extends CacheItem {
         && parts.size() > 1
         && (getRowCount() <= MAX_RELOADED_ROW_COUNT
             || (!isMerged && nanos - creationNanos < MAX_COLD_AGE_NANOS))) {
-      table.getCache().getReplacer().divideGroup(this);
+      table.getMaintenance().divideGroup(this);
     }
   }
 
@@ -527,6 +527,11 @@ public final class FileGroup extends CacheItem {
   @Override
   boolean isEvictable() {
     return super.isEvictable() && (data != null || recordReaderCount.get() == 0);
+  }
+
+  @Override
+  boolean isEvictedLast() {
+    return true;
   }
 
   @Override

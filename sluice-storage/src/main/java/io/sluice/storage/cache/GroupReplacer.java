@@ -1,5 +1,8 @@
 package io.sluice.storage.cache;
 
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+
 import io.sluice.storage.cache.BackgroundQueue.LoadPriority;
 import io.sluice.storage.catalog.PartInventory;
 import io.sluice.storage.source.FilePart;
@@ -19,14 +22,20 @@ final class GroupReplacer {
 
   private static final int MAX_DIVIDED_GROUP_COUNT = 32;
 
-  private final SegmentCache cache;
+  private final CachedTables tables;
+  private final Preloader preloader;
+  private final DictionaryEraser eraser;
+  private final Consumer<LongPredicate> partDeleter;
   private final CacheResources resources;
   private final BackgroundQueue steps;
   private final Ownership ownership;
 
   GroupReplacer(
-      SegmentCache cache, CacheResources resources, BackgroundQueue steps, Ownership ownership) {
-    this.cache = cache;
+      CachedTables tables, Preloader preloader, DictionaryEraser eraser, Consumer<LongPredicate> partDeleter, CacheResources resources, BackgroundQueue steps, Ownership ownership) {
+    this.tables = tables;
+    this.preloader = preloader;
+    this.eraser = eraser;
+    this.partDeleter = partDeleter;
     this.resources = resources;
     this.steps = steps;
     this.ownership = ownership;
@@ -51,7 +60,7 @@ final class GroupReplacer {
             .map(FilePart::id)
             .collect(Collectors.toSet());
     if (!obsoleteIds.isEmpty()) {
-      cache.deleteParts(obsoleteIds::contains);
+      partDeleter.accept(obsoleteIds::contains);
     }
     resources
         .timer()
@@ -81,8 +90,7 @@ final class GroupReplacer {
                   priority,
                   groups,
                   each ->
-                      cache
-                          .getPreloader()
+                      preloader
                           .loadMissing(priority, each, buckets, columns)
                           .thenRun(() -> each.isDivided = false));
             });
@@ -103,12 +111,12 @@ final class GroupReplacer {
                 scheduleEviction(groups);
                 return;
               }
-              cache.deleteStoredGroups(
+              tables.deleteStoredGroups(
                   groups.stream()
                       .map(FileGroup::getId)
                       .collect(Collectors.toCollection(HashSet::new)));
               if (groups.stream().anyMatch(group -> group.hasLostParts)) {
-                cache.getEraser().requestPass();
+                eraser.requestPass();
               }
             });
   }

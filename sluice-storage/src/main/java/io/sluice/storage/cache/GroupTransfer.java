@@ -27,15 +27,15 @@ final class GroupTransfer {
   }
 
   /** Adds a copy of {@code source} to {@code table}, unless that has any of its parts. Blocks. */
-  static void transferGroup(FileGroup source, CachedTable table) {
+  static void transferGroup(FileGroup source, CachedTable table, GroupReplacer replacer) {
     synchronized (source.transferLock) {
       if (table.findGroups(source.getParts()).isEmpty()) {
-        new GroupTransfer(source, table).copyGroup();
+        new GroupTransfer(source, table).copyGroup(replacer);
       }
     }
   }
 
-  private void copyGroup() {
+  private void copyGroup(GroupReplacer replacer) {
     if (!target.tryAdmit()) {
       return;
     }
@@ -46,7 +46,7 @@ final class GroupTransfer {
       target.recordLoad(source.listLoadedBuckets(), List.copyOf(columns.values()));
       target.isMerged = true;
       target.isDivided = source.isDivided;
-      target.getTable().getCache().getReplacer().publishCopy(source, target);
+      replacer.publishCopy(source, target);
     } finally {
       target.releasePin();
     }

@@ -168,7 +168,7 @@ final class GroupWriter implements AutoCloseable {
   boolean tryStoreDirectories() {
     if (diskTier == null
         || group.isRetired()
-        || !group.getResources().storedGroups().tryAddGroup(group)) {
+        || !group.getResources().storedGroups().tryAddGroup(group.getId(), group.getParts())) {
       return false;
     }
     for (int bucket = 0; bucket < TenantBuckets.COUNT; bucket++) {

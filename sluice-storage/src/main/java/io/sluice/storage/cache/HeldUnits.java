@@ -11,15 +11,19 @@ import io.sluice.storage.cache.BackgroundQueue.LoadPriority;
  * same time, so those are no reason to prefer another one.
  */
 final class HeldUnits {
-  private final SegmentCache cache;
+  private final Preloader preloader;
+  private final DiskFill diskFill;
+  private final CacheResources resources;
   private final Ownership ownership;
   private final BackgroundQueue steps;
 
   @GuardedBy("this")
   private OwnedRows.Units held = OwnedRows.Units.createEmpty();
 
-  HeldUnits(SegmentCache cache, Ownership ownership, BackgroundQueue steps) {
-    this.cache = cache;
+  HeldUnits(Preloader preloader, DiskFill diskFill, CacheResources resources, Ownership ownership, BackgroundQueue steps) {
+    this.preloader = preloader;
+    this.diskFill = diskFill;
+    this.resources = resources;
     this.ownership = ownership;
     this.steps = steps;
   }
@@ -31,7 +35,7 @@ final class HeldUnits {
     if (ownership.setRows(rows)) {
       held = held.intersectUnits(rows.listAllUnits());
       if (!hadRows) {
-        cache.getPreloader().resetProgress();
+        preloader.resetProgress();
       }
       // Most changes move a few units, or only exchange the roles of their owners.
       OwnedRows.Units added =
@@ -40,7 +44,7 @@ final class HeldUnits {
                   rows.shardKeys().equals(previous.shardKeys())
                       ? previous.listAllUnits()
                       : OwnedRows.Units.createEmpty());
-      cache.getPreloader().repeatPasses(added.listAllBuckets());
+      preloader.repeatPasses(added.listAllBuckets());
     }
   }
 
@@ -48,9 +52,9 @@ final class HeldUnits {
   synchronized OwnedRows.Units listUnits() {
     OwnedRows rows = ownership.getRows();
     OwnedRows.Units owned = rows.listAllUnits();
-    if (!cache.getPreloader().hasTargets()) {
+    if (!preloader.hasTargets()) {
       // Both owners fill their memory at the same time, but a second disk tier follows the first.
-      held = cache.hasDiskTier() ? held : owned;
+      held = resources.hasDiskTier() ? held : owned;
       return owned;
     } else if (!held.equals(owned)) {
       held =
@@ -65,8 +69,8 @@ final class HeldUnits {
   }
 
   private OwnedRows.Units selectLoaded(OwnedRows.Units units, FillStage stage, LoadPriority pass) {
-    if (cache.hasDiskTier()) {
-      return units.excludeBuckets(cache.getDiskFill().listUnstoredBuckets(stage));
+    if (resources.hasDiskTier()) {
+      return units.excludeBuckets(diskFill.listUnstoredBuckets(stage));
     }
     return steps.isBusy(pass) ? OwnedRows.Units.createEmpty() : units;
   }

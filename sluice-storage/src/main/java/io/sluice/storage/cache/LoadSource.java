@@ -1,5 +1,7 @@
 package io.sluice.storage.cache;
 
+import java.util.function.Function;
+
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.storage.disk.DiskTier;
@@ -25,7 +27,7 @@ final class LoadSource {
   private final FileGroup group;
   private final LoadCause cause;
   private final ExtractSource peers;
-  private final ExtractServer extractServer;
+  private final Function<ExtractRequest, byte[]> localDecoder;
   private final Ownership ownership;
   private final BackgroundQueue steps;
   private final long maxSliceBytes;
@@ -37,7 +39,7 @@ final class LoadSource {
       SegmentLoad load,
       LoadCause cause,
       ExtractSource peers,
-      ExtractServer extractServer,
+      Function<ExtractRequest, byte[]> localDecoder,
       Ownership ownership,
       BackgroundQueue steps,
       long maxSliceBytes) {
@@ -46,7 +48,7 @@ final class LoadSource {
     this.group = load.group();
     this.cause = cause;
     this.peers = peers;
-    this.extractServer = extractServer;
+    this.localDecoder = localDecoder;
     this.ownership = ownership;
     this.maxSliceBytes = maxSliceBytes;
   }
@@ -144,9 +146,7 @@ final class LoadSource {
 
   private byte[] decodeLocally(ExtractRequest request) {
     try {
-      ExtractServer.Extract extract = extractServer.createExtract(request);
-      extract.releaseAction().run();
-      return extract.content();
+      return localDecoder.apply(request);
     } catch (QueryException failure) {
       if (failure.getSqlState() == SqlState.PROGRAM_LIMIT_EXCEEDED) {
         group.hasOversizedChunk = true;

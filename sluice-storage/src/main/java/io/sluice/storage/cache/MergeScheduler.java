@@ -31,7 +31,11 @@ final class MergeScheduler {
 
   private static final int ROWS_PER_STEP = 128 * 1024;
 
-  private final SegmentCache cache;
+  private final CachedTables tables;
+  private final SegmentLoader loader;
+  private final Preloader preloader;
+  private final GroupReplacer replacer;
+  private final DictionaryEraser eraser;
   private final CacheResources resources;
   private final BackgroundQueue steps;
   private final Ownership ownership;
@@ -45,8 +49,12 @@ final class MergeScheduler {
   private final AtomicLong examinationCount = new AtomicLong();
 
   MergeScheduler(
-      SegmentCache cache, CacheResources resources, BackgroundQueue steps, Ownership ownership) {
-    this.cache = cache;
+      CachedTables tables, SegmentLoader loader, Preloader preloader, GroupReplacer replacer, DictionaryEraser eraser, CacheResources resources, BackgroundQueue steps, Ownership ownership) {
+    this.tables = tables;
+    this.loader = loader;
+    this.preloader = preloader;
+    this.replacer = replacer;
+    this.eraser = eraser;
     this.resources = resources;
     this.steps = steps;
     this.ownership = ownership;
@@ -75,8 +83,8 @@ final class MergeScheduler {
               () -> {
                 group.getTable().findGroupsToRewrite(group.getParts()).forEach(this::rewriteGroup);
                 // A group that was evicted meanwhile is never rewritten.
-                cache.deleteStoredGroups(new HashSet<>(Set.of(group.getId())));
-                cache.getEraser().requestPass();
+                tables.deleteStoredGroups(new HashSet<>(Set.of(group.getId())));
+                eraser.requestPass();
               });
     }
   }
@@ -98,7 +106,7 @@ final class MergeScheduler {
 
   /** A group that also serves another manifest stays apart, so that merged groups stay bounded. */
   private void planMerge(Manifest manifest, boolean isIdle) {
-    CachedTable table = cache.getTable(manifest.table());
+    CachedTable table = tables.getTable(manifest.table());
     Cover cover = table.findKnownCover(manifest);
     if (cover == null) {
       return;
@@ -137,9 +145,9 @@ final class MergeScheduler {
     BitSet buckets = ownership.listActiveBuckets(table, true);
     Set<CachedColumn> columns = new HashSet<>(table.listColumns(table.listUsedColumns()));
     groups.forEach(group -> columns.addAll(group.listLoadedColumns()));
-    long remainingRowCount = cache.getLoader().computeMaxLoadRowCount(List.copyOf(columns));
+    long remainingRowCount = loader.computeMaxLoadRowCount(List.copyOf(columns));
     long remainingGroupRowCount =
-        CachePolicy.computeMaxGroupRows(manifest, cache.getCapacityBytes());
+        CachePolicy.computeMaxGroupRows(manifest, resources.queue().getCapacityBytes());
     for (int index = 0; index < groups.size(); index++) {
       FileGroup group = groups.get(index);
       remainingGroupRowCount -= group.getRowCount();
@@ -167,7 +175,7 @@ final class MergeScheduler {
     }
     BitSet buckets = ownership.listActiveBuckets(inputs.getFirst().getTable(), true);
     inputs.forEach(input -> SegmentLoader.recordStoredSegments(input, buckets));
-    GroupMerge merge = new GroupMerge(inputs, cache.getLoader());
+    GroupMerge merge = new GroupMerge(inputs, loader);
     buckets.and(merge.listLoadedBuckets());
     var _ =
         steps
@@ -175,8 +183,7 @@ final class MergeScheduler {
                 LoadPriority.MERGE,
                 merge.listInputsToComplete(),
                 input ->
-                    cache
-                        .getPreloader()
+                    preloader
                         .loadMissing(LoadPriority.MERGE, input, buckets, merge.getColumns()))
             .thenCompose(_ -> {
               // The merged group would have only the columns and buckets that all inputs have.
@@ -186,7 +193,7 @@ final class MergeScheduler {
               }
               return steps
                   .submitFirst(LoadPriority.MERGE, List.of(merge), _ -> runMerge(merge, buckets))
-                  .thenRun(() -> cache.getReplacer().retireGroups(inputs));
+                  .thenRun(() -> replacer.retireGroups(inputs));
             });
     return true;
   }
@@ -212,7 +219,7 @@ final class MergeScheduler {
               return BackgroundQueue.DONE;
             })
         .thenRun(() -> {
-          cache.getReplacer().publishGroup(merged);
+          replacer.publishGroup(merged);
           merged.releasePin();
         });
   }

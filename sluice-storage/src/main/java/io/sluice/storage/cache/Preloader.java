@@ -61,7 +61,8 @@ public final class Preloader {
     }
   }
 
-  private final SegmentCache cache;
+  private final CachedTables tables;
+  private final CacheResources resources;
   private final SegmentLoader loader;
   private final BackgroundQueue steps;
   private final Ownership ownership;
@@ -72,16 +73,29 @@ public final class Preloader {
   private final SequencedMap<Long, Target> targets = new LinkedHashMap<>();
 
   Preloader(
-      SegmentCache cache,
+      CachedTables tables, CacheResources resources,
       SegmentLoader loader,
       BackgroundQueue steps,
       Ownership ownership,
       DiskFill diskFill) {
     this.diskFill = diskFill;
-    this.cache = cache;
+    this.tables = tables;
+    this.resources = resources;
     this.loader = loader;
     this.steps = steps;
     this.ownership = ownership;
+  }
+
+  PreloadState getState() {
+    if (steps.isBusy(LoadPriority.OWNED)
+        || steps.isBusy(LoadPriority.OVERFLOW)) {
+      return PreloadState.LOADING_FIRST;
+    } else if (steps.isBusy(LoadPriority.STANDBY)) {
+      return PreloadState.LOADING_SECOND;
+    }
+    return resources.hasFreeDiskSpace() && !steps.isBusy(LoadPriority.STANDBY_OVERFLOW)
+        ? PreloadState.STORED
+        : PreloadState.MEMORY_LOADED;
   }
 
   /** Runs the loads that {@code planner} returns, unless too many such loads are waiting. */
@@ -101,7 +115,7 @@ public final class Preloader {
    */
   public void requestStores(FileGroup group, BitSet buckets, List<CachedColumn> columns) {
     LoadPriority priority = LoadPriority.STANDBY_OVERFLOW;
-    if (cache.hasFreeDiskSpace() && group.isStoreRequested.compareAndSet(false, true)) {
+    if (resources.hasFreeDiskSpace() && group.isStoreRequested.compareAndSet(false, true)) {
       var _ =
           steps
               .submitLast(
@@ -111,7 +125,7 @@ public final class Preloader {
                           priority,
                           loader.planUnstoredLoads(group, buckets, columns, _ -> true),
                           LoadCause.OVERFLOW,
-                          _ -> !group.isRetired() && cache.hasFreeDiskSpace()))
+                          _ -> !group.isRetired() && resources.hasFreeDiskSpace()))
               .thenRun(() -> group.isStoreRequested.set(false));
     }
   }
@@ -143,8 +157,8 @@ public final class Preloader {
     Map<CachedTable, List<Manifest>> manifestsByTable =
         manifests.stream()
             .filter(manifest -> manifest.parts().stream().anyMatch(FilePart::hasDeletes))
-            .flatMap(manifest -> cache.listActiveShards(manifest).stream())
-            .collect(Collectors.groupingBy(manifest -> cache.getTable(manifest.table())));
+            .flatMap(manifest -> tables.listActiveShards(manifest).stream())
+            .collect(Collectors.groupingBy(manifest -> tables.getTable(manifest.table())));
     return steps.submitFirst(
         LoadPriority.ARRIVAL,
         List.copyOf(manifestsByTable.entrySet()),
@@ -159,12 +173,12 @@ public final class Preloader {
   private CompletableFuture<Void> loadNewGroups(Target target, Manifest manifest, BitSet columns) {
     return steps.submitFirst(
         LoadPriority.ARRIVAL,
-        cache.listActiveShards(manifest),
+        tables.listActiveShards(manifest),
         shard -> {
           if (!isTarget(target)) {
             return BackgroundQueue.DONE;
           }
-          CachedTable table = cache.getTable(shard.table());
+          CachedTable table = tables.getTable(shard.table());
           List<FileGroup> newGroups =
               table.openCover(shard).views().stream()
                   .map(GroupView::getGroup)
@@ -189,7 +203,7 @@ public final class Preloader {
                       .map(group ->
                           loadArrival(target, group, table.listColumns(columnIndexes))
                               .thenRun(() -> group.isBusy.set(false))))
-              .thenRun(() -> cache.getMerges().scheduleMerge(shard));
+              .thenRun(() -> tables.getMaintenance().scheduleMerge(shard));
         });
   }
 
@@ -205,7 +219,7 @@ public final class Preloader {
    * Returns the share, from 0 to 1, of the hot columns of all owned units whose loads have ended.
    */
   public synchronized double computeFillShare() {
-    if (cache.hasDiskTier()) {
+    if (resources.hasDiskTier()) {
       return diskFill.computeFillShare();
     }
     double missingRowCount = 0;
@@ -383,7 +397,7 @@ public final class Preloader {
     }
     LoadCause cause = LoadCause.PRELOAD;
     List<SegmentLoad> ownedRows =
-        cache.listActiveShards(manifest).stream()
+        tables.listActiveShards(manifest).stream()
             .flatMap(shard -> listOwnedRows(shard, columnIndexes, priority))
             .toList();
     List<SegmentLoad> loads =
@@ -444,10 +458,10 @@ public final class Preloader {
     if (buckets.isEmpty()) {
       return Stream.empty();
     }
-    CachedTable table = cache.getTable(manifest.table());
+    CachedTable table = tables.getTable(manifest.table());
     List<CachedColumn> columns = table.listColumns(columnIndexes);
     // Only queries show which stored rows deserve memory that does not hold all of them.
-    boolean omitsStoredRows = cache.getDiskFill().exceedsMemory();
+    boolean omitsStoredRows = diskFill.exceedsMemory();
     return table.openCover(manifest).views().reversed().stream()
         .map(GroupView::getGroup)
         .filter(group -> !omitsStoredRows || group.findDiskTier() == null)
@@ -460,11 +474,11 @@ public final class Preloader {
       manifest = target.manifest;
     }
     if (isCurrent(target, passNumber) && manifest.parts().size() > 1) {
-      for (Manifest shard : cache.listActiveShards(manifest)) {
-        Cover cover = cache.getTable(shard.table()).findKnownCover(shard);
+      for (Manifest shard : tables.listActiveShards(manifest)) {
+        Cover cover = tables.getTable(shard.table()).findKnownCover(shard);
         if (cover != null) {
           cover.views().forEach(view -> view.getGroup().isDivided = false);
-          cache.getMerges().scheduleMerge(shard);
+          tables.getMaintenance().scheduleMerge(shard);
         }
       }
     }
@@ -472,7 +486,7 @@ public final class Preloader {
   }
 
   private boolean hasCapacity(LoadPriority priority, long bytes) {
-    return priority.isStandby() ? ownership.hasStandbyRoom(bytes) : cache.hasFreeBytes(bytes);
+    return priority.isStandby() ? ownership.hasStandbyRoom(bytes) : resources.queue().hasFreeBytes(bytes);
   }
 
   /** Files may be replaced faster than they are loaded. */

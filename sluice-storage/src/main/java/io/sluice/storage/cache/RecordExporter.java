@@ -28,14 +28,13 @@ final class RecordExporter {
   private RecordExporter() {}
 
   static byte[] exportRecords(
-      SegmentCache cache, @Nullable DiskTier diskTier, RecordRequest request, LoadBudget budget) {
+      DiskFill diskFill, @Nullable DiskTier diskTier, RecordRequest request, LoadBudget budget) {
     List<RecordKey> keys =
         request.names().stream().map(name -> new RecordKey(request.groupId(), name)).toList();
     if (diskTier == null) {
       return REFUSAL;
     } else if (request.awaitedStage() >= 0
-        && cache
-            .getDiskFill()
+        && diskFill
             .listUnstoredBuckets(FillStage.values()[request.awaitedStage()])
             .get(request.bucket())
         && !keys.stream().allMatch(diskTier::hasRecord)) {
@@ -51,11 +50,10 @@ final class RecordExporter {
   }
 
   static byte[] exportDictionaries(
-      SegmentCache cache, DictionaryRequest request, LoadBudget budget) {
-    CachedTable table = cache.getTable(request.table());
+      CachedTable table, DictionaryEraser eraser, DictionaryRequest request, LoadBudget budget) {
+    
     Predicate<SharedDictionary> isExportable =
-        cache
-            .getEraser()
+        eraser
             .createExportFilter(
                 request.references().stream()
                     .map(reference -> resolveReference(table, reference))

@@ -1,5 +1,7 @@
 package io.sluice.storage.cache;
 
+import io.sluice.storage.source.TableDefinition;
+
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
@@ -18,7 +20,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The cached rows of one segment key. Columns are added as scans need them. Thread-safe. */
-public final class Segment extends CacheItem {
+public final class Segment extends CacheItem implements DictionaryHolder {
   private static final int OVERHEAD_BYTES = 384;
 
   /** Equal exactly as long as the schema, the rows and their order are, on any worker. */
@@ -72,10 +74,12 @@ public final class Segment extends CacheItem {
         group.hashMembership(key));
   }
 
+  @Override
   public int getRowCount() {
     return sourceRows.getRowCount();
   }
 
+  @Override
   public SegmentKey getKey() {
     return identity.key();
   }
@@ -183,8 +187,25 @@ public final class Segment extends CacheItem {
     return replaced;
   }
 
-  /** Takes over one pin of {@code dictionary} until the segment is evicted, and returns it. */
-  synchronized SharedDictionary attachDictionary(SharedDictionary dictionary) {
+  @Override
+  public TableDefinition getTableDefinition() {
+    return group.getTable().getDefinition();
+  }
+
+  @Override
+  public boolean isSelfContained() {
+    return group.isSelfContained();
+  }
+
+  @Override
+  public boolean expectsMoreRows() {
+    CacheResources resources = group.getResources();
+    return group.isSmall()
+        || (group.isDivided && !resources.hasDiskTier() && !resources.queue().isFull());
+  }
+
+  @Override
+  public synchronized SharedDictionary attachDictionary(SharedDictionary dictionary) {
     dictionaries.add(dictionary);
     dictionary.addAttachedRows(getRowCount());
     return dictionary;

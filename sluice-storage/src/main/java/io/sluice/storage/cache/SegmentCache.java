@@ -1,5 +1,7 @@
 package io.sluice.storage.cache;
 
+import io.sluice.storage.segment.ExtractRequest;
+
 import io.sluice.runtime.io.Clock;
 import io.sluice.runtime.io.IoExecutor;
 import io.sluice.runtime.io.Timer;
@@ -48,9 +50,7 @@ public final class SegmentCache {
   private final WarmUp warmUp;
 
   private final AtomicInteger coldScanCount = new AtomicInteger();
-  private final Map<Long, CachedTable> tables = new ConcurrentHashMap<>();
-
-  private final ColumnFamilies families;
+  private final CachedTables tables;
   private final DictionaryEraser eraser;
   private volatile BiConsumer<TableDefinition, BitSet> hotColumnListener = (_, _) -> {};
 
@@ -75,22 +75,24 @@ public final class SegmentCache {
             clock,
             blockingTimer);
 
-    this.families = new ColumnFamilies(resources);
-    this.eraser = new DictionaryEraser(this, resources, families);
+    ColumnFamilies families = new ColumnFamilies(resources);
     this.ownership = new Ownership(queue);
-    this.extractServer = new ExtractServer(this, resources);
-
+    this.tables = new CachedTables(resources, families, ownership, new Maintenance());
     this.steps =
         new BackgroundQueue(
             ioExecutor, timer, clock, () -> queue.getUsedShare(0) < DEFERRED_WRITE_MEMORY_LIMIT);
     this.loader =
-        new SegmentLoader(queue, extractServer, steps, ownership, timer, getStallMonitor());
-    this.diskFill = new DiskFill(this, resources, steps, ownership);
-    this.preloader = new Preloader(this, loader, steps, ownership, diskFill);
-    this.heldUnits = new HeldUnits(this, ownership, steps);
+        new SegmentLoader(queue, this::decodeLocally, steps, ownership, timer, getStallMonitor());
+
+    this.diskFill = new DiskFill(tables, loader, resources, steps, ownership);
+    this.preloader = new Preloader(tables, resources, loader, steps, ownership, diskFill);
+    this.heldUnits = new HeldUnits(preloader, diskFill, resources, ownership, steps);
     this.warmUp = new WarmUp(steps, clock, preloader::computeFillShare, heldUnits);
-    this.replacer = new GroupReplacer(this, resources, steps, ownership);
-    this.merges = new MergeScheduler(this, resources, steps, ownership);
+
+    this.eraser = new DictionaryEraser(tables, loader, diskFill, resources, families);
+    this.replacer = new GroupReplacer(tables, preloader, eraser, this::deleteParts, resources, steps, ownership);
+    this.merges = new MergeScheduler(tables, loader, preloader, replacer, eraser, resources, steps, ownership);
+    this.extractServer = new ExtractServer(tables, loader, preloader, diskFill, eraser, ownership, resources);
   }
 
   /** Sets the observer of the columns that tenant queries keep missing. */
@@ -160,17 +162,7 @@ public final class SegmentCache {
   }
 
   public CachedTable getTable(TableDefinition definition) {
-    CachedTable table = tables.get(definition.getId());
-    return table != null
-        ? table
-        : tables.computeIfAbsent(
-            definition.getId(),
-            _ ->
-                new CachedTable(
-                    definition,
-                    resources,
-                    column -> families.getFamily(definition.getLayout(), column),
-                    this));
+    return tables.getTable(definition);
   }
 
   /**
@@ -192,15 +184,7 @@ public final class SegmentCache {
   }
 
   public PreloadState getPreloadState() {
-    if (steps.isBusy(BackgroundQueue.LoadPriority.OWNED)
-        || steps.isBusy(BackgroundQueue.LoadPriority.OVERFLOW)) {
-      return PreloadState.LOADING_FIRST;
-    } else if (steps.isBusy(BackgroundQueue.LoadPriority.STANDBY)) {
-      return PreloadState.LOADING_SECOND;
-    }
-    return hasFreeDiskSpace() && !steps.isBusy(BackgroundQueue.LoadPriority.STANDBY_OVERFLOW)
-        ? PreloadState.STORED
-        : PreloadState.MEMORY_LOADED;
+    return preloader.getState();
   }
 
   /** Returns the sorted ids of the parts that have a file group. */
@@ -220,7 +204,7 @@ public final class SegmentCache {
         .scheduleAction(
             0,
             () -> {
-              for (CachedTable table : tables.values()) {
+              for (CachedTable table : streamTables().toList()) {
                 table.markObsolete(partIds).forEach(merges::rewriteGroup);
                 table.removeOutdatedCovers();
               }
@@ -237,7 +221,7 @@ public final class SegmentCache {
             0,
             () -> {
               Set<Long> groupIds = resources.storedGroups().findGroups(partIds);
-              deleteStoredGroups(groupIds);
+              tables.deleteStoredGroups(groupIds);
               if (!groupIds.isEmpty()) {
                 eraser.requestPass();
               }
@@ -310,12 +294,11 @@ public final class SegmentCache {
   }
 
   public long getDiskBytes() {
-    DiskTier diskTier = resources.diskTier();
-    return diskTier == null ? 0 : diskTier.getUsedBytes() + getStoredStateBytes();
+    return resources.getDiskBytes();
   }
 
   public long getStoredStateBytes() {
-    return findStateStore() instanceof StateStore store ? store.getUsedBytes() : 0;
+    return resources.getStoredStateBytes();
   }
 
   public @Nullable StateStore findStateStore() {
@@ -336,7 +319,7 @@ public final class SegmentCache {
   }
 
   public int countGroups() {
-    return tables.values().stream().mapToInt(table -> table.listGroups().size()).sum();
+    return tables.streamTables().mapToInt(table -> table.listGroups().size()).sum();
   }
 
   /** Returns the size of the memory pool, which the cache shares with queries. */
@@ -361,55 +344,45 @@ public final class SegmentCache {
   }
 
   public boolean hasDiskTier() {
-    return resources.diskTier() != null;
+    return resources.hasDiskTier();
   }
 
   public boolean hasFreeDiskSpace() {
-    DiskTier diskTier = resources.diskTier();
-    return diskTier != null && diskTier.hasFreeSpace();
-  }
-
-  /**
-   * Deletes the records of {@code groupIds}, after removing the groups in use from them. Blocks.
-   */
-  void deleteStoredGroups(Set<Long> groupIds) {
-    groupIds.removeIf(groupId -> !resources.storedGroups().hasGroup(groupId));
-    if (!groupIds.isEmpty()) {
-      tables
-          .values()
-          .forEach(table -> table.listGroups().forEach(group -> groupIds.remove(group.getId())));
-      resources.storedGroups().deleteGroups(groupIds);
-    }
-  }
-
-  /**
-   * Returns {@code manifest} in each shard that this worker owns or has recently scanned, and last
-   * in the whole table.
-   */
-  List<Manifest> listActiveShards(Manifest manifest) {
-    Stream<ShardFilter> scannedShards =
-        tables.values().stream()
-            .filter(table ->
-                table.getDefinition().selectShard(null).getId() == manifest.table().getId()
-                    && !table.listUsedBuckets(false).isEmpty())
-            .flatMap(table -> Stream.ofNullable(table.getDefinition().getLayout().shardFilter()));
-    return Stream.concat(
-            Stream.concat(ownership.listShards(manifest.table()), scannedShards)
-                .distinct()
-                .map(manifest::selectShard),
-            Stream.of(manifest))
-        .toList();
+    return resources.hasFreeDiskSpace();
   }
 
   MergeScheduler getMerges() {
     return merges;
   }
 
-  GroupReplacer getReplacer() {
-    return replacer;
+  CachedTables getTables() {
+    return tables;
   }
 
   Stream<CachedTable> streamTables() {
-    return tables.values().stream();
+    return tables.streamTables();
+  }
+
+  private byte[] decodeLocally(ExtractRequest request) {
+    ExtractServer.Extract extract = extractServer.createExtract(request);
+    extract.releaseAction().run();
+    return extract.content();
+  }
+
+  private final class Maintenance implements GroupMaintenance {
+    @Override
+    public void scheduleMerge(Manifest manifest) {
+      merges.scheduleMerge(manifest);
+    }
+
+    @Override
+    public void divideGroup(FileGroup group) {
+      replacer.divideGroup(group);
+    }
+
+    @Override
+    public void transferGroup(FileGroup source, CachedTable table) {
+      GroupTransfer.transferGroup(source, table, replacer);
+    }
   }
 }

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * source file, and waits for no load. Calls block.
  */
 final class SegmentExporter {
-  private static final byte[] REFUSAL = {};
+  
 
   private final SegmentLoader loader;
   private final CopyRequest request;
@@ -35,10 +35,10 @@ final class SegmentExporter {
   private final RetainedDictionaries dictionaries;
   private final List<byte[]> blocks = new ArrayList<>();
 
-  private SegmentExporter(CachedTable table, CopyRequest request, MemoryBudget budget) {
-    this.loader = table.getCache().getLoader();
+  SegmentExporter(CachedTable table, CopyRequest request, SegmentLoader loader, RetainedDictionaries dictionaries, MemoryBudget budget) {
+    this.loader = loader;
     this.request = request;
-    this.dictionaries = table.getCache().getExtractServer().getExportedDictionaries();
+    this.dictionaries = dictionaries;
     this.columns =
         request.columnIndexes().stream()
             .map(request.table().getLayout()::getColumn)
@@ -48,24 +48,8 @@ final class SegmentExporter {
     this.budget = budget;
   }
 
-  /** Returns the reply, which is empty unless {@code cache} has all requested rows and columns. */
-  static byte[] exportSegments(SegmentCache cache, CopyRequest request, MemoryBudget budget) {
-    CachedTable table = cache.getTable(request.table());
-    if (request.partIds().stream().anyMatch(partId -> table.findGroup(partId) == null)) {
-      cache.getPreloader().restoreGroups(table, request.manifestKey());
-    }
-    // Read first, because the loads may end during the export.
-    boolean isPending =
-        request.mayWait()
-            && cache.getPreloadState() == PreloadState.LOADING_FIRST
-            && cache.listOwnedBuckets(table).get(request.bucket());
-    try (ScopedBudget scratch = new ScopedBudget(budget)) {
-      byte[] extract = new SegmentExporter(table, request, scratch).tryExport(table);
-      return extract != null ? extract : isPending ? PeerReplies.createPending() : REFUSAL;
-    }
-  }
-
-  private byte @Nullable [] tryExport(CachedTable table) {
+  /** Returns the reply, or null unless {@code table} has all requested rows and columns. */
+  byte @Nullable [] tryExport(CachedTable table) {
     Map<FileGroup, Map<Long, Integer>> firstRowsByGroup = new LinkedHashMap<>();
     Map<Long, Integer> rowCountsByPart = new HashMap<>();
     int firstRow = 0;

@@ -1,5 +1,7 @@
 package io.sluice.storage.cache;
 
+import java.util.function.Function;
+
 import static java.util.Objects.requireNonNull;
 
 import io.sluice.runtime.io.Timer;
@@ -47,7 +49,7 @@ public final class SegmentLoader {
   private static final int POOL_BYTES_PER_EXTRACT = 8 << 20;
 
   private final EvictionQueue queue;
-  private final ExtractServer extractServer;
+  private final Function<ExtractRequest, byte[]> localDecoder;
   private final BackgroundQueue steps;
   private final Ownership ownership;
 
@@ -63,7 +65,7 @@ public final class SegmentLoader {
 
   SegmentLoader(
       EvictionQueue queue,
-      ExtractServer extractServer,
+      Function<ExtractRequest, byte[]> localDecoder,
       BackgroundQueue steps,
       Ownership ownership,
       Timer timer,
@@ -71,7 +73,7 @@ public final class SegmentLoader {
     this.steps = steps;
     this.ownership = ownership;
     this.queue = queue;
-    this.extractServer = extractServer;
+    this.localDecoder = localDecoder;
 
     this.maxScratchBytes = queue.getCapacityBytes() / SCRATCH_CAPACITY_DIVISOR;
     this.maxSliceBytes = queue.getCapacityBytes() / SLICE_CAPACITY_DIVISOR;
@@ -447,7 +449,7 @@ public final class SegmentLoader {
         load,
         cause,
         usesPeers(load.group(), cause) ? this::sendRequest : ExtractSource.NONE,
-        extractServer,
+        localDecoder,
         ownership,
         steps,
         maxSliceBytes);

@@ -74,19 +74,19 @@ final class StoredGroups {
     return stateStore;
   }
 
-  /** Records {@code group}, and returns whether its segments may be stored. Blocks. */
-  boolean tryAddGroup(FileGroup group) {
-    RecordKey key = RecordKey.forParts(group.getId());
-    if (diskTier != null && !(hasGroup(group.getId()) && diskTier.hasRecord(key))) {
-      if (!hasGroup(group.getId()) && !tryMakeRoom(diskTier)) {
+  /** Records a group of {@code parts}, and returns whether its segments may be stored. Blocks. */
+  boolean tryAddGroup(long groupId, List<FilePart> parts) {
+    RecordKey key = RecordKey.forParts(groupId);
+    if (diskTier != null && !(hasGroup(groupId) && diskTier.hasRecord(key))) {
+      if (!hasGroup(groupId) && !tryMakeRoom(diskTier)) {
         return false;
       }
-      long[] partIds = group.getParts().stream().mapToLong(FilePart::id).toArray();
+      long[] partIds = parts.stream().mapToLong(FilePart::id).toArray();
       ByteBuffer content =
           ByteBuffer.allocate(Long.BYTES * partIds.length).order(ByteOrder.LITTLE_ENDIAN);
       content.asLongBuffer().put(partIds);
       diskTier.writeRecord(key, DiskTier.NO_DICTIONARY, content);
-      putGroup(group.getId(), partIds);
+      putGroup(groupId, partIds);
     }
     return true;
   }

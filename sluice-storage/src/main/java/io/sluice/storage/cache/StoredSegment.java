@@ -86,6 +86,7 @@ public final class StoredSegment extends CacheItem {
    * Returns the segment with one reference, or null if a column is neither in memory nor on disk.
    */
   public static @Nullable StoredSegment openSegment(
+      SegmentLoader loader,
       GroupView view,
       BucketDirectory.Entry entry,
       List<CachedColumn> columns,
@@ -96,7 +97,7 @@ public final class StoredSegment extends CacheItem {
       if (!stored.tryLocateColumns()) {
         return null;
       }
-      stored.admitColumns();
+      stored.admitColumns(loader);
       if (!stored.tryReadMask(view, grant)) {
         return null;
       }
@@ -266,14 +267,11 @@ public final class StoredSegment extends CacheItem {
    * Loads the columns that the cache takes. A column that it does not take now is read like the
    * others.
    */
-  private void admitColumns() {
+  private void admitColumns(SegmentLoader loader) {
     long nanos = group.getResources().clock().getNanos();
     List<CachedColumn> admitted = listAdmittedColumns();
     if (!admitted.isEmpty()
-        && group
-                .getTable()
-                .getCache()
-                .getLoader()
+        && loader
                 .restoreSegments(
                     SegmentLoad.forKeys(group, List.of(entry.key()), admitted, 0),
                     admission == Admission.BY_VALUE ? LoadCause.DEMAND : LoadCause.SPECULATION)

@@ -166,7 +166,7 @@ final class StoredReadTask implements ColdTask {
     RunPinner pinner = read.miss().pinner();
     if (segment == null) {
       segment =
-          StoredSegment.openSegment(
+          StoredSegment.openSegment(context.cache().getLoader(),
               read.miss().view(),
               read.entry(),
               pinner.columns(),

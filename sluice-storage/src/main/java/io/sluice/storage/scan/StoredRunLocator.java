@@ -112,7 +112,7 @@ final class StoredRunLocator implements ColdTask {
   private boolean tryLocateRun(StoredReadPlan.Read read, MemoryGrant grant) {
     RunPinner pinner = read.miss().pinner();
     StoredSegment segment =
-        StoredSegment.openSegment(
+        StoredSegment.openSegment(context.cache().getLoader(),
             read.miss().view(), read.entry(), pinner.columns(), admission, grant);
     if (segment == null) {
       return false;

@@ -120,7 +120,7 @@ class DictionaryEraserTest {
     worker.getCache().getEraser().requestPass();
     worker
         .getCache()
-        .deleteStoredGroups(
+        .getTables().deleteStoredGroups(
             worker
                 .getCache()
                 .getTable(table)

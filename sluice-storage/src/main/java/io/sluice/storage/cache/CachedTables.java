@@ -1,0 +1,80 @@
+package io.sluice.storage.cache;
+
+import io.sluice.storage.source.Manifest;
+import io.sluice.storage.source.ShardFilter;
+import io.sluice.storage.source.TableDefinition;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+
+/** The tables of one worker, with one entry for each schema and shard. Thread-safe. */
+final class CachedTables {
+  private final Map<Long, CachedTable> tables = new ConcurrentHashMap<>();
+  private final CacheResources resources;
+  private final ColumnFamilies families;
+  private final Ownership ownership;
+  private final GroupMaintenance maintenance;
+
+  CachedTables(CacheResources resources, ColumnFamilies families, Ownership ownership, GroupMaintenance maintenance) {
+    this.resources = resources;
+    this.families = families;
+    this.ownership = ownership;
+    this.maintenance = maintenance;
+  }
+
+  CachedTable getTable(TableDefinition definition) {
+    CachedTable table = tables.get(definition.getId());
+    return table != null
+        ? table
+        : tables.computeIfAbsent(
+            definition.getId(),
+            _ ->
+                new CachedTable(
+                    definition,
+                    resources,
+                    column -> families.getFamily(definition.getLayout(), column),
+                    this));
+  }
+
+  Stream<CachedTable> streamTables() {
+    return tables.values().stream();
+  }
+
+  /**
+   * Deletes the records of {@code groupIds}, after removing the groups in use from them. Blocks.
+   */
+  void deleteStoredGroups(Set<Long> groupIds) {
+    groupIds.removeIf(groupId -> !resources.storedGroups().hasGroup(groupId));
+    if (!groupIds.isEmpty()) {
+      tables
+          .values()
+          .forEach(table -> table.listGroups().forEach(group -> groupIds.remove(group.getId())));
+      resources.storedGroups().deleteGroups(groupIds);
+    }
+  }
+
+  /**
+   * Returns {@code manifest} in each shard that this worker owns or has recently scanned, and last
+   * in the whole table.
+   */
+  List<Manifest> listActiveShards(Manifest manifest) {
+    Stream<ShardFilter> scannedShards =
+        tables.values().stream()
+            .filter(table ->
+                table.getDefinition().selectShard(null).getId() == manifest.table().getId()
+                    && !table.listUsedBuckets(false).isEmpty())
+            .flatMap(table -> Stream.ofNullable(table.getDefinition().getLayout().shardFilter()));
+    return Stream.concat(
+            Stream.concat(ownership.listShards(manifest.table()), scannedShards)
+                .distinct()
+                .map(manifest::selectShard),
+            Stream.of(manifest))
+        .toList();
+  }
+
+  GroupMaintenance getMaintenance() {
+    return maintenance;
+  }
+}
