@@ -25,7 +25,7 @@ def run_query(sql: str) -> object:
 
 
 def start_node(stack: contextlib.ExitStack) -> subprocess.Popen[bytes]:
-    """The unique column `note` has dictionaries because table `many` has a column of that name (ColumnFamily.isReferencedKey)."""
+    """The unique column `note` has dictionaries because table `many` has a column of that name (DictionarySet.isReferencedKey)."""
     data = stack.enter_context(create_temp_directory())
     for name, row_count in (("events", TENANT_COUNT * ROWS_PER_TENANT), ("many", 100)):
         (data / name).mkdir()

@@ -1,7 +1,7 @@
 """One scan of a text column of 60 tenants does not end the node (B10, B11, F12).
 
 The tenants' dictionaries together exceed the heap, so the query must not retain those that the cache evicts.
-The unique column `note` has dictionaries because table `many` has a column of that name (ColumnFamily.isReferencedKey).
+The unique column `note` has dictionaries because table `many` has a column of that name (DictionarySet.isReferencedKey).
 CONTROL=1 reads the same rows with one query for each tenant.
 """
 

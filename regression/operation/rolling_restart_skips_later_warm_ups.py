@@ -1,6 +1,6 @@
 """In a rolling restart of nodes with both roles, the warm-up of each waits for its compilers.
 
-A node that has had no remote advice for 3 s, as on a busy machine, may skip its warm-up. It is then restarted again.
+A node that has had no remote hint for 3 s, as on a busy machine, may skip its warm-up. It is then restarted again.
 CONTROL=1 restarts only the first node.
 """
 

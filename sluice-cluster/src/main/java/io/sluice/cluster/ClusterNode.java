@@ -6,7 +6,7 @@ import io.sluice.cluster.api.NodeMonitor;
 import io.sluice.cluster.api.QueryService;
 import io.sluice.cluster.balance.PlacementMapFile;
 import io.sluice.cluster.balance.UpgradeHalves;
-import io.sluice.cluster.cache.CacheAdvisor;
+import io.sluice.cluster.cache.HintSender;
 import io.sluice.cluster.cache.CacheAgent;
 import io.sluice.cluster.cache.ExtractService;
 import io.sluice.cluster.cache.FragmentAnnouncer;
@@ -138,10 +138,10 @@ public final class ClusterNode implements AutoCloseable {
     node.restoreMap(
         mapFile.readMap(), map -> backgroundExecutor.execute(() -> mapFile.writeMap(map)));
     if (catalog != null) {
-      CacheAdvisor advisor =
-          new CacheAdvisor(runtime, catalog, node::getClusterView, runtime.planningExecutor());
-      closeActions.push(advisor::close);
-      advisor.startAdvising();
+      HintSender hintSender =
+          new HintSender(runtime, catalog, node::getClusterView, runtime.planningExecutor());
+      closeActions.push(hintSender::close);
+      hintSender.startSending();
     }
 
     transport.acceptConnections();

@@ -169,7 +169,7 @@ public final class SimulatedCluster {
         NodeRole.WORKER,
         services -> {
           services.segmentCache().startWarmUp(compilationMillis);
-          services.segmentCache().getWarmUp().recordAdvice(true);
+          services.segmentCache().getWarmUp().recordHint(true);
         });
   }
 

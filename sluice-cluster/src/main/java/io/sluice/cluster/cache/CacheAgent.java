@@ -2,9 +2,9 @@ package io.sluice.cluster.cache;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.cluster.config.NodeRuntime;
-import io.sluice.cluster.protocol.AdviceLoadedMessage;
-import io.sluice.cluster.protocol.CacheAdvice;
-import io.sluice.cluster.protocol.CacheAdviceMessage;
+import io.sluice.cluster.protocol.HintLoadedMessage;
+import io.sluice.cluster.protocol.CacheHint;
+import io.sluice.cluster.protocol.CacheHintMessage;
 import io.sluice.cluster.protocol.HotColumnsMessage;
 import io.sluice.cluster.protocol.PeerDirectory;
 import io.sluice.runtime.io.Timer;
@@ -29,32 +29,32 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongPredicate;
 
-/** Applies the coordinators' advice to a worker's cache, and reports its hot columns to them. */
+/** Applies the coordinators' hints to a worker's cache, and reports its hot columns to them. */
 public final class CacheAgent {
   /** The time in which all coordinators send their file parts to a worker that has joined them. */
   private static final Duration SWEEP_DELAY = Duration.ofSeconds(30);
 
-  /** The time in which a starting worker gets the advice of all coordinators, after that of one. */
+  /** The time in which a starting worker gets the hints of all coordinators, after those of one. */
   private static final Duration REMOTE_ADVICE_TIMEOUT = Duration.ofSeconds(3);
 
-  /** The advice of one coordinator, whose messages are handled one at a time. */
-  private static final class AdviceStream {
+  /** The hints of one coordinator, whose messages are handled one at a time. */
+  private static final class HintStream {
     final ManifestCodec codec = new ManifestCodec();
     long nextSequence;
 
-    /** The hot columns of each advised manifest, by its key. Handlers of all streams read them. */
+    /** The hot columns of each hinted manifest, by its key. Handlers of all streams read them. */
     final Map<Long, List<HotColumnsMessage>> hotColumns = new ConcurrentHashMap<>();
 
-    /** Completes when the arrivals of all its advice so far are loaded. */
+    /** Completes when the arrivals of all its hints so far are loaded. */
     CompletableFuture<Void> arrivals = CompletableFuture.allOf();
 
-    AdviceStream(long nextSequence) {
+    HintStream(long nextSequence) {
       this.nextSequence = nextSequence;
     }
 
-    void recordHotColumns(CacheAdvice advice) {
-      Arrays.stream(advice.removedKeys()).forEach(hotColumns::remove);
-      for (CacheAdvice.Target target : advice.targets()) {
+    void recordHotColumns(CacheHint hint) {
+      Arrays.stream(hint.removedKeys()).forEach(hotColumns::remove);
+      for (CacheHint.Target target : hint.targets()) {
         Map<Long, List<HotColumnsMessage>> reportsByTableId = new HashMap<>();
         for (Manifest manifest : target.manifests()) {
           hotColumns.put(
@@ -83,9 +83,9 @@ public final class CacheAgent {
   private final NodeRuntime runtime;
   private final SegmentCache cache;
   private final ExtractService extracts;
-  private final Map<NodeAddress, AdviceStream> streams = new ConcurrentHashMap<>();
+  private final Map<NodeAddress, HintStream> streams = new ConcurrentHashMap<>();
 
-  /** The coordinators whose complete advice had no hot columns while this worker was loading. */
+  /** The coordinators whose complete hint had no hot columns while this worker was loading. */
   private final Set<NodeAddress> coordinatorsWithoutHotColumns = ConcurrentHashMap.newKeySet();
 
   /** By coordinator, the parts that the next sweep keeps. */
@@ -101,7 +101,7 @@ public final class CacheAgent {
   }
 
   public void registerHandlers() {
-    transport.registerHandler(CacheAdviceMessage.TYPE, this::handleAdvice);
+    transport.registerHandler(CacheHintMessage.TYPE, this::handleHint);
     transport.addLinkListener((peer, _) -> streams.remove(peer));
     cache.setHotColumnListener((table, columns) -> {
       HotColumnsMessage report = new HotColumnsMessage(table.getId(), columns);
@@ -109,36 +109,36 @@ public final class CacheAgent {
     });
   }
 
-  /** After a lost message the worker joins again, and gets the complete advice. */
-  private void handleAdvice(NodeAddress coordinator, CacheAdviceMessage message) {
+  /** After a lost message the worker joins again, and gets the complete hint. */
+  private void handleHint(NodeAddress coordinator, CacheHintMessage message) {
     if (message.isComplete()) {
-      streams.put(coordinator, new AdviceStream(message.sequence()));
+      streams.put(coordinator, new HintStream(message.sequence()));
     }
-    AdviceStream stream = streams.get(coordinator);
+    HintStream stream = streams.get(coordinator);
     if (stream == null || stream.nextSequence != message.sequence()) {
       return;
     }
     stream.nextSequence++;
-    CacheAdvice advice = CacheAdvice.decode(message.content(), stream.codec);
-    stream.arrivals = CompletableFuture.allOf(stream.arrivals, applyAdvice(advice));
-    stream.recordHotColumns(advice);
+    CacheHint hint = CacheHint.decode(message.content(), stream.codec);
+    stream.arrivals = CompletableFuture.allOf(stream.arrivals, applyHint(hint));
+    stream.recordHotColumns(hint);
     if (message.isComplete()) {
       forwardHotColumns();
-      reportAdviceToWarmUp(coordinator, advice);
-      scheduleSweep(coordinator, advice.partIds());
-    } else if (advice.partIds().length > 0) {
-      cache.deleteParts(partId -> containsId(advice.partIds(), partId));
+      reportHintToWarmUp(coordinator, hint);
+      scheduleSweep(coordinator, hint.partIds());
+    } else if (hint.partIds().length > 0) {
+      cache.deleteParts(partId -> containsId(hint.partIds(), partId));
       cache.getEraser().requestPass();
     }
-    if (advice.hasArrivals()) {
+    if (hint.hasArrivals()) {
       var _ =
           stream.arrivals.thenRun(
-              () -> transport.send(coordinator, new AdviceLoadedMessage(message.sequence())));
+              () -> transport.send(coordinator, new HintLoadedMessage(message.sequence())));
     }
   }
 
   /**
-   * Reports to each coordinator the hot columns that only others have advised. A restarted
+   * Reports to each coordinator the hot columns that only others have hinted. A restarted
    * coordinator would not learn them otherwise, because a warm cache has no misses.
    */
   private void forwardHotColumns() {
@@ -148,30 +148,30 @@ public final class CacheAgent {
             .distinct()
             .toList();
     streams.forEach((coordinator, stream) -> {
-      Set<HotColumnsMessage> advised = Set.copyOf(stream.listReports());
+      Set<HotColumnsMessage> hinted = Set.copyOf(stream.listReports());
       reports.stream()
-          .filter(report -> !advised.contains(report))
+          .filter(report -> !hinted.contains(report))
           .forEach(report -> transport.send(coordinator, report));
     });
   }
 
   /**
-   * A coordinator that has just started, such as the node's own, knows no hot columns. Advice
+   * A coordinator that has just started, such as the node's own, knows no hot columns. Hint
    * without any therefore ends the warm-up only if all remote coordinators agree, or after a
    * timeout.
    */
-  private void reportAdviceToWarmUp(NodeAddress coordinator, CacheAdvice advice) {
+  private void reportHintToWarmUp(NodeAddress coordinator, CacheHint hint) {
     WarmUp warmUp = cache.getWarmUp();
-    if (!advice.targets().isEmpty()) {
-      warmUp.recordAdvice(true);
+    if (!hint.targets().isEmpty()) {
+      warmUp.recordHint(true);
     } else if (warmUp.isLoading()) {
       coordinatorsWithoutHotColumns.add(coordinator);
       // A coordinator's advertised address may differ from the configured one.
       if (countRemoteAddresses(coordinatorsWithoutHotColumns)
           >= countRemoteAddresses(runtime.coordinatorAddresses().get())) {
-        warmUp.recordAdvice(false);
+        warmUp.recordHint(false);
       } else {
-        timer.scheduleAction(REMOTE_ADVICE_TIMEOUT.toNanos(), () -> warmUp.recordAdvice(false));
+        timer.scheduleAction(REMOTE_ADVICE_TIMEOUT.toNanos(), () -> warmUp.recordHint(false));
       }
     }
   }
@@ -220,17 +220,17 @@ public final class CacheAgent {
     return Arrays.binarySearch(sortedIds, partId) >= 0;
   }
 
-  /** Returns the future of the advice's arrivals. */
-  private CompletableFuture<Void> applyAdvice(CacheAdvice advice) {
-    PeerDirectory peers = advice.peers();
+  /** Returns the future of the hint's arrivals. */
+  private CompletableFuture<Void> applyHint(CacheHint hint) {
+    PeerDirectory peers = hint.peers();
     if (peers != null) {
       extracts.setPeers(peers);
     }
 
     Preloader preloader = cache.getPreloader();
-    Arrays.stream(advice.removedKeys()).forEach(preloader::removeTarget);
+    Arrays.stream(hint.removedKeys()).forEach(preloader::removeTarget);
     List<CompletableFuture<Void>> arrivals = new ArrayList<>();
-    for (CacheAdvice.Target target : advice.targets()) {
+    for (CacheHint.Target target : hint.targets()) {
       if (target.isArrival()) {
         arrivals.add(preloader.loadArrivals(target.manifests(), target.columns()));
       } else {

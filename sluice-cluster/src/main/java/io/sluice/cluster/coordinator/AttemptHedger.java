@@ -82,7 +82,7 @@ final class AttemptHedger {
     }
   }
 
-  /** A resumed result needs the plan form that began it, so it stays where it is. */
+  /** A resumed result needs the plan variant that began it, so it stays where it is. */
   private Set<Member> findSlowerWorkers(Attempt attempt, ClusterView view) {
     return delivery.hasDeliveredRows()
         ? Set.of()

@@ -200,7 +200,7 @@ final class AttemptSupervisor {
       long attemptId, Placement placement, List<NodeAddress> workers) {
     return new AttemptDefinition(
         attemptId,
-        placement.form().plan(),
+        placement.variant().plan(),
         query.parameters(),
         query.request().session().formatSettings(),
         query.tenant(),
@@ -386,7 +386,7 @@ final class AttemptSupervisor {
     long randomBits =
         VectorHasher.hashLong(record.getSequenceId() + execution.getHedgePolicy().getHedgeCount());
     // Only one instance repeats the order of an unsorted result.
-    return delivery.getDeliveredForm() == query.pruned().statement().getSingleStageForm()
+    return delivery.getDeliveredVariant() == query.pruned().statement().getSingleStageVariant()
             || retryPolicy.avoidsLinks()
         ? context.placer().placeSingleInstance(query.pruned(), view, randomBits)
         : context

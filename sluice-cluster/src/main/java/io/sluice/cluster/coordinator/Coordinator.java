@@ -373,7 +373,7 @@ public final class Coordinator implements QueryService {
   private CachedQuery compileQuery(OptimizedQuery optimized) {
     CachedQuery query = new CachedQuery(optimized);
     if (!context.membership().getView().members().stream().allMatch(Member::isLocal)) {
-      query.getForms().forEach(form -> form.plan().getEncodedPlan());
+      query.getVariants().forEach(variant -> variant.plan().getEncodedPlan());
     }
     return query;
   }

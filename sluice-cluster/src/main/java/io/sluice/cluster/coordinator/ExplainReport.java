@@ -130,7 +130,7 @@ final class ExplainReport implements PlanPrinter.Annotations {
   }
 
   private List<String> formatJson(Map<String, Object> totals) {
-    QueryPlan plan = placement.form().plan().getPlan();
+    QueryPlan plan = placement.variant().plan().getPlan();
     Map<String, Object> root = new LinkedHashMap<>(Map.of("Node Type", "Result"));
     if (options.showsCosts()) {
       ResultEstimate.estimateResult(query).addProperties(root);
@@ -157,7 +157,7 @@ final class ExplainReport implements PlanPrinter.Annotations {
 
   private List<String> listLines() {
     List<String> lines =
-        new ArrayList<>(PlanPrinter.printPlan(placement.form().plan().getPlan(), this));
+        new ArrayList<>(PlanPrinter.printPlan(placement.variant().plan().getPlan(), this));
     if (options.showsCosts() && !options.isAnalyzed()) {
       lines.addFirst(ResultEstimate.estimateResult(query).formatLine());
     }

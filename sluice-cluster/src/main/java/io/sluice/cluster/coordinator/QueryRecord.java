@@ -4,7 +4,7 @@ import io.sluice.cluster.api.QuerySnapshot;
 import io.sluice.cluster.api.QueryTimeouts;
 import io.sluice.cluster.api.SessionState;
 import io.sluice.cluster.placement.Placement;
-import io.sluice.cluster.placement.PlanForm;
+import io.sluice.cluster.placement.PlanVariant;
 import io.sluice.cluster.protocol.AttemptProfile;
 import io.sluice.cluster.protocol.AttemptUsage;
 import io.sluice.cluster.protocol.StageProfile;
@@ -60,7 +60,7 @@ final class QueryRecord {
 
   // These describe the latest attempt.
   private long attemptId;
-  private List<PlanForm.StageOutline> stages = List.of();
+  private List<PlanVariant.StageOutline> stages = List.of();
   private List<StageProfile> profiles = List.of();
   private int partitionCount;
   private int instanceCount;
@@ -153,10 +153,10 @@ final class QueryRecord {
     state = "running";
     attemptCount++;
     attemptId = newAttemptId;
-    stages = placement.form().stages();
+    stages = placement.variant().stages();
     profiles = List.of();
     partitionCount = placement.partitionCount();
-    instanceCount = placement.form().countInstances(partitionCount);
+    instanceCount = placement.variant().countInstances(partitionCount);
     runningWorkerIds = new String[placement.shares().size()];
     Arrays.setAll(runningWorkerIds, index -> placement.shares().get(index).worker().getNodeId());
   }
@@ -305,7 +305,7 @@ final class QueryRecord {
           .get(stageId)
           .forEach((reason, count) -> instanceCounts.merge(reason, count, Integer::sum));
     }
-    PlanForm.StageOutline stage = stages.get(stageId);
+    PlanVariant.StageOutline stage = stages.get(stageId);
     StageProfile profile = sums.isEmpty() ? StageProfile.createEmpty(2) : sums.get(stageId);
     return new QuerySnapshot.StageSnapshot(
         stageId,

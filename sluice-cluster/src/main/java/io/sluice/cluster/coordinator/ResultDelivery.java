@@ -1,6 +1,6 @@
 package io.sluice.cluster.coordinator;
 
-import io.sluice.cluster.placement.PlanForm;
+import io.sluice.cluster.placement.PlanVariant;
 import io.sluice.cluster.protocol.EndMessage;
 import io.sluice.cluster.protocol.ResultTotals;
 import io.sluice.execution.result.ResultChunk;
@@ -23,7 +23,7 @@ final class ResultDelivery {
   private final QueryExecution execution;
   private @Nullable Commitment commitment;
   private ResultTotals deliveredTotals = ResultTotals.EMPTY;
-  private @Nullable PlanForm deliveredForm;
+  private @Nullable PlanVariant deliveredVariant;
 
   ResultDelivery(CoordinatorContext context, QueryExecution execution) {
     this.context = context;
@@ -38,18 +38,18 @@ final class ResultDelivery {
     return deliveredTotals;
   }
 
-  /** Returns the form that has produced the delivered rows, or null while there are none. */
-  @Nullable PlanForm getDeliveredForm() {
-    return deliveredForm;
+  /** Returns the variant that has produced the delivered rows, or null while there are none. */
+  @Nullable PlanVariant getDeliveredVariant() {
+    return deliveredVariant;
   }
 
   boolean hasDeliveredRows() {
-    return deliveredForm != null;
+    return deliveredVariant != null;
   }
 
   /** Returns whether a further attempt can continue the result. */
   boolean canResume() {
-    return deliveredForm == null || deliveredForm.isRepeatable();
+    return deliveredVariant == null || deliveredVariant.isRepeatable();
   }
 
   /** Commits to {@code attempt}, whose spool reports a failure to {@code failureHandler}. */
@@ -86,7 +86,7 @@ final class ResultDelivery {
     Consumer<ResultChunk> receiver =
         chunk -> {
           deliveredTotals = deliveredTotals.addChunk(chunk);
-          deliveredForm = attempt.getPlacement().form();
+          deliveredVariant = attempt.getPlacement().variant();
           execution.deliverChunk(chunk);
         };
     while (execution.hasDemand() && result.transferChunk(receiver)) {

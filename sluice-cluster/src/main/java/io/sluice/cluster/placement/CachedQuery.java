@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 public final class CachedQuery {
   private record TableScan(String tableName, List<Column> columns, ScanConstraints constraints) {}
 
-  private final Map<Topology, PlanForm> forms = new LinkedHashMap<>();
+  private final Map<Topology, PlanVariant> variants = new LinkedHashMap<>();
 
   private final RowCost rowCost = new RowCost();
   private final CostModel costModel = new CostModel();
@@ -38,11 +38,11 @@ public final class CachedQuery {
   private final double estimatedRowCount;
 
   public CachedQuery(OptimizedQuery query) {
-    IdentityHashMap<QueryPlan, PlanForm> formsByPlan = new IdentityHashMap<>();
+    IdentityHashMap<QueryPlan, PlanVariant> variantsByPlan = new IdentityHashMap<>();
     query
         .plans()
         .forEach((topology, plan) ->
-            forms.put(topology, formsByPlan.computeIfAbsent(plan, PlanForm::analyzePlan)));
+            variants.put(topology, variantsByPlan.computeIfAbsent(plan, PlanVariant::analyzePlan)));
     QueryPlan plan = query.selectPlan(Topology.SINGLE_INSTANCE);
     columns = plan.columns();
     estimatedRowCount = query.estimatedRowCount();
@@ -58,16 +58,16 @@ public final class CachedQuery {
             .toList();
   }
 
-  public PlanForm getSingleStageForm() {
-    return selectForm(Topology.SINGLE_INSTANCE);
+  public PlanVariant getSingleStageVariant() {
+    return selectVariant(Topology.SINGLE_INSTANCE);
   }
 
-  public Collection<PlanForm> getForms() {
-    return forms.values();
+  public Collection<PlanVariant> getVariants() {
+    return variants.values();
   }
 
-  PlanForm selectForm(Topology topology) {
-    return topology.selectNearest(forms);
+  PlanVariant selectVariant(Topology topology) {
+    return topology.selectNearest(variants);
   }
 
   public RowCost getRowCost() {

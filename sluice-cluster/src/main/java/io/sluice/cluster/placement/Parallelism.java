@@ -48,7 +48,7 @@ record Parallelism(
         countFullPartitions() <= SINGLE_INSTANCE_PARTITIONS
             && estimateWeightedRowCount() <= rowsPerPartition;
     return (forcedPartitionCount == 0 && (isSmall || ring.getThreadCount() == 1))
-        || query.statement().selectForm(Topology.createParallel(1, 1)).parallelStageCount() == 0;
+        || query.statement().selectVariant(Topology.createParallel(1, 1)).parallelStageCount() == 0;
   }
 
   boolean isInteractive() {

@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
  * @param isInteractive whether the attempt counts in its workers' load
  */
 public record Placement(
-    PlanForm form,
+    PlanVariant variant,
     List<Share> shares,
     List<ScanPlacement> scans,
     int partitionCount,
@@ -65,7 +65,7 @@ public record Placement(
     int reducedCount = Math.max(partitionCount >> (2 * memoryFailureCount), shares.size());
     return reducedCount >= partitionCount
         ? this
-        : new Placement(form, shares, scans, reducedCount, maxReaderCount, isInteractive);
+        : new Placement(variant, shares, scans, reducedCount, maxReaderCount, isInteractive);
   }
 
   /** Returns whether the minimum on any worker includes operator state. */
@@ -91,8 +91,8 @@ public record Placement(
     int localPartitionCount = Math.ceilDiv(partitionCount, shares.size());
     long fixedBytes =
         BASE_BYTES
-            + STAGE_BYTES * form.stages().size()
-            + INSTANCE_BYTES * form.countInstances(localPartitionCount);
+            + STAGE_BYTES * variant.stages().size()
+            + INSTANCE_BYTES * variant.countInstances(localPartitionCount);
     long maxStateBytes =
         Math.min(
             MAX_STATE_BYTES_PER_PARTITION * localPartitionCount, poolBytes / STATE_POOL_DIVISOR);

@@ -13,7 +13,7 @@ import java.util.Set;
 import java.util.function.IntSupplier;
 
 /**
- * Chooses the plan form, the workers and the partition count of each attempt. Thread-safe.
+ * Chooses the plan variant, the workers and the partition count of each attempt. Thread-safe.
  *
  * <p>One instance on one worker is the cheapest way to run a query, so parallelism is only for
  * queries that read many rows, and for interactive ones only while threads are free. The cost of
@@ -70,18 +70,18 @@ public final class QueryPlacer {
     if (partitionCount == 1 && forcedPartitionCount == 0 && isInteractive) {
       return createSingleInstance(query, ring.getWorker(startIndex));
     }
-    PlanForm form = selectForm(parallelism, topology);
+    PlanVariant variant = selectVariant(parallelism, topology);
     ScanAssignment assignment =
         ScanAssignment.completeShares(
             query,
-            form,
+            variant,
             SplitAssigner.assignSplits(
-                query, form.parallelScanIds(), ring, startIndex, topology.scanWorkerCount()),
+                query, variant.parallelScanIds(), ring, startIndex, topology.scanWorkerCount()),
             ring,
             startIndex,
             topology.workerCount());
     return new Placement(
-        form,
+        variant,
         assignment.shares(),
         assignment.scans(),
         partitionCount,
@@ -102,7 +102,7 @@ public final class QueryPlacer {
         query.estimatedRowCount());
   }
 
-  /** Places the single-stage form on one worker. The view must have a worker. */
+  /** Places the single-stage variant on one worker. The view must have a worker. */
   public Placement placeSingleInstance(PrunedQuery query, ClusterView view, long randomBits) {
     WorkerRing ring = view.workers();
     return createSingleInstance(
@@ -152,26 +152,26 @@ public final class QueryPlacer {
     boolean isForced = parallelism.forcedPartitionCount() > 0;
     ShardUse shardUse =
         isForced ? ShardUse.JOINS : partitionCount == ownerCount ? ShardUse.SERIAL : ShardUse.ALL;
-    PlanForm form =
-        selectForm(
+    PlanVariant variant =
+        selectVariant(
             parallelism,
             ownerCount > 1 && query.readsOneDividedTenant()
                 ? Topology.createSharded(ownerCount, shardUse)
                 : Topology.createParallel(workerCount, ownerCount));
-    if (form.parallelStageCount() == 0
+    if (variant.parallelStageCount() == 0
         || (partitionCount == 1 && !isForced && parallelism.isInteractive())) {
       return createSingleInstance(query, firstWorker);
     }
     ScanAssignment assignment =
         ScanAssignment.completeShares(
             query,
-            form,
-            owners.listShares(firstWorker, form.parallelScanIds()),
+            variant,
+            owners.listShares(firstWorker, variant.parallelScanIds()),
             ring,
             firstIndex,
             workerCount);
     return new Placement(
-        form,
+        variant,
         assignment.shares(),
         assignment.scans(),
         partitionCount,
@@ -179,11 +179,11 @@ public final class QueryPlacer {
         parallelism.isInteractive());
   }
 
-  private static PlanForm selectForm(Parallelism parallelism, Topology topology) {
+  private static PlanVariant selectVariant(Parallelism parallelism, Topology topology) {
     return parallelism
         .query()
         .statement()
-        .selectForm(
+        .selectVariant(
             parallelism.forcedPartitionCount() > 0 && topology.workerCount() == 1
                 ? FORCED_SINGLE_WORKER
                 : topology);
@@ -196,6 +196,6 @@ public final class QueryPlacer {
 
   static Placement createSingleInstance(PrunedQuery query, Placement.Share share) {
     return new Placement(
-        query.statement().getSingleStageForm(), List.of(share), List.of(), 1, 1, true);
+        query.statement().getSingleStageVariant(), List.of(share), List.of(), 1, 1, true);
   }
 }

@@ -27,7 +27,7 @@ record ScanAssignment(List<Placement.Share> shares, List<ScanPlacement> scans) {
    */
   static ScanAssignment completeShares(
       PrunedQuery query,
-      PlanForm form,
+      PlanVariant variant,
       List<Placement.Share> scanShares,
       WorkerRing ring,
       int startIndex,
@@ -43,7 +43,7 @@ record ScanAssignment(List<Placement.Share> shares, List<ScanPlacement> scans) {
       scans.add(new ScanPlacement(workerIndexes, false));
     }
     ScanAssignment assignment = new ScanAssignment(shares, scans);
-    form.replicableScans()
+    variant.replicableScans()
         .forEach(
             (scanId, drivingScanIds) -> assignment.replicateIfSmall(query, scanId, drivingScanIds));
     int missingCount = workerCount - shares.size();

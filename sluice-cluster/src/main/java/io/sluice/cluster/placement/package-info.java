@@ -1,2 +1,2 @@
-/** Prunes a statement's scans, and chooses its plan form, workers and partition count. */
+/** Prunes a statement's scans, and chooses its plan variant, workers and partition count. */
 package io.sluice.cluster.placement;

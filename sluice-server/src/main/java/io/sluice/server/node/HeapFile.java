@@ -106,8 +106,8 @@ final class HeapFile {
   }
 
   @CanIgnoreReturnValue
-  private boolean tryAdviseKernel(MemorySegment range, int advice) throws IOException {
-    return callFunction(madvise, range.address(), range.byteSize(), advice) == 0;
+  private boolean tryAdviseKernel(MemorySegment range, int hint) throws IOException {
+    return callFunction(madvise, range.address(), range.byteSize(), hint) == 0;
   }
 
   private static long callFunction(MethodHandle function, Object... arguments) throws IOException {

@@ -19,7 +19,7 @@ public final class CachedColumn {
   private final TableLayout layout;
   private final int index;
   private final long id;
-  private final ColumnFamily family;
+  private final DictionarySet dictionarySet;
 
   /** Null while undecided. A decision never changes, so a race only repeats it. */
   private @Nullable Boolean isReferencedKey;
@@ -28,15 +28,15 @@ public final class CachedColumn {
 
   private final ColumnUsage usage = new ColumnUsage();
 
-  CachedColumn(TableDefinition table, int index, ColumnFamily family) {
+  CachedColumn(TableDefinition table, int index, DictionarySet dictionarySet) {
     this.table = table;
     this.layout = table.getLayout();
     this.index = index;
-    this.family = family;
+    this.dictionarySet = dictionarySet;
     this.id =
-        VectorHasher.hashWords(family.getId(), table.computeColumnId(layout.getColumn(index)));
+        VectorHasher.hashWords(dictionarySet.getId(), table.computeColumnId(layout.getColumn(index)));
     this.bytesPerRow =
-        family.getType().getLayout() == Layout.INT64 ? Integer.BYTES : DEFAULT_STRING_BYTES;
+        dictionarySet.getType().getLayout() == Layout.INT64 ? Integer.BYTES : DEFAULT_STRING_BYTES;
   }
 
   /** Returns the positions of {@code columns} in their table. */
@@ -67,8 +67,8 @@ public final class CachedColumn {
     return layout.getColumn(index);
   }
 
-  ColumnFamily getFamily() {
-    return family;
+  DictionarySet getDictionarySet() {
+    return dictionarySet;
   }
 
   public boolean isDerived() {
@@ -102,8 +102,8 @@ public final class CachedColumn {
   /** Returns whether the column has been found to repeat in another table. */
   boolean isReferencedKey() {
     Boolean isKey = isReferencedKey;
-    if (isKey == null && family.isReferenced()) {
-      isKey = family.isReferencedKey(table);
+    if (isKey == null && dictionarySet.isReferenced()) {
+      isKey = dictionarySet.isReferencedKey(table);
       isReferencedKey = isKey;
     }
     return isKey != null && isKey;

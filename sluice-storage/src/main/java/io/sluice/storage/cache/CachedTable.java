@@ -35,15 +35,15 @@ import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
- * A table's file groups on one worker, and the covers that they give its manifests. Thread-safe.
+ * A table's file groups on one worker, and the views that they give its manifests. Thread-safe.
  *
- * <p>Each known part is assigned to one group. A cover takes each part of its manifest from that
+ * <p>Each known part is assigned to one group. A manifest view takes each part of its manifest from that
  * group and masks the group's other parts, so it is correct whatever merges and evictions run
  * meanwhile. Parts without a group form a new one. Eviction takes no lock of this class.
  */
 public final class CachedTable {
   /** Coordinators may be at different snapshots, and one more is being loaded. */
-  static final int COVERS_PER_MANIFEST = 4;
+  static final int VIEWS_PER_MANIFEST = 4;
 
   private static final int SCANS_PER_SAMPLE = 11;
   private static final long CHURN_NANOS = TimeUnit.MINUTES.toNanos(1);
@@ -52,13 +52,13 @@ public final class CachedTable {
   private final CacheResources resources;
   private final List<CachedColumn> columns = new ArrayList<>();
   private final Map<Integer, CachedColumn> derivedColumns = new ConcurrentHashMap<>();
-  private final Function<Column, ColumnFamily> families;
+  private final Function<Column, DictionarySet> dictionarySets;
   private final CachedTables tables;
 
   private final Map<Long, FileGroup> groupsByPart = new ConcurrentHashMap<>();
 
   /** By manifest key, the latest first. */
-  private final Map<Long, List<Cover>> covers = new ConcurrentHashMap<>();
+  private final Map<Long, List<ManifestView>> manifestViews = new ConcurrentHashMap<>();
 
   private final PartDeletes partDeletes;
 
@@ -80,19 +80,19 @@ public final class CachedTable {
   CachedTable(
       TableDefinition definition,
       CacheResources resources,
-      Function<Column, ColumnFamily> families,
+      Function<Column, DictionarySet> dictionarySets,
       CachedTables tables) {
     this.definition = definition;
     this.resources = resources;
     this.partDeletes = new PartDeletes(definition);
-    this.families = families;
+    this.dictionarySets = dictionarySets;
     this.tables = tables;
     this.usedBuckets = new RecentUses(resources.clock().getNanos());
     this.tenantBuckets = new RecentUses(resources.clock().getNanos());
     this.churnEndNanos = resources.clock().getNanos();
     this.usedColumns = new RecentUses(resources.clock().getNanos());
     for (Column column : definition.getLayout().columns()) {
-      columns.add(new CachedColumn(definition, columns.size(), families.apply(column)));
+      columns.add(new CachedColumn(definition, columns.size(), dictionarySets.apply(column)));
     }
   }
 
@@ -142,45 +142,45 @@ public final class CachedTable {
     usedBuckets.recordUse(bucket, nanos);
   }
 
-  /** Returns a cover of {@code manifest}, or null if {@link #openCover} would block. */
-  public @Nullable Cover findCover(Manifest manifest) {
-    Cover known = findKnownCover(manifest);
+  /** Returns a view of {@code manifest}, or null if {@link #openManifestView} would block. */
+  public @Nullable ManifestView findManifestView(Manifest manifest) {
+    ManifestView known = findKnownManifestView(manifest);
     if (known != null) {
       return known;
     }
     Map<Long, DeletedRows> deletes = new HashMap<>();
     return partDeletes.collectKnown(manifest.parts(), deletes).isEmpty()
             && listTransferableGroups(manifest.parts()).isEmpty()
-        ? createCover(manifest, deletes)
+        ? createManifestView(manifest, deletes)
         : null;
   }
 
-  /** Returns a cover of {@code manifest}. Blocks while it reads delete files or copies groups. */
-  public Cover openCover(Manifest manifest) {
-    Cover known = findCover(manifest);
-    return known != null ? known : openCovers(List.of(manifest), this::readDeletes).getFirst();
+  /** Returns a view of {@code manifest}. Blocks while it reads delete files or copies groups. */
+  public ManifestView openManifestView(Manifest manifest) {
+    ManifestView known = findManifestView(manifest);
+    return known != null ? known : openManifestViews(List.of(manifest), this::readDeletes).getFirst();
   }
 
   /**
-   * Like {@link #openCover}, but does not wait for another thread's read of delete files. In that
+   * Like {@link #openManifestView}, but does not wait for another thread's read of delete files. In that
    * case it passes the end of the read to {@code deferralListener}, and returns null.
    */
-  public @Nullable Cover tryOpenCover(
+  public @Nullable ManifestView tryOpenManifestView(
       Manifest manifest, Consumer<CompletableFuture<Void>> deferralListener) {
-    if (findCover(manifest) instanceof Cover known) {
+    if (findManifestView(manifest) instanceof ManifestView known) {
       return known;
     }
-    List<Cover> opened = tryOpenCovers(List.of(manifest), this::readDeletes, deferralListener);
+    List<ManifestView> opened = tryOpenManifestViews(List.of(manifest), this::readDeletes, deferralListener);
     return opened == null ? null : opened.getFirst();
   }
 
   /**
-   * Returns a cover of each of one snapshot's {@code manifests}. Blocks while {@code reader} runs.
+   * Returns a view of each of one snapshot's {@code manifests}. Blocks while {@code reader} runs.
    */
-  List<Cover> openCovers(List<Manifest> manifests, PartDeletes.Reader reader) {
-    List<Cover> opened = null;
+  List<ManifestView> openManifestViews(List<Manifest> manifests, PartDeletes.Reader reader) {
+    List<ManifestView> opened = null;
     while (opened == null) {
-      opened = tryOpenCovers(manifests, reader, CompletableFuture::join);
+      opened = tryOpenManifestViews(manifests, reader, CompletableFuture::join);
     }
     return opened;
   }
@@ -189,7 +189,7 @@ public final class CachedTable {
     return table.findDeletedRows(parts, resources.footers());
   }
 
-  private @Nullable List<Cover> tryOpenCovers(
+  private @Nullable List<ManifestView> tryOpenManifestViews(
       List<Manifest> manifests,
       PartDeletes.Reader reader,
       Consumer<CompletableFuture<Void>> deferralListener) {
@@ -199,7 +199,7 @@ public final class CachedTable {
     Map<Long, DeletedRows> deletes = new HashMap<>();
     List<PartDeletes.PendingRead> reads = partDeletes.planReads(parts, deletes);
     if (reads.stream().noneMatch(read -> read.unread().hasDeletes())) {
-      return createCovers(manifests, deletes, partDeletes.readDeletes(reads, reader));
+      return createManifestViews(manifests, deletes, partDeletes.readDeletes(reads, reader));
     }
     CompletableFuture<Void> end = new CompletableFuture<>();
     CompletableFuture<Void> otherEnd = deleteReadEnd.compareAndExchange(null, end);
@@ -209,7 +209,7 @@ public final class CachedTable {
     }
     try {
       // Another read may have ended since the first plan.
-      return createCovers(
+      return createManifestViews(
           manifests,
           deletes,
           partDeletes.readDeletes(partDeletes.planReads(parts, deletes), reader));
@@ -219,16 +219,16 @@ public final class CachedTable {
     }
   }
 
-  private List<Cover> createCovers(
+  private List<ManifestView> createManifestViews(
       List<Manifest> manifests,
       Map<Long, DeletedRows> deletes,
       List<PartDeletes.CompletedRead> reads) {
     reads.forEach(read -> deletes.put(read.result().part().id(), read.result()));
-    List<Cover> opened =
+    List<ManifestView> opened =
         manifests.stream()
             .map(manifest ->
                 Objects.requireNonNullElseGet(
-                    findKnownCover(manifest), () -> createCover(manifest, deletes)))
+                    findKnownManifestView(manifest), () -> createManifestView(manifest, deletes)))
             .toList();
     for (PartDeletes.CompletedRead read : reads) {
       FileGroup group = groupsByPart.get(read.result().part().id());
@@ -239,23 +239,23 @@ public final class CachedTable {
     return opened;
   }
 
-  /** Returns the current cover of {@code manifest}, if a scan or a load has needed one. */
-  @Nullable Cover findKnownCover(Manifest manifest) {
-    for (Cover cover : covers.getOrDefault(manifest.key(), List.of())) {
-      if (cover.manifest().id() == manifest.id() && cover.isCurrent()) {
-        return cover;
+  /** Returns the current view of {@code manifest}, if a scan or a load has needed one. */
+  @Nullable ManifestView findKnownManifestView(Manifest manifest) {
+    for (ManifestView manifestView : manifestViews.getOrDefault(manifest.key(), List.of())) {
+      if (manifestView.manifest().id() == manifest.id() && manifestView.isCurrent()) {
+        return manifestView;
       }
     }
     return null;
   }
 
-  boolean hasCover(long manifestKey) {
-    return covers.containsKey(manifestKey);
+  boolean hasManifestView(long manifestKey) {
+    return manifestViews.containsKey(manifestKey);
   }
 
-  /** Returns the current covers that scans and loads have needed. */
-  Stream<Cover> streamCovers() {
-    return covers.values().stream().map(List::getFirst).filter(Cover::isCurrent);
+  /** Returns the current manifest views that scans and loads have needed. */
+  Stream<ManifestView> streamManifestViews() {
+    return manifestViews.values().stream().map(List::getFirst).filter(ManifestView::isCurrent);
   }
 
   /** Returns the tenant column and then the time column, as far as the layout has them. */
@@ -277,7 +277,7 @@ public final class CachedTable {
                 new CachedColumn(
                     definition,
                     index,
-                    families.apply(
+                    dictionarySets.apply(
                         new Column(layout.getColumn(index).name(), layout.getType(index)))));
   }
 
@@ -418,7 +418,7 @@ public final class CachedTable {
             .toList();
     recordLoss(group);
     group.markRetired();
-    removeOutdatedCovers();
+    removeOutdatedManifestViews();
     return parts.stream()
         .gather(Gatherers.windowFixed(Math.ceilDiv(group.getParts().size(), count)))
         .map(window -> createGroup(window, group.getManifestKey(), true))
@@ -432,19 +432,19 @@ public final class CachedTable {
         obsoletePartIds.remove(part.id());
       }
     }
-    removeOutdatedCovers(group.getManifestKey());
+    removeOutdatedManifestViews(group.getManifestKey());
   }
 
   /** Also finds those of other coordinators' manifests, whose keys the groups do not know. */
-  void removeOutdatedCovers() {
-    covers.keySet().forEach(this::removeOutdatedCovers);
+  void removeOutdatedManifestViews() {
+    manifestViews.keySet().forEach(this::removeOutdatedManifestViews);
   }
 
-  private void removeOutdatedCovers(long manifestKey) {
-    covers.computeIfPresent(
+  private void removeOutdatedManifestViews(long manifestKey) {
+    manifestViews.computeIfPresent(
         manifestKey,
         (_, known) -> {
-          List<Cover> current = known.stream().filter(Cover::isCurrent).toList();
+          List<ManifestView> current = known.stream().filter(ManifestView::isCurrent).toList();
           return current.isEmpty() ? null : current;
         });
   }
@@ -462,7 +462,7 @@ public final class CachedTable {
         .toList();
   }
 
-  private Cover createCover(Manifest manifest, Map<Long, DeletedRows> deletes) {
+  private ManifestView createManifestView(Manifest manifest, Map<Long, DeletedRows> deletes) {
     List<GroupView> views = new ArrayList<>();
     assignParts(manifest)
         .forEach((group, parts) -> {
@@ -472,20 +472,20 @@ public final class CachedTable {
                   : parts.stream().map(FilePart::id).collect(Collectors.toSet())::contains;
           views.add(new GroupView(group, manifest, partIds, deletes));
         });
-    Cover cover = new Cover(manifest, views);
-    if (cover.isCurrent()) {
-      covers.merge(
+    ManifestView manifestView = new ManifestView(manifest, views);
+    if (manifestView.isCurrent()) {
+      manifestViews.merge(
           manifest.key(),
-          List.of(cover),
+          List.of(manifestView),
           (known, added) ->
               Stream.concat(
                       added.stream(),
                       known.stream().filter(each -> each.manifest().id() != manifest.id()))
-                  .limit(COVERS_PER_MANIFEST)
+                  .limit(VIEWS_PER_MANIFEST)
                   .toList());
       getMaintenance().scheduleMerge(manifest);
     }
-    return cover;
+    return manifestView;
   }
 
   private synchronized Map<FileGroup, List<FilePart>> assignParts(Manifest manifest) {

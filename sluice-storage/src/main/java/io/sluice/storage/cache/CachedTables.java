@@ -13,13 +13,13 @@ import java.util.stream.Stream;
 final class CachedTables {
   private final Map<Long, CachedTable> tables = new ConcurrentHashMap<>();
   private final CacheResources resources;
-  private final ColumnFamilies families;
+  private final DictionarySets dictionarySets;
   private final Ownership ownership;
   private final GroupMaintenance maintenance;
 
-  CachedTables(CacheResources resources, ColumnFamilies families, Ownership ownership, GroupMaintenance maintenance) {
+  CachedTables(CacheResources resources, DictionarySets dictionarySets, Ownership ownership, GroupMaintenance maintenance) {
     this.resources = resources;
-    this.families = families;
+    this.dictionarySets = dictionarySets;
     this.ownership = ownership;
     this.maintenance = maintenance;
   }
@@ -34,7 +34,7 @@ final class CachedTables {
                 new CachedTable(
                     definition,
                     resources,
-                    column -> families.getFamily(definition.getLayout(), column),
+                    column -> dictionarySets.getDictionarySet(definition.getLayout(), column),
                     this));
   }
 

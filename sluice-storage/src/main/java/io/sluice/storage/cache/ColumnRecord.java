@@ -188,7 +188,7 @@ final class ColumnRecord {
       if (generation != NO_GENERATION) {
         dictionary =
             column
-                .getFamily()
+                .getDictionarySet()
                 .pinDictionary(new SharedDictionary.Key(entry.key(), generation), budget);
         dictionaryHolder.accept(dictionary);
       }
@@ -210,7 +210,7 @@ final class ColumnRecord {
     ColumnHead decoded =
         SegmentCodec.decodeHead(
             ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN),
-            column.getFamily().getType(),
+            column.getDictionarySet().getType(),
             entry.rowCount(),
             dictionary == null ? null : dictionary.getDomain());
     return column.isReferencedKey() && DictionaryDomain.mayBeKey(decoded.wrapNoRows())

@@ -16,7 +16,7 @@ final class ColumnStore implements ColumnTarget {
   private static final int MIN_INDEPENDENT_ROW_COUNT = 1 << 16;
 
   private final CachedColumn column;
-  private final ColumnFamily family;
+  private final DictionarySet dictionarySet;
   private final List<Segment> segments;
   private final LoadBudget budget;
   private final boolean isUndecided;
@@ -24,40 +24,40 @@ final class ColumnStore implements ColumnTarget {
 
   ColumnStore(CachedColumn column, List<Segment> segments, LoadBudget budget) {
     this.column = column;
-    this.family = column.getFamily();
+    this.dictionarySet = column.getDictionarySet();
     this.segments = segments;
     this.budget = budget;
-    this.isUndecided = !family.isReferenced();
+    this.isUndecided = !dictionarySet.isReferenced();
     this.isKey = column.isReferencedKey();
   }
 
   @Override
   public boolean hasDictionaries() {
-    return family.hasDictionaries();
+    return dictionarySet.hasDictionaries();
   }
 
   @Override
   public boolean requiresDictionary(int segmentIndex) {
     Segment segment = segments.get(segmentIndex);
     return isKey
-        || (segment.getGroup().isSelfContained() && family.hasDictionaries())
-        || family.hasRepeatedValues(segment.getKey())
+        || (segment.getGroup().isSelfContained() && dictionarySet.hasDictionaries())
+        || dictionarySet.hasRepeatedValues(segment.getKey())
         || (segment.getRowCount() < MIN_INDEPENDENT_ROW_COUNT
-            && family.findCurrentDomain(segment.getKey()) != null);
+            && dictionarySet.findCurrentDomain(segment.getKey()) != null);
   }
 
   @Override
   public boolean acceptsDomain(int segmentIndex, DictionaryDomain domain) {
     Segment segment = segments.get(segmentIndex);
     return !segment.getGroup().isSelfContained()
-        && family.findCurrentDomain(segment.getKey()) == domain;
+        && dictionarySet.findCurrentDomain(segment.getKey()) == domain;
   }
 
   @Override
   public @Nullable EncodedColumn adoptValues(
       int segmentIndex, EncodedColumn values, int rowCount, DictionaryDomain domain) {
     SharedDictionary dictionary =
-        family.tryPinGrowingDictionary(segments.get(segmentIndex).getKey());
+        dictionarySet.tryPinGrowingDictionary(segments.get(segmentIndex).getKey());
     if (dictionary == null) {
       return null;
     }
@@ -68,14 +68,14 @@ final class ColumnStore implements ColumnTarget {
               : values;
       return adopted.getDomain() == domain ? adopted : null;
     } finally {
-      family.getResources().queue().release(dictionary.releaseAndEvict());
+      dictionarySet.getResources().queue().release(dictionary.releaseAndEvict());
     }
   }
 
   @Override
   public void addColumn(int segmentIndex, EncodedColumn built) {
     Segment segment = segments.get(segmentIndex);
-    publishColumn(segment, family.shareColumn(built, segment, budget));
+    publishColumn(segment, dictionarySet.shareColumn(built, segment, budget));
   }
 
   /** Adds {@code sourceColumn} of the pinned {@code source}, with the dictionary that it has. */
@@ -117,7 +117,7 @@ final class ColumnStore implements ColumnTarget {
     if (tenant != null) {
       addColumn(
           segmentIndex,
-          SegmentBuilder.buildTenantColumn(family.getType(), tenant, segment.getRowCount()));
+          SegmentBuilder.buildTenantColumn(dictionarySet.getType(), tenant, segment.getRowCount()));
     }
     return tenant != null;
   }

@@ -32,7 +32,7 @@ public final class ColumnTranslator {
   public boolean hasDictionary(CachedColumn column) {
     return !column.isTenantColumn()
         && !column.isTimeColumn()
-        && column.getFamily().findCurrentDomain(tenant) != null;
+        && column.getDictionarySet().findCurrentDomain(tenant) != null;
   }
 
   /**
@@ -40,14 +40,14 @@ public final class ColumnTranslator {
    * no room. All are read with one version of it.
    */
   public @Nullable List<EncodedColumn> translateColumn(CachedColumn column, List<Input> inputs) {
-    SharedDictionary dictionary = column.getFamily().tryPinGrowingDictionary(tenant);
+    SharedDictionary dictionary = column.getDictionarySet().tryPinGrowingDictionary(tenant);
     if (dictionary == null) {
       return null;
     }
     pinnedDictionaries.add(dictionary);
     try (LoadBudget budget =
         new LoadBudget(
-            column.getFamily().getResources().queue(), true, SegmentLoader.LOAD_CAPACITY_DIVISOR)) {
+            column.getDictionarySet().getResources().queue(), true, SegmentLoader.LOAD_CAPACITY_DIVISOR)) {
       List<Translation> translations = listTranslations(column, inputs, dictionary, budget);
       int maxCode = translations.stream().mapToInt(Translation::getMaxCode).max().orElse(0);
       return translations.stream()
@@ -65,7 +65,7 @@ public final class ColumnTranslator {
     for (SharedDictionary dictionary : pinnedDictionaries) {
       long evictedBytes = dictionary.releaseAndEvict();
       if (evictedBytes > 0) {
-        dictionary.getFamily().getResources().queue().release(evictedBytes);
+        dictionary.getDictionarySet().getResources().queue().release(evictedBytes);
       }
     }
     pinnedDictionaries.clear();

@@ -41,7 +41,7 @@ final class DictionaryChain {
   private static final long SEALED_CHECKPOINT = -1;
 
   private volatile boolean isSealed;
-  private final ColumnFamily family;
+  private final DictionarySet dictionarySet;
   private final SharedDictionary.Key key;
 
   /** Begins with that of the empty dictionary. */
@@ -50,8 +50,8 @@ final class DictionaryChain {
   @GuardedBy("this")
   private final List<Boundary> boundaries = new ArrayList<>(List.of(new Boundary(0, 0)));
 
-  DictionaryChain(ColumnFamily family, SharedDictionary.Key key) {
-    this.family = family;
+  DictionaryChain(DictionarySet dictionarySet, SharedDictionary.Key key) {
+    this.dictionarySet = dictionarySet;
     this.key = key;
   }
 
@@ -59,7 +59,7 @@ final class DictionaryChain {
    * Returns the positive number by which records refer to the dictionary. It need not be unique.
    */
   int computeDictionaryId() {
-    return family.computeDictionaryId(key);
+    return dictionarySet.computeDictionaryId(key);
   }
 
   /** Reads the entries that {@code diskTier} has, if any. This is the first call. */
@@ -73,7 +73,7 @@ final class DictionaryChain {
       addBoundary(
           addedCheckpoints, boundaries.getLast().entryCount() + SegmentCodec.peekRowCount(content));
     }
-    return SegmentCodec.decodeVectors(vectors, family.getType(), SLACK_DIVISOR, scratch);
+    return SegmentCodec.decodeVectors(vectors, dictionarySet.getType(), SLACK_DIVISOR, scratch);
   }
 
   boolean isSealed() {
@@ -139,7 +139,7 @@ final class DictionaryChain {
     Boundary start = boundaries.get(keptCount);
     int addedCount = entries.getRowCount() - start.entryCount();
     scratch.reserve(entries.getUsedBytes() * addedCount / entries.getRowCount());
-    FlatVector added = family.getType().createVector();
+    FlatVector added = dictionarySet.getType().createVector();
     added.appendRange(entries, start.entryCount(), addedCount);
 
     // The checkpoint at the start is hashed in the place of the new one.
@@ -186,6 +186,6 @@ final class DictionaryChain {
   }
 
   private RecordKey createRecordKey(Boundary start) {
-    return family.createRecordKey(key, checkpoints[start.checkpointIndex()]);
+    return dictionarySet.createRecordKey(key, checkpoints[start.checkpointIndex()]);
   }
 }

@@ -2,7 +2,7 @@ package io.sluice.storage.cache;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.runtime.error.QueryException;
-import io.sluice.storage.cache.ColumnFamilies.DictionaryReference;
+import io.sluice.storage.cache.DictionarySets.DictionaryReference;
 import io.sluice.storage.disk.DiskTier;
 import io.sluice.storage.disk.RecordSelection;
 import java.time.Duration;
@@ -45,7 +45,7 @@ public final class DictionaryEraser {
   private final SegmentLoader loader;
   private final DiskFill diskFill;
   private final CacheResources resources;
-  private final ColumnFamilies families;
+  private final DictionarySets dictionarySets;
 
   /** Whether a deletion has followed the start of the last pass. */
   @GuardedBy("this")
@@ -58,12 +58,12 @@ public final class DictionaryEraser {
   @GuardedBy("this")
   private long nextPassNanos;
 
-  DictionaryEraser(CachedTables tables, SegmentLoader loader, DiskFill diskFill, CacheResources resources, ColumnFamilies families) {
+  DictionaryEraser(CachedTables tables, SegmentLoader loader, DiskFill diskFill, CacheResources resources, DictionarySets dictionarySets) {
     this.tables = tables;
     this.loader = loader;
     this.diskFill = diskFill;
     this.resources = resources;
-    this.families = families;
+    this.dictionarySets = dictionarySets;
     this.nextPassNanos = resources.clock().getNanos();
   }
 
@@ -81,7 +81,7 @@ public final class DictionaryEraser {
   }
 
   public boolean mayHaveDictionaries() {
-    return resources.getDiskBytes() > 0 || families.hasResidentDictionaries();
+    return resources.getDiskBytes() > 0 || dictionarySets.hasResidentDictionaries();
   }
 
   /**
@@ -106,7 +106,7 @@ public final class DictionaryEraser {
       isRequested = false;
       nextPassNanos = resources.clock().getNanos() + MIN_PASS_INTERVAL.toNanos();
     }
-    new Pass(families.listDictionaries()).runStep();
+    new Pass(dictionarySets.listDictionaries()).runStep();
   }
 
   private synchronized void endPass() {
@@ -119,7 +119,7 @@ public final class DictionaryEraser {
   private @Nullable RecordSelection selectRecords(List<DictionaryReference> references) {
     Set<Integer> dictionaryIds =
         references.stream()
-            .map(reference -> reference.family().computeDictionaryId(reference.key()))
+            .map(reference -> reference.dictionarySet().computeDictionaryId(reference.key()))
             .collect(Collectors.toSet());
     return resources.diskTier() instanceof DiskTier diskTier
         ? diskTier.selectRecords(dictionaryIds::contains)
@@ -193,8 +193,8 @@ public final class DictionaryEraser {
           remaining.addLast(refused);
         } else {
           // Its stored columns are then loaded from their files again.
-          refused.family().retireDictionary(refused.key());
-          sealedIds.add(refused.family().computeDictionaryId(refused.key()));
+          refused.dictionarySet().retireDictionary(refused.key());
+          sealedIds.add(refused.dictionarySet().computeDictionaryId(refused.key()));
         }
         return false;
       }
@@ -203,13 +203,13 @@ public final class DictionaryEraser {
     private void cleanDictionary(DictionaryReference reference, @Nullable RecordSelection records) {
       SharedDictionary dictionary;
       try (LoadBudget budget = new LoadBudget(resources.queue(), true, 1)) {
-        dictionary = reference.family().pinDictionary(reference.key(), budget);
+        dictionary = reference.dictionarySet().pinDictionary(reference.key(), budget);
       }
       try {
         DictionaryUsers users = new DictionaryUsers(tables, loader, dictionary);
         if (users.hasUnusedEntries(records)) {
           users.recodeColumns();
-          sealedIds.add(reference.family().computeDictionaryId(reference.key()));
+          sealedIds.add(reference.dictionarySet().computeDictionaryId(reference.key()));
         }
       } finally {
         resources.queue().release(dictionary.releaseAndEvict());

@@ -30,7 +30,7 @@ final class DictionaryImporter implements AutoCloseable {
   /** The translation into a stored local dictionary, and how records refer to that. */
   record Import(CodeTranslation translation, ColumnRecord.Prefix prefix, int dictionaryId) {}
 
-  private record Key(ColumnFamily family, SegmentKey segmentKey, long checkpoint) {}
+  private record Key(DictionarySet dictionarySet, SegmentKey segmentKey, long checkpoint) {}
 
   private final EvictionQueue queue;
   private final DiskTier diskTier;
@@ -86,11 +86,11 @@ final class DictionaryImporter implements AutoCloseable {
   }
 
   private void importDictionary(Key key, ByteBuffer input, LoadBudget budget) {
-    SharedDictionary dictionary = key.family().pinCurrentDictionary(key.segmentKey(), budget);
+    SharedDictionary dictionary = key.dictionarySet().pinCurrentDictionary(key.segmentKey(), budget);
     try (ScratchBudget scratch = new ScratchBudget(budget)) {
       scratch.reserve(2L * input.remaining());
       long[] checkpoints = LongStream.generate(input::getLong).limit(input.getInt()).toArray();
-      FlatVector entries = SegmentCodec.decodeVector(input, key.family().getType());
+      FlatVector entries = SegmentCodec.decodeVector(input, key.dictionarySet().getType());
       scratch.reserve(2L * Integer.BYTES * entries.getRowCount());
       EncodedColumn adopted =
           dictionary.adoptColumn(
@@ -112,7 +112,7 @@ final class DictionaryImporter implements AutoCloseable {
       budget.detachBytes(byteCount);
       reservedBytes += byteCount;
       for (long checkpoint : checkpoints) {
-        imports.put(new Key(key.family(), key.segmentKey(), checkpoint), Optional.of(result));
+        imports.put(new Key(key.dictionarySet(), key.segmentKey(), checkpoint), Optional.of(result));
       }
     } finally {
       queue.release(dictionary.releaseAndEvict());
@@ -121,7 +121,7 @@ final class DictionaryImporter implements AutoCloseable {
 
   private static Key createKey(CachedTable table, DictionaryRequest.Reference reference) {
     return new Key(
-        table.getColumn(reference.columnIndex()).getFamily(),
+        table.getColumn(reference.columnIndex()).getDictionarySet(),
         reference.key(),
         reference.checkpoint());
   }

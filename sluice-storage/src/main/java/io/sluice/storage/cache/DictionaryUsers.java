@@ -37,7 +37,7 @@ final class DictionaryUsers {
   private final CachedTables tables;
   private final SegmentLoader loader;
   private final SharedDictionary dictionary;
-  private final ColumnFamily family;
+  private final DictionarySet dictionarySet;
   private final SegmentKey segmentKey;
   private final DictionaryDomain domain;
   private final EvictionQueue queue;
@@ -48,12 +48,12 @@ final class DictionaryUsers {
     this.tables = tables;
     this.loader = loader;
     this.dictionary = dictionary;
-    this.family = dictionary.getFamily();
+    this.dictionarySet = dictionary.getDictionarySet();
     this.segmentKey = dictionary.getKey().segmentKey();
     this.domain = dictionary.getDomain();
-    this.queue = family.getResources().queue();
-    this.diskTier = family.getResources().diskTier();
-    this.dictionaryId = family.computeDictionaryId(dictionary.getKey());
+    this.queue = dictionarySet.getResources().queue();
+    this.diskTier = dictionarySet.getResources().diskTier();
+    this.dictionaryId = dictionarySet.computeDictionaryId(dictionary.getKey());
   }
 
   /** Returns whether the pinned dictionary is empty, or has an entry that no column uses. */
@@ -82,11 +82,11 @@ final class DictionaryUsers {
 
   /** Seals the pinned dictionary, and moves its columns to the next generation. */
   void recodeColumns() {
-    family.retireDictionary(dictionary.getKey());
+    dictionarySet.retireDictionary(dictionary.getKey());
     dictionary.getChain().markSealed();
     SharedDictionary successor;
     try (LoadBudget budget = createBudget()) {
-      successor = family.pinCurrentDictionary(segmentKey, budget);
+      successor = dictionarySet.pinCurrentDictionary(segmentKey, budget);
     }
     successor.retainIndex();
     try {
@@ -133,7 +133,7 @@ final class DictionaryUsers {
       if (encoded.getDomain() == domain) {
         try (ScratchBudget scratch = new ScratchBudget(budget)) {
           store.addColumn(
-              0, UsedEntries.copyEntries(family.getType(), encoded, copy.getRowCount(), scratch));
+              0, UsedEntries.copyEntries(dictionarySet.getType(), encoded, copy.getRowCount(), scratch));
         }
       } else {
         store.copyColumn(0, original, column);
@@ -143,7 +143,7 @@ final class DictionaryUsers {
   }
 
   private void evictWhenUnpinned(Segment segment) {
-    family
+    dictionarySet
         .getResources()
         .timer()
         .scheduleAction(
@@ -157,11 +157,11 @@ final class DictionaryUsers {
 
   private void recodeRecord(
       DiskTier tier, RecordKey key, EncodedColumn column, int rowCount, LoadBudget budget) {
-    SharedDictionary target = family.pinCurrentDictionary(segmentKey, budget);
+    SharedDictionary target = dictionarySet.pinCurrentDictionary(segmentKey, budget);
     try (ScratchBudget scratch = new ScratchBudget(budget)) {
       EncodedColumn recoded =
           target.adoptColumn(
-              UsedEntries.copyEntries(family.getType(), column, rowCount, scratch),
+              UsedEntries.copyEntries(dictionarySet.getType(), column, rowCount, scratch),
               rowCount,
               false,
               budget);
@@ -203,7 +203,7 @@ final class DictionaryUsers {
             EncodedColumn column =
                 SegmentCodec.decodeColumn(
                     content.position(ColumnRecord.PREFIX_BYTES),
-                    family.getType(),
+                    dictionarySet.getType(),
                     entry.rowCount(),
                     new Interval(0, entry.rowCount()),
                     domain);

@@ -33,7 +33,7 @@ final class FillBatch {
       CachedTable table, Manifest manifest, BitSet buckets, BitSet columnIndexes, boolean isHot) {
     /** Returns none once the disk tier is full, since each write would displace another. */
     List<FileGroup> listStoredGroups() {
-      return table.openCover(manifest).views().stream()
+      return table.openManifestView(manifest).views().stream()
           .map(GroupView::getGroup)
           .filter(group -> group.findDiskTier() instanceof DiskTier tier && tier.hasFreeSpace())
           .toList();

@@ -210,7 +210,7 @@ final class GroupMerge {
     CachedColumn column = orderColumns.getFirst();
     FlatVector tenants =
         SegmentMerger.decodeColumn(
-            column.getFamily().getType(), segment.getColumn(column), segment.getRowCount());
+            column.getDictionarySet().getType(), segment.getColumn(column), segment.getRowCount());
     Map<Value, SegmentKey> keys = new HashMap<>();
     return IntStream.range(0, segment.getRowCount())
         .mapToObj(row -> keys.computeIfAbsent(tenants.getValue(row), SegmentKey.Tenant::new))

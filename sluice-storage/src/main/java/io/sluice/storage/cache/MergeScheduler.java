@@ -107,12 +107,12 @@ final class MergeScheduler {
   /** A group that also serves another manifest stays apart, so that merged groups stay bounded. */
   private void planMerge(Manifest manifest, boolean isIdle) {
     CachedTable table = tables.getTable(manifest.table());
-    Cover cover = table.findKnownCover(manifest);
-    if (cover == null) {
+    ManifestView manifestView = table.findKnownManifestView(manifest);
+    if (manifestView == null) {
       return;
     }
     List<FileGroup> candidates =
-        cover.views().stream()
+        manifestView.views().stream()
             .filter(view ->
                 !view.getGroup().isBusy.get()
                     && view.listParts(true).stream().allMatch(table::isObsolete))

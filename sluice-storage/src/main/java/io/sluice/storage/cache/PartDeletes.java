@@ -17,8 +17,8 @@ import org.roaringbitmap.RoaringBitmap;
  * memory. Thread-safe.
  */
 final class PartDeletes {
-  /** Two versions are kept here, and the views of each cover hold two further copies. */
-  private static final int BITMAP_COPY_COUNT = 2 + 2 * CachedTable.COVERS_PER_MANIFEST;
+  /** Two versions are kept here, and the groups of each manifest view hold two further copies. */
+  private static final int BITMAP_COPY_COUNT = 2 + 2 * CachedTable.VIEWS_PER_MANIFEST;
 
   /** Returns the deleted rows of each part. Blocks. */
   @FunctionalInterface

@@ -164,7 +164,7 @@ public final class Preloader {
         List.copyOf(manifestsByTable.entrySet()),
         entry -> {
           CachedTable table = entry.getKey();
-          table.openCovers(
+          table.openManifestViews(
               entry.getValue(), loader.createDeleteReader(table.getResources().footers()));
           return BackgroundQueue.DONE;
         });
@@ -180,7 +180,7 @@ public final class Preloader {
           }
           CachedTable table = tables.getTable(shard.table());
           List<FileGroup> newGroups =
-              table.openCover(shard).views().stream()
+              table.openManifestView(shard).views().stream()
                   .map(GroupView::getGroup)
                   .filter(group -> !group.isPreloaded)
                   .toList();
@@ -249,7 +249,7 @@ public final class Preloader {
               .filter(shard -> shard.key() == manifestKey)
               .findAny();
     }
-    manifest.ifPresent(table::findCover);
+    manifest.ifPresent(table::findManifestView);
   }
 
   synchronized boolean hasTargets() {
@@ -462,7 +462,7 @@ public final class Preloader {
     List<CachedColumn> columns = table.listColumns(columnIndexes);
     // Only queries show which stored rows deserve memory that does not hold all of them.
     boolean omitsStoredRows = diskFill.exceedsMemory();
-    return table.openCover(manifest).views().reversed().stream()
+    return table.openManifestView(manifest).views().reversed().stream()
         .map(GroupView::getGroup)
         .filter(group -> !omitsStoredRows || group.findDiskTier() == null)
         .map(group -> SegmentLoad.forBuckets(group, buckets, columns));
@@ -475,9 +475,9 @@ public final class Preloader {
     }
     if (isCurrent(target, passNumber) && manifest.parts().size() > 1) {
       for (Manifest shard : tables.listActiveShards(manifest)) {
-        Cover cover = tables.getTable(shard.table()).findKnownCover(shard);
-        if (cover != null) {
-          cover.views().forEach(view -> view.getGroup().isDivided = false);
+        ManifestView manifestView = tables.getTable(shard.table()).findKnownManifestView(shard);
+        if (manifestView != null) {
+          manifestView.views().forEach(view -> view.getGroup().isDivided = false);
           tables.getMaintenance().scheduleMerge(shard);
         }
       }

@@ -1,7 +1,7 @@
 package io.sluice.storage.cache;
 
 import io.sluice.columnar.FlatVector;
-import io.sluice.storage.cache.ColumnFamilies.DictionaryReference;
+import io.sluice.storage.cache.DictionarySets.DictionaryReference;
 import io.sluice.storage.disk.DiskTier;
 import io.sluice.storage.disk.RecordKey;
 import io.sluice.storage.segment.DictionaryRequest;
@@ -69,7 +69,7 @@ final class RecordExporter {
   private static DictionaryReference resolveReference(
       CachedTable table, DictionaryRequest.Reference reference) {
     return new DictionaryReference(
-        table.getColumn(reference.columnIndex()).getFamily(),
+        table.getColumn(reference.columnIndex()).getDictionarySet(),
         new SharedDictionary.Key(reference.key(), reference.generation()));
   }
 
@@ -78,8 +78,8 @@ final class RecordExporter {
       long checkpoint,
       Predicate<SharedDictionary> isExportable,
       LoadBudget budget) {
-    ColumnFamily family = reference.family();
-    SharedDictionary dictionary = family.pinDictionary(reference.key(), budget);
+    DictionarySet dictionarySet = reference.dictionarySet();
+    SharedDictionary dictionary = dictionarySet.pinDictionary(reference.key(), budget);
     try (ScratchBudget scratch = new ScratchBudget(budget)) {
       if (!dictionary.getChain().hasCheckpoint(checkpoint) || !isExportable.test(dictionary)) {
         return null;
@@ -95,7 +95,7 @@ final class RecordExporter {
       SegmentCodec.encodeVector(entries, content);
       return ExtractCodec.createBlock(content.flip(), budget);
     } finally {
-      family.getResources().queue().release(dictionary.releaseAndEvict());
+      dictionarySet.getResources().queue().release(dictionary.releaseAndEvict());
     }
   }
 

@@ -155,7 +155,7 @@ final class RecordImporter implements AutoCloseable {
       dictionaries.importDictionaries(table, bucket, List.copyOf(references.values()), budget);
       references.forEach((index, reference) -> {
         if (dictionaries.findImport(table, reference) instanceof DictionaryImporter.Import found) {
-          DataType type = table.getColumn(reference.columnIndex()).getFamily().getType();
+          DataType type = table.getColumn(reference.columnIndex()).getDictionarySet().getType();
           storeCodes(slots.get(index), type, blocks.get(index), found, budget);
         }
       });

@@ -37,7 +37,7 @@ public final class Segment extends CacheItem implements DictionaryHolder {
   private volatile @Nullable EncodedColumn[] columns = {};
 
   /**
-   * The columns that were left without a dictionary before their family was known to be referenced.
+   * The columns that were left without a dictionary before their dictionary set was known to be referenced.
    * If another table refers to it, they count as missing, so that the next scan rebuilds them.
    */
   private volatile List<CachedColumn> provisionalColumns = List.of();

@@ -75,9 +75,9 @@ public final class SegmentCache {
             clock,
             blockingTimer);
 
-    ColumnFamilies families = new ColumnFamilies(resources);
+    DictionarySets dictionarySets = new DictionarySets(resources);
     this.ownership = new Ownership(queue);
-    this.tables = new CachedTables(resources, families, ownership, new Maintenance());
+    this.tables = new CachedTables(resources, dictionarySets, ownership, new Maintenance());
     this.steps =
         new BackgroundQueue(
             ioExecutor, timer, clock, () -> queue.getUsedShare(0) < DEFERRED_WRITE_MEMORY_LIMIT);
@@ -89,7 +89,7 @@ public final class SegmentCache {
     this.heldUnits = new HeldUnits(preloader, diskFill, resources, ownership, steps);
     this.warmUp = new WarmUp(steps, clock, preloader::computeFillShare, heldUnits);
 
-    this.eraser = new DictionaryEraser(tables, loader, diskFill, resources, families);
+    this.eraser = new DictionaryEraser(tables, loader, diskFill, resources, dictionarySets);
     this.replacer = new GroupReplacer(tables, preloader, eraser, this::deleteParts, resources, steps, ownership);
     this.merges = new MergeScheduler(tables, loader, preloader, replacer, eraser, resources, steps, ownership);
     this.extractServer = new ExtractServer(tables, loader, preloader, diskFill, eraser, ownership, resources);
@@ -180,7 +180,7 @@ public final class SegmentCache {
 
   /** Returns the {@linkplain HeldUnits units that the worker has caught up on}. */
   public OwnedRows.Units listHeldUnits() {
-    return warmUp.isAdvised() ? heldUnits.listUnits() : OwnedRows.Units.createEmpty();
+    return warmUp.hasHints() ? heldUnits.listUnits() : OwnedRows.Units.createEmpty();
   }
 
   public PreloadState getPreloadState() {
@@ -206,7 +206,7 @@ public final class SegmentCache {
             () -> {
               for (CachedTable table : streamTables().toList()) {
                 table.markObsolete(partIds).forEach(merges::rewriteGroup);
-                table.removeOutdatedCovers();
+                table.removeOutdatedManifestViews();
               }
             });
     deleteStoredParts(partIds);

@@ -44,7 +44,7 @@ final class SharedDictionary extends CacheItem {
   /** The latest lease, which may have been evicted. */
   private volatile @Nullable DictionaryLease lease;
 
-  private final ColumnFamily family;
+  private final DictionarySet dictionarySet;
   private final Key key;
   private final DictionaryDomain domain;
   private final DictionaryChain chain;
@@ -61,10 +61,10 @@ final class SharedDictionary extends CacheItem {
   private final AtomicLong attachedRowCount = new AtomicLong();
 
   private SharedDictionary(
-      ColumnFamily family, Key key, FlatVector entries, DictionaryChain chain) {
-    this.family = family;
+      DictionarySet dictionarySet, Key key, FlatVector entries, DictionaryChain chain) {
+    this.dictionarySet = dictionarySet;
     this.key = key;
-    this.pins = new DictionaryPins(this, family.getResources().queue());
+    this.pins = new DictionaryPins(this, dictionarySet.getResources().queue());
     this.domain =
         new DictionaryDomain(
             entries,
@@ -75,19 +75,19 @@ final class SharedDictionary extends CacheItem {
 
   /** Returns a pinned dictionary with the entries that {@code diskTier} has, if any. Blocks. */
   static SharedDictionary restoreDictionary(
-      ColumnFamily family, Key key, @Nullable DiskTier diskTier, LoadBudget budget) {
-    DictionaryChain chain = new DictionaryChain(family, key);
+      DictionarySet dictionarySet, Key key, @Nullable DiskTier diskTier, LoadBudget budget) {
+    DictionaryChain chain = new DictionaryChain(dictionarySet, key);
     SharedDictionary restored;
     try (ScratchBudget scratch = new ScratchBudget(budget)) {
-      restored = new SharedDictionary(family, key, chain.restoreEntries(diskTier, scratch), chain);
+      restored = new SharedDictionary(dictionarySet, key, chain.restoreEntries(diskTier, scratch), chain);
     }
     DictionaryEvent.RESTORED_BYTES.addCount(restored.domain.getRetainedBytes());
     budget.reserveForItem(OVERHEAD_BYTES + restored.domain.getRetainedBytes(), restored);
     return restored;
   }
 
-  ColumnFamily getFamily() {
-    return family;
+  DictionarySet getDictionarySet() {
+    return dictionarySet;
   }
 
   Key getKey() {
@@ -134,7 +134,7 @@ final class SharedDictionary extends CacheItem {
   /** Adds the values of {@code sources}, and returns their codes. */
   List<Translation> translateRows(List<Translation.Source> sources, LoadBudget budget) {
     boolean mayBuildIndex =
-        family.getResources().queue().getUsedShare(getReservedBytes()) < INDEX_MEMORY_LIMIT;
+        dictionarySet.getResources().queue().getUsedShare(getReservedBytes()) < INDEX_MEMORY_LIMIT;
     return extendDomain(
         true,
         budget,
@@ -191,7 +191,7 @@ final class SharedDictionary extends CacheItem {
 
   /** Records that a selective scan needs the pinned dictionary for a column from the disk tier. */
   void recordMiss() {
-    CacheResources resources = family.getResources();
+    CacheResources resources = dictionarySet.getResources();
     resources.queue().getSketch().recordUse(hashUse(), resources.clock().getNanos());
     if (!isLeased.get()
         && resources.queue().hasEvictedProtected()
@@ -203,7 +203,7 @@ final class SharedDictionary extends CacheItem {
 
   void evictLease() {
     if (lease instanceof DictionaryLease latest) {
-      family.getResources().queue().evictItem(latest);
+      dictionarySet.getResources().queue().evictItem(latest);
     }
   }
 
@@ -220,7 +220,7 @@ final class SharedDictionary extends CacheItem {
 
   @Override
   double estimateValue() {
-    return family.getResources().queue().getSketch().estimateFrequency(hashUse())
+    return dictionarySet.getResources().queue().getSketch().estimateFrequency(hashUse())
         * RESTORE_COST_FACTOR
         * estimateMissCost(getReservedBytes());
   }
@@ -231,11 +231,11 @@ final class SharedDictionary extends CacheItem {
     if (checkpoint != 0) {
       DomainIds.retireId(hashUse() ^ checkpoint, domain.getId());
     }
-    family.removeDictionary(this);
+    dictionarySet.removeDictionary(this);
     return 0;
   }
 
   private long hashUse() {
-    return VectorHasher.hashWords(family.getId(), key.hashCode());
+    return VectorHasher.hashWords(dictionarySet.getId(), key.hashCode());
   }
 }

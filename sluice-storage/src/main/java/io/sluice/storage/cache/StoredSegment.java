@@ -249,7 +249,7 @@ public final class StoredSegment extends CacheItem {
       } else if (ColumnStore.findConstant(column, entry.key()) instanceof Value tenant) {
         residentColumns[position] =
             SegmentBuilder.buildTenantColumn(
-                column.getFamily().getType(), tenant, entry.rowCount());
+                column.getDictionarySet().getType(), tenant, entry.rowCount());
       } else {
         ColumnRecord record = new ColumnRecord(diskTier, group, entry, column);
         int recordBytes = record.countStoredBytes();

@@ -18,7 +18,7 @@ public record StoredTenantRows(Manifest manifest, long version, long rowCount) {
    * Lists the manifests of a table in which {@code tenant} has segments of at least {@code
    * minRowCount} rows.
    *
-   * @param previous the last result. A merge drops the covers of its manifest, which no scan may
+   * @param previous the last result. A merge drops the views of its manifest, which no scan may
    *     renew
    */
   public static List<StoredTenantRows> listRows(
@@ -27,13 +27,13 @@ public record StoredTenantRows(Manifest manifest, long version, long rowCount) {
       Value tenant,
       int minRowCount,
       List<StoredTenantRows> previous) {
-    previous.forEach(rows -> renewCover(cache.getTable(rows.manifest().table()), rows.manifest()));
+    previous.forEach(rows -> renewManifestView(cache.getTable(rows.manifest().table()), rows.manifest()));
     SegmentKey key = new SegmentKey.Tenant(tenant);
     return cache
         .streamTables()
         .filter(table -> table.getDefinition().getId() == tableId)
-        .flatMap(CachedTable::streamCovers)
-        .map(cover -> countRows(cover, key, minRowCount))
+        .flatMap(CachedTable::streamManifestViews)
+        .map(manifestView -> countRows(manifestView, key, minRowCount))
         .filter(rows -> rows.rowCount() > 0)
         .toList();
   }
@@ -46,18 +46,18 @@ public record StoredTenantRows(Manifest manifest, long version, long rowCount) {
             manifest.selectShard(null), table.resolveColumns(columns, cache.getClock().getNanos()));
   }
 
-  private static void renewCover(CachedTable table, Manifest manifest) {
-    if (!table.hasCover(manifest.key())
+  private static void renewManifestView(CachedTable table, Manifest manifest) {
+    if (!table.hasManifestView(manifest.key())
         && manifest.parts().stream()
             .allMatch(part -> table.findGroup(part.id()) != null && !table.isObsolete(part))) {
-      var _ = table.findCover(manifest);
+      var _ = table.findManifestView(manifest);
     }
   }
 
-  private static StoredTenantRows countRows(Cover cover, SegmentKey key, int minRowCount) {
+  private static StoredTenantRows countRows(ManifestView manifestView, SegmentKey key, int minRowCount) {
     long version = 0;
     long rowCount = 0;
-    for (GroupView view : cover.views()) {
+    for (GroupView view : manifestView.views()) {
       FileGroup group = view.getGroup();
       int groupRowCount = countSegmentRows(group, key);
       if (groupRowCount >= minRowCount && group.isStored()) {
@@ -65,7 +65,7 @@ public record StoredTenantRows(Manifest manifest, long version, long rowCount) {
         rowCount += groupRowCount;
       }
     }
-    return new StoredTenantRows(cover.manifest(), version, rowCount);
+    return new StoredTenantRows(manifestView.manifest(), version, rowCount);
   }
 
   /** A load of one tenant from sorted files gives a segment, but no directory. */

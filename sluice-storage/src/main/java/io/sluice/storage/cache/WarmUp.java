@@ -20,7 +20,7 @@ public final class WarmUp {
 
   private enum State {
     /**
-     * Waits for the worker's buckets and a coordinator's advice, and then until it holds a unit.
+     * Waits for the worker's buckets and a coordinator's hint, and then until it holds a unit.
      */
     LOADING,
     /** Runs queries, since only they make the JVM compile the operators. */
@@ -50,7 +50,7 @@ public final class WarmUp {
   private boolean hasBuckets;
 
   @GuardedBy("this")
-  private boolean hasAdvice;
+  private boolean hasHint;
 
   @GuardedBy("this")
   private boolean hasHotColumns;
@@ -76,20 +76,20 @@ public final class WarmUp {
     steps.setUnrestricted(true);
   }
 
-  /** Notes that the loads of a coordinator's whole advice are queued. */
-  public synchronized void recordAdvice(boolean namesHotColumns) {
-    hasAdvice = true;
+  /** Notes that the loads of a coordinator's whole hint are queued. */
+  public synchronized void recordHint(boolean namesHotColumns) {
+    hasHint = true;
     hasHotColumns |= namesHotColumns;
   }
 
   /** Like {@link Preloader#computeFillShare}, but 0 while the worker does not know what to load. */
   public synchronized double getFillShare() {
-    return state == State.LOADING && !(hasAdvice && hasBuckets) ? 0 : fillShare.getAsDouble();
+    return state == State.LOADING && !(hasHint && hasBuckets) ? 0 : fillShare.getAsDouble();
   }
 
   /** Returns whether the worker knows what it has to load. */
-  synchronized boolean isAdvised() {
-    return state != State.LOADING || hasAdvice;
+  synchronized boolean hasHints() {
+    return state != State.LOADING || hasHint;
   }
 
   public synchronized boolean isLoading() {
@@ -116,7 +116,7 @@ public final class WarmUp {
     }
     State previousState = state;
     boolean isLoaded =
-        hasAdvice
+        hasHint
             && (!hasHotColumns
                 || (hasBuckets
                     && (heldUnits.listUnits().countUnits() > 0 || heldUnits.holdsAllUnits())));

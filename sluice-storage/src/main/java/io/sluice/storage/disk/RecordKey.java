@@ -22,10 +22,10 @@ public record RecordKey(long groupId, byte[] name) {
   public static final long NO_GROUP = 0;
 
   /** The columns of one name and type, among the rows that {@code scopeId} identifies. */
-  public record Family(long scopeId, String columnName, DataType type) {}
+  public record ColumnSignature(long scopeId, String columnName, DataType type) {}
 
   /** A shared dictionary. Its records can be read without knowing any table. */
-  public record Dictionary(Family family, SegmentKey segmentKey, int generation) {}
+  public record Dictionary(ColumnSignature signature, SegmentKey segmentKey, int generation) {}
 
   private enum Kind {
     PARTS,
@@ -60,9 +60,9 @@ public record RecordKey(long groupId, byte[] name) {
         NO_GROUP,
         Kind.DICTIONARY,
         output -> {
-          Family family = dictionary.family();
-          WirePrimitives.writeText(output.writeLong(family.scopeId()), family.columnName());
-          TableLayout.encodeType(output, family.type());
+          ColumnSignature signature = dictionary.signature();
+          WirePrimitives.writeText(output.writeLong(signature.scopeId()), signature.columnName());
+          TableLayout.encodeType(output, signature.type());
           dictionary.segmentKey().encode(output);
           output.writeInt(dictionary.generation()).writeLong(checkpoint);
         });
@@ -72,7 +72,7 @@ public record RecordKey(long groupId, byte[] name) {
   public Dictionary decodeDictionary() {
     ByteBuf input = Unpooled.wrappedBuffer(name).skipBytes(1);
     return new Dictionary(
-        new Family(input.readLong(), WirePrimitives.readText(input), TableLayout.decodeType(input)),
+        new ColumnSignature(input.readLong(), WirePrimitives.readText(input), TableLayout.decodeType(input)),
         SegmentKey.decode(input),
         input.readInt());
   }

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.sluice.columnar.Value;
 import io.sluice.storage.cache.CachedTable;
-import io.sluice.storage.cache.Cover;
+import io.sluice.storage.cache.ManifestView;
 import io.sluice.storage.cache.GroupView;
 import io.sluice.storage.catalog.Split;
 import io.sluice.storage.segment.BucketDirectory;
@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It visits each tenant's segments of all manifests together. They share their dictionaries, so
  * operators keep their per-code state from one segment to the next. Each tenant or bucket is read
- * through the covers that are current when it is reached, so a long scan follows merges.
+ * through the manifest views that are current when it is reached, so a long scan follows merges.
  */
 final class CachedRunFinder {
   /** Bounds the memory that one instance pins ahead of reading it. */
@@ -38,8 +38,8 @@ final class CachedRunFinder {
 
     void handleMisses(List<GroupMiss> misses);
 
-    /** Requests a call of {@link #addCover} with the cover of {@code manifest}. */
-    void openCover(CachedTable table, Manifest manifest);
+    /** Requests a call of {@link #addManifestView} with the view of {@code manifest}. */
+    void openManifestView(CachedTable table, Manifest manifest);
   }
 
   /** A tenant, a bucket, or all rows of a table without tenants. */
@@ -84,9 +84,9 @@ final class CachedRunFinder {
   private final MissListener missListener;
   private final SequencedMap<Scope, List<Split>> remainingScopes = new LinkedHashMap<>();
   private final Deque<Visit> visits = new ArrayDeque<>();
-  private final Map<Long, Cover> coversByManifest = new HashMap<>();
+  private final Map<Long, ManifestView> manifestViews = new HashMap<>();
   private final Map<GroupView, GroupMiss> misses = new LinkedHashMap<>();
-  private int pendingCoverCount;
+  private int pendingManifestViewCount;
   private long hitCount;
   private long missCount;
 
@@ -145,14 +145,14 @@ final class CachedRunFinder {
     task.visits.forEach(this::recordMissingSegment);
   }
 
-  /** Returns whether the next runs wait for a call of {@link #addCover}. */
-  boolean hasPendingCovers() {
-    return pendingCoverCount > 0;
+  /** Returns whether the next runs wait for a call of {@link #addManifestView}. */
+  boolean hasPendingManifestViews() {
+    return pendingManifestViewCount > 0;
   }
 
-  void addCover(Cover cover) {
-    coversByManifest.put(cover.manifest().id(), cover);
-    pendingCoverCount--;
+  void addManifestView(ManifestView manifestView) {
+    manifestViews.put(manifestView.manifest().id(), manifestView);
+    pendingManifestViewCount--;
   }
 
   /** Adds the requests since the last call to {@code counters}. */
@@ -205,12 +205,12 @@ final class CachedRunFinder {
 
   /** Queues the segments of the next scope, and returns false if there are none for now. */
   private boolean queueVisits() {
-    while (visits.isEmpty() && pendingCoverCount == 0 && !remainingScopes.isEmpty()) {
+    while (visits.isEmpty() && pendingManifestViewCount == 0 && !remainingScopes.isEmpty()) {
       Map.Entry<Scope, List<Split>> next = requireNonNull(remainingScopes.firstEntry());
       List<GroupView> views = new ArrayList<>();
       next.getValue()
           .forEach(split -> split.manifests().forEach(manifest -> addViews(manifest, views)));
-      if (pendingCoverCount == 0) {
+      if (pendingManifestViewCount == 0) {
         remainingScopes.remove(next.getKey());
         queueScope(next.getKey(), GroupView.uniteViews(isDescending ? views.reversed() : views));
       }
@@ -220,18 +220,18 @@ final class CachedRunFinder {
 
   private void addViews(Manifest manifest, List<GroupView> views) {
     CachedTable table = getPinner(manifest.table().getId()).table();
-    Cover cover = coversByManifest.get(manifest.id());
-    Cover current = cover != null && cover.isCurrent() ? null : table.findCover(manifest);
-    // Without memory no cover is current. Keeping the first lets all misses share one stream.
-    if (current != null && (cover == null || current.isCurrent())) {
-      cover = current;
-      coversByManifest.put(manifest.id(), cover);
+    ManifestView manifestView = manifestViews.get(manifest.id());
+    ManifestView current = manifestView != null && manifestView.isCurrent() ? null : table.findManifestView(manifest);
+    // Without memory no manifest view is current. Keeping the first lets all misses share one stream.
+    if (current != null && (manifestView == null || current.isCurrent())) {
+      manifestView = current;
+      manifestViews.put(manifest.id(), manifestView);
     }
-    if (cover == null) {
-      pendingCoverCount++;
-      missListener.openCover(table, manifest);
+    if (manifestView == null) {
+      pendingManifestViewCount++;
+      missListener.openManifestView(table, manifest);
     } else {
-      views.addAll(cover.views());
+      views.addAll(manifestView.views());
     }
   }
 

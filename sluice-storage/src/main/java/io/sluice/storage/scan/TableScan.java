@@ -7,7 +7,7 @@ import io.sluice.runtime.memory.QueryMemory;
 import io.sluice.runtime.scheduler.TaskGroup;
 import io.sluice.runtime.scheduler.Waker;
 import io.sluice.storage.cache.CachedTable;
-import io.sluice.storage.cache.Cover;
+import io.sluice.storage.cache.ManifestView;
 import io.sluice.storage.cache.SegmentCache;
 import io.sluice.storage.cache.StoredSegment;
 import io.sluice.storage.catalog.Split;
@@ -222,7 +222,7 @@ public final class TableScan {
    *
    * @param readsFewRows whether the caller expects to skip most rows. Their columns then do not
    *     enter the cache, and more runs are taken, because they are soon released
-   * @return null until the covers are open and the runs are located, which wakes {@code cursor}
+   * @return null until the manifest views are open and the runs are located, which wakes {@code cursor}
    */
   public @Nullable List<RowRun> takeCachedAndStoredRuns(
       MorselCursor cursor, int minStoredRowCount, boolean readsFewRows) {
@@ -244,7 +244,7 @@ public final class TableScan {
                       readsFewRows
                           ? StoredSegment.Admission.DICTIONARIES
                           : StoredSegment.Admission.BY_VALUE);
-        } else if (!finder.hasPendingCovers()) {
+        } else if (!finder.hasPendingManifestViews()) {
           queueMisses(misses);
           return translateTakenRuns();
         }
@@ -412,8 +412,8 @@ public final class TableScan {
     return morsels.getCursorCount();
   }
 
-  private synchronized void addCover(Cover cover) {
-    finder.addCover(cover);
+  private synchronized void addManifestView(ManifestView manifestView) {
+    finder.addManifestView(manifestView);
   }
 
   private synchronized int getTaskLimit() {
@@ -438,13 +438,13 @@ public final class TableScan {
     }
 
     /**
-     * No other task runs before the finder has all covers, so the last of these wakes the cursors.
+     * No other task runs before the finder has all manifest views, so the last of these wakes the cursors.
      */
     @Override
-    public void openCover(CachedTable table, Manifest manifest) {
+    public void openManifestView(CachedTable table, Manifest manifest) {
       openColdReads()
           .getScheduler()
-          .queueTask(new CoverTask(table, manifest, TableScan.this::addCover));
+          .queueTask(new ManifestViewTask(table, manifest, TableScan.this::addManifestView));
     }
   }
 

@@ -24,7 +24,7 @@ class CanceledLoadTest extends CatalogFixture {
 
     SegmentLoad load =
         SegmentLoad.forKeys(
-            table.openCover(manifest).views().getFirst().getGroup(),
+            table.openManifestView(manifest).views().getFirst().getGroup(),
             List.of(new SegmentKey.Whole()),
             table.resolveColumns(snapshot.getColumns(), 0),
             100);

@@ -272,7 +272,7 @@ class ClusterFillTest {
             .max(Comparator.comparingInt(manifest -> manifest.parts().getFirst().rowCount()))
             .orElseThrow();
     CachedTable cachedTable = worker.getCache().getTable(oldManifest.table());
-    FileGroup group = cachedTable.openCover(oldManifest).views().getFirst().getGroup();
+    FileGroup group = cachedTable.openManifestView(oldManifest).views().getFirst().getGroup();
     assertThat(group.listLoadedColumns().stream().map(column -> column.getColumn().name()))
         .contains("page")
         .doesNotContain("added");
@@ -402,11 +402,11 @@ class ClusterFillTest {
     startCluster("event_time");
     Manifest manifest = TestWorker.listManifests(table).getFirst();
     CachedTable cachedTable = workers.getFirst().getCache().getTable(manifest.table());
-    Cover cover = cachedTable.openCover(manifest);
+    ManifestView manifestView = cachedTable.openManifestView(manifest);
 
     assertThat(cachedTable.getResources().queue().tryReserve(2L * POOL_BYTES, true)).isFalse();
 
-    assertThat(cover.isCurrent()).isTrue();
+    assertThat(manifestView.isCurrent()).isTrue();
   }
 
   @Test

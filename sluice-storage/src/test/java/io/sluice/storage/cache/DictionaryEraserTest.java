@@ -191,10 +191,10 @@ class DictionaryEraserTest {
         }
       }
     }
-    ColumnFamily family = findEmailFamily(worker);
-    for (SharedDictionary.Key key : family.listResidentKeys()) {
-      try (LoadBudget budget = new LoadBudget(family.getResources().queue(), true, 1)) {
-        SharedDictionary dictionary = family.pinDictionary(key, budget);
+    DictionarySet dictionarySet = findEmailFamily(worker);
+    for (SharedDictionary.Key key : dictionarySet.listResidentKeys()) {
+      try (LoadBudget budget = new LoadBudget(dictionarySet.getResources().queue(), true, 1)) {
+        SharedDictionary dictionary = dictionarySet.pinDictionary(key, budget);
         BytesVector entries = (BytesVector) dictionary.getDomain().getDictionary().getValues();
         text.append(new String(entries.getData(), StandardCharsets.ISO_8859_1));
         dictionary.releasePin();
@@ -203,9 +203,9 @@ class DictionaryEraserTest {
     return text.toString();
   }
 
-  private ColumnFamily findEmailFamily(TestWorker worker) {
+  private DictionarySet findEmailFamily(TestWorker worker) {
     TableDefinition table = TestWorker.listManifests(events).getFirst().table();
-    return worker.getCache().getTable(table).getColumn(1).getFamily();
+    return worker.getCache().getTable(table).getColumn(1).getDictionarySet();
   }
 
   private static SegmentKey createTenantKey() {

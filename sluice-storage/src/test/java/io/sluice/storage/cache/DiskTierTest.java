@@ -180,9 +180,9 @@ class DiskTierTest {
 
     assertThat(groupIds).hasSize((int) (POOL_BYTES / 64 / Long.BYTES / partCount));
     assertThat(group.findDiskTier().listGroupIds()).isEqualTo(groupIds);
-    assertThat(groups.tryAddGroup(group)).isFalse();
+    assertThat(groups.tryAddGroup(group.getId(), group.getParts())).isFalse();
     group.findDiskTier().deleteGroups(groupIds::contains);
-    assertThat(groups.tryAddGroup(group)).isTrue();
+    assertThat(groups.tryAddGroup(group.getId(), group.getParts())).isTrue();
     assertThat(groups.findGroups(_ -> true)).containsExactly(group.getId());
   }
 

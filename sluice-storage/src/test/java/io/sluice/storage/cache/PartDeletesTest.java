@@ -41,8 +41,8 @@ class PartDeletesTest extends CatalogFixture {
   void readsNoDeleteFileAgainForOlderSnapshots() {
     CachedTable table = worker.getCache().getTable(TABLE);
     for (int fileCount = 1; fileCount <= ROW_COUNT; fileCount++) {
-      table.openCovers(List.of(createManifest(fileCount)), this::readDeletes);
-      table.openCovers(List.of(createManifest(Math.max(1, fileCount - 20))), this::readDeletes);
+      table.openManifestViews(List.of(createManifest(fileCount)), this::readDeletes);
+      table.openManifestViews(List.of(createManifest(Math.max(1, fileCount - 20))), this::readDeletes);
     }
     assertThat(readFileCount).isEqualTo(ROW_COUNT);
   }
@@ -51,19 +51,19 @@ class PartDeletesTest extends CatalogFixture {
   void defersOnlySnapshotsWithUnreadFilesDuringRead() {
     CachedTable table = worker.getCache().getTable(TABLE);
     for (int fileCount = 1; fileCount < 10; fileCount++) {
-      table.openCovers(List.of(createManifest(fileCount)), this::readDeletes);
+      table.openManifestViews(List.of(createManifest(fileCount)), this::readDeletes);
     }
     List<CompletableFuture<Void>> deferrals = new ArrayList<>();
-    table.openCovers(
+    table.openManifestViews(
         List.of(createManifest(10)),
         (definition, parts) -> {
-          assertThat(table.tryOpenCover(createManifest(1), deferrals::add)).isNotNull();
-          assertThat(table.tryOpenCover(createManifest(10), deferrals::add)).isNull();
+          assertThat(table.tryOpenManifestView(createManifest(1), deferrals::add)).isNotNull();
+          assertThat(table.tryOpenManifestView(createManifest(10), deferrals::add)).isNull();
           assertThat(deferrals).hasSize(1).noneMatch(CompletableFuture::isDone);
           return readDeletes(definition, parts);
         });
     assertThat(deferrals.getFirst()).isDone();
-    assertThat(table.findCover(createManifest(10))).isNotNull();
+    assertThat(table.findManifestView(createManifest(10))).isNotNull();
   }
 
   @Test
@@ -72,7 +72,7 @@ class PartDeletesTest extends CatalogFixture {
         worker
             .getCache()
             .getTable(TABLE)
-            .openCover(createManifest(0))
+            .openManifestView(createManifest(0))
             .views()
             .getFirst()
             .getGroup();

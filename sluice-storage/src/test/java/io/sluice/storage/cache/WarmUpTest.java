@@ -31,7 +31,7 @@ class WarmUpTest {
     worker.getCache().startWarmUp(() -> compilationMillis);
     assertThat(warmUp.isLoading()).isTrue();
 
-    warmUp.recordAdvice(false);
+    warmUp.recordHint(false);
 
     assertThat(warmUp.isReady()).isTrue();
   }
@@ -91,7 +91,7 @@ class WarmUpTest {
         .addTargets(
             TestWorker.listManifests(catalog.getSnapshot().findTable("t")),
             BitSet.valueOf(new long[] {1}));
-    warmUp.recordAdvice(true);
+    warmUp.recordHint(true);
     worker.getCache().setOwnership(new OwnedRows(TenantBuckets.selectAllBuckets(), new BitSet()));
     assertThat(warmUp.isLoading()).isTrue();
 
@@ -139,7 +139,7 @@ class WarmUpTest {
         .addTargets(
             TestWorker.listManifests(catalog.getSnapshot().findTable("t")),
             BitSet.valueOf(new long[] {0b11}));
-    worker.getCache().getWarmUp().recordAdvice(true);
+    worker.getCache().getWarmUp().recordHint(true);
     BitSet firstBuckets = new BitSet();
     firstBuckets.set(0, TenantBuckets.COUNT / 2);
     BitSet secondBuckets = TenantBuckets.selectAllBuckets();

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.cluster.config.NodeRuntime;
 import io.sluice.cluster.config.ProcessUsage;
-import io.sluice.cluster.protocol.CacheAdvice;
-import io.sluice.cluster.protocol.CacheAdviceMessage;
+import io.sluice.cluster.protocol.CacheHint;
+import io.sluice.cluster.protocol.CacheHintMessage;
 import io.sluice.cluster.protocol.HotColumnsMessage;
 import io.sluice.columnar.Column;
 import io.sluice.columnar.DataType;
@@ -126,10 +126,10 @@ class CacheAgentTest {
     TableDefinition learnedTable =
         TableDefinition.defineInlineTable(new TableLayout(columns, 0, 2));
     Manifest manifest = Manifest.createManifest(1, learnedTable, List.of(), true);
-    CacheAdvice.Target target = new CacheAdvice.Target(List.of(manifest), HOT_COLUMNS, false);
+    CacheHint.Target target = new CacheHint.Target(List.of(manifest), HOT_COLUMNS, false);
 
-    sendCompleteAdvice(
-        firstCoordinator, new CacheAdvice(null, new long[0], new long[0], List.of(target)));
+    sendCompleteHint(
+        firstCoordinator, new CacheHint(null, new long[0], new long[0], List.of(target)));
     sendTargets(secondCoordinator, false);
 
     assertThat(firstReports).isEmpty();
@@ -154,7 +154,7 @@ class CacheAgentTest {
   }
 
   @Test
-  void waitsThreeSecondsForTheAdviceOfAnAbsentCoordinator() {
+  void waitsThreeSecondsForTheHintOfAnAbsentCoordinator() {
     cache.startWarmUp(() -> 0);
     sendTargets(firstCoordinator, false);
 
@@ -166,11 +166,11 @@ class CacheAgentTest {
   private void sendTargets(Transport coordinator, boolean hasHotColumns) {
     FilePart part = MemoryCatalog.describeRows(TABLE, List.of(List.of(Value.fromLong(1))), 1);
     Manifest manifest = Manifest.createManifest(1, TABLE, List.of(part), true);
-    List<CacheAdvice.Target> targets =
+    List<CacheHint.Target> targets =
         hasHotColumns
-            ? List.of(new CacheAdvice.Target(List.of(manifest), HOT_COLUMNS, false))
+            ? List.of(new CacheHint.Target(List.of(manifest), HOT_COLUMNS, false))
             : List.of();
-    sendCompleteAdvice(coordinator, new CacheAdvice(null, new long[0], new long[0], targets));
+    sendCompleteHint(coordinator, new CacheHint(null, new long[0], new long[0], targets));
   }
 
   /** Gives a new part a file group, and returns its id. */
@@ -179,17 +179,17 @@ class CacheAgentTest {
     var _ =
         cache
             .getTable(TABLE)
-            .openCover(Manifest.createManifest(ordinal, TABLE, List.of(part), true));
+            .openManifestView(Manifest.createManifest(ordinal, TABLE, List.of(part), true));
     return part.id();
   }
 
   private void sendLivePart(Transport coordinator, long partId) {
-    sendCompleteAdvice(
-        coordinator, new CacheAdvice(null, new long[] {partId}, new long[0], List.of()));
+    sendCompleteHint(
+        coordinator, new CacheHint(null, new long[] {partId}, new long[0], List.of()));
   }
 
-  private void sendCompleteAdvice(Transport coordinator, CacheAdvice advice) {
-    coordinator.send(WORKER, new CacheAdviceMessage(0, true, advice.encode(new ManifestCodec())));
+  private void sendCompleteHint(Transport coordinator, CacheHint hint) {
+    coordinator.send(WORKER, new CacheHintMessage(0, true, hint.encode(new ManifestCodec())));
     simulation.runFor(Duration.ofSeconds(1));
   }
 }

@@ -3,7 +3,7 @@ package io.sluice.cluster.cache;
 import io.sluice.cluster.membership.ClusterView;
 import io.sluice.cluster.membership.Member;
 import io.sluice.cluster.membership.WorkerRing;
-import io.sluice.cluster.protocol.CacheAdvice;
+import io.sluice.cluster.protocol.CacheHint;
 import io.sluice.cluster.protocol.HotColumnsMessage;
 import io.sluice.cluster.protocol.PeerDirectory;
 import io.sluice.cluster.protocol.PlacementMap;
@@ -30,13 +30,13 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides what a coordinator advises its workers. A column that tenant queries keep missing on one
+ * Decides the hints that a coordinator sends its workers. A column that tenant queries keep missing on one
  * worker becomes <em>hot</em>: all workers load it from the newest manifests, as do workers that
  * join later, and from files that arrive later. Not thread-safe.
  */
-final class AdvicePlanner {
+final class HintPlanner {
 
-  /** The descriptors of one table's advised files take at most this fraction of a worker's pool. */
+  /** The descriptors of one table's hinted files take at most this fraction of a worker's pool. */
   private static final int DESCRIPTOR_CAPACITY_DIVISOR = 64;
 
   /** What exceeds the workers' memory is loaded for their disk tiers. */
@@ -46,7 +46,7 @@ final class AdvicePlanner {
 
   private final PartInventory inventory = new PartInventory();
   private final Map<String, Set<Column>> hotColumns = new HashMap<>();
-  private Map<String, CacheAdvice.Target> targets = Map.of();
+  private Map<String, CacheHint.Target> targets = Map.of();
   private PeerDirectory peers = PeerDirectory.EMPTY;
   private @Nullable ClusterView describedView;
   private boolean areAllPartsKnown;
@@ -62,19 +62,19 @@ final class AdvicePlanner {
     }
   }
 
-  /** Returns the advice for workers that have had all earlier changes. */
-  CacheAdvice planChanges(CatalogSnapshot snapshot, ClusterView view, long nanos) {
+  /** Returns the hint for workers that have had all earlier changes. */
+  CacheHint planChanges(CatalogSnapshot snapshot, ClusterView view, long nanos) {
     inventory.updateSnapshot(snapshot, nanos);
-    areAllPartsKnown = snapshot.listTables().stream().noneMatch(AdvicePlanner::mayRecover);
+    areAllPartsKnown = snapshot.listTables().stream().noneMatch(HintPlanner::mayRecover);
     List<Member> workers = view.workers().listWorkers();
     PeerDirectory previousPeers = peers;
-    Map<String, CacheAdvice.Target> previousTargets = targets;
+    Map<String, CacheHint.Target> previousTargets = targets;
     peers = view == describedView ? peers : describePeers(view);
     describedView = view;
     targets = selectTargets(snapshot, workers);
     Set<Long> removedKeys = collectKeys(previousTargets);
     removedKeys.removeAll(collectKeys(targets));
-    return new CacheAdvice(
+    return new CacheHint(
         peers.equals(previousPeers) ? null : peers,
         inventory.takeObsoleteIds(nanos),
         removedKeys.stream().mapToLong(Long::longValue).toArray(),
@@ -89,9 +89,9 @@ final class AdvicePlanner {
     inventory.addLateManifests(manifests, nanos);
   }
 
-  /** Returns the advice that brings a new worker to the state after the last changes. */
-  CacheAdvice describeState() {
-    return new CacheAdvice(
+  /** Returns the hint that brings a new worker to the state after the last changes. */
+  CacheHint describeState() {
+    return new CacheHint(
         peers, areAllPartsKnown ? listLiveIds() : NO_IDS, NO_IDS, List.copyOf(targets.values()));
   }
 
@@ -141,13 +141,13 @@ final class AdvicePlanner {
         && (failure.getSqlState().isRetryable() || failure.getSqlState() == SqlState.IO_ERROR);
   }
 
-  private Map<String, CacheAdvice.Target> selectTargets(
+  private Map<String, CacheHint.Target> selectTargets(
       CatalogSnapshot snapshot, List<Member> workers) {
     long capacityBytes =
         workers.stream().mapToLong(worker -> worker.getDescription().poolBytes()).sum();
     long descriptorBytes =
         capacityBytes / Math.max(1, workers.size()) / DESCRIPTOR_CAPACITY_DIVISOR;
-    Map<String, CacheAdvice.Target> selected = new LinkedHashMap<>();
+    Map<String, CacheHint.Target> selected = new LinkedHashMap<>();
     for (TableSnapshot table : snapshot.listTables()) {
       Set<Column> hot = hotColumns.getOrDefault(table.getName(), Set.of());
       BitSet columns = new BitSet();
@@ -157,7 +157,7 @@ final class AdvicePlanner {
       if (!columns.isEmpty()) {
         selected.put(
             table.getName(),
-            new CacheAdvice.Target(
+            new CacheHint.Target(
                 PartInventory.selectNewestManifests(
                     table, columns, DISK_BYTES_PER_POOL_BYTE * capacityBytes, descriptorBytes),
                 columns,
@@ -167,32 +167,32 @@ final class AdvicePlanner {
     return selected;
   }
 
-  private static CacheAdvice.Target subtractTarget(
-      CacheAdvice.Target target, CacheAdvice.@Nullable Target advised) {
+  private static CacheHint.Target subtractTarget(
+      CacheHint.Target target, CacheHint.@Nullable Target hinted) {
     // A new schema changes all manifests, and may move the columns.
-    if (advised == null
-        || (!advised.columns().equals(target.columns())
-            && findTableId(advised).equals(findTableId(target)))) {
+    if (hinted == null
+        || (!hinted.columns().equals(target.columns())
+            && findTableId(hinted).equals(findTableId(target)))) {
       return target;
     }
-    Set<Long> advisedIds =
-        advised.manifests().stream().map(Manifest::id).collect(Collectors.toSet());
-    Set<Long> advisedKeys =
-        advised.manifests().stream().map(Manifest::key).collect(Collectors.toSet());
-    return new CacheAdvice.Target(
+    Set<Long> hintedIds =
+        hinted.manifests().stream().map(Manifest::id).collect(Collectors.toSet());
+    Set<Long> hintedKeys =
+        hinted.manifests().stream().map(Manifest::key).collect(Collectors.toSet());
+    return new CacheHint.Target(
         target.manifests().stream()
             .filter(manifest ->
-                !advisedIds.contains(manifest.id()) || !advisedKeys.contains(manifest.key()))
+                !hintedIds.contains(manifest.id()) || !hintedKeys.contains(manifest.key()))
             .toList(),
         target.columns(),
         true);
   }
 
-  private static Optional<Long> findTableId(CacheAdvice.Target target) {
+  private static Optional<Long> findTableId(CacheHint.Target target) {
     return target.manifests().stream().findAny().map(manifest -> manifest.table().getId());
   }
 
-  private static Set<Long> collectKeys(Map<String, CacheAdvice.Target> targets) {
+  private static Set<Long> collectKeys(Map<String, CacheHint.Target> targets) {
     return targets.values().stream()
         .flatMap(target -> target.manifests().stream())
         .map(Manifest::key)

@@ -10,40 +10,40 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** The column families of one worker. Thread-safe. */
-final class ColumnFamilies {
+/** The dictionary sets of one worker. Thread-safe. */
+final class DictionarySets {
   /** One generation of one dictionary, in memory or on disk. */
-  record DictionaryReference(ColumnFamily family, SharedDictionary.Key key) {}
+  record DictionaryReference(DictionarySet dictionarySet, SharedDictionary.Key key) {}
 
   private final CacheResources resources;
-  private final Map<RecordKey.Family, ColumnFamily> families = new ConcurrentHashMap<>();
+  private final Map<RecordKey.ColumnSignature, DictionarySet> dictionarySets = new ConcurrentHashMap<>();
 
   /** Continues each stored dictionary with its latest generation. Blocks. */
-  ColumnFamilies(CacheResources resources) {
+  DictionarySets(CacheResources resources) {
     this.resources = resources;
-    listDictionaries().forEach(stored -> stored.family().advanceGeneration(stored.key()));
+    listDictionaries().forEach(stored -> stored.dictionarySet().advanceGeneration(stored.key()));
   }
 
   /** Each range of keys has dictionaries of its own, and all other rows share those of scope 0. */
-  ColumnFamily getFamily(TableLayout layout, Column column) {
+  DictionarySet getDictionarySet(TableLayout layout, Column column) {
     long scopeId = layout.findShard() instanceof Shard.KeyRange range ? range.getPlacementKey() : 0;
-    return getFamily(new RecordKey.Family(scopeId, column.name(), column.type()));
+    return getDictionarySet(new RecordKey.ColumnSignature(scopeId, column.name(), column.type()));
   }
 
   /** Returns the dictionaries in memory and on disk. Blocks. */
   Set<DictionaryReference> listDictionaries() {
     Set<DictionaryReference> references = new LinkedHashSet<>();
-    for (ColumnFamily family : families.values()) {
-      family
+    for (DictionarySet dictionarySet : dictionarySets.values()) {
+      dictionarySet
           .listResidentKeys()
-          .forEach(key -> references.add(new DictionaryReference(family, key)));
+          .forEach(key -> references.add(new DictionaryReference(dictionarySet, key)));
     }
     if (resources.diskTier() instanceof DiskTier diskTier) {
       for (RecordKey recordKey : diskTier.selectRecords(tag -> tag < 0).readAllKeys()) {
         RecordKey.Dictionary stored = recordKey.decodeDictionary();
         references.add(
             new DictionaryReference(
-                getFamily(stored.family()),
+                getDictionarySet(stored.signature()),
                 new SharedDictionary.Key(stored.segmentKey(), stored.generation())));
       }
     }
@@ -51,10 +51,10 @@ final class ColumnFamilies {
   }
 
   boolean hasResidentDictionaries() {
-    return families.values().stream().anyMatch(ColumnFamily::hasDictionaries);
+    return dictionarySets.values().stream().anyMatch(DictionarySet::hasDictionaries);
   }
 
-  private ColumnFamily getFamily(RecordKey.Family name) {
-    return families.computeIfAbsent(name, _ -> new ColumnFamily(name, resources));
+  private DictionarySet getDictionarySet(RecordKey.ColumnSignature name) {
+    return dictionarySets.computeIfAbsent(name, _ -> new DictionarySet(name, resources));
   }
 }

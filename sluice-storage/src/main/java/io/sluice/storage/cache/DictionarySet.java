@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A column whose values are unique gains nothing from a dictionary, unless they repeat in
  * another table: then it is probably the key that the other table joins on.
  */
-final class ColumnFamily {
+final class DictionarySet {
   /** A segment with fewer rows or distinct values than this shows nothing about its column. */
   private static final int MIN_EVIDENCE_COUNT = 64;
 
@@ -35,7 +35,7 @@ final class ColumnFamily {
   private static final int RESTORE_LOCK_COUNT = 17;
   private static final Duration SWEEP_INTERVAL = Duration.ofSeconds(30);
 
-  private final RecordKey.Family name;
+  private final RecordKey.ColumnSignature name;
   private final DataType type;
   private final long id;
   private final CacheResources resources;
@@ -54,7 +54,7 @@ final class ColumnFamily {
   /** The first table in which the column was found to repeat. */
   private volatile @Nullable TableDefinition referencingTable;
 
-  ColumnFamily(RecordKey.Family name, CacheResources resources) {
+  DictionarySet(RecordKey.ColumnSignature name, CacheResources resources) {
     this.name = name;
     this.type = name.type();
     this.id =

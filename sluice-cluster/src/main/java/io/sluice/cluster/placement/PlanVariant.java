@@ -19,7 +19,7 @@ import java.util.Map;
  *     those of the scans that drive its consumer
  * @param isRepeatable whether a second attempt is expected to return the rows in the same order
  */
-public record PlanForm(
+public record PlanVariant(
     SharedPlan plan,
     List<StageOutline> stages,
     int parallelStageCount,
@@ -34,7 +34,7 @@ public record PlanForm(
   public record StageOutline(
       boolean isParallel, List<Integer> inputStageIds, List<String> operators) {}
 
-  static PlanForm analyzePlan(QueryPlan plan) {
+  static PlanVariant analyzePlan(QueryPlan plan) {
     BitSet parallelScanIds = new BitSet();
     List<Stage> parallelStages = plan.stages().stream().filter(Stage::parallel).toList();
     for (Stage stage : parallelStages) {
@@ -44,9 +44,9 @@ public record PlanForm(
         !plan.getFinalStage().listNodes(PlanNode.Sort.class).isEmpty()
             || plan.stages().stream()
                 .anyMatch(stage -> stage.output() instanceof Distribution.Merge);
-    return new PlanForm(
+    return new PlanVariant(
         new SharedPlan(plan),
-        plan.stages().stream().map(PlanForm::outlineStage).toList(),
+        plan.stages().stream().map(PlanVariant::outlineStage).toList(),
         parallelStages.size(),
         parallelScanIds,
         findReplicableScans(plan),

@@ -6,18 +6,18 @@ import io.sluice.runtime.transport.Message;
 import io.sluice.runtime.transport.MessageType;
 
 /**
- * Carries one encoded {@link CacheAdvice}.
+ * Carries one encoded {@link CacheHint}.
  *
  * @param sequence increases by one from each message to the next
- * @param isComplete whether the advice is the coordinator's whole state, and not a change to it
+ * @param isComplete whether the hint is the coordinator's whole state, and not a change to it
  */
-public record CacheAdviceMessage(long sequence, boolean isComplete, byte[] content)
+public record CacheHintMessage(long sequence, boolean isComplete, byte[] content)
     implements Message {
-  public static final MessageType<CacheAdviceMessage> TYPE =
+  public static final MessageType<CacheHintMessage> TYPE =
       new MessageType<>(
           MessageCodes.CACHE_ADVICE,
           input ->
-              new CacheAdviceMessage(
+              new CacheHintMessage(
                   input.readLong(), input.readBoolean(), WirePrimitives.readBytes(input)));
 
   @Override

@@ -4,9 +4,9 @@ import io.sluice.cluster.config.NodeRuntime;
 import io.sluice.cluster.membership.ClusterView;
 import io.sluice.cluster.membership.Member;
 import io.sluice.cluster.membership.WorkerRing;
-import io.sluice.cluster.protocol.AdviceLoadedMessage;
-import io.sluice.cluster.protocol.CacheAdvice;
-import io.sluice.cluster.protocol.CacheAdviceMessage;
+import io.sluice.cluster.protocol.HintLoadedMessage;
+import io.sluice.cluster.protocol.CacheHint;
+import io.sluice.cluster.protocol.CacheHintMessage;
 import io.sluice.cluster.protocol.HotColumnsMessage;
 import io.sluice.runtime.scheduler.PriorityLevels;
 import io.sluice.runtime.transport.NodeAddress;
@@ -30,12 +30,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the workers' caches in step with a coordinator's catalog, and publishes each snapshot once
- * they have loaded its new files. A new member gets the whole advice, and the others its changes.
+ * they have loaded its new files. A new member gets the whole hint, and the others its changes.
  *
  * <p>Rounds run one at a time on the executor, and only they touch the fields that are not
  * thread-safe.
  */
-public final class CacheAdvisor implements AutoCloseable {
+public final class HintSender implements AutoCloseable {
   /** Each tick also confirms that the published snapshot is current, which permits its delay. */
   private static final Duration TICK_INTERVAL = Duration.ofMillis(50);
 
@@ -48,29 +48,29 @@ public final class CacheAdvisor implements AutoCloseable {
   private final Executor executor;
   private final Queue<HotColumnsMessage> reports = new ConcurrentLinkedQueue<>();
 
-  /** For each advised worker, the last advice whose arrivals it has loaded or never got. */
+  /** For each hinted worker, the last hint whose arrivals it has loaded or never got. */
   private final Map<NodeAddress, Long> loadedSequences = new ConcurrentHashMap<>();
 
-  /** The snapshots that are held back, by the advice that must be loaded first. */
+  /** The snapshots that are held back, by the hint that must be loaded first. */
   private final NavigableMap<Long, CatalogSnapshot> heldSnapshots = new ConcurrentSkipListMap<>();
 
-  private final AdvicePlanner planner = new AdvicePlanner();
+  private final HintPlanner planner = new HintPlanner();
   private final ManifestCodec codec = new ManifestCodec();
   private long sequence;
   private long arrivalSequence;
   private long lastRoundNanos;
-  private Set<Member> advisedMembers = Set.of();
+  private Set<Member> hintedMembers = Set.of();
 
   /**
-   * The members whose complete advice lacked the live parts. They get it again once it has them.
+   * The members whose complete hint lacked the live parts. They get it again once it has them.
    */
   private final Set<Member> unsweptMembers = new HashSet<>();
 
-  private @Nullable CatalogSnapshot advisedSnapshot;
-  private @Nullable ClusterView advisedView;
+  private @Nullable CatalogSnapshot hintedSnapshot;
+  private @Nullable ClusterView hintedView;
   private volatile boolean isClosed;
 
-  public CacheAdvisor(
+  public HintSender(
       NodeRuntime runtime,
       PublishedCatalog catalog,
       Supplier<ClusterView> viewSupplier,
@@ -82,12 +82,12 @@ public final class CacheAdvisor implements AutoCloseable {
   }
 
   /** Registers the message handlers and starts the timer. */
-  public void startAdvising() {
+  public void startSending() {
     runtime.transport().registerHandler(HotColumnsMessage.TYPE, (_, report) -> reports.add(report));
     runtime
         .transport()
         .registerHandler(
-            AdviceLoadedMessage.TYPE,
+            HintLoadedMessage.TYPE,
             (worker, loaded) -> {
               loadedSequences.computeIfPresent(
                   worker, (_, known) -> Math.max(known, loaded.sequence()));
@@ -108,8 +108,8 @@ public final class CacheAdvisor implements AutoCloseable {
   }
 
   private void handleTick() {
-    if (catalog.observeLatest() != advisedSnapshot
-        || viewSupplier.get() != advisedView
+    if (catalog.observeLatest() != hintedSnapshot
+        || viewSupplier.get() != hintedView
         || !reports.isEmpty()
         || runtime.clock().getNanos() - lastRoundNanos >= IDLE_ROUND_INTERVAL_NANOS) {
       executor.execute(this::runRound);
@@ -126,14 +126,14 @@ public final class CacheAdvisor implements AutoCloseable {
       for (HotColumnsMessage report = reports.poll(); report != null; report = reports.poll()) {
         planner.addHotColumns(report, snapshot);
       }
-      adviseWorkers(
+      sendHints(
           planner.planChanges(snapshot, view, lastRoundNanos),
           view.members().stream()
               .filter(member -> member.getDescription().role().isWorker())
               .toList());
       planner.addLateManifests(catalog.takeLateManifests(), lastRoundNanos);
-      advisedSnapshot = snapshot;
-      advisedView = view;
+      hintedSnapshot = snapshot;
+      hintedView = view;
       heldSnapshots.put(arrivalSequence, snapshot);
       publishLoadedSnapshot();
     } finally {
@@ -141,17 +141,17 @@ public final class CacheAdvisor implements AutoCloseable {
     }
   }
 
-  private void adviseWorkers(CacheAdvice changes, List<Member> workers) {
+  private void sendHints(CacheHint changes, List<Member> workers) {
     if (!changes.isEmpty()) {
-      sendAdvice(
-          new CacheAdviceMessage(++sequence, false, changes.encode(codec)),
-          workers.stream().filter(advisedMembers::contains).toList());
+      sendHint(
+          new CacheHintMessage(++sequence, false, changes.encode(codec)),
+          workers.stream().filter(hintedMembers::contains).toList());
       arrivalSequence = changes.hasArrivals() ? sequence : arrivalSequence;
     }
     List<Member> newWorkers =
         workers.stream()
             .filter(worker ->
-                !advisedMembers.contains(worker)
+                !hintedMembers.contains(worker)
                     || (planner.areAllPartsKnown() && unsweptMembers.contains(worker)))
             .toList();
     if (planner.areAllPartsKnown()) {
@@ -165,15 +165,15 @@ public final class CacheAdvisor implements AutoCloseable {
           .keySet()
           .retainAll(workers.stream().map(Member::getAddress).collect(Collectors.toSet()));
       newWorkers.forEach(worker -> loadedSequences.put(worker.getAddress(), sequence));
-      sendAdvice(
-          new CacheAdviceMessage(
+      sendHint(
+          new CacheHintMessage(
               sequence, true, planner.describeState().encode(new ManifestCodec())),
           newWorkers);
     }
-    advisedMembers = Set.copyOf(workers);
+    hintedMembers = Set.copyOf(workers);
   }
 
-  private void sendAdvice(CacheAdviceMessage message, List<Member> workers) {
+  private void sendHint(CacheHintMessage message, List<Member> workers) {
     workers.forEach(
         worker -> runtime.transport().send(worker.getAddress(), PriorityLevels.LOWEST, message));
   }

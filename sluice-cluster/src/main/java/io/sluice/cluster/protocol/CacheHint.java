@@ -15,16 +15,16 @@ import org.jspecify.annotations.Nullable;
  * Tells a worker what to load ahead and what to delete. No answer of a query depends on it.
  *
  * @param peers null if unchanged
- * @param partIds sorted. In the complete advice, all file parts of the catalog, or none if some are
+ * @param partIds sorted. In the complete hint, all file parts of the catalog, or none if some are
  *     unknown. In any other, those that have left it
  * @param removedKeys the manifests that are no longer worth loading ahead
  */
-public record CacheAdvice(
+public record CacheHint(
     @Nullable PeerDirectory peers, long[] partIds, long[] removedKeys, List<Target> targets) {
   /**
    * Manifests of one table, the newest first, and the columns that tenant queries read from it.
    *
-   * @param isArrival whether only the manifests' files have changed since the previous advice
+   * @param isArrival whether only the manifests' files have changed since the previous hint
    */
   public record Target(List<Manifest> manifests, BitSet columns, boolean isArrival) {}
 
@@ -57,10 +57,10 @@ public record CacheAdvice(
     return ByteBufUtil.getBytes(output);
   }
 
-  public static CacheAdvice decode(byte[] content, ManifestCodec codec) {
+  public static CacheHint decode(byte[] content, ManifestCodec codec) {
     ByteBuf input = Unpooled.wrappedBuffer(content);
-    CacheAdvice advice =
-        new CacheAdvice(
+    CacheHint hint =
+        new CacheHint(
             input.readBoolean() ? PeerDirectory.decode(input) : null,
             readIds(input),
             readIds(input),
@@ -71,8 +71,8 @@ public record CacheAdvice(
                         WirePrimitives.readList(input, () -> codec.decodeManifest(input)),
                         BitSet.valueOf(WirePrimitives.readBytes(input)),
                         input.readBoolean())));
-    Arrays.stream(advice.removedKeys).forEach(codec::removeManifest);
-    return advice;
+    Arrays.stream(hint.removedKeys).forEach(codec::removeManifest);
+    return hint;
   }
 
   private static void writeIds(ByteBuf output, long[] ids) {
