@@ -5,7 +5,7 @@ import io.sluice.runtime.io.IoExecutor;
 import io.sluice.runtime.io.Timer;
 import io.sluice.runtime.memory.MemoryPool;
 import io.sluice.storage.cache.SegmentCache;
-import io.sluice.storage.cache.StateStore;
+import io.sluice.storage.cache.resource.StateStore;
 import io.sluice.storage.catalog.PhysicalDesign;
 import io.sluice.storage.catalog.RefreshingCatalog;
 import io.sluice.storage.disk.DiskTier;

@@ -2,17 +2,17 @@ package io.sluice.cluster.cache;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.cluster.config.NodeRuntime;
-import io.sluice.cluster.protocol.HintLoadedMessage;
 import io.sluice.cluster.protocol.CacheHint;
 import io.sluice.cluster.protocol.CacheHintMessage;
+import io.sluice.cluster.protocol.HintLoadedMessage;
 import io.sluice.cluster.protocol.HotColumnsMessage;
 import io.sluice.cluster.protocol.PeerDirectory;
 import io.sluice.runtime.io.Timer;
 import io.sluice.runtime.transport.NodeAddress;
 import io.sluice.runtime.transport.Transport;
-import io.sluice.storage.cache.Preloader;
 import io.sluice.storage.cache.SegmentCache;
-import io.sluice.storage.cache.WarmUp;
+import io.sluice.storage.cache.fill.Preloader;
+import io.sluice.storage.cache.fill.WarmUp;
 import io.sluice.storage.source.Manifest;
 import io.sluice.storage.source.ManifestCodec;
 import io.sluice.storage.source.TableDefinition;
@@ -156,9 +156,8 @@ public final class CacheAgent {
   }
 
   /**
-   * A coordinator that has just started, such as the node's own, knows no hot columns. Hint
-   * without any therefore ends the warm-up only if all remote coordinators agree, or after a
-   * timeout.
+   * A coordinator that has just started, such as the node's own, knows no hot columns. Hint without
+   * any therefore ends the warm-up only if all remote coordinators agree, or after a timeout.
    */
   private void reportHintToWarmUp(NodeAddress coordinator, CacheHint hint) {
     WarmUp warmUp = cache.getWarmUp();

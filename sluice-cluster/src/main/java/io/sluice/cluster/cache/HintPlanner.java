@@ -30,9 +30,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides the hints that a coordinator sends its workers. A column that tenant queries keep missing on one
- * worker becomes <em>hot</em>: all workers load it from the newest manifests, as do workers that
- * join later, and from files that arrive later. Not thread-safe.
+ * Decides the hints that a coordinator sends its workers. A column that tenant queries keep missing
+ * on one worker becomes <em>hot</em>: all workers load it from the newest manifests, as do workers
+ * that join later, and from files that arrive later. Not thread-safe.
  */
 final class HintPlanner {
 
@@ -175,8 +175,7 @@ final class HintPlanner {
             && findTableId(hinted).equals(findTableId(target)))) {
       return target;
     }
-    Set<Long> hintedIds =
-        hinted.manifests().stream().map(Manifest::id).collect(Collectors.toSet());
+    Set<Long> hintedIds = hinted.manifests().stream().map(Manifest::id).collect(Collectors.toSet());
     Set<Long> hintedKeys =
         hinted.manifests().stream().map(Manifest::key).collect(Collectors.toSet());
     return new CacheHint.Target(

@@ -4,9 +4,9 @@ import io.sluice.cluster.config.NodeRuntime;
 import io.sluice.cluster.membership.ClusterView;
 import io.sluice.cluster.membership.Member;
 import io.sluice.cluster.membership.WorkerRing;
-import io.sluice.cluster.protocol.HintLoadedMessage;
 import io.sluice.cluster.protocol.CacheHint;
 import io.sluice.cluster.protocol.CacheHintMessage;
+import io.sluice.cluster.protocol.HintLoadedMessage;
 import io.sluice.cluster.protocol.HotColumnsMessage;
 import io.sluice.runtime.scheduler.PriorityLevels;
 import io.sluice.runtime.transport.NodeAddress;
@@ -61,9 +61,7 @@ public final class HintSender implements AutoCloseable {
   private long lastRoundNanos;
   private Set<Member> hintedMembers = Set.of();
 
-  /**
-   * The members whose complete hint lacked the live parts. They get it again once it has them.
-   */
+  /** The members whose complete hint lacked the live parts. They get it again once it has them. */
   private final Set<Member> unsweptMembers = new HashSet<>();
 
   private @Nullable CatalogSnapshot hintedSnapshot;
@@ -166,8 +164,7 @@ public final class HintSender implements AutoCloseable {
           .retainAll(workers.stream().map(Member::getAddress).collect(Collectors.toSet()));
       newWorkers.forEach(worker -> loadedSequences.put(worker.getAddress(), sequence));
       sendHint(
-          new CacheHintMessage(
-              sequence, true, planner.describeState().encode(new ManifestCodec())),
+          new CacheHintMessage(sequence, true, planner.describeState().encode(new ManifestCodec())),
           newWorkers);
     }
     hintedMembers = Set.copyOf(workers);

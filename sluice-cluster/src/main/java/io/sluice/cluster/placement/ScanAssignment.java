@@ -43,7 +43,8 @@ record ScanAssignment(List<Placement.Share> shares, List<ScanPlacement> scans) {
       scans.add(new ScanPlacement(workerIndexes, false));
     }
     ScanAssignment assignment = new ScanAssignment(shares, scans);
-    variant.replicableScans()
+    variant
+        .replicableScans()
         .forEach(
             (scanId, drivingScanIds) -> assignment.replicateIfSmall(query, scanId, drivingScanIds));
     int missingCount = workerCount - shares.size();

@@ -7,7 +7,7 @@ import io.sluice.cluster.protocol.Signal;
 import io.sluice.execution.reuse.FragmentUsage;
 import io.sluice.execution.reuse.StateCache;
 import io.sluice.runtime.transport.NodeAddress;
-import io.sluice.storage.cache.StateStore;
+import io.sluice.storage.cache.resource.StateStore;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;

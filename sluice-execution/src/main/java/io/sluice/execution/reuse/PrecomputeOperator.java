@@ -9,7 +9,7 @@ import io.sluice.execution.operator.QueryContext;
 import io.sluice.execution.scan.ScanInputs;
 import io.sluice.runtime.memory.MemoryAccount;
 import io.sluice.runtime.scheduler.WaitReason;
-import io.sluice.storage.cache.StateRecords;
+import io.sluice.storage.cache.group.StateRecords;
 import io.sluice.storage.scan.MorselCursor;
 import io.sluice.storage.scan.RowRun;
 import io.sluice.storage.scan.TableScan;

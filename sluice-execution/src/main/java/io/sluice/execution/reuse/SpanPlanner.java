@@ -6,7 +6,7 @@ import io.sluice.execution.operator.FastPath;
 import io.sluice.execution.operator.OperatorContext;
 import io.sluice.execution.operator.QueryContext;
 import io.sluice.runtime.memory.MemoryAccount;
-import io.sluice.storage.cache.StateRecords;
+import io.sluice.storage.cache.group.StateRecords;
 import io.sluice.storage.scan.RowRun;
 import io.sluice.storage.scan.TableScan;
 import io.sluice.storage.segment.Interval;

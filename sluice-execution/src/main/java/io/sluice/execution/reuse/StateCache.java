@@ -6,7 +6,7 @@ import io.sluice.runtime.io.Clock;
 import io.sluice.runtime.memory.CacheMemory;
 import io.sluice.runtime.memory.MemoryPool;
 import io.sluice.runtime.scheduler.TaskGroup;
-import io.sluice.storage.cache.StateStore;
+import io.sluice.storage.cache.resource.StateStore;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;

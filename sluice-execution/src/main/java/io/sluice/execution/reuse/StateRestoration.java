@@ -4,7 +4,7 @@ import io.sluice.execution.aggregate.AggregationPlan;
 import io.sluice.execution.operator.FastPath;
 import io.sluice.execution.operator.QueryContext;
 import io.sluice.runtime.memory.MemoryAccount;
-import io.sluice.storage.cache.StateRecords;
+import io.sluice.storage.cache.group.StateRecords;
 import io.sluice.storage.segment.Interval;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

@@ -2,8 +2,8 @@ package io.sluice.execution.reuse;
 
 import io.sluice.execution.operator.QueryContext;
 import io.sluice.execution.scan.ScanInputs;
-import io.sluice.storage.cache.StateRecords;
-import io.sluice.storage.cache.StateStore;
+import io.sluice.storage.cache.group.StateRecords;
+import io.sluice.storage.cache.resource.StateStore;
 import io.sluice.storage.segment.DictionaryDomain;
 import io.sluice.storage.segment.Interval;
 import java.util.List;

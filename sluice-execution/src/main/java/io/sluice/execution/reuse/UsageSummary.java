@@ -1,6 +1,6 @@
 package io.sluice.execution.reuse;
 
-import io.sluice.storage.cache.StateStore;
+import io.sluice.storage.cache.resource.StateStore;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;

@@ -1,25 +1,47 @@
 package io.sluice.storage.cache;
 
-import io.sluice.storage.segment.ExtractRequest;
-
 import io.sluice.runtime.io.Clock;
 import io.sluice.runtime.io.IoExecutor;
 import io.sluice.runtime.io.Timer;
 import io.sluice.runtime.memory.MemoryPool;
+import io.sluice.storage.cache.dictionary.DictionarySets;
+import io.sluice.storage.cache.erasure.DictionaryEraser;
+import io.sluice.storage.cache.export.ExtractServer;
+import io.sluice.storage.cache.fill.DiskFill;
+import io.sluice.storage.cache.fill.HeldUnits;
+import io.sluice.storage.cache.fill.PreloadState;
+import io.sluice.storage.cache.fill.Preloader;
+import io.sluice.storage.cache.fill.WarmUp;
+import io.sluice.storage.cache.group.CachedColumn;
+import io.sluice.storage.cache.group.CachedTable;
+import io.sluice.storage.cache.group.CachedTables;
+import io.sluice.storage.cache.group.FileGroup;
+import io.sluice.storage.cache.group.GroupMaintenance;
+import io.sluice.storage.cache.group.GroupView;
+import io.sluice.storage.cache.group.MissHistory;
+import io.sluice.storage.cache.group.OwnedRows;
+import io.sluice.storage.cache.group.Ownership;
+import io.sluice.storage.cache.load.SegmentLoader;
+import io.sluice.storage.cache.merge.GroupReplacer;
+import io.sluice.storage.cache.merge.GroupTransfer;
+import io.sluice.storage.cache.merge.MergeScheduler;
+import io.sluice.storage.cache.resource.BackgroundQueue;
+import io.sluice.storage.cache.resource.CacheResources;
+import io.sluice.storage.cache.resource.EvictionQueue;
+import io.sluice.storage.cache.resource.StateStore;
+import io.sluice.storage.cache.resource.StoredGroups;
 import io.sluice.storage.disk.DiskTier;
+import io.sluice.storage.segment.ExtractRequest;
 import io.sluice.storage.source.FilePart;
 import io.sluice.storage.source.FooterCache;
 import io.sluice.storage.source.Manifest;
-import io.sluice.storage.source.ShardFilter;
 import io.sluice.storage.source.TableDefinition;
 import io.sluice.storage.store.StallMonitor;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
@@ -90,9 +112,14 @@ public final class SegmentCache {
     this.warmUp = new WarmUp(steps, clock, preloader::computeFillShare, heldUnits);
 
     this.eraser = new DictionaryEraser(tables, loader, diskFill, resources, dictionarySets);
-    this.replacer = new GroupReplacer(tables, preloader, eraser, this::deleteParts, resources, steps, ownership);
-    this.merges = new MergeScheduler(tables, loader, preloader, replacer, eraser, resources, steps, ownership);
-    this.extractServer = new ExtractServer(tables, loader, preloader, diskFill, eraser, ownership, resources);
+    this.replacer =
+        new GroupReplacer(
+            tables, preloader, eraser, this::deleteParts, resources, steps, ownership);
+    this.merges =
+        new MergeScheduler(
+            tables, loader, preloader, replacer, eraser, resources, steps, ownership);
+    this.extractServer =
+        new ExtractServer(tables, loader, preloader, diskFill, eraser, ownership, resources);
   }
 
   /** Sets the observer of the columns that tenant queries keep missing. */
@@ -355,11 +382,11 @@ public final class SegmentCache {
     return merges;
   }
 
-  CachedTables getTables() {
+  public CachedTables getTables() {
     return tables;
   }
 
-  Stream<CachedTable> streamTables() {
+  public Stream<CachedTable> streamTables() {
     return tables.streamTables();
   }
 

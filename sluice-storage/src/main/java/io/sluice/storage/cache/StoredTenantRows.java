@@ -3,6 +3,11 @@ package io.sluice.storage.cache;
 import io.sluice.columnar.Column;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.VectorHasher;
+import io.sluice.storage.cache.group.CachedTable;
+import io.sluice.storage.cache.group.FileGroup;
+import io.sluice.storage.cache.group.GroupView;
+import io.sluice.storage.cache.group.ManifestView;
+import io.sluice.storage.cache.group.Segment;
 import io.sluice.storage.segment.BucketDirectory;
 import io.sluice.storage.segment.SegmentKey;
 import io.sluice.storage.source.Manifest;
@@ -27,7 +32,8 @@ public record StoredTenantRows(Manifest manifest, long version, long rowCount) {
       Value tenant,
       int minRowCount,
       List<StoredTenantRows> previous) {
-    previous.forEach(rows -> renewManifestView(cache.getTable(rows.manifest().table()), rows.manifest()));
+    previous.forEach(
+        rows -> renewManifestView(cache.getTable(rows.manifest().table()), rows.manifest()));
     SegmentKey key = new SegmentKey.Tenant(tenant);
     return cache
         .streamTables()
@@ -54,7 +60,8 @@ public record StoredTenantRows(Manifest manifest, long version, long rowCount) {
     }
   }
 
-  private static StoredTenantRows countRows(ManifestView manifestView, SegmentKey key, int minRowCount) {
+  private static StoredTenantRows countRows(
+      ManifestView manifestView, SegmentKey key, int minRowCount) {
     long version = 0;
     long rowCount = 0;
     for (GroupView view : manifestView.views()) {

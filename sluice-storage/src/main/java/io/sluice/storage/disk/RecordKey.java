@@ -72,7 +72,8 @@ public record RecordKey(long groupId, byte[] name) {
   public Dictionary decodeDictionary() {
     ByteBuf input = Unpooled.wrappedBuffer(name).skipBytes(1);
     return new Dictionary(
-        new ColumnSignature(input.readLong(), WirePrimitives.readText(input), TableLayout.decodeType(input)),
+        new ColumnSignature(
+            input.readLong(), WirePrimitives.readText(input), TableLayout.decodeType(input)),
         SegmentKey.decode(input),
         input.readInt());
   }

@@ -3,9 +3,9 @@ package io.sluice.storage.scan;
 import static java.util.Objects.requireNonNull;
 
 import io.sluice.columnar.Value;
-import io.sluice.storage.cache.CachedTable;
-import io.sluice.storage.cache.ManifestView;
-import io.sluice.storage.cache.GroupView;
+import io.sluice.storage.cache.group.CachedTable;
+import io.sluice.storage.cache.group.GroupView;
+import io.sluice.storage.cache.group.ManifestView;
 import io.sluice.storage.catalog.Split;
 import io.sluice.storage.segment.BucketDirectory;
 import io.sluice.storage.segment.SegmentKey;
@@ -221,8 +221,10 @@ final class CachedRunFinder {
   private void addViews(Manifest manifest, List<GroupView> views) {
     CachedTable table = getPinner(manifest.table().getId()).table();
     ManifestView manifestView = manifestViews.get(manifest.id());
-    ManifestView current = manifestView != null && manifestView.isCurrent() ? null : table.findManifestView(manifest);
-    // Without memory no manifest view is current. Keeping the first lets all misses share one stream.
+    ManifestView current =
+        manifestView != null && manifestView.isCurrent() ? null : table.findManifestView(manifest);
+    // Without memory no manifest view is current. Keeping the first lets all misses share one
+    // stream.
     if (current != null && (manifestView == null || current.isCurrent())) {
       manifestView = current;
       manifestViews.put(manifest.id(), manifestView);

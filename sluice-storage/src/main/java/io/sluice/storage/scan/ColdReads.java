@@ -1,8 +1,8 @@
 package io.sluice.storage.scan;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import io.sluice.storage.cache.FileGroup;
-import io.sluice.storage.cache.StoredSegment;
+import io.sluice.storage.cache.group.FileGroup;
+import io.sluice.storage.cache.load.StoredSegment;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,7 @@
 package io.sluice.storage.scan;
 
 import io.sluice.columnar.Value;
-import io.sluice.storage.cache.GroupView;
+import io.sluice.storage.cache.group.GroupView;
 import io.sluice.storage.segment.BucketDirectory;
 import io.sluice.storage.segment.SegmentKey;
 import io.sluice.storage.source.TenantBuckets;

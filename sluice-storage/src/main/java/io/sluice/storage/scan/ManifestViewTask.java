@@ -1,7 +1,7 @@
 package io.sluice.storage.scan;
 
-import io.sluice.storage.cache.CachedTable;
-import io.sluice.storage.cache.ManifestView;
+import io.sluice.storage.cache.group.CachedTable;
+import io.sluice.storage.cache.group.ManifestView;
 import io.sluice.storage.source.Manifest;
 import java.util.function.Consumer;
 

@@ -1,11 +1,11 @@
 package io.sluice.storage.scan;
 
 import io.sluice.runtime.memory.MemoryGrant;
-import io.sluice.storage.cache.LoadCause;
-import io.sluice.storage.cache.LoadOutcome;
-import io.sluice.storage.cache.Segment;
 import io.sluice.storage.cache.SegmentCache;
-import io.sluice.storage.cache.SegmentLoad;
+import io.sluice.storage.cache.group.Segment;
+import io.sluice.storage.cache.load.LoadCause;
+import io.sluice.storage.cache.load.LoadOutcome;
+import io.sluice.storage.cache.load.SegmentLoad;
 import io.sluice.storage.segment.Interval;
 import java.util.List;
 

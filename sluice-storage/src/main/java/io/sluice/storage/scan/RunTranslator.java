@@ -2,9 +2,9 @@ package io.sluice.storage.scan;
 
 import static java.util.Objects.requireNonNull;
 
-import io.sluice.storage.cache.CachedColumn;
-import io.sluice.storage.cache.ColumnTranslator;
-import io.sluice.storage.cache.Segment;
+import io.sluice.storage.cache.group.CachedColumn;
+import io.sluice.storage.cache.group.Segment;
+import io.sluice.storage.cache.load.ColumnTranslator;
 import io.sluice.storage.segment.DictionaryDomain;
 import io.sluice.storage.segment.EncodedColumn;
 import io.sluice.storage.segment.Interval;

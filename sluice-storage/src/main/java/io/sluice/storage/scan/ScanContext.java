@@ -1,8 +1,8 @@
 package io.sluice.storage.scan;
 
 import io.sluice.runtime.memory.QueryMemory;
-import io.sluice.storage.cache.CachedColumn;
 import io.sluice.storage.cache.SegmentCache;
+import io.sluice.storage.cache.group.CachedColumn;
 import java.util.List;
 
 /**

@@ -3,8 +3,8 @@ package io.sluice.storage.scan;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.runtime.memory.MemoryGrant;
-import io.sluice.storage.cache.CachedColumn;
-import io.sluice.storage.cache.StoredSegment;
+import io.sluice.storage.cache.group.CachedColumn;
+import io.sluice.storage.cache.load.StoredSegment;
 import io.sluice.storage.disk.ReadBuffer;
 import io.sluice.storage.segment.EncodedColumn;
 import io.sluice.storage.segment.Interval;
@@ -166,7 +166,8 @@ final class StoredReadTask implements ColdTask {
     RunPinner pinner = read.miss().pinner();
     if (segment == null) {
       segment =
-          StoredSegment.openSegment(context.cache().getLoader(),
+          StoredSegment.openSegment(
+              context.cache().getLoader(),
               read.miss().view(),
               read.entry(),
               pinner.columns(),

@@ -4,8 +4,8 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.runtime.memory.MemoryGrant;
-import io.sluice.storage.cache.FileGroup;
-import io.sluice.storage.cache.StoredSegment;
+import io.sluice.storage.cache.group.FileGroup;
+import io.sluice.storage.cache.load.StoredSegment;
 import io.sluice.storage.segment.BucketDirectory;
 import io.sluice.storage.segment.DictionaryDomain;
 import io.sluice.storage.segment.EncodedColumn;
@@ -112,8 +112,13 @@ final class StoredRunLocator implements ColdTask {
   private boolean tryLocateRun(StoredReadPlan.Read read, MemoryGrant grant) {
     RunPinner pinner = read.miss().pinner();
     StoredSegment segment =
-        StoredSegment.openSegment(context.cache().getLoader(),
-            read.miss().view(), read.entry(), pinner.columns(), admission, grant);
+        StoredSegment.openSegment(
+            context.cache().getLoader(),
+            read.miss().view(),
+            read.entry(),
+            pinner.columns(),
+            admission,
+            grant);
     if (segment == null) {
       return false;
     }

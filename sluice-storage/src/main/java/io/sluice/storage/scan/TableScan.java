@@ -6,10 +6,10 @@ import io.sluice.runtime.io.IoExecutor;
 import io.sluice.runtime.memory.QueryMemory;
 import io.sluice.runtime.scheduler.TaskGroup;
 import io.sluice.runtime.scheduler.Waker;
-import io.sluice.storage.cache.CachedTable;
-import io.sluice.storage.cache.ManifestView;
 import io.sluice.storage.cache.SegmentCache;
-import io.sluice.storage.cache.StoredSegment;
+import io.sluice.storage.cache.group.CachedTable;
+import io.sluice.storage.cache.group.ManifestView;
+import io.sluice.storage.cache.load.StoredSegment;
 import io.sluice.storage.catalog.Split;
 import io.sluice.storage.segment.Interval;
 import io.sluice.storage.source.Manifest;
@@ -222,7 +222,8 @@ public final class TableScan {
    *
    * @param readsFewRows whether the caller expects to skip most rows. Their columns then do not
    *     enter the cache, and more runs are taken, because they are soon released
-   * @return null until the manifest views are open and the runs are located, which wakes {@code cursor}
+   * @return null until the manifest views are open and the runs are located, which wakes {@code
+   *     cursor}
    */
   public @Nullable List<RowRun> takeCachedAndStoredRuns(
       MorselCursor cursor, int minStoredRowCount, boolean readsFewRows) {
@@ -438,7 +439,8 @@ public final class TableScan {
     }
 
     /**
-     * No other task runs before the finder has all manifest views, so the last of these wakes the cursors.
+     * No other task runs before the finder has all manifest views, so the last of these wakes the
+     * cursors.
      */
     @Override
     public void openManifestView(CachedTable table, Manifest manifest) {

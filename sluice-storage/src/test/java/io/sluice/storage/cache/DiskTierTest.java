@@ -6,6 +6,8 @@ import io.sluice.columnar.Value;
 import io.sluice.runtime.memory.MemoryPool;
 import io.sluice.storage.DuckDbFiles;
 import io.sluice.storage.TestWorker;
+import io.sluice.storage.cache.group.FileGroup;
+import io.sluice.storage.cache.resource.StoredGroups;
 import io.sluice.storage.catalog.TableSnapshot;
 import io.sluice.storage.disk.DiskTier;
 import io.sluice.storage.disk.RecordKey;

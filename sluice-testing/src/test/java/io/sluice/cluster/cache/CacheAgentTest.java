@@ -184,8 +184,7 @@ class CacheAgentTest {
   }
 
   private void sendLivePart(Transport coordinator, long partId) {
-    sendCompleteHint(
-        coordinator, new CacheHint(null, new long[] {partId}, new long[0], List.of()));
+    sendCompleteHint(coordinator, new CacheHint(null, new long[] {partId}, new long[0], List.of()));
   }
 
   private void sendCompleteHint(Transport coordinator, CacheHint hint) {

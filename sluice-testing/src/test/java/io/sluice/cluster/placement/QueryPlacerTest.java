@@ -113,7 +113,7 @@ class QueryPlacerTest {
     assertThat(listWorkers(placeQuery(large, 0, view))).containsExactly(owner);
 
     owner.addInteractiveLoad(0, 5, 1);
-    assertThat(placeQuery(large, 0, view).form()).isSameAs(statement.getSingleStageForm());
+    assertThat(placeQuery(large, 0, view).variant()).isSameAs(statement.getSingleStageVariant());
   }
 
   @Test
@@ -125,7 +125,8 @@ class QueryPlacerTest {
 
     workers.getFirst().addInteractiveLoad(0, 8, 1);
 
-    assertThat(placeQuery(interactive, 0, view).form()).isSameAs(statement.getSingleStageForm());
+    assertThat(placeQuery(interactive, 0, view).variant())
+        .isSameAs(statement.getSingleStageVariant());
     assertThat(placeQuery(createTenantQuery(1, 200_000_000), 0, view).partitionCount())
         .isEqualTo(8);
   }

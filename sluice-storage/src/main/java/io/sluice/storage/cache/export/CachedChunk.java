@@ -1,0 +1,174 @@
+package io.sluice.storage.cache.export;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.sluice.storage.cache.resource.CacheItem;
+import io.sluice.storage.cache.resource.EvictionQueue;
+import io.sluice.storage.cache.resource.LoadBudget;
+import io.sluice.storage.segment.ChunkReader;
+import io.sluice.storage.segment.DecodedChunk;
+import io.sluice.storage.segment.DeleteRequest;
+import io.sluice.storage.segment.ExtractRequest;
+import io.sluice.storage.source.FilePart;
+import io.sluice.storage.source.FooterCache;
+import io.sluice.storage.store.ScopedBudget;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A decoded chunk, or deleted rows, that this worker keeps until the others have requested them.
+ */
+final class CachedChunk extends CacheItem {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CachedChunk.class);
+
+  /** The owner of a slice may be loading many other groups first. */
+  private static final Duration UNREAD_RETENTION_TIME = Duration.ofMinutes(10);
+
+  /** Further columns become hot, and a load that has got no memory is repeated. */
+  private static final Duration CONSUMED_RETENTION_TIME = Duration.ofMinutes(1);
+
+  private final long[] partIds;
+  private final @Nullable ChunkSpool spool;
+  private final Consumer<CachedChunk> onEviction;
+
+  private volatile ChunkStore store;
+
+  private volatile DecodedChunk decoded;
+
+  @GuardedBy("this")
+  private long retainedBytes;
+
+  private volatile byte @Nullable [] deleteReply;
+
+  @GuardedBy("this")
+  private boolean hasSpoolPin;
+
+  private volatile boolean isObsolete;
+
+  /** Creates an empty chunk of {@code parts}, which stays in memory if {@code spool} is null. */
+  CachedChunk(List<FilePart> parts, @Nullable ChunkSpool spool, Consumer<CachedChunk> onEviction) {
+    this.partIds = parts.stream().mapToLong(FilePart::id).toArray();
+    this.onEviction = onEviction;
+    this.spool = spool;
+    this.store = new ChunkStore(spool);
+    this.decoded = new DecodedChunk(store);
+  }
+
+  /** Returns an extract of this pinned chunk. The first request for a column decodes it. Blocks. */
+  synchronized byte[] encodeExtract(
+      ExtractRequest request, Supplier<ChunkReader> opener, LoadBudget budget) {
+    try {
+      return readExtract(request, opener, budget);
+    } catch (UncheckedIOException failure) {
+      LOGGER.debug("decoding a chunk again: " + failure);
+      discardBlocks();
+      return readExtract(request, opener, budget);
+    }
+  }
+
+  /** Returns the reply to {@code request}, which only the first call computes. Blocks. */
+  synchronized byte[] encodeDeletes(DeleteRequest request, FooterCache footers, LoadBudget budget) {
+    byte[] reply = deleteReply;
+    if (reply == null) {
+      reply = request.computeReply(footers);
+      budget.reserveForItem(reply.length, this);
+      deleteReply = reply;
+    }
+    return reply;
+  }
+
+  /** Stops waiting for requests if the chunk has rows of {@code obsoleteIds}. */
+  void markObsolete(LongPredicate obsoleteIds) {
+    if (Arrays.stream(partIds).anyMatch(obsoleteIds)) {
+      isObsolete = true;
+    }
+  }
+
+  /**
+   * Evicts the chunk and deletes its file if {@code idleTime} suffices, and returns whether so.
+   * Blocks.
+   */
+  synchronized boolean tryExpire(Duration idleTime, EvictionQueue queue) {
+    if (idleTime.compareTo(getRetentionTime()) < 0) {
+      return false;
+    }
+    setSpoolPin(false);
+    boolean isEvicted = queue.evictItem(this);
+    if (isEvicted) {
+      store.deleteFile();
+    }
+    return isEvicted;
+  }
+
+  @GuardedBy("this")
+  private Duration getRetentionTime() {
+    if (isObsolete || spool == null || !store.isSpooled() || spool.isOverLimit()) {
+      return Duration.ZERO;
+    } else if (!decoded.isConsumed()) {
+      return UNREAD_RETENTION_TIME;
+    }
+    return spool.isHalfFull() ? Duration.ZERO : CONSUMED_RETENTION_TIME;
+  }
+
+  @Override
+  public long detachItem() {
+    onEviction.accept(this);
+    // The expiry timer still refers to the chunk.
+    store.dropArrays();
+    deleteReply = null;
+    decoded = new DecodedChunk(store);
+    return 0;
+  }
+
+  @GuardedBy("this")
+  private byte[] readExtract(
+      ExtractRequest request, Supplier<ChunkReader> opener, LoadBudget budget) {
+    try (ScopedBudget scratch = new ScopedBudget(budget)) {
+      byte[] content = decoded.encodeExtract(request, opener, scratch);
+      long addedBytes = Math.max(0, countRetainedBytes() - retainedBytes);
+      budget.reserveForItem(addedBytes, this);
+      retainedBytes += addedBytes;
+
+      return content;
+    } finally {
+      store.closeFile();
+      // After a failure, blocks that are not accounted for must not remain.
+      if (store.getRetainedBytes() > retainedBytes) {
+        discardBlocks();
+      }
+      setSpoolPin(store.isSpooled());
+    }
+  }
+
+  /** Evicting a spooled chunk would free almost no memory, so it pins itself until it expires. */
+  @GuardedBy("this")
+  private void setSpoolPin(boolean isPinned) {
+    if (isPinned && !hasSpoolPin) {
+      addPin();
+    } else if (!isPinned && hasSpoolPin) {
+      releasePin();
+    }
+    hasSpoolPin = isPinned;
+  }
+
+  @GuardedBy("this")
+  private long countRetainedBytes() {
+    return (long) Long.BYTES * partIds.length
+        + store.getRetainedBytes()
+        + decoded.getRetainedBytes();
+  }
+
+  @GuardedBy("this")
+  private void discardBlocks() {
+    store.deleteFile();
+    store = new ChunkStore(null);
+    decoded = new DecodedChunk(store);
+  }
+}

@@ -1,0 +1,64 @@
+package io.sluice.storage.cache.export;
+
+import io.sluice.storage.disk.DiskTier;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The files of decoded chunks, in the space that the disk tier does not use yet. They let workers
+ * request a chunk minutes apart, and still have it decoded once. Thread-safe.
+ */
+final class ChunkSpool {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ChunkSpool.class);
+
+  private final DiskTier diskTier;
+  private final AtomicLong usedBytes = new AtomicLong();
+  private final AtomicLong fileCount = new AtomicLong();
+  private final AtomicLong lastFileNumber = new AtomicLong();
+
+  ChunkSpool(DiskTier diskTier) {
+    this.diskTier = diskTier;
+  }
+
+  Path createPath() {
+    fileCount.incrementAndGet();
+    return diskTier.resolveTemporaryFile("chunk-" + lastFileNumber.incrementAndGet());
+  }
+
+  long countFiles() {
+    return fileCount.get();
+  }
+
+  /** Leaves a quarter of the free space, into which the tier grows until chunks are deleted. */
+  boolean tryReserveBytes(long byteCount) {
+    if (usedBytes.addAndGet(byteCount) <= diskTier.getFreeBytes() / 4 * 3) {
+      return true;
+    }
+    usedBytes.addAndGet(-byteCount);
+    return false;
+  }
+
+  boolean isHalfFull() {
+    return usedBytes.get() > diskTier.getFreeBytes() / 2;
+  }
+
+  /** Returns whether the disk tier is about to need the space of the files. */
+  boolean isOverLimit() {
+    return usedBytes.get() > diskTier.getFreeBytes() / 8 * 7;
+  }
+
+  /** Deletes a file for which {@code byteCount} bytes are reserved. Blocks. */
+  void deleteFile(Path path, long byteCount) {
+    fileCount.decrementAndGet();
+    usedBytes.addAndGet(-byteCount);
+    try {
+      Files.deleteIfExists(path);
+    } catch (IOException failure) {
+      LOGGER.warn("cannot delete a cache file: " + failure);
+    }
+  }
+}

@@ -1,0 +1,91 @@
+package io.sluice.storage.cache.load;
+
+import io.sluice.runtime.io.Timer;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bounds the extracts that a worker's scans have requested and not yet received. Each reserves
+ * memory while it waits, so hundreds of cold scans would leave none to the decoders. The oldest
+ * scan gets the next permit. Thread-safe.
+ */
+public final class ExtractPermits {
+  /** A scan whose client has stopped reading runs no task, and must not keep its permits. */
+  private static final Duration USE_TIMEOUT = Duration.ofMillis(250);
+
+  private enum State {
+    UNUSED,
+    USED,
+    RELEASED
+  }
+
+  private final Timer timer;
+  private final Queue<Permit> waitingPermits =
+      new PriorityQueue<>(Comparator.comparingLong(permit -> permit.startNanos));
+  private int freeCount;
+
+  /** The right to one outstanding request. */
+  public final class Permit {
+    private final long startNanos;
+    private final CompletableFuture<Void> granted = new CompletableFuture<>();
+    private final AtomicReference<State> state = new AtomicReference<>(State.UNUSED);
+
+    private Permit(long startNanos) {
+      this.startNanos = startNanos;
+    }
+
+    public CompletableFuture<Void> getGranted() {
+      return granted;
+    }
+
+    /** Returns false if the granted permit has expired. Otherwise the caller must release it. */
+    public boolean tryUsePermit() {
+      return state.compareAndSet(State.UNUSED, State.USED);
+    }
+
+    public void releasePermit() {
+      passOn(State.USED);
+    }
+
+    /** Passes the granted permit on at once, unless it has been used or has expired. */
+    public void expirePermit() {
+      passOn(State.UNUSED);
+    }
+
+    private void passOn(State expected) {
+      if (state.compareAndSet(expected, State.RELEASED)
+          && pollWaitingPermit() instanceof Permit next) {
+        timer.scheduleAction(USE_TIMEOUT.toNanos(), next::expirePermit);
+        next.granted.complete(null);
+      }
+    }
+  }
+
+  ExtractPermits(int permitCount, Timer timer) {
+    this.freeCount = permitCount;
+    this.timer = timer;
+  }
+
+  /** Requests a permit for a scan that began at {@code startNanos}. */
+  public synchronized Permit requestPermit(long startNanos) {
+    Permit permit = new Permit(startNanos);
+    if (freeCount > 0) {
+      freeCount--;
+      permit.granted.complete(null);
+    } else {
+      waitingPermits.add(permit);
+    }
+    return permit;
+  }
+
+  /** Returns null, and frees a permit, if none is waiting. */
+  private synchronized @Nullable Permit pollWaitingPermit() {
+    freeCount += waitingPermits.isEmpty() ? 1 : 0;
+    return waitingPermits.poll();
+  }
+}

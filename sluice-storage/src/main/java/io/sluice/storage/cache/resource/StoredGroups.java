@@ -1,0 +1,188 @@
+package io.sluice.storage.cache.resource;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.sluice.storage.disk.DiskTier;
+import io.sluice.storage.disk.RecordKey;
+import io.sluice.storage.source.FilePart;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The parts of the file groups that have records on disk. After a restart or an eviction, a worker
+ * forms the same groups again, so that those records serve it. Thread-safe.
+ */
+public final class StoredGroups {
+  /** Like the tier's index, the ids have a fixed share of the heap outside the pool. */
+  private static final int POOL_DIVISOR = 64;
+
+  /** A group's entries in both maps. */
+  private static final int BYTES_PER_GROUP = 160;
+
+  private final @Nullable DiskTier diskTier;
+  private final @Nullable StateStore stateStore;
+  private final long limitBytes;
+
+  @GuardedBy("this")
+  private long retainedBytes;
+
+  @GuardedBy("this")
+  private final Map<Long, long[]> partIdsByGroup = new HashMap<>();
+
+  /** The part ids of the largest group that begins with each part. */
+  @GuardedBy("this")
+  private final Map<Long, long[]> partIdsByFirstPart = new HashMap<>();
+
+  /** Reads the groups of earlier processes. Blocks. */
+  public StoredGroups(
+      @Nullable DiskTier diskTier, @Nullable DiskTier stateTier, EvictionQueue queue) {
+    this.stateStore = stateTier == null ? null : new StateStore(stateTier);
+    this.diskTier = diskTier;
+    this.limitBytes = queue.getCapacityBytes() / POOL_DIVISOR;
+    if (diskTier == null) {
+      return;
+    }
+    Set<Long> refusedIds = new HashSet<>();
+    try (LoadBudget budget = new LoadBudget(queue, false, 1)) {
+      for (long groupId : diskTier.listGroupIds()) {
+        if (isFull()) {
+          refusedIds.add(groupId);
+          continue;
+        }
+        long[] partIds =
+            diskTier.readRecord(RecordKey.forParts(groupId), budget, StoredGroups::decodeIds);
+        putGroup(groupId, Objects.requireNonNullElse(partIds, new long[] {groupId}));
+      }
+    }
+    if (!refusedIds.isEmpty()) {
+      diskTier.deleteGroups(refusedIds::contains);
+    }
+    deleteOrphanedStates();
+  }
+
+  public @Nullable StateStore findStateStore() {
+    return stateStore;
+  }
+
+  /** Records a group of {@code parts}, and returns whether its segments may be stored. Blocks. */
+  public boolean tryAddGroup(long groupId, List<FilePart> parts) {
+    RecordKey key = RecordKey.forParts(groupId);
+    if (diskTier != null && !(hasGroup(groupId) && diskTier.hasRecord(key))) {
+      if (!hasGroup(groupId) && !tryMakeRoom(diskTier)) {
+        return false;
+      }
+      long[] partIds = parts.stream().mapToLong(FilePart::id).toArray();
+      ByteBuffer content =
+          ByteBuffer.allocate(Long.BYTES * partIds.length).order(ByteOrder.LITTLE_ENDIAN);
+      content.asLongBuffer().put(partIds);
+      diskTier.writeRecord(key, DiskTier.NO_DICTIONARY, content);
+      putGroup(groupId, partIds);
+    }
+    return true;
+  }
+
+  /** Removes the stored groups that {@code parts} contain from them, and returns those groups. */
+  public synchronized List<List<FilePart>> extractGroups(List<FilePart> parts) {
+    Map<Long, FilePart> remaining = new HashMap<>();
+    parts.forEach(part -> remaining.put(part.id(), part));
+    List<List<FilePart>> groups = new ArrayList<>();
+    for (FilePart part : parts) {
+      long[] partIds = partIdsByFirstPart.get(part.id());
+      if (partIds != null && Arrays.stream(partIds).allMatch(remaining::containsKey)) {
+        groups.add(
+            Arrays.stream(partIds)
+                .mapToObj(partId -> requireNonNull(remaining.remove(partId)))
+                .toList());
+      }
+    }
+    parts.removeIf(part -> !remaining.containsKey(part.id()));
+    return groups;
+  }
+
+  /** Returns the groups that have any of {@code partIds}. */
+  public synchronized Set<Long> findGroups(LongPredicate partIds) {
+    Set<Long> groupIds = new HashSet<>();
+    partIdsByGroup.forEach((groupId, members) -> {
+      if (Arrays.stream(members).anyMatch(partIds)) {
+        groupIds.add(groupId);
+      }
+    });
+    return groupIds;
+  }
+
+  /** Deletes the records of {@code groupIds}. Blocks. */
+  public void deleteGroups(Set<Long> groupIds) {
+    if (diskTier != null && groupIds.stream().filter(this::removeGroup).count() > 0) {
+      diskTier.deleteGroups(groupIds::contains);
+      deleteOrphanedStates();
+    }
+  }
+
+  public synchronized boolean hasGroup(long groupId) {
+    return partIdsByGroup.containsKey(groupId);
+  }
+
+  private void deleteOrphanedStates() {
+    if (stateStore != null) {
+      stateStore.deleteGroups(groupId -> !hasGroup(groupId));
+    }
+  }
+
+  private synchronized boolean isFull() {
+    return retainedBytes >= limitBytes;
+  }
+
+  /** Forgets the groups whose records later ones have displaced, if there is no room otherwise. */
+  private synchronized boolean tryMakeRoom(DiskTier tier) {
+    if (isFull()) {
+      Set<Long> displacedIds = new HashSet<>(partIdsByGroup.keySet());
+      displacedIds.removeAll(tier.listGroupIds());
+      displacedIds.forEach(this::removeGroup);
+      deleteOrphanedStates();
+    }
+    return !isFull();
+  }
+
+  private static long estimateBytes(long[] partIds) {
+    return BYTES_PER_GROUP + (long) Long.BYTES * partIds.length;
+  }
+
+  private synchronized void putGroup(long groupId, long[] partIds) {
+    if (partIdsByGroup.putIfAbsent(groupId, partIds) == null) {
+      retainedBytes += estimateBytes(partIds);
+      partIdsByFirstPart.merge(
+          partIds[0], partIds, (known, added) -> known.length > added.length ? known : added);
+    }
+  }
+
+  private synchronized boolean removeGroup(long groupId) {
+    long[] partIds = partIdsByGroup.remove(groupId);
+    retainedBytes -= partIds == null ? 0 : estimateBytes(partIds);
+    if (partIds != null && partIdsByFirstPart.remove(partIds[0], partIds)) {
+      // A rewritten group is smaller than the one that it replaces.
+      for (long[] other : partIdsByGroup.values()) {
+        if (other[0] == partIds[0]) {
+          partIdsByFirstPart.put(other[0], other);
+        }
+      }
+    }
+    return partIds != null;
+  }
+
+  private static long[] decodeIds(ByteBuffer content) {
+    long[] partIds = new long[content.remaining() / Long.BYTES];
+    content.asLongBuffer().get(partIds);
+    return partIds;
+  }
+}

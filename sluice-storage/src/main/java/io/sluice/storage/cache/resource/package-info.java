@@ -1,0 +1,2 @@
+/** The memory, disk space and background threads that all parts of the cache share. */
+package io.sluice.storage.cache.resource;
