@@ -2,6 +2,9 @@ package io.sluice.storage.catalog;
 
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
+import io.sluice.storage.catalog.ListedFiles.ListedFile;
+import io.sluice.storage.catalog.ListedFiles.Parent;
+import io.sluice.storage.catalog.ListedFiles.ReadOutcome;
 import io.sluice.storage.store.DirectoryWatch;
 import io.sluice.storage.store.ListingPass;
 import io.sluice.storage.store.ListingPass.Change;
@@ -11,7 +14,6 @@ import io.sluice.storage.store.StoredObject;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -19,7 +21,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +28,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The files below one directory, each with a state of type {@code S}. Not thread-safe.
+ * Updates the {@link ListedFiles} of one directory to a set that it has had. Not thread-safe.
  *
  * <p>A pass over a directory is not atomic: it can miss a file that is moved or compacted, see one
  * twice, or see an arrival without an earlier one. Where the store reports changes, a {@link
@@ -49,11 +50,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>In a large table, later passes skip known files where the store offers that, so that a short
  * pause of removals suffices. A last pass then only checks that none of them had been overwritten.
- *
- * <p>A pass marks entries in place. Building a new map each time would make the collector copy an
- * object for every file, and pause the node's queries.
  */
-final class DirectoryListing<S extends DirectoryListing.ReadOutcome> {
+final class DirectoryListing<S extends ReadOutcome> {
   /** An update fails once it has taken this time and {@link #MIN_PASS_COUNT} passes. */
   static final Duration UPDATE_TIMEOUT = Duration.ofSeconds(5);
 
@@ -80,9 +78,6 @@ final class DirectoryListing<S extends DirectoryListing.ReadOutcome> {
 
   private static final int MAX_MOVE_HISTORY_SIZE = 1024;
 
-  /** For this many updates, the loss of a new file counts in {@link #losesNewFiles}. */
-  private static final int MAX_LOSS_AGE = 4;
-
   /** Follows every {@link #MIN_PASS_COUNT}th pass, if that finds a change. */
   private static final Duration RETRY_PAUSE = Duration.ofMillis(20);
 
@@ -90,16 +85,8 @@ final class DirectoryListing<S extends DirectoryListing.ReadOutcome> {
 
   private final TableContext context;
   private final ObjectStore store;
-  private final Map<String, ListedFile<S>> filesByLocation = new HashMap<>();
-  private final List<ListedFile<S>> files = new ArrayList<>();
+  private final ListedFiles<S> files;
   private final Map<Long, Integer> removalPassesByFileId = new HashMap<>();
-  private final Map<String, Parent> parentsByLocation = new HashMap<>();
-  private int passNumber;
-
-  /** The number of the current update, and of the last one that found a change. */
-  private int updateNumber;
-
-  private int changeUpdateNumber;
   private int updatePassCount;
   private long updateStartNanos;
   private int backdatedPassCount;
@@ -109,14 +96,7 @@ final class DirectoryListing<S extends DirectoryListing.ReadOutcome> {
 
   private long earlierListedNanos = ListingPass.BACKDATED_TIME;
 
-  /** The last two updates that lacked a file which the update before each had added. */
-  private int lossUpdateNumber = Integer.MIN_VALUE;
-
-  private int previousLossUpdateNumber = Integer.MIN_VALUE;
-
   private int repeatedRemovalPassNumber = -MOVE_HISTORY_PASS_COUNT;
-  private long longLocationBytes;
-  private boolean isSorted;
   private boolean isPassUnfinished;
   private boolean hasLoggedWatchFailure;
 
@@ -136,17 +116,6 @@ final class DirectoryListing<S extends DirectoryListing.ReadOutcome> {
 
   private long confirmingNanos;
 
-  /** The outcome of reading one listed version of a file. */
-  interface ReadOutcome {
-    StoredObject listed();
-
-    /** Returns whether the file's rows are part of the table. */
-    boolean hasRows();
-
-    /** Returns whether the file was gone, so that only another pass can tell what it was. */
-    boolean hasVanished();
-  }
-
   /** Reads the files that a pass has found. */
   @FunctionalInterface
   interface FileReader<S> {
@@ -154,47 +123,14 @@ final class DirectoryListing<S extends DirectoryListing.ReadOutcome> {
     boolean readFiles(Stream<ListedFile<S>> files);
   }
 
-  /** The directory of some files, with the numbers of the passes that treat it specially. */
-  private static final class Parent {
-    int usePassNumber;
-    int skipPassNumber;
-
-    /** This pass must visit it, because one of its files may be being written. */
-    int requiredPassNumber;
-
-    /** Its files are absent. Those that are visited again get a new parent. */
-    boolean isAbsent;
-  }
-
-  /** The latest listed version of a file. */
-  static final class ListedFile<S> {
-    @Nullable S state;
-    private Parent parent;
-    private StoredObject object;
-    private long fingerprint;
-    private long fileId;
-    private long inode;
-    private int passNumber;
-
-    /** The update that added the location. */
-    private int updateNumber;
-
-    /** Whether {@link #object} arrived after the cutoff, so that {@link #state} stays as it is. */
-    private boolean isDeferred;
-
-    private ListedFile(StoredObject object, Parent parent) {
-      this.parent = parent;
-      this.object = object;
-    }
-
-    StoredObject getObject() {
-      return object;
-    }
-  }
-
   DirectoryListing(TableContext context, ObjectStore store) {
     this.context = context;
     this.store = store;
+    this.files = new ListedFiles<>(context);
+  }
+
+  ListedFiles<S> getFiles() {
+    return files;
   }
 
   /**
@@ -206,7 +142,7 @@ final class DirectoryListing<S extends DirectoryListing.ReadOutcome> {
   void updateFiles(FileReader<S> reader, Runnable removalListener) {
     cutoffNanos = null;
     skipsKnownFiles = false;
-    updateNumber++;
+    files.startUpdate();
     updatePassCount = 0;
     backdatedPassCount = 0;
     updateStartNanos = System.nanoTime();
@@ -229,12 +165,12 @@ final class DirectoryListing<S extends DirectoryListing.ReadOutcome> {
         return false;
       }
       isPassUnfinished = true;
-      passNumber++;
+      files.startPass();
       previousPass = null;
       cutoffNanos = null;
       update.runRounds(watch);
       isPassUnfinished = false;
-      isChanging = changeUpdateNumber == updateNumber;
+      isChanging = files.hasChanged();
       return true;
     } catch (UncheckedIOException failure) {
       if (!hasLoggedWatchFailure) {
@@ -247,8 +183,7 @@ final class DirectoryListing<S extends DirectoryListing.ReadOutcome> {
       return false;
     } finally {
       if (isPassUnfinished) {
-        removeFiles(file -> file.state == null);
-        context.reservation().setFileCount(files.size(), longLocationBytes);
+        files.removeUnreadFiles();
       }
     }
   }
@@ -283,10 +218,10 @@ final class DirectoryListing<S extends DirectoryListing.ReadOutcome> {
           passCount < MIN_PASS_COUNT || System.nanoTime() - startNanos < UPDATE_TIMEOUT.toNanos();
           passCount++) {
         Pass pass = new Pass(false);
-        passNumber++;
+        files.startPass();
         ListingPass outcome = visitFiles(pass, removalListener);
         previousPass = outcome;
-        reader.readFiles(streamUndeferredFiles());
+        reader.readFiles(files.streamUndeferredFiles());
         // What the first pass finds removed was gone before the instant.
         if (passCount == 0) {
           continue;
@@ -299,7 +234,8 @@ final class DirectoryListing<S extends DirectoryListing.ReadOutcome> {
         } else if (pass.breaksCutoff) {
           cutoffNanos = null;
         } else if (!pass.mayMissArrival(outcome)) {
-          streamUndeferredFiles()
+          files
+              .streamUndeferredFiles()
               .filter(file -> file.state != null && file.state.hasVanished())
               .forEach(file -> uncertainLocations.add(file.object.location()));
           return uncertainLocations;
@@ -309,77 +245,6 @@ final class DirectoryListing<S extends DirectoryListing.ReadOutcome> {
     } finally {
       previousPass = null;
     }
-  }
-
-  /** Returns the files that have a state, in the order of their locations. */
-  Stream<ListedFile<S>> streamFiles() {
-    // Only the files that were added since the last call are out of order, so this is a merge.
-    if (!isSorted) {
-      files.sort(Comparator.comparing(file -> file.object.location()));
-      isSorted = true;
-    }
-    return files.stream().filter(file -> file.state != null);
-  }
-
-  Stream<ListedFile<S>> streamUndeferredFiles() {
-    return files.stream().filter(file -> !file.isDeferred);
-  }
-
-  /** Records the current version at {@code location}. */
-  ListedFile<S> markPresent(
-      String location, Supplier<StoredObject> object, long fingerprint, long fileId, long inode) {
-    ListedFile<S> file = filesByLocation.get(location);
-    if (file == null) {
-      file = addFile(location, object.get());
-    } else if (fingerprint != file.fingerprint) {
-      file.object = object.get();
-      changeUpdateNumber = updateNumber;
-    }
-    file.isDeferred = false;
-    recordVisit(file, fingerprint, fileId, inode);
-    return file;
-  }
-
-  void markAbsent(String location) {
-    if (filesByLocation.get(location) instanceof ListedFile<S> file) {
-      file.passNumber = 0;
-    }
-  }
-
-  void markDirectoryAbsent(String directory) {
-    if (parentsByLocation.remove(directory) instanceof Parent parent) {
-      parent.isAbsent = true;
-    }
-  }
-
-  boolean hasFile(String location) {
-    return filesByLocation.get(location) instanceof ListedFile<S> file && isPresent(file);
-  }
-
-  /** Returns whether new files have repeatedly been removed before the next update. */
-  boolean losesNewFiles() {
-    return previousLossUpdateNumber >= updateNumber - MAX_LOSS_AGE;
-  }
-
-  boolean isPresent(ListedFile<S> file) {
-    return file.passNumber == passNumber && !file.parent.isAbsent;
-  }
-
-  void removeAbsentFiles(Runnable removalListener) {
-    if (lossUpdateNumber != updateNumber
-        && files.stream()
-            .anyMatch(file ->
-                !isPresent(file) && isSettled(file) && file.updateNumber == updateNumber - 1)) {
-      previousLossUpdateNumber = lossUpdateNumber;
-      lossUpdateNumber = updateNumber;
-    }
-    if (removeFiles(file -> !isPresent(file))) {
-      changeUpdateNumber = updateNumber;
-      removalListener.run();
-    }
-    files.forEach(file -> file.parent.usePassNumber = passNumber);
-    parentsByLocation.values().removeIf(parent -> parent.usePassNumber != passNumber);
-    context.reservation().setFileCount(files.size(), longLocationBytes);
   }
 
   QueryException createTimeoutError(long elapsedNanos) {
@@ -395,54 +260,25 @@ final class DirectoryListing<S extends DirectoryListing.ReadOutcome> {
         "could not read \"%s\": the directory does not exist".formatted(context.location()));
   }
 
-  private ListedFile<S> addFile(String location, StoredObject object) {
-    ForeignFormats.checkFile(context.location(), location);
-    long locationBytes = longLocationBytes + FileReservation.estimateLongLocationBytes(location);
-    context.reservation().setFileCount(files.size() + 1, locationBytes);
-    longLocationBytes = locationBytes;
-    ListedFile<S> file = new ListedFile<>(object, getParent(location));
-    file.updateNumber = updateNumber;
-    changeUpdateNumber = updateNumber;
-    filesByLocation.put(location, file);
-    files.add(file);
-    isSorted = false;
-    return file;
-  }
-
-  private Parent getParent(String location) {
-    return parentsByLocation.computeIfAbsent(
-        location.substring(0, location.lastIndexOf('/')), _ -> new Parent());
-  }
-
-  private void recordVisit(ListedFile<S> file, long fingerprint, long fileId, long inode) {
-    if (file.parent.isAbsent) {
-      file.parent = getParent(file.object.location());
-    }
-    file.fingerprint = fingerprint;
-    file.fileId = fileId;
-    file.inode = inode;
-    file.passNumber = passNumber;
-  }
-
   /** Returns whether the pass has confirmed the set of files. */
   private boolean runPass(FileReader<S> reader, Runnable removalListener) {
     // The changes that a failed pass has found are not known any more.
     Pass pass = new Pass(isPassUnfinished);
     isPassUnfinished = true;
-    passNumber++;
+    files.startPass();
     updatePassCount++;
     if (skipsKnownFiles) {
-      files.stream()
-          .filter(file -> !isSettled(file))
-          .forEach(file -> file.parent.requiredPassNumber = passNumber);
+      files.getEntries().stream()
+          .filter(file -> !files.isSettled(file))
+          .forEach(file -> file.parent.requiredPassNumber = files.getPassNumber());
     }
     long startNanos = System.nanoTime();
     ListingPass outcome = visitFiles(pass, removalListener);
     long elapsedNanos = System.nanoTime() - startNanos;
-    pass.hasRemoval |= reader.readFiles(streamUndeferredFiles());
+    pass.hasRemoval |= reader.readFiles(files.streamUndeferredFiles());
     isPassUnfinished = false;
     previousPass = outcome;
-    skipsKnownFiles = files.size() >= MIN_SKIPPING_FILE_COUNT;
+    skipsKnownFiles = files.getEntries().size() >= MIN_SKIPPING_FILE_COUNT;
     boolean needsNewCutoff = pass.hasRemoval || pass.breaksCutoff;
     if (needsNewCutoff || (cutoffNanos == null && pass.hasArrival)) {
       confirmingPassCount = 0;
@@ -458,7 +294,9 @@ final class DirectoryListing<S extends DirectoryListing.ReadOutcome> {
     confirmingNanos += elapsedNanos;
     return (updatePassCount == 1 || confirmingPassCount > 1 || !isStrictPass(updatePassCount))
         && !pass.mayMissArrival(outcome)
-        && streamUndeferredFiles().allMatch(file -> file.state != null && !file.state.hasVanished())
+        && files
+            .streamUndeferredFiles()
+            .allMatch(file -> file.state != null && !file.state.hasVanished())
         && (outcome.change() == Change.NONE_KNOWN || isConfirmedDespiteChanges())
         && (!pass.hasSkippedFile || verifySkippedFiles());
   }
@@ -482,9 +320,9 @@ final class DirectoryListing<S extends DirectoryListing.ReadOutcome> {
     store.visitObjects(
         context.location(),
         (location, _, fingerprint, _, _, _) -> {
-          ListedFile<S> file = filesByLocation.get(location);
+          ListedFile<S> file = files.findFile(location);
           if (file != null
-              && file.parent.skipPassNumber == passNumber
+              && file.parent.skipPassNumber == files.getPassNumber()
               && fingerprint != file.fingerprint) {
             skipsKnownFiles = false;
           }
@@ -492,12 +330,8 @@ final class DirectoryListing<S extends DirectoryListing.ReadOutcome> {
     return skipsKnownFiles;
   }
 
-  private boolean isSettled(ListedFile<S> file) {
-    return file.state != null && file.state.hasRows();
-  }
-
   private boolean isConfirmedDespiteChanges() {
-    return passNumber - repeatedRemovalPassNumber >= MOVE_HISTORY_PASS_COUNT
+    return files.getPassNumber() - repeatedRemovalPassNumber >= MOVE_HISTORY_PASS_COUNT
         && (confirmingPassCount >= CONFIRMATION_PASS_COUNT
             || confirmingNanos >= CONFIRMATION_TIME.toNanos());
   }
@@ -505,7 +339,7 @@ final class DirectoryListing<S extends DirectoryListing.ReadOutcome> {
   private ListingPass visitFiles(Pass pass, Runnable removalListener) {
     removalPassesByFileId
         .values()
-        .removeIf(removalPass -> passNumber - removalPass > MOVE_HISTORY_PASS_COUNT);
+        .removeIf(removalPass -> files.getPassNumber() - removalPass > MOVE_HISTORY_PASS_COUNT);
     boolean isComplete = false;
     try {
       ListingPass outcome =
@@ -519,32 +353,22 @@ final class DirectoryListing<S extends DirectoryListing.ReadOutcome> {
       backdatedPassCount += pass.hasBackdatedArrival ? 1 : 0;
       earlierListedNanos = lastListedNanos;
       lastListedNanos = pass.maxListedNanos;
-      for (ListedFile<S> file : files) {
-        if (file.parent.skipPassNumber == passNumber) {
-          file.passNumber = passNumber;
-        } else if (file.passNumber != passNumber && !isTemporary(file.object.location())) {
+      for (ListedFile<S> file : files.getEntries()) {
+        if (file.parent.skipPassNumber == files.getPassNumber()) {
+          file.passNumber = files.getPassNumber();
+        } else if (file.passNumber != files.getPassNumber()
+            && !isTemporary(file.object.location())) {
           pass.recordRemoval(file);
         }
       }
-      removeAbsentFiles(removalListener);
+      files.removeAbsentFiles(removalListener);
       isComplete = true;
       return outcome;
     } finally {
       if (!isComplete) {
-        removeFiles(file -> file.state == null);
+        files.removeUnreadFiles();
       }
-      context.reservation().setFileCount(files.size(), longLocationBytes);
     }
-  }
-
-  private boolean removeFiles(Predicate<ListedFile<S>> filter) {
-    return files.removeIf(file -> {
-      boolean isRemoved = filter.test(file) && filesByLocation.remove(file.object.location(), file);
-      if (isRemoved) {
-        longLocationBytes -= FileReservation.estimateLongLocationBytes(file.object.location());
-      }
-      return isRemoved;
-    });
   }
 
   private static boolean isTemporary(String location) {
@@ -584,11 +408,11 @@ final class DirectoryListing<S extends DirectoryListing.ReadOutcome> {
         long fileId,
         long inode,
         long arrivalNanos) {
-      ListedFile<S> file = filesByLocation.get(location);
+      ListedFile<S> file = files.findFile(location);
       boolean isNewVersion = file == null;
       if (file == null) {
-        file = addFile(location, object.get());
-      } else if (file.passNumber == passNumber) {
+        file = files.addFile(location, object.get());
+      } else if (file.passNumber == files.getPassNumber()) {
         // Names that are not UTF-8 can have one location, which cannot be opened.
         return;
       } else if (fingerprint == 0 || fingerprint != file.fingerprint) {
@@ -598,7 +422,7 @@ final class DirectoryListing<S extends DirectoryListing.ReadOutcome> {
           replaceVersion(file, listed, inode);
         }
       }
-      recordVisit(file, fingerprint, fileId, inode);
+      files.recordVisit(file, fingerprint, fileId, inode);
       maxListedNanos = Math.max(maxListedNanos, arrivalNanos);
       boolean hasRows = file.state != null && file.state.hasRows();
       if ((isNewVersion || file.isDeferred) && !hasRows) {
@@ -630,12 +454,13 @@ final class DirectoryListing<S extends DirectoryListing.ReadOutcome> {
 
     @Override
     public boolean tryKeepFiles(String directory) {
-      Parent parent = parentsByLocation.get(directory);
-      if (!skipsKnownFiles || (parent != null && parent.requiredPassNumber == passNumber)) {
+      Parent parent = files.findParent(directory);
+      if (!skipsKnownFiles
+          || (parent != null && parent.requiredPassNumber == files.getPassNumber())) {
         return false;
       }
       if (parent != null) {
-        parent.skipPassNumber = passNumber;
+        parent.skipPassNumber = files.getPassNumber();
         hasSkippedFile = true;
       }
       return true;
@@ -667,7 +492,7 @@ final class DirectoryListing<S extends DirectoryListing.ReadOutcome> {
               : state.hasVanished()
                   && (file.fileId == 0
                       || inode != file.inode
-                      || passNumber == 2
+                      || files.getPassNumber() == 2
                       || listed.size() <= state.listed().size()))) {
         recordRemoval(file);
       }
@@ -686,11 +511,11 @@ final class DirectoryListing<S extends DirectoryListing.ReadOutcome> {
       recordChange(file);
       if (file.fileId != 0) {
         if (removalPassesByFileId.get(file.fileId) instanceof Integer previous
-            && previous != passNumber) {
-          repeatedRemovalPassNumber = passNumber;
+            && previous != files.getPassNumber()) {
+          repeatedRemovalPassNumber = files.getPassNumber();
         }
         if (removalPassesByFileId.size() < MAX_MOVE_HISTORY_SIZE) {
-          removalPassesByFileId.put(file.fileId, passNumber);
+          removalPassesByFileId.put(file.fileId, files.getPassNumber());
         }
       }
     }

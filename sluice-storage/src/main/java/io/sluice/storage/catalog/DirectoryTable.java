@@ -3,7 +3,7 @@ package io.sluice.storage.catalog;
 import io.sluice.columnar.Column;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
-import io.sluice.storage.catalog.DirectoryListing.ListedFile;
+import io.sluice.storage.catalog.ListedFiles.ListedFile;
 import io.sluice.storage.parquet.ParquetFile;
 import io.sluice.storage.source.FileOverlay;
 import io.sluice.storage.source.HivePartitions;
@@ -55,7 +55,7 @@ final class DirectoryTable {
   private boolean isStateStale;
   private TableState state = TableState.EMPTY;
 
-  private sealed interface FileState extends DirectoryListing.ReadOutcome {
+  private sealed interface FileState extends ListedFiles.ReadOutcome {
     @Override
     default boolean hasRows() {
       return this instanceof Included(_, TableFile.Parsed _, _);
@@ -92,7 +92,11 @@ final class DirectoryTable {
   /** Lists the table's directory. If this throws, the next call repeats the unfinished work. */
   TableState refreshState() {
     hasher.hashObjects(
-        listing.streamUndeferredFiles().filter(this::lacksHash).map(ListedFile::getObject));
+        listing
+            .getFiles()
+            .streamUndeferredFiles()
+            .filter(this::lacksHash)
+            .map(ListedFile::getObject));
     Set<ListedFile<FileState>> observedFiles = ConcurrentHashMap.newKeySet();
     try {
       readChanges(observedFiles);
@@ -108,7 +112,11 @@ final class DirectoryTable {
       observedFiles.removeIf(file -> file.state instanceof Incomplete);
       readChanges(observedFiles);
       observedFiles.retainAll(
-          listing.streamFiles().filter(observedFiles::contains).collect(Collectors.toSet()));
+          listing
+              .getFiles()
+              .streamFiles()
+              .filter(observedFiles::contains)
+              .collect(Collectors.toSet()));
     }
     if (isStateStale || context.isStateOutdated()) {
       TableState built = buildState(streamIncludedFiles());
@@ -274,6 +282,7 @@ final class DirectoryTable {
   private @Nullable SkipWarning findWarning() {
     List<String> locations =
         listing
+            .getFiles()
             .streamFiles()
             .filter(file -> file.state instanceof Skipped skipped && skipped.isParquet())
             .map(file -> file.getObject().location())
@@ -302,6 +311,7 @@ final class DirectoryTable {
 
   private Stream<TableFile> streamIncludedFiles() {
     return listing
+        .getFiles()
         .streamFiles()
         .map(file -> file.state instanceof Included included ? included.file() : null)
         .filter(Objects::nonNull);
@@ -310,7 +320,8 @@ final class DirectoryTable {
   private TableState buildState(Stream<TableFile> includedFiles) {
     List<TableFile> files = nullColumns.resolveFiles(includedFiles.toList());
     files.forEach(file -> ForeignFormats.checkContent(context.location(), file));
-    int skippedFileCount = (int) (listing.streamFiles().count() - streamIncludedFiles().count());
+    int skippedFileCount =
+        (int) (listing.getFiles().streamFiles().count() - streamIncludedFiles().count());
     List<Column> columns =
         SchemaMerger.mergeSchemas(context.location(), context.tenantColumn(), files);
     if (files.isEmpty()) {

@@ -1,8 +1,8 @@
 package io.sluice.storage.catalog;
 
 import io.sluice.storage.catalog.DirectoryListing.FileReader;
-import io.sluice.storage.catalog.DirectoryListing.ListedFile;
-import io.sluice.storage.catalog.DirectoryListing.ReadOutcome;
+import io.sluice.storage.catalog.ListedFiles.ListedFile;
+import io.sluice.storage.catalog.ListedFiles.ReadOutcome;
 import io.sluice.storage.store.DirectoryWatch;
 import io.sluice.storage.store.StoredObject;
 import java.time.Duration;
@@ -25,6 +25,7 @@ final class WatchedUpdate<S extends ReadOutcome> implements DirectoryWatch.Visit
   private static final Duration COMPACTION_END_DELAY = Duration.ofMillis(10);
 
   private final DirectoryListing<S> listing;
+  private final ListedFiles<S> files;
   private final FileReader<S> reader;
   private final Runnable removalListener;
 
@@ -48,6 +49,7 @@ final class WatchedUpdate<S extends ReadOutcome> implements DirectoryWatch.Visit
 
   WatchedUpdate(DirectoryListing<S> listing, FileReader<S> reader, Runnable removalListener) {
     this.listing = listing;
+    this.files = listing.getFiles();
     this.reader = reader;
     this.removalListener = removalListener;
   }
@@ -56,10 +58,10 @@ final class WatchedUpdate<S extends ReadOutcome> implements DirectoryWatch.Visit
   void runRounds(DirectoryWatch watch) {
     startNanos = System.nanoTime();
     visitChanges(watch);
-    listing.removeAbsentFiles(removalListener);
-    reader.readFiles(listing.streamUndeferredFiles());
+    files.removeAbsentFiles(removalListener);
+    reader.readFiles(files.streamUndeferredFiles());
     hasReadAllFiles = true;
-    listing.streamUndeferredFiles().filter(this::hasVanished).forEach(unreadFiles::add);
+    files.streamUndeferredFiles().filter(this::hasVanished).forEach(unreadFiles::add);
     long endNanos = System.nanoTime();
     deadlineNanos =
         endNanos
@@ -67,7 +69,7 @@ final class WatchedUpdate<S extends ReadOutcome> implements DirectoryWatch.Visit
                 DirectoryListing.UPDATE_TIMEOUT.toNanos(),
                 DirectoryListing.MIN_PASS_COUNT * (endNanos - startNanos));
     followChanges(watch);
-    if (listing.losesNewFiles()) {
+    if (files.losesNewFiles()) {
       awaitCompaction(watch);
     }
     while (!watch.verifyLinks()) {
@@ -76,8 +78,8 @@ final class WatchedUpdate<S extends ReadOutcome> implements DirectoryWatch.Visit
       checkDeadline();
       followChanges(watch);
     }
-    deferredLocations.forEach(listing::markAbsent);
-    listing.removeAbsentFiles(removalListener);
+    deferredLocations.forEach(files::markAbsent);
+    files.removeAbsentFiles(removalListener);
   }
 
   @Override
@@ -88,10 +90,10 @@ final class WatchedUpdate<S extends ReadOutcome> implements DirectoryWatch.Visit
       long fileId,
       long inode,
       long arrivalNanos) {
-    if (defersArrivals && !listing.hasFile(location)) {
+    if (defersArrivals && !files.hasFile(location)) {
       deferredLocations.add(location);
     }
-    ListedFile<S> file = listing.markPresent(location, object, fingerprint, fileId, inode);
+    ListedFile<S> file = files.markPresent(location, object, fingerprint, fileId, inode);
     if (hasReadAllFiles) {
       unreadFiles.add(file);
     }
@@ -105,19 +107,19 @@ final class WatchedUpdate<S extends ReadOutcome> implements DirectoryWatch.Visit
   @Override
   public void visitRemovedFile(String location) {
     if (hasReadAllFiles
-        && listing.hasFile(location)
+        && files.hasFile(location)
         && !deferredLocations.contains(location)
         && !DataFileDetector.hasTemporaryName(location)) {
       hasChange = true;
       removedLocations.add(location);
     }
-    listing.markAbsent(location);
+    files.markAbsent(location);
   }
 
   @Override
   public void visitRemovedDirectory(String directory) {
     hasChange = true;
-    listing.markDirectoryAbsent(directory);
+    files.markDirectoryAbsent(directory);
   }
 
   /** Returns once the listing has the state of one instant. */
@@ -141,7 +143,7 @@ final class WatchedUpdate<S extends ReadOutcome> implements DirectoryWatch.Visit
       if (hasChange) {
         deferredLocations.clear();
       }
-      if (!removedLocations.stream().allMatch(listing::hasFile)) {
+      if (!removedLocations.stream().allMatch(files::hasFile)) {
         defersArrivals = true;
         long nowNanos = System.nanoTime();
         endNanos = nowNanos + Math.min(COMPACTION_END_DELAY.toNanos(), timeoutNanos - nowNanos);
@@ -165,7 +167,7 @@ final class WatchedUpdate<S extends ReadOutcome> implements DirectoryWatch.Visit
 
   /** Returns false if a version that may have had rows was gone before it could be read. */
   private boolean readChangedFiles(DirectoryWatch watch) {
-    unreadFiles.removeIf(file -> !listing.isPresent(file));
+    unreadFiles.removeIf(file -> !files.isPresent(file));
     reader.readFiles(unreadFiles.stream());
     unreadFiles.removeIf(
         file -> !hasVanished(file) || watch.isBeingWritten(file.getObject().location()));

@@ -49,7 +49,7 @@ class DirectoryListingTest extends CatalogFixture implements ObjectStore {
   }
 
   private record Outcome(StoredObject listed, boolean hasRows, boolean hasVanished)
-      implements DirectoryListing.ReadOutcome {}
+      implements ListedFiles.ReadOutcome {}
 
   @ParameterizedTest
   @EnumSource
@@ -253,7 +253,7 @@ class DirectoryListingTest extends CatalogFixture implements ObjectStore {
     return listLocations(listing);
   }
 
-  private boolean readFiles(Stream<DirectoryListing.ListedFile<Outcome>> listedFiles) {
+  private boolean readFiles(Stream<ListedFiles.ListedFile<Outcome>> listedFiles) {
     listedFiles
         .filter(file -> file.state == null)
         .forEach(file -> {
@@ -265,6 +265,7 @@ class DirectoryListingTest extends CatalogFixture implements ObjectStore {
 
   private static Set<String> listLocations(DirectoryListing<Outcome> listing) {
     return listing
+        .getFiles()
         .streamFiles()
         .map(file -> file.getObject().location())
         .collect(Collectors.toSet());

@@ -46,7 +46,7 @@ class LargeDirectoryListingTest extends CatalogFixture {
   }
 
   private record Outcome(StoredObject listed, boolean hasRows, boolean hasVanished)
-      implements DirectoryListing.ReadOutcome {}
+      implements ListedFiles.ReadOutcome {}
 
   @BeforeEach
   void listTable() throws Exception {
@@ -140,7 +140,7 @@ class LargeDirectoryListingTest extends CatalogFixture {
           return false;
         },
         () -> {});
-    assertThat(listing.streamFiles().filter(file -> file.state.hasRows()).count())
+    assertThat(listing.getFiles().streamFiles().filter(file -> file.state.hasRows()).count())
         .isEqualTo(FILE_COUNT + 1);
   }
 
@@ -214,6 +214,7 @@ class LargeDirectoryListingTest extends CatalogFixture {
         },
         () -> {});
     return listing
+        .getFiles()
         .streamFiles()
         .map(file -> file.state.listed())
         .collect(

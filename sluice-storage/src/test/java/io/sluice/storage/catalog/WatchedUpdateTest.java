@@ -37,7 +37,7 @@ class WatchedUpdateTest extends CatalogFixture {
   }
 
   private record Outcome(StoredObject listed, boolean hasRows, boolean hasVanished)
-      implements DirectoryListing.ReadOutcome {}
+      implements ListedFiles.ReadOutcome {}
 
   @BeforeEach
   void listTable() throws Exception {
@@ -288,6 +288,7 @@ class WatchedUpdateTest extends CatalogFixture {
         },
         () -> {});
     return listing
+        .getFiles()
         .streamFiles()
         .filter(file -> file.state.hasRows())
         .map(file -> file.state.listed())
