@@ -1,11 +1,18 @@
-"""Times Sluice and DuckDB alternately on generate.py's tables. Arguments: data directory, connection string, query names."""
+"""Times Sluice and its peers alternately on generate.py's tables. Arguments: data directory, connection string, query names.
+
+CLICKHOUSE_URL adds a ClickHouse server that has loaded the same tables.
+"""
 
 import math
+import os
+import re
 import sys
 import time
+from collections.abc import Callable
 
 import duckdb
 import psycopg
+import requests
 
 STEPS = "kind = 'view', kind = 'cart', kind = 'pay'"
 # DuckDB has no funnel aggregate. Each window carries the latest start of a chain that reaches its step.
@@ -34,20 +41,45 @@ QUERIES = {
     "percentile_200000": "SELECT avg(p) FROM (SELECT approx_percentile(duration, 0.5) AS p FROM events GROUP BY user_id) g",
 }
 
+
+def translate_for_duckdb(name: str) -> str:
+    return FUNNEL_BY_WINDOWS if name == "funnel" else QUERIES[name].replace("approx_percentile", "approx_quantile")
+
+
+def translate_for_clickhouse(name: str) -> str:
+    """quantileDD has the same error bound as approx_percentile. ClickHouse's ASOF JOIN needs a key."""
+    sql = QUERIES[name].replace("window_funnel('1 day', event_time", "windowFunnel(86400000000)(toUInt64(toUnixTimestamp64Micro(event_time))")
+    sql = re.sub(r"approx_percentile\(duration, (\S+)\)", r"quantileDD(0.004, \1)(duration)", sql)
+    return sql.replace("ON event_time", "ON e.tenant_id = p.tenant_id AND event_time").replace("interval '30 minutes'", "1800")
+
+
+def query_clickhouse(name: str) -> list[tuple]:
+    response = requests.post(os.environ["CLICKHOUSE_URL"], params={"output_format_json_quote_64bit_integers": 0}, timeout=600,
+                             data=translate_for_clickhouse(name) + " FORMAT JSONCompact")
+    assert response.ok, response.text
+    return [tuple(row) for row in response.json()["data"]]
+
+
 database = duckdb.connect(config={"threads": 2})
 for table in ("events", "prices"):
     database.execute(f"CREATE TABLE {table} AS FROM '{sys.argv[1]}/{table}/*.parquet'")
 connection = psycopg.connect(sys.argv[2], autocommit=True)
 connection.execute("SET sluice.reuse_partial_results = off")
+engines: dict[str, Callable[[str], list[tuple]]] = {
+    "sluice": lambda name: connection.execute(QUERIES[name]).fetchall(),
+    "duckdb": lambda name: database.execute(translate_for_duckdb(name)).fetchall(),
+}
+if "CLICKHOUSE_URL" in os.environ:
+    engines["clickhouse"] = query_clickhouse
 for name in sys.argv[3:] or QUERIES:
-    sql = QUERIES[name]
-    duckdb_sql = FUNNEL_BY_WINDOWS if name == "funnel" else sql.replace("approx_percentile", "approx_quantile")
-    millis: tuple[list[int], list[int]] = ([], [])
-    results = []
+    millis: dict[str, list[int]] = {engine: [] for engine in engines}
+    results = {}
     for _ in range(7):
-        for engine, text, times in zip((connection, database), (sql, duckdb_sql), millis, strict=True):
+        for engine, run_query in engines.items():
             start = time.perf_counter()
-            results.append(engine.execute(text).fetchall())
-            times.append(round(1000 * (time.perf_counter() - start)))
-    is_same = math.isclose(results[-2][0][0], results[-1][0][0], rel_tol=0.3) if "percentile" in name else results[-2] == results[-1]
-    print(name, "sluice", millis[0][2:], "duckdb", millis[1][2:], "" if is_same else f"DIFFERENT {results[-2:]}", flush=True)
+            results[engine] = run_query(name)
+            millis[engine].append(round(1000 * (time.perf_counter() - start)))
+    expected = results["sluice"]
+    is_same = all(math.isclose(expected[0][0], rows[0][0], rel_tol=0.3) if "percentile" in name else expected == rows
+                  for rows in results.values())
+    print(name, *(f"{engine} {sorted(times[2:])}" for engine, times in millis.items()), "" if is_same else f"DIFFERENT {results}", flush=True)
