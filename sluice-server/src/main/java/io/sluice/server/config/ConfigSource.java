@@ -4,6 +4,8 @@ import java.util.SortedMap;
 
 /** Text files that take effect together. Failures are {@link ConfigurationException}s. */
 interface ConfigSource {
+  int MAX_FILE_BYTES = 16 << 20;
+
   /** Returns the file, directory or prefix. */
   String getLocation();
 

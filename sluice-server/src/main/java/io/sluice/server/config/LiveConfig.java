@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** The parts of a node's configuration that change without a restart. A null part is not in use. */
 public final class LiveConfig implements AutoCloseable {
   public static final String USER_FILE_NAME = "users.json";
+  private static final String VIEW_GLOB = "[!.]*.sql";
 
   private final @Nullable SharedLocation shared;
   public final @Nullable ConfigPart views;
@@ -24,15 +25,15 @@ public final class LiveConfig implements AutoCloseable {
     if (common.sharedConfigLocation instanceof String location) {
       shared =
           new SharedLocation(location, common.storage.createS3Config(), common.refreshInterval);
-      viewSource = shared.selectFiles("views", "/[^/]+\\.sql");
-      userSource = common.securityDirectory == null ? null : shared.selectFiles(USER_FILE_NAME, "");
-      limitSource = shared.selectFiles("tenant-limits.json", "");
+      viewSource = shared.selectFiles("views", VIEW_GLOB);
+      userSource = common.securityDirectory == null ? null : shared.selectFile(USER_FILE_NAME);
+      limitSource = shared.selectFile("tenant-limits.json");
     } else {
       shared = null;
       viewSource =
           common.viewDirectory == null
               ? null
-              : new LocalSource("--views", common.viewDirectory, "[!.]*.sql");
+              : new LocalSource("--views", common.viewDirectory, VIEW_GLOB);
       userSource =
           common.securityDirectory == null
               ? null

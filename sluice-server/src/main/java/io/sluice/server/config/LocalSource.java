@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.DirectoryIteratorException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -35,6 +36,12 @@ record LocalSource(String optionName, Path path, @Nullable String glob) implemen
     SortedMap<String, String> contents = new TreeMap<>();
     try {
       for (Path file : listFiles()) {
+        // Reading a FIFO would block the thread that reloads all parts.
+        BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class);
+        if (!attributes.isRegularFile() || attributes.size() > MAX_FILE_BYTES) {
+          throw new IOException(
+              "%s is not a regular file of at most byte_count=%d".formatted(file, MAX_FILE_BYTES));
+        }
         contents.put(file.toString(), Files.readString(file));
       }
     } catch (IOException e) {

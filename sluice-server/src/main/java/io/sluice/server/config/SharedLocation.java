@@ -1,80 +1,55 @@
 package io.sluice.server.config;
 
-import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.storage.Storage;
-import io.sluice.storage.store.ReadableObject;
+import io.sluice.storage.store.ObjectStore;
 import io.sluice.storage.store.RoutingObjectStore;
 import io.sluice.storage.store.S3Config;
-import io.sluice.storage.store.StoredObject;
-import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
-import java.nio.charset.StandardCharsets;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Comparator;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.Predicate;
-import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
-/** The directory or S3 prefix of {@code --shared-config}. Thread-safe. */
+/**
+ * The directory or S3 prefix of {@code --shared-config}. Each part examines only its own files, so
+ * no other entry can keep it from changing. Thread-safe.
+ */
 final class SharedLocation implements AutoCloseable {
-  private static final int MAX_FILE_BYTES = 16 << 20;
+  static final String OPTION_NAME = "--shared-config";
 
   private final String location;
   private final RoutingObjectStore store;
-  private final long listingIntervalNanos;
-
-  /** Spares the requests for unchanged files. */
-  @GuardedBy("this")
-  private final Map<StoredObject, String> contents = new HashMap<>();
-
-  @GuardedBy("this")
-  private List<StoredObject> objects = List.of();
-
-  @GuardedBy("this")
-  private @Nullable String listingError;
-
-  @GuardedBy("this")
-  private long nextListingNanos = System.nanoTime();
+  private final Duration remoteListingInterval;
 
   SharedLocation(String location, S3Config s3, Duration remoteListingInterval) {
     this.location = Storage.normalizeLocation(location);
     this.store = new RoutingObjectStore(this.location, s3);
-    this.listingIntervalNanos = store.isRemote(this.location) ? remoteListingInterval.toNanos() : 0;
+    this.remoteListingInterval = remoteListingInterval;
   }
 
-  /** Returns the files below {@code relativePath} whose remaining path matches {@code regex}. */
-  ConfigSource selectFiles(String relativePath, String regex) {
-    String root = location + "/" + relativePath;
-    Predicate<String> isSelected = Pattern.compile(Pattern.quote(root) + regex).asMatchPredicate();
-    return new ConfigSource() {
-      @Override
-      public String getLocation() {
-        return root;
-      }
+  /** Returns the optional file {@code name}. */
+  ConfigSource selectFile(String name) {
+    String file = location + "/" + name;
+    return new OptionalSource(
+        file,
+        isRemote()
+            ? new S3Source(store, file, name, remoteListingInterval)
+            : new LocalSource(OPTION_NAME, Path.of(file), null));
+  }
 
-      @Override
-      public String readVersion() {
-        try {
-          return listObjects(isSelected).toString();
-        } catch (ConfigurationException e) {
-          return e.toString();
-        }
-      }
-
-      @Override
-      public SortedMap<String, String> readFiles() {
-        SortedMap<String, String> files = new TreeMap<>();
-        listObjects(isSelected).forEach(object -> files.put(object.location(), readText(object)));
-        return files;
-      }
-    };
+  /** Returns the files of the optional subdirectory {@code name} that match {@code glob}. */
+  ConfigSource selectFiles(String name, String glob) {
+    String directory = location + "/" + name;
+    return new OptionalSource(
+        directory,
+        isRemote()
+            ? new S3Source(store, directory + "/", glob, remoteListingInterval)
+            : new LocalSource(OPTION_NAME, Path.of(directory), glob));
   }
 
   @Override
@@ -82,55 +57,67 @@ final class SharedLocation implements AutoCloseable {
     store.close();
   }
 
-  private synchronized List<StoredObject> listObjects(Predicate<String> isSelected) {
-    if (System.nanoTime() - nextListingNanos >= 0) {
-      refreshListing();
-      nextListingNanos = System.nanoTime() + listingIntervalNanos;
-    }
-    if (listingError != null) {
-      throw createError(listingError);
-    }
-    return objects.stream()
-        .filter(object -> isSelected.test(object.location()))
-        .sorted(Comparator.comparing(StoredObject::location))
-        .toList();
+  private boolean isRemote() {
+    return store.isRemote(location);
   }
 
-  @GuardedBy("this")
-  private void refreshListing() {
-    try {
-      objects = store.listObjects(location);
-      // An unmounted volume or a wrong prefix must not remove the views and limits.
-      listingError = objects.isEmpty() ? "the location has no file" : null;
-      contents.keySet().retainAll(Set.copyOf(objects));
-    } catch (QueryException e) {
-      listingError = String.valueOf(e.getMessage());
+  /** An unmounted volume or a wrong prefix must not remove the views and limits. */
+  private void checkNotEmpty() {
+    String reason;
+    try (Stream<String> names = streamNames()) {
+      if (!names.allMatch(ObjectStore::isHiddenName)) {
+        return;
+      }
+      reason = "the location has no file";
+    } catch (IOException | UncheckedIOException | QueryException e) {
+      reason = e.toString();
     }
+    throw new ConfigurationException(
+        "cannot read %s=%s: %s".formatted(OPTION_NAME, location, reason));
   }
 
-  private synchronized String readText(StoredObject object) {
-    return contents.computeIfAbsent(object, this::fetchText);
+  private Stream<String> streamNames() throws IOException {
+    if (isRemote()) {
+      return Stream.concat(
+          store.listDirectories(location).stream(),
+          store.listS3Siblings(location + "/").stream().map(S3Source::getFileName));
+    }
+    Path directory = Path.of(location);
+    return Files.notExists(directory)
+        ? Stream.empty()
+        : Files.list(directory).map(path -> path.getFileName().toString());
   }
 
-  private String fetchText(StoredObject object) {
-    if (object.size() > MAX_FILE_BYTES) {
-      throw createError(
-          "%s has byte_count=%d, above the limit of %d"
-              .formatted(object.location(), object.size(), MAX_FILE_BYTES));
-    }
-    byte[] bytes = new byte[(int) object.size()];
-    try (ReadableObject file = store.openObject(object)) {
-      file.readFully(0, bytes, 0, bytes.length);
-      return StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
-    } catch (CharacterCodingException _) {
-      throw createError(object.location() + " is not UTF-8");
-    } catch (QueryException e) {
-      throw createError(String.valueOf(e.getMessage()));
-    }
-  }
+  /** Has no files if its {@code path} is absent from a location that is not empty. */
+  private final class OptionalSource implements ConfigSource {
+    private final String path;
+    private final ConfigSource source;
 
-  private ConfigurationException createError(String reason) {
-    return new ConfigurationException(
-        "cannot read --shared-config=%s: %s".formatted(location, reason));
+    OptionalSource(String path, ConfigSource source) {
+      this.path = path;
+      this.source = source;
+    }
+
+    @Override
+    public String getLocation() {
+      return path;
+    }
+
+    @Override
+    public String readVersion() {
+      return source.readVersion();
+    }
+
+    @Override
+    public SortedMap<String, String> readFiles() {
+      SortedMap<String, String> files =
+          !isRemote() && Files.notExists(Path.of(path), LinkOption.NOFOLLOW_LINKS)
+              ? new TreeMap<>()
+              : source.readFiles();
+      if (files.isEmpty()) {
+        checkNotEmpty();
+      }
+      return files;
+    }
   }
 }

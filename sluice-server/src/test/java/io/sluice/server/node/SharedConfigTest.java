@@ -88,6 +88,15 @@ class SharedConfigTest {
   }
 
   @Test
+  void definesViewWhoseNameStartsWithUnderscore() throws Exception {
+    writeFile("views/_base.sql", "SELECT 7");
+    try (TestNode node = startNode();
+        Connection observer = node.openConnection("")) {
+      assertThat(runStatement(observer, "TABLE _base")).isEqualTo("7");
+    }
+  }
+
+  @Test
   void refusesLocationWithoutFiles() {
     assertThatThrownBy(() ->
             new TestNode(

@@ -40,6 +40,11 @@ public final class RoutingObjectStore implements ObjectStore, AutoCloseable {
     return chooseStore(location).listDirectories(location);
   }
 
+  /** Returns the objects that start with {@code prefix} and have no later slash, hidden ones too. */
+  public List<StoredObject> listS3Siblings(String prefix) {
+    return ((S3ObjectStore) chooseStore(prefix)).listSiblings(prefix);
+  }
+
   @Override
   public ListingPass visitObjects(String location, ListingVisitor visitor) {
     return chooseStore(location).visitObjects(location, visitor);

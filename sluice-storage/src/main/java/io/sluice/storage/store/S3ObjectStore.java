@@ -122,23 +122,22 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
   @Override
   public List<String> listDirectories(String location) {
     Address address = Address.parseLocation(location);
-    ListObjectsV2Request.Builder request =
-        ListObjectsV2Request.builder()
-            .bucket(address.bucket())
-            .prefix(address.getPrefix())
-            .delimiter("/");
-    List<String> names = new ArrayList<>();
-    ListObjectsV2Response page;
-    do {
-      page = listPage(location, request.build());
-      page.commonPrefixes().stream()
-          .map(child ->
-              child.prefix().substring(address.getPrefix().length(), child.prefix().length() - 1))
-          .filter(name -> !name.isEmpty())
-          .forEach(names::add);
-      request.continuationToken(page.nextContinuationToken());
-    } while (!StringUtils.isEmpty(page.nextContinuationToken()));
-    return names;
+    return listLevel(location, address.getPrefix()).stream()
+        .flatMap(page -> page.commonPrefixes().stream())
+        .map(child ->
+            child.prefix().substring(address.getPrefix().length(), child.prefix().length() - 1))
+        .filter(name -> !name.isEmpty())
+        .toList();
+  }
+
+  /** See {@link RoutingObjectStore#listS3Siblings}. */
+  List<StoredObject> listSiblings(String prefix) {
+    Address address = Address.parseLocation(prefix);
+    return listLevel(prefix.substring(0, prefix.lastIndexOf('/')), address.key()).stream()
+        .flatMap(page -> page.contents().stream())
+        .filter(object -> !object.key().endsWith("/"))
+        .map(object -> new StoredObject(address.root() + object.key(), object.size(), object.eTag()))
+        .toList();
   }
 
   @Override
@@ -207,6 +206,21 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
   public void close() {
     client.close();
     httpClient.close();
+  }
+
+  /** Lists the entries directly below {@code location} whose keys start with {@code keyPrefix}. */
+  private List<ListObjectsV2Response> listLevel(String location, String keyPrefix) {
+    ListObjectsV2Request.Builder request =
+        ListObjectsV2Request.builder()
+            .bucket(Address.parseLocation(location).bucket())
+            .prefix(keyPrefix)
+            .delimiter("/");
+    List<ListObjectsV2Response> pages = new ArrayList<>();
+    do {
+      pages.add(listPage(location, request.build()));
+      request.continuationToken(pages.getLast().nextContinuationToken());
+    } while (!StringUtils.isEmpty(pages.getLast().nextContinuationToken()));
+    return pages;
   }
 
   /** The SDK accepts a reply without a body, which would look like an empty prefix. */

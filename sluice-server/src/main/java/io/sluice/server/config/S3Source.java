@@ -1,0 +1,118 @@
+package io.sluice.server.config;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.storage.store.ReadableObject;
+import io.sluice.storage.store.RoutingObjectStore;
+import io.sluice.storage.store.StoredObject;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.FileSystems;
+import java.nio.file.InvalidPathException;
+import java.nio.file.Path;
+import java.nio.file.PathMatcher;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The objects of one S3 directory that have a prefix and match a glob. Thread-safe. */
+final class S3Source implements ConfigSource {
+  private final RoutingObjectStore store;
+  private final String prefix;
+  private final PathMatcher nameMatcher;
+  private final Duration listingInterval;
+
+  /** Spares the requests for unchanged files. */
+  @GuardedBy("this")
+  private final Map<StoredObject, String> contents = new HashMap<>();
+
+  @GuardedBy("this")
+  private List<StoredObject> objects = List.of();
+
+  @GuardedBy("this")
+  private @Nullable String listingError;
+
+  @GuardedBy("this")
+  private long nextListingNanos = System.nanoTime();
+
+  S3Source(RoutingObjectStore store, String prefix, String glob, Duration listingInterval) {
+    this.store = store;
+    this.prefix = prefix;
+    this.nameMatcher = FileSystems.getDefault().getPathMatcher("glob:" + glob);
+    this.listingInterval = listingInterval;
+  }
+
+  static String getFileName(StoredObject object) {
+    return object.location().substring(object.location().lastIndexOf('/') + 1);
+  }
+
+  @Override
+  public String getLocation() {
+    return prefix;
+  }
+
+  @Override
+  public synchronized String readVersion() {
+    refreshListing();
+    return listingError != null ? listingError : objects.toString();
+  }
+
+  @Override
+  public synchronized SortedMap<String, String> readFiles() {
+    refreshListing();
+    if (listingError != null) {
+      throw createError(listingError);
+    }
+    SortedMap<String, String> files = new TreeMap<>();
+    for (StoredObject object : objects) {
+      files.put(object.location(), contents.computeIfAbsent(object, this::fetchText));
+    }
+    return files;
+  }
+
+  @GuardedBy("this")
+  private void refreshListing() {
+    if (System.nanoTime() - nextListingNanos < 0) {
+      return;
+    }
+    try {
+      objects =
+          store.listS3Siblings(prefix).stream()
+              .filter(object -> nameMatcher.matches(Path.of(getFileName(object))))
+              .toList();
+      listingError = null;
+      contents.keySet().retainAll(Set.copyOf(objects));
+    } catch (QueryException | InvalidPathException e) {
+      listingError = String.valueOf(e.getMessage());
+    }
+    nextListingNanos = System.nanoTime() + listingInterval.toNanos();
+  }
+
+  private String fetchText(StoredObject object) {
+    if (object.size() > MAX_FILE_BYTES) {
+      throw createError(
+          "%s has byte_count=%d, above the limit of %d"
+              .formatted(object.location(), object.size(), MAX_FILE_BYTES));
+    }
+    byte[] bytes = new byte[(int) object.size()];
+    try (ReadableObject file = store.openObject(object)) {
+      file.readFully(0, bytes, 0, bytes.length);
+      return StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
+    } catch (CharacterCodingException _) {
+      throw createError(object.location() + " is not UTF-8");
+    } catch (QueryException e) {
+      throw createError(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private ConfigurationException createError(String reason) {
+    return new ConfigurationException(
+        "cannot read %s=%s: %s".formatted(SharedLocation.OPTION_NAME, prefix, reason));
+  }
+}
