@@ -14,11 +14,15 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An open local file that returns only bytes of one version: each read is followed by a check of
  * the file's status. A small file whose status differs is verified by its hash instead.
+ *
+ * <p>A call that can wait for another machine or process is an {@link AbandonableCall}: each one on
+ * a network file system, and the opening of a leased file.
  */
 final class LocalObject implements ReadableObject {
   private static final int PREFERRED_READ_BYTES = 256 * 1024;
@@ -29,16 +33,18 @@ final class LocalObject implements ReadableObject {
   private final LongAdder totalReadBytes;
   private final StallMonitor stalls;
   private final FileStatus openedStatus;
+  private final boolean isOnNetwork;
   private byte @Nullable [] verifiedContent;
 
   private record OpenFile(FileChannel channel, FileStatus status) {}
 
   /** Opens {@code object}, or fails with 58P01 if no file of its size exists. */
-  LocalObject(StoredObject object, LongAdder totalReadBytes, StallMonitor stalls) {
+  LocalObject(StoredObject object, LongAdder totalReadBytes, StallMonitor stalls, boolean isOnNetwork) {
+    this.isOnNetwork = isOnNetwork;
     this.stalls = stalls;
     this.object = object;
     this.totalReadBytes = totalReadBytes;
-    OpenFile file = stalls.runOperation(object.location(), () -> openFile(object));
+    OpenFile file = stalls.runOperation(object.location(), () -> openFile(object, isOnNetwork));
     this.channel = file.channel();
     this.openedStatus = file.status();
   }
@@ -96,6 +102,15 @@ final class LocalObject implements ReadableObject {
 
   @Override
   public void close() {
+    if (isOnNetwork) {
+      // Closing a channel waits for its abandoned read.
+      AbandonableCall.EXECUTOR.execute(() -> closeChannel(channel, object));
+    } else {
+      closeChannel(channel, object);
+    }
+  }
+
+  private static void closeChannel(FileChannel channel, StoredObject object) {
     try {
       channel.close();
     } catch (IOException exception) {
@@ -103,10 +118,22 @@ final class LocalObject implements ReadableObject {
     }
   }
 
-  /** The channel and the status are those of one file, whatever is renamed meanwhile. */
-  private static OpenFile openFile(StoredObject object) {
+  private static OpenFile openFile(StoredObject object, boolean isOnNetwork) {
+    return !isOnNetwork && tryOpenFile(object, true) instanceof OpenFile file
+        ? file
+        : AbandonableCall.runCall(
+            object.location(),
+            () -> requireNonNull(tryOpenFile(object, false)),
+            abandoned -> closeChannel(abandoned.channel(), object));
+  }
+
+  /**
+   * The channel and the status are those of one file, whatever is renamed meanwhile. Returns null
+   * for a leased file if {@code refusesLease}.
+   */
+  private static @Nullable OpenFile tryOpenFile(StoredObject object, boolean refusesLease) {
     Path path = LocalObjectStore.toPath(object.location());
-    try (PathDescriptor descriptor = new PathDescriptor(path)) {
+    try (PathDescriptor descriptor = new PathDescriptor(path, refusesLease)) {
       FileChannel channel = FileChannel.open(descriptor.getStablePath());
       try {
         FileStatus status =
@@ -119,6 +146,8 @@ final class LocalObject implements ReadableObject {
         channel.close();
         throw failure;
       }
+    } catch (PathDescriptor.LeaseException _) {
+      return null;
     } catch (IOException exception) {
       if (exception instanceof NoSuchFileException
           && object.location().indexOf(REPLACEMENT_CHARACTER) >= 0) {
@@ -133,9 +162,13 @@ final class LocalObject implements ReadableObject {
   }
 
   private @Nullable FileStatus readStatus(Path path) {
-    return stalls
-        .runOperation(object.location(), () -> Optional.ofNullable(FileStatus.readStatus(path)))
-        .orElse(null);
+    return runCall(() -> Optional.ofNullable(FileStatus.readStatus(path))).orElse(null);
+  }
+
+  private <T> T runCall(Supplier<T> call) {
+    return stalls.runOperation(
+        object.location(),
+        isOnNetwork ? () -> AbandonableCall.runCall(object.location(), call, _ -> {}) : call);
   }
 
   private void checkUnmodified() {
@@ -164,11 +197,15 @@ final class LocalObject implements ReadableObject {
     for (int readBytes = 0; readBytes < length; ) {
       // The JDK keeps a direct buffer of the largest read size for each thread.
       int requestBytes = Math.min(length - readBytes, PREFERRED_READ_BYTES);
-      ByteBuffer buffer = ByteBuffer.wrap(target, offset + readBytes, requestBytes);
+      ByteBuffer window = ByteBuffer.wrap(target, offset + readBytes, requestBytes);
+      ByteBuffer buffer = isOnNetwork ? ByteBuffer.allocate(requestBytes) : window;
       long start = position + readBytes;
-      int byteCount = stalls.runOperation(object.location(), () -> readBuffer(buffer, start));
+      int byteCount = runCall(() -> readBuffer(buffer, start));
       if (byteCount < 0) {
         throw ObjectStore.createVanishedError(object.location());
+      }
+      if (isOnNetwork) {
+        window.put(buffer.flip());
       }
       readBytes += byteCount;
     }

@@ -80,7 +80,7 @@ final class LocalObjectStore implements ObjectStore {
 
   @Override
   public StoredObject identifyContent(StoredObject listed, @Nullable StoredObject previous) {
-    try (LocalObject input = new LocalObject(listed, totalReadBytes, stalls)) {
+    try (LocalObject input = new LocalObject(listed, totalReadBytes, stalls, volume.isNetwork())) {
       LocalVersion opened = volume.describeStatus(input.getOpenedStatus());
       // Each new hard link moves the change time, so that may never stay as it was listed.
       if (input.getOpenedStatus().linkCount() > 1
@@ -147,7 +147,7 @@ final class LocalObjectStore implements ObjectStore {
 
   @Override
   public LocalObject openObject(StoredObject object) {
-    LocalObject input = new LocalObject(object, totalReadBytes, stalls);
+    LocalObject input = new LocalObject(object, totalReadBytes, stalls, volume.isNetwork());
     try {
       if (!object.isImmutable() && !hasVersion(input, object)) {
         input.verifyContent();

@@ -12,17 +12,27 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 
 /**
- * An {@code O_PATH} descriptor, which gives a file a path that no rename can change. Java cannot
+ * A descriptor that gives a file a path that no rename can change. Java cannot
  * read the status of a channel, but it can open that path and read its status.
  */
 final class PathDescriptor implements AutoCloseable {
   private static final int ONLY_PATH = 0x20_0000;
+  private static final int READ_WITHOUT_WAITING = 0x800;
   private static final MethodHandle OPEN =
       NativeCalls.linkFunction("open", JAVA_INT, ADDRESS, JAVA_INT);
 
   private final int descriptor;
 
-  PathDescriptor(Path path) throws IOException {
+  /** Opening the file for reading would wait until another process gives up its lease. */
+  static final class LeaseException extends IOException {}
+
+  /**
+   * Opens {@code path}.
+   *
+   * @param refusesLease whether to fail with {@link LeaseException} for a leased file. No write
+   *     lease can then begin until this descriptor is closed.
+   */
+  PathDescriptor(Path path, boolean refusesLease) throws IOException {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment callState = NativeCalls.allocateCallState(arena);
       descriptor =
@@ -31,9 +41,12 @@ final class PathDescriptor implements AutoCloseable {
                   OPEN,
                   callState,
                   arena.allocateFrom(path.toString()),
-                  ONLY_PATH | NativeCalls.CLOSE_ON_EXEC);
+                  (refusesLease ? READ_WITHOUT_WAITING : ONLY_PATH) | NativeCalls.CLOSE_ON_EXEC);
       if (descriptor < 0) {
         int errorNumber = NativeCalls.getErrorNumber(callState);
+        if (errorNumber == NativeCalls.EWOULDBLOCK) {
+          throw new LeaseException();
+        }
         throw errorNumber == NativeCalls.ENOENT
             ? new NoSuchFileException(path.toString())
             : new FileSystemException(

@@ -43,6 +43,16 @@ public final class ReadCancellation {
     return IS_LOAD_CANCELED.isBound() && IS_LOAD_CANCELED.get().getAsBoolean();
   }
 
+  /** Returns whether the calling thread runs the reads or the loads of a scan. */
+  static boolean isCancelable() {
+    return CURRENT.isBound() || IS_LOAD_CANCELED.isBound();
+  }
+
+  /** Returns whether nobody needs what the calling thread reads or loads. */
+  static boolean isReadCanceled() {
+    return isLoadCanceled() || (CURRENT.isBound() && CURRENT.get().isCanceledFor(Duration.ZERO));
+  }
+
   /** Aborts the running requests, and refuses later ones. Does not block. */
   public void cancelReads() {
     List<Runnable> actions;
