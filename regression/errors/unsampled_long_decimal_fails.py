@@ -1,7 +1,7 @@
 """T8: a long decimal stays readable after a one-row file of doubles arrives, wherever it is in its file.
 
-The coordinator reads only a sample of the decimals between short bounds, so the column widens to a double.
-CONTROL=1 puts the long decimal among the sampled rows.
+Its bounds are short, so only a read shows that the column must not widen to a double.
+CONTROL=1 puts the long decimal among the first rows.
 """
 
 import duckdb

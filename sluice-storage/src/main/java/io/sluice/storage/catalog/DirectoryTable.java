@@ -118,6 +118,7 @@ final class DirectoryTable {
               .filter(observedFiles::contains)
               .collect(Collectors.toSet()));
     }
+    isStateStale |= nullColumns.pollNewResult();
     if (isStateStale || context.isStateOutdated()) {
       TableState built = buildState(streamIncludedFiles());
       state =

@@ -9,7 +9,6 @@ import io.sluice.storage.source.NullColumnProbe;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -28,9 +27,6 @@ import java.util.stream.Stream;
 final class NullColumnResolver {
   private static final int CONCURRENT_PROBES = 16;
 
-  /** Bounds the decimals that a refresh reads although they have statistics. */
-  private static final int SAMPLED_FILE_COUNT = 32;
-
   private final TableContext context;
   private final Set<String> foldedNames = new HashSet<>();
 
@@ -40,10 +36,16 @@ final class NullColumnResolver {
   /** The result for each probed file. */
   private IdentityHashMap<TableFile, TableFile> resolvedFiles = new IdentityHashMap<>();
 
-  private Set<TableFile> sampledFiles = Set.of();
+  private LongDecimalFinder longDecimals;
 
   NullColumnResolver(TableContext context) {
     this.context = context;
+    this.longDecimals = new LongDecimalFinder(Set.of(), context.footers());
+  }
+
+  /** Returns whether {@link #resolveFiles} would now give another result for the same files. */
+  boolean pollNewResult() {
+    return longDecimals.pollNewValue();
   }
 
   /** Adds the columns of {@code state} that have a conflict, and returns whether any is new. */
@@ -80,6 +82,7 @@ final class NullColumnResolver {
     hasNewName |= foldedNames.addAll(names.stream().map(FileSchema::foldName).toList());
     if (hasNewName) {
       resolvedFiles.clear();
+      longDecimals = new LongDecimalFinder(floatingPointNames, context.footers());
     }
     return hasNewName;
   }
@@ -134,7 +137,6 @@ final class NullColumnResolver {
     if (foldedNames.isEmpty()) {
       return files;
     }
-    updateSample(files);
     files.stream().filter(file -> !resolvedFiles.containsKey(file)).toList().stream()
         .gather(
             Gatherers.mapConcurrent(CONCURRENT_PROBES, file -> Map.entry(file, probeFile(file))))
@@ -142,28 +144,25 @@ final class NullColumnResolver {
     IdentityHashMap<TableFile, TableFile> retained = new IdentityHashMap<>(files.size());
     files.forEach(file -> retained.put(file, resolvedFiles.get(file)));
     resolvedFiles = retained;
+    longDecimals.searchFiles(
+        files.stream()
+            .filter(file -> file instanceof TableFile.Parsed parsed && mayHaveExactValues(parsed.schema()))
+            .map(TableFile::object)
+            .toList());
+    retained.replaceAll((_, resolved) -> addLongDecimals(resolved));
     return files.stream().map(retained::get).toList();
   }
 
-  /**
-   * Selects the largest files that may have exact values. A file that enters or leaves the sample
-   * is probed again, so that all coordinators derive the same schema from the same {@code files}.
-   */
-  private void updateSample(List<TableFile> files) {
-    Set<TableFile> selected = Collections.newSetFromMap(new IdentityHashMap<>());
-    files.stream()
-        .filter(TableFile.Parsed.class::isInstance)
-        .map(TableFile.Parsed.class::cast)
-        .filter(file -> mayHaveExactValues(file.schema()))
-        .sorted(
-            Comparator.comparingLong((TableFile.Parsed file) -> -file.summary().rowCount())
-                .thenComparing(file -> file.object().location()))
-        .limit(SAMPLED_FILE_COUNT)
-        .forEach(selected::add);
-    Stream.concat(sampledFiles.stream(), selected.stream())
-        .filter(file -> sampledFiles.contains(file) != selected.contains(file))
-        .forEach(resolvedFiles::remove);
-    sampledFiles = selected;
+  /** Returns the same instance unless more has been found, because results are cached by identity. */
+  private TableFile addLongDecimals(TableFile file) {
+    if (file instanceof TableFile.Parsed(CatalogFile summary, FileSchema schema)) {
+      BitSet newLeaves = longDecimals.getExactLeaves(file.object());
+      newLeaves.andNot(schema.exactLeaves());
+      if (!newLeaves.isEmpty()) {
+        return new TableFile.Parsed(summary, schema.withExactLeaves(newLeaves));
+      }
+    }
+    return file;
   }
 
   private boolean mayHaveExactValues(FileSchema schema) {
@@ -183,7 +182,7 @@ final class NullColumnResolver {
       BitSet exactLeaves =
           mayHaveExactValues(schema)
               ? NullColumnProbe.findExactLeaves(
-                  file.object(), floatingPointNames, sampledFiles.contains(file), context.footers())
+                  file.object(), floatingPointNames, false, () -> {}, context.footers())
               : new BitSet();
       return nullFields.isEmpty() && exactLeaves.isEmpty()
           ? file

@@ -12,6 +12,7 @@ import io.sluice.storage.store.ReadAhead;
 import io.sluice.storage.store.ScopedBudget;
 import io.sluice.storage.store.StoredObject;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /** Reads a few columns of one file together, as batches of flat vectors. Calls block. */
 record BatchReader(ObjectStore store, MemoryBudget budget) {
@@ -25,15 +26,15 @@ record BatchReader(ObjectStore store, MemoryBudget budget) {
       List<RowGroup> rowGroups,
       List<ColumnBinding> bindings,
       BatchConsumer consumer) {
-    readBatches(object, rowGroups, bindings, Long.MAX_VALUE, consumer);
+    readBatches(object, rowGroups, bindings, () -> false, consumer);
   }
 
-  /** Stops after the batch that reaches {@code rowLimit}. */
+  /** Calls {@code isComplete} after each batch, and stops once it returns true. */
   void readBatches(
       StoredObject object,
       List<RowGroup> rowGroups,
       List<ColumnBinding> bindings,
-      long rowLimit,
+      BooleanSupplier isComplete,
       BatchConsumer consumer) {
     if (rowGroups.isEmpty()) {
       return;
@@ -54,7 +55,6 @@ record BatchReader(ObjectStore store, MemoryBudget budget) {
               bindings.stream()
                   .map(binding -> readerBudget.createGrowingVector(binding.type().getLayout()))
                   .toArray(ColumnVector[]::new));
-      long remainingRowCount = rowLimit;
       for (int index = 0; index < rowGroups.size(); index++) {
         RowGroup rowGroup = rowGroups.get(index);
         readAhead.advanceTo(index);
@@ -62,8 +62,7 @@ record BatchReader(ObjectStore store, MemoryBudget budget) {
         for (int row = 0; row < rowGroup.rowCount(); row += batch.getRowCount()) {
           fillBatch(batch, readers, Math.min(rowGroup.rowCount() - row, Batch.MAX_ROW_COUNT));
           consumer.acceptBatch(batch, index, row);
-          remainingRowCount -= batch.getRowCount();
-          if (remainingRowCount <= 0) {
+          if (isComplete.getAsBoolean()) {
             return;
           }
         }

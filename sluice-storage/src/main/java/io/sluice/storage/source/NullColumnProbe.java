@@ -14,6 +14,7 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -25,8 +26,6 @@ import java.util.stream.Stream;
 public final class NullColumnProbe implements MemoryBudget {
   /** A chunk of NULLs has page headers, and levels that take less than a byte each. */
   private static final int MAX_HEADER_BYTES = 1024;
-
-  private static final int SAMPLED_ROW_COUNT = 65_536;
 
   private final MemoryAccount memory;
 
@@ -54,17 +53,17 @@ public final class NullColumnProbe implements MemoryBudget {
    * Returns the indexes of the leaves of the columns among {@code foldedNames} that have a value
    * that a double cannot hold, although their bounds do not show it. Blocks.
    *
-   * @param isSampled whether to read the first {@link #SAMPLED_ROW_COUNT} rows of decimals that
-   *     have bounds. Leaves that lack bounds are always read in full.
+   * @param hasBounds selects the leaves that have bounds, or else those that lack them
+   * @param batchListener runs after each batch of rows
    */
   public static BitSet findExactLeaves(
-      StoredObject object, Set<String> foldedNames, boolean isSampled, FooterCache footers) {
+      StoredObject object, Set<String> foldedNames, boolean hasBounds, Runnable batchListener, FooterCache footers) {
     ParquetFooter footer = footers.getFooter(object);
     BitSet exactLeaves = new BitSet();
     footer.schema().members().stream()
         .filter(member -> foldedNames.contains(FileSchema.foldName(member.name())))
         .flatMap(member -> member.field().listLeaves().stream())
-        .filter(leaf -> mayExceedDouble(leaf, footer) && (isSampled || lacksBounds(leaf, footer)))
+        .filter(leaf -> mayExceedDouble(leaf, footer) && hasBounds != lacksBounds(leaf, footer))
         .forEach(leaf -> {
           FieldProjection values =
               new FieldProjection.Scalar(
@@ -77,10 +76,13 @@ public final class NullColumnProbe implements MemoryBudget {
                     }
                     return value;
                   });
-          long rowLimit = lacksBounds(leaf, footer) ? Long.MAX_VALUE : SAMPLED_ROW_COUNT;
+          BooleanSupplier isComplete = () -> {
+            batchListener.run();
+            return exactLeaves.get(leaf.leafIndex());
+          };
           FieldProjection projection = projectPath(footer.schema(), leaf, values);
           try {
-            tryRead(object, footer, projection, rowLimit, footers);
+            tryRead(object, footer, projection, isComplete, footers);
           } catch (QueryException failure) {
             // One list may never fit the pool. Scans still check each value that they convert.
             if (failure.getSqlState() != SqlState.OUT_OF_MEMORY
@@ -139,7 +141,7 @@ public final class NullColumnProbe implements MemoryBudget {
             footer,
             projectPath(
                 footer.schema(), field, new FieldProjection.OnlyNull("", DataType.JSON, field)),
-            Long.MAX_VALUE,
+            () -> false,
             footers);
   }
 
@@ -206,7 +208,7 @@ public final class NullColumnProbe implements MemoryBudget {
       StoredObject object,
       ParquetFooter footer,
       FieldProjection projection,
-      long rowLimit,
+      BooleanSupplier isComplete,
       FooterCache footers) {
     NullColumnProbe budget = new NullColumnProbe(footers);
     try {
@@ -215,7 +217,7 @@ public final class NullColumnProbe implements MemoryBudget {
               object,
               footer.withoutStatistics().rowGroups(),
               List.of(new ColumnBinding.Stored(projection)),
-              rowLimit,
+              isComplete,
               (_, _, _) -> {});
       return true;
     } catch (QueryException failure) {

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -142,30 +143,28 @@ class SchemaMergerTest extends CatalogFixture {
                 NestedType.createScalar(DataType.TEXT)));
   }
 
-  /** A long decimal keeps the exact type only if the refresh reads it. */
   @ParameterizedTest
-  @CsvSource({"65535, true", "65536, false"})
-  void limitsSampledRowsOfDecimalsWithBounds(int rowIndex, boolean isRead) throws Exception {
+  @CsvSource({"0, true", "69999, true", "-1, false"})
+  void findsLongDecimalOfSmallTableInFirstRefresh(int rowIndex, boolean isExact) throws Exception {
     files.writeFile("t/a.parquet", buildDecimalQuery(70_000, rowIndex));
     files.writeFile("t/b.parquet", "SELECT 1::DOUBLE AS item");
-    assertThat(hasExactType(openCatalog())).isEqualTo(isRead);
+    assertThat(hasExactType(openCatalog())).isEqualTo(isExact);
   }
 
   @Test
-  void samplesLargestFilesInAnyOrderOfArrival() throws Exception {
-    files.writeFile("t/a.parquet", buildDecimalQuery(3, 2));
-    files.writeFile("t/b.parquet", "SELECT 1::DOUBLE AS item FROM range(2)");
+  @Timeout(120)
+  void findsLongDecimalBeyondAwaitedRowsInBackground() throws Exception {
+    int rowCount = LongDecimalFinder.AWAITED_ROW_COUNT + 500_000;
+    files.writeFile("t/a.parquet", buildDecimalQuery(rowCount, rowCount - 1));
+    files.writeFile("t/b.parquet", "SELECT 1::DOUBLE AS item");
+    files.writeFile("t/c.parquet", buildDecimalQuery(4, -1));
     RefreshingCatalog catalog = openCatalog();
-    assertThat(hasExactType(catalog)).isTrue();
-
-    for (int index = 0; index < 32; index++) {
-      files.writeFile("t/large" + index + ".parquet", buildDecimalQuery(4, -1));
+    while (!hasExactType(catalog)) {
+      Thread.sleep(20);
     }
-    assertThat(hasExactType(catalog)).isFalse();
-    assertThat(hasExactType(openCatalog())).isFalse();
 
-    Files.delete(directory.resolve("t/large0.parquet"));
-    assertThat(hasExactType(catalog)).isTrue();
+    Files.delete(directory.resolve("t/a.parquet"));
+    assertThat(hasExactType(catalog)).isFalse();
   }
 
   private static String buildDecimalQuery(int rowCount, int longValueIndex) {
