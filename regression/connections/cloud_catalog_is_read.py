@@ -21,7 +21,7 @@ from cloud_mocks import (
     fetch_value,
     put_parquet_object,
 )
-from harness import Cluster, create_temp_directory, run_check, wait_until
+from harness import SecureCluster, create_temp_directory, run_check, wait_until
 
 PROFILE_REGION, BUCKET_REGION = "eu-west-1", "ap-south-1"
 
@@ -64,7 +64,7 @@ def find_violations() -> list[str]:
     with create_temp_directory() as directory, S3Server() as server, VendingCatalog(tables) as catalog:
         server.intercept_request = catalog.check_s3_request
         (directory / "config").write_text(f"[default]\nregion = {PROFILE_REGION}\n")
-        with Cluster(f"{CATALOG_URL}?namespace=db&rest.auth.type=sigv4&rest.signing-name=glue", *S3_OPTIONS,
+        with SecureCluster(f"{CATALOG_URL}?namespace=db&rest.auth.type=sigv4&rest.signing-name=glue", *S3_OPTIONS,
                      "--schemas", "files=s3://bucket/data,open=s3://open/data", "--s3-public-buckets", "open",
                      "--refresh-interval", "200ms", env={**NODE_CREDENTIALS, "AWS_CONFIG_FILE": str(directory / "config")}) as cluster:
 

@@ -3,7 +3,7 @@
 import psycopg
 import pyarrow as pa
 import pyarrow.parquet as pq
-from harness import Cluster, create_temp_directory, run_check
+from harness import SecureCluster, create_temp_directory, run_check
 
 TABLES = {
     "main/orders": {"tenant_id": [1, 2], "amount": [1, 2]},
@@ -54,7 +54,7 @@ def find_violations() -> list[str]:
             pq.write_table(pa.table(columns), directory / name / "part.parquet")
         for name in ("total", "sales.total"):
             (directory / f"{name}.sql").write_text(TOTAL)
-        with (Cluster(directory / "main", "--schemas", f"sales={directory}/sales", "--views", str(directory),
+        with (SecureCluster(directory / "main", "--schemas", f"sales={directory}/sales", "--views", str(directory),
                       "--shared-tables", "sales.rates") as cluster, cluster.connect() as connection):
             for sql, expected in STEPS:
                 try:

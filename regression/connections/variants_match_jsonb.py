@@ -5,7 +5,7 @@ import random
 
 import duckdb
 import pyarrow as pa
-from harness import Cluster, create_temp_directory, run_check
+from harness import SecureCluster, create_temp_directory, run_check
 
 ROW_COUNT = 2000
 SHREDDED_TYPES = ["BIGINT", "VARCHAR[]", "STRUCT(a BIGINT, bb VARCHAR)", "STRUCT(a STRUCT(bb BOOLEAN), c STRUCT(a DOUBLE)[])"]
@@ -42,7 +42,7 @@ def find_violations() -> list[str]:
                            f"TO '{directory}/events/{index}.parquet' (SHREDDING {{payload: '{shredded_type}'}})")
         for index, options in enumerate(["", "(SHREDDING {payload: 'BIGINT'})"]):
             writer.execute(f"COPY (SELECT {TYPED_VALUE}::VARIANT AS payload) TO '{directory}/typed/{index}.parquet' {options}")
-        with Cluster(directory) as cluster:
+        with SecureCluster(directory) as cluster:
             return [f"{sql}: expected={expected} actual={actual}"
                     for sql, expected in 2 * list(expected_rows_by_sql.items()) if (actual := cluster.run_query(sql)) != expected]
 

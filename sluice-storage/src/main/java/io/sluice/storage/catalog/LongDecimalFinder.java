@@ -46,7 +46,9 @@ final class LongDecimalFinder {
     this.footers = footers;
   }
 
-  /** Sets the files to search. Unless a run is in progress, starts one and waits for its first rows. */
+  /**
+   * Sets the files to search. Unless a run is in progress, starts one and waits for its first rows.
+   */
   void searchFiles(List<StoredObject> nextObjects) {
     objects = nextObjects;
     exactLeavesByObject.keySet().retainAll(Set.copyOf(objects));
@@ -80,10 +82,10 @@ final class LongDecimalFinder {
     Run run = new Run();
     isRunning.set(true);
     // Decoding never yields the carrier of a virtual thread, which other refreshes need.
-        Thread.ofPlatform()
-            .daemon()
-            .name("sluice-decimal-search")
-            .start(() -> run.readObjects(unreadObjects));
+    Thread.ofPlatform()
+        .daemon()
+        .name("sluice-decimal-search")
+        .start(() -> run.readObjects(unreadObjects));
     return run.awaitedRows;
   }
 

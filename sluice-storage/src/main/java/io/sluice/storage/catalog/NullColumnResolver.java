@@ -146,14 +146,17 @@ final class NullColumnResolver {
     resolvedFiles = retained;
     longDecimals.searchFiles(
         files.stream()
-            .filter(file -> file instanceof TableFile.Parsed parsed && mayHaveExactValues(parsed.schema()))
+            .filter(file ->
+                file instanceof TableFile.Parsed parsed && mayHaveExactValues(parsed.schema()))
             .map(TableFile::object)
             .toList());
     retained.replaceAll((_, resolved) -> addLongDecimals(resolved));
     return files.stream().map(retained::get).toList();
   }
 
-  /** Returns the same instance unless more has been found, because results are cached by identity. */
+  /**
+   * Returns the same instance unless more has been found, because results are cached by identity.
+   */
   private TableFile addLongDecimals(TableFile file) {
     if (file instanceof TableFile.Parsed(CatalogFile summary, FileSchema schema)) {
       BitSet newLeaves = longDecimals.getExactLeaves(file.object());

@@ -57,7 +57,11 @@ public final class NullColumnProbe implements MemoryBudget {
    * @param batchListener runs after each batch of rows
    */
   public static BitSet findExactLeaves(
-      StoredObject object, Set<String> foldedNames, boolean hasBounds, Runnable batchListener, FooterCache footers) {
+      StoredObject object,
+      Set<String> foldedNames,
+      boolean hasBounds,
+      Runnable batchListener,
+      FooterCache footers) {
     ParquetFooter footer = footers.getFooter(object);
     BitSet exactLeaves = new BitSet();
     footer.schema().members().stream()
@@ -76,10 +80,11 @@ public final class NullColumnProbe implements MemoryBudget {
                     }
                     return value;
                   });
-          BooleanSupplier isComplete = () -> {
-            batchListener.run();
-            return exactLeaves.get(leaf.leafIndex());
-          };
+          BooleanSupplier isComplete =
+              () -> {
+                batchListener.run();
+                return exactLeaves.get(leaf.leafIndex());
+              };
           FieldProjection projection = projectPath(footer.schema(), leaf, values);
           try {
             tryRead(object, footer, projection, isComplete, footers);

@@ -39,7 +39,8 @@ final class LocalObject implements ReadableObject {
   private record OpenFile(FileChannel channel, FileStatus status) {}
 
   /** Opens {@code object}, or fails with 58P01 if no file of its size exists. */
-  LocalObject(StoredObject object, LongAdder totalReadBytes, StallMonitor stalls, boolean isOnNetwork) {
+  LocalObject(
+      StoredObject object, LongAdder totalReadBytes, StallMonitor stalls, boolean isOnNetwork) {
     this.isOnNetwork = isOnNetwork;
     this.stalls = stalls;
     this.object = object;

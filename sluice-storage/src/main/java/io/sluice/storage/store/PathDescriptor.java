@@ -12,8 +12,8 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 
 /**
- * A descriptor that gives a file a path that no rename can change. Java cannot
- * read the status of a channel, but it can open that path and read its status.
+ * A descriptor that gives a file a path that no rename can change. Java cannot read the status of a
+ * channel, but it can open that path and read its status.
  */
 final class PathDescriptor implements AutoCloseable {
   private static final int ONLY_PATH = 0x20_0000;

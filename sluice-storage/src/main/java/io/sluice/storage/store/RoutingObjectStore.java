@@ -40,7 +40,9 @@ public final class RoutingObjectStore implements ObjectStore, AutoCloseable {
     return chooseStore(location).listDirectories(location);
   }
 
-  /** Returns the objects that start with {@code prefix} and have no later slash, hidden ones too. */
+  /**
+   * Returns the objects that start with {@code prefix} and have no later slash, hidden ones too.
+   */
   public List<StoredObject> listS3Siblings(String prefix) {
     return ((S3ObjectStore) chooseStore(prefix)).listSiblings(prefix);
   }

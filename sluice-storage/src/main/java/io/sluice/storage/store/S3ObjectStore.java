@@ -136,7 +136,8 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
     return listLevel(prefix.substring(0, prefix.lastIndexOf('/')), address.key()).stream()
         .flatMap(page -> page.contents().stream())
         .filter(object -> !object.key().endsWith("/"))
-        .map(object -> new StoredObject(address.root() + object.key(), object.size(), object.eTag()))
+        .map(
+            object -> new StoredObject(address.root() + object.key(), object.size(), object.eTag()))
         .toList();
   }
 

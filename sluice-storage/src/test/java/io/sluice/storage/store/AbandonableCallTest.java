@@ -25,21 +25,23 @@ class AbandonableCallTest {
   void leavesBlockedCallAndDiscardsItsLateResult(boolean isLoad) {
     CompletableFuture<String> reply = new CompletableFuture<>();
     CompletableFuture<String> discarded = new CompletableFuture<>();
-    Runnable reader = () ->
-        AbandonableCall.runCall(
-            "/stalled",
+    Runnable reader =
+        () ->
+            AbandonableCall.runCall(
+                "/stalled",
+                () -> {
+                  cancellation.cancelReads();
+                  return reply.join();
+                },
+                discarded::complete);
+    assertThatThrownBy(
             () -> {
-              cancellation.cancelReads();
-              return reply.join();
-            },
-            discarded::complete);
-    assertThatThrownBy(() -> {
-          if (isLoad) {
-            cancellation.runLoads(Duration.ZERO, reader);
-          } else {
-            cancellation.runReads(reader);
-          }
-        })
+              if (isLoad) {
+                cancellation.runLoads(Duration.ZERO, reader);
+              } else {
+                cancellation.runReads(reader);
+              }
+            })
         .hasMessageContaining("the read of \"/stalled\" was canceled");
     reply.complete("descriptor");
     assertThat(discarded.join()).isEqualTo("descriptor");
