@@ -9,8 +9,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -64,8 +66,8 @@ final class SharedLocation implements AutoCloseable {
   /** An unmounted volume or a wrong prefix must not remove the views and limits. */
   private void checkNotEmpty() {
     String reason;
-    try (Stream<String> names = streamNames()) {
-      if (!names.allMatch(ObjectStore::isHiddenName)) {
+    try {
+      if (!listNames().stream().allMatch(ObjectStore::isHiddenName)) {
         return;
       }
       reason = "the location has no file";
@@ -76,16 +78,18 @@ final class SharedLocation implements AutoCloseable {
         "cannot read %s=%s: %s".formatted(OPTION_NAME, location, reason));
   }
 
-  private Stream<String> streamNames() throws IOException {
+  private List<String> listNames() throws IOException {
     if (isRemote()) {
       return Stream.concat(
-          store.listDirectories(location).stream(),
-          store.listS3Siblings(location + "/").stream().map(S3Source::getFileName));
+              store.listDirectories(location).stream(),
+              store.listS3Siblings(location + "/").stream().map(S3Source::getFileName))
+          .toList();
     }
-    Path directory = Path.of(location);
-    return Files.notExists(directory)
-        ? Stream.empty()
-        : Files.list(directory).map(path -> path.getFileName().toString());
+    try (Stream<Path> entries = Files.list(Path.of(location))) {
+      return entries.map(path -> path.getFileName().toString()).toList();
+    } catch (NoSuchFileException _) {
+      return List.of();
+    }
   }
 
   /** Has no files if its {@code path} is absent from a location that is not empty. */
