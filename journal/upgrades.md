@@ -93,4 +93,16 @@ This build's `cluster upgrade` moved two workers and two coordinators of that re
 
 It was first on, for 40 s. The history check with seed 95 then reported four drains of coordinators that took 28 to over 60 s, where it allows 27 s. Its clients keep their connections, as pools do by default,
 so they gained nothing and only delayed the stop. The option helps only together with a short connection lifetime, so the two are now set together.
-With it off, the same seed still reported one drain of 30.2 s: a stalled `COPY` held it until its read timeout, which the `--drain-timeout` of 25 s used to cut short. The next step is to wait beyond 25 s only for queries whose clients read.
+With it off, the same seed still reported one drain of 30.2 s: a stalled `COPY` held it until its read timeout, which the `--drain-timeout` of 25 s used to cut short.
+
+## Clients that stall in a drain
+
+| Option | Verdict |
+|---|---|
+| 25 s again for everything | It ends every long query in a roll. |
+| Beyond 25 s, wait only while queries use CPU time | Not built. A heavy query that waits for admission, for storage or behind light queries uses none. |
+| Beyond 25 s, never wait for a result that has to wait for its client | Not built. Nearly every long export is slower at its client than at the server. |
+| Beyond 25 s, exit once everything waits for clients and none has read for 2 s | Chosen |
+
+The same rule ends the drain of a worker whose client has stalled after the coordinator's spool became full.
+A node cannot both exit within 25 s and finish a longer query, so a query that faults have delayed for that long still prolongs a drain.

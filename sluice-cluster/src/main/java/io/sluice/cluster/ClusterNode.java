@@ -222,6 +222,11 @@ public final class ClusterNode implements AutoCloseable {
     return node.isIdle();
   }
 
+  /** See {@link Node#isWorkerClientBlocked}. */
+  public boolean isWorkerClientBlocked() {
+    return node.isWorkerClientBlocked();
+  }
+
   /** Stops the node at once. Other coordinators retry the attempts that it held. */
   @Override
   public synchronized void close() {

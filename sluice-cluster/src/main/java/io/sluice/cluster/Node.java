@@ -176,6 +176,11 @@ public final class Node implements NodeMonitor {
     return sessions.isIdle() && (coordinator == null || coordinator.isIdle());
   }
 
+  /** See {@link SessionManager#isClientBlocked}. */
+  public boolean isWorkerClientBlocked() {
+    return sessions.isClientBlocked();
+  }
+
   /** Fails the node's queries, cancels its attempts and stops its timers. */
   public void stopNode() {
     if (coordinator != null) {

@@ -225,6 +225,16 @@ class FailureHandlingTest {
   }
 
   @Test
+  void reportsWorkerAsClientBlockedOnlyWhileClientDoesNotRead() {
+    RecordedQuery query = startStalledQuery("SELECT event_id, label, label, label FROM events");
+    List<Node> workers = listBusyWorkers().stream().map(process -> process.node()).toList();
+    assertThat(workers).isNotEmpty().allMatch(Node::isWorkerClientBlocked);
+    query.setReading(true);
+    cluster.runUntil(() -> !workers.stream().allMatch(Node::isWorkerClientBlocked));
+    assertThat(query.hasEnded()).isFalse();
+  }
+
+  @Test
   void endsDrainIfCoordinatorNeverAcknowledges() {
     cluster.runQuery(SHUFFLE_QUERY, 8);
     cluster.assertReleasedWithin(Duration.ofSeconds(1));

@@ -140,6 +140,10 @@ final class AttemptReservation implements Reservation, MemoryOwner {
     }
   }
 
+  boolean isClientBlocked() {
+    return isClientBlocked;
+  }
+
   @Override
   public String getTenant() {
     return tenant;

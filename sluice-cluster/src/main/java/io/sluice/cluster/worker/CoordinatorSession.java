@@ -133,6 +133,13 @@ final class CoordinatorSession {
     return attempts.isEmpty() && reservations.isEmpty();
   }
 
+  /** Returns whether the session holds no work but attempts that wait for their clients. */
+  boolean isClientBlocked() {
+    return reservations.isEmpty()
+        && !hasUnacknowledgedEnds()
+        && attempts.values().stream().allMatch(WorkerAttempt::waitsForClient);
+  }
+
   void renewLease() {
     silentTickCount.set(0);
   }

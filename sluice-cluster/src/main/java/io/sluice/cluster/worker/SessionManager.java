@@ -127,6 +127,11 @@ public final class SessionManager {
         .allMatch(session -> session.isIdle() && !(isDraining && session.hasUnacknowledgedEnds()));
   }
 
+  /** Returns whether a draining node holds no work but attempts that wait for their clients. */
+  public boolean isClientBlocked() {
+    return sessions.values().stream().allMatch(CoordinatorSession::isClientBlocked);
+  }
+
   public NodeUsage measureUsage() {
     MemoryPool pool = runtime.pool();
     return new NodeUsage(

@@ -177,6 +177,11 @@ final class WorkerAttempt implements InstanceListener {
     reservation.recordDelivery(isClientBlocked);
   }
 
+  /** Returns whether the attempt cannot continue until its client reads. */
+  boolean waitsForClient() {
+    return reservation.isClientBlocked() && isIdle();
+  }
+
   long getTotalCpuNanos() {
     return taskGroup.getTotalCpuNanos();
   }

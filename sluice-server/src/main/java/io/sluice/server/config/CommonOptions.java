@@ -159,6 +159,12 @@ public final class CommonOptions {
       description = "Time that running queries get after SIGTERM. Default: 5min.")
   public Duration drainTimeout = Duration.ofMinutes(5);
 
+  @Option(
+      names = "--stalled-drain-timeout",
+      paramLabel = "DURATION",
+      description = "Part of a drain that waits for clients that do not read. Default: 25s.")
+  public Duration stalledDrainTimeout = Duration.ofSeconds(25);
+
   /**
    * Spares clients the error of a stopping coordinator, but only if their pools replace connections
    * within this time. It is off because any other session just delays the stop. Set it together

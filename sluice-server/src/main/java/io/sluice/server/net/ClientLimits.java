@@ -47,6 +47,7 @@ public final class ClientLimits {
   private final Duration clientReadTimeout;
   private final AtomicInteger connectionCount = new AtomicInteger();
   private final AtomicLong pendingWriteBytes = new AtomicLong();
+  private final ClientWaits writeWaits = new ClientWaits();
 
   public ClientLimits(NodeOptions options, MemoryPool pool) {
     MemoryLayout layout = MemoryLayout.divideCap(options.getMemoryCap());
@@ -166,12 +167,18 @@ public final class ClientLimits {
         MAX_WRITE_BYTES);
   }
 
-  /** Returns whether some client has yet to take a response. */
-  public boolean hasPendingWrites() {
-    return pendingWriteBytes.get() > 0;
+  /** Returns the waits of the writes that a client has yet to take. */
+  public ClientWaits getWriteWaits() {
+    return writeWaits;
   }
 
-  void addPendingWriteBytes(int byteCount) {
+  void addPendingWrite(int byteCount) {
     pendingWriteBytes.addAndGet(byteCount);
+    writeWaits.startWait();
+  }
+
+  void removePendingWrite(int byteCount) {
+    pendingWriteBytes.addAndGet(-byteCount);
+    writeWaits.endWait();
   }
 }

@@ -95,7 +95,7 @@ public final class SocketWriter {
       ChannelFuture write = channel.writeAndFlush(takeBytes(length));
       if (!write.isSuccess()) {
         isWritePending = true;
-        limits.addPendingWriteBytes(length);
+        limits.addPendingWrite(length);
         write.addListener(_ -> completeWrite(write, length));
       }
     }
@@ -182,7 +182,7 @@ public final class SocketWriter {
   }
 
   private void completeWrite(ChannelFuture write, int length) {
-    limits.addPendingWriteBytes(-length);
+    limits.removePendingWrite(length);
     if (!write.isSuccess()) {
       isClosing = true;
       channel.close();

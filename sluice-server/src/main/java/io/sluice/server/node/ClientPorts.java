@@ -156,7 +156,20 @@ public final class ClientPorts implements AutoCloseable {
 
   /** Returns whether every client has received the results of its queries. */
   public boolean isIdle() {
-    return (gateway == null || !gateway.hasOpenResults()) && !limits.hasPendingWrites();
+    return (gateway == null || gateway.countOpenResults() == 0)
+        && limits.getWriteWaits().countCurrentWaits() == 0;
+  }
+
+  /** Returns whether every open result waits for its client. */
+  public boolean isClientBlocked() {
+    return gateway == null
+        || gateway.countOpenResults() <= gateway.getResultWaits().countCurrentWaits();
+  }
+
+  /** Returns a count that grows while a client reads a result that has had to wait for it. */
+  public long countClientProgress() {
+    return limits.getWriteWaits().countTransitions()
+        + (gateway == null ? 0 : gateway.getResultWaits().countTransitions());
   }
 
   /** Closes the ports and every client connection. */

@@ -173,15 +173,22 @@ public final class SluiceNode implements AutoCloseable {
   }
 
   private void waitForDrain() throws InterruptedException {
-    var drain = new NodeDrain(options.common.drainTimeout, options.common.sessionDrainTimeout);
+    CommonOptions common = options.common;
+    var drain =
+        new NodeDrain(common.drainTimeout, common.sessionDrainTimeout, common.stalledDrainTimeout);
     BooleanSupplier isAborted = watchAbortFile();
     long startNanos = System.nanoTime();
+    long progressCount = ports.countClientProgress();
     while (!isAborted.getAsBoolean()) {
+      long previousProgressCount = progressCount;
+      progressCount = ports.countClientProgress();
       var status =
           new NodeDrain.Status(
               cluster.getMonitor().getHealth().activeWorkerCount() > 0,
               ports.pollRequests(),
-              cluster.isIdle() && ports.isIdle());
+              cluster.isIdle() && ports.isIdle(),
+              ports.isClientBlocked(),
+              progressCount != previousProgressCount || !cluster.isWorkerClientBlocked());
       switch (drain.advancePhase(Duration.ofNanos(System.nanoTime() - startNanos), status)) {
         case SERVING_SESSIONS -> {}
         case FINISHING_QUERIES -> cluster.refuseQueries();

@@ -21,6 +21,7 @@ import io.sluice.server.monitoring.QueryLog;
 import io.sluice.server.net.TokenBucket;
 import io.sluice.sql.ast.Statement;
 import io.sluice.sql.parser.SqlParsing;
+import io.sluice.server.net.ClientWaits;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -46,6 +47,7 @@ public final class QueryGateway {
   private final ClientMemory resultMemory;
   private final Executor parsingExecutor;
   private final LongAdder openResultCount = new LongAdder();
+  private final ClientWaits resultWaits = new ClientWaits();
   private final QueryRateLimiter rateLimiter;
   private final Duration readTimeout;
   private final QueryStatistics statistics;
@@ -72,9 +74,14 @@ public final class QueryGateway {
     return service;
   }
 
-  /** Returns whether some query's client has not yet taken its end or its error. */
-  public boolean hasOpenResults() {
-    return openResultCount.sum() > 0;
+  /** Returns the number of queries whose client has not yet taken their end or their error. */
+  public long countOpenResults() {
+    return openResultCount.sum();
+  }
+
+  /** Returns the waits of the open results whose client takes no rows. */
+  public ClientWaits getResultWaits() {
+    return resultWaits;
   }
 
   /**
@@ -220,6 +227,7 @@ public final class QueryGateway {
             eventLoop,
             wakeUpAction,
             readTimeout,
+            resultWaits,
             request.resultMemory(),
             (handle, rowCount, error) -> {
               openResultCount.decrement();
@@ -258,6 +266,8 @@ public final class QueryGateway {
             eventLoop,
             () -> {},
             readTimeout,
+            // It is not among the open results.
+            new ClientWaits(),
             resultMemory.createAccount(ClientMemory.findOwner(state)),
             (_, _, _) -> {});
     stream.onSchema(columns);

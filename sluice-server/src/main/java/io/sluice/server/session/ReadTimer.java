@@ -2,6 +2,7 @@ package io.sluice.server.session;
 
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.Future;
+import io.sluice.server.net.ClientWaits;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
@@ -16,12 +17,15 @@ final class ReadTimer {
 
   private final EventExecutor eventLoop;
   private final long tickNanos;
+  private final ClientWaits waits;
   private final Runnable expiryAction;
   private @Nullable Future<?> timer;
   private long lastProgress;
   private int idleTickCount;
 
-  ReadTimer(EventExecutor eventLoop, Duration timeout, Runnable expiryAction) {
+  /** Creates a timer that is among {@code waits} while it runs. */
+  ReadTimer(EventExecutor eventLoop, Duration timeout, ClientWaits waits, Runnable expiryAction) {
+    this.waits = waits;
     this.eventLoop = eventLoop;
     this.tickNanos = timeout.toNanos() / TICK_COUNT;
     this.expiryAction = expiryAction;
@@ -32,6 +36,7 @@ final class ReadTimer {
     if (timer == null) {
       lastProgress = progress.getAsLong();
       idleTickCount = 0;
+      waits.startWait();
       timer =
           eventLoop.scheduleWithFixedDelay(
               () -> handleTick(progress.getAsLong()), tickNanos, tickNanos, TimeUnit.NANOSECONDS);
@@ -42,6 +47,7 @@ final class ReadTimer {
     if (timer != null) {
       timer.cancel(false);
       timer = null;
+      waits.endWait();
     }
   }
 

@@ -13,6 +13,7 @@ import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.server.config.Durations;
 import io.sluice.server.net.ReservedBuffer;
+import io.sluice.server.net.ClientWaits;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HexFormat;
@@ -81,13 +82,14 @@ public final class ResultStream implements QueryListener {
       EventExecutor eventLoop,
       Runnable wakeUpAction,
       Duration readTimeout,
+      ClientWaits readWaits,
       ClientMemory.Account memory,
       Observer observer) {
     this.memory = memory;
     this.eventLoop = eventLoop;
     this.wakeUpAction = wakeUpAction;
     this.readTimeout = readTimeout;
-    this.readTimer = new ReadTimer(eventLoop, readTimeout, this::failUnreadQuery);
+    this.readTimer = new ReadTimer(eventLoop, readTimeout, readWaits, this::failUnreadQuery);
     this.observer = observer;
   }
 

@@ -56,6 +56,14 @@ public final class TestServer implements AutoCloseable {
     return ports.isIdle();
   }
 
+  public boolean isClientBlocked() {
+    return ports.isClientBlocked();
+  }
+
+  public long countClientProgress() {
+    return ports.countClientProgress();
+  }
+
   public int getPgPort() {
     return ports.getPgPort();
   }

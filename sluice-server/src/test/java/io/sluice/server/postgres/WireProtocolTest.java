@@ -430,6 +430,17 @@ class WireProtocolTest {
   }
 
   @Test
+  void reportsOpenCursorAsClientBlockedAndFetchAsProgress() throws Exception {
+    client.runQuery("BEGIN; DECLARE numbers CURSOR FOR SELECT rows(10); FETCH numbers");
+    assertThat(server.isClientBlocked()).isTrue();
+    long progressCount = server.countClientProgress();
+    client.runQuery("SELECT rows(1)");
+    assertThat(server.countClientProgress()).isEqualTo(progressCount);
+    client.runQuery("FETCH numbers");
+    assertThat(server.countClientProgress()).isGreaterThan(progressCount);
+  }
+
+  @Test
   void staysBusyUntilClientHasTakenEndedResult() throws Exception {
     client.runQuery("BEGIN; DECLARE numbers CURSOR FOR SELECT rows(10); FETCH numbers");
     waitUntil(() -> server.service.getRunningCount() == 0);

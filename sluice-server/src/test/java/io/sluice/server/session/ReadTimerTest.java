@@ -3,6 +3,7 @@ package io.sluice.server.session;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.sluice.server.net.ClientWaits;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -24,7 +25,7 @@ class ReadTimerTest {
     AtomicBoolean hasExpired = new AtomicBoolean();
     AtomicLong progress = new AtomicLong();
     channel.freezeTime();
-    new ReadTimer(channel.eventLoop(), Duration.ofSeconds(10), () -> hasExpired.set(true))
+    new ReadTimer(channel.eventLoop(), Duration.ofSeconds(10), new ClientWaits(), () -> hasExpired.set(true))
         .startTimer(progress::get);
     advanceSeconds(1, 3600);
     advanceSeconds(8, 1);
