@@ -2,6 +2,9 @@ package io.sluice.bench.resilience;
 
 import io.sluice.bench.history.Fault;
 import io.sluice.server.launcher.NodeProcess;
+import io.sluice.bench.fault.SlowDisk;
+import java.time.Duration;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.Future;
 
@@ -15,7 +18,15 @@ public record FaultChecks(Testbed testbed) {
   /** The bytes of arrivals vary by about this share of the data. */
   private static final double SOURCE_TOLERANCE_PERCENT = 0.5;
 
-  /** Throttles a worker to a fifth of its speed, and then delays the packets of another. */
+  private static final Duration DISK_READ_DELAY = Duration.ofMillis(20);
+
+  private enum Slowdown {
+    SLOW,
+    DELAY,
+    SLOW_DISK
+  }
+
+  /** Throttles a worker to a fifth of its speed, and then delays others' packets and disk reads. */
   public void checkSlowWorkers() throws Exception {
     Report report = testbed.report;
     try (RunningLoad load = testbed.startLoad(SHARE_OF_PEAK, true)) {
@@ -28,14 +39,19 @@ public record FaultChecks(Testbed testbed) {
       double usualHeavySeconds = load.getMeanHeavySeconds(0, healthySecond);
       report.addFigure("slow worker: usual light p99, ms", usualMillis);
       report.addFigure("slow worker: usual heavy query, s", usualHeavySeconds);
-      List<Fault> kinds = List.of(Fault.SLOW, Fault.DELAY);
-      for (Fault kind : kinds) {
-        NodeProcess worker = testbed.listWorkers().get(kinds.indexOf(kind));
+      Iterator<NodeProcess> targets = testbed.listWorkers().iterator();
+      for (Slowdown kind : Slowdown.values()) {
+        NodeProcess worker = targets.next();
         int startSecond = load.waitForInterval(0);
         // Some heavy queries must end during the fault.
         int roundCount = Math.max(1, (int) Math.ceil(2 * usualHeavySeconds / MEASURED_SECONDS));
         int endSecond = startSecond + REACTION_SECONDS + roundCount * MEASURED_SECONDS;
-        testbed.startFault(kind, worker, endSecond - startSecond).get();
+        int seconds = endSecond - startSecond;
+        switch (kind) {
+          case SLOW -> testbed.startFault(Fault.SLOW, worker, seconds).get();
+          case DELAY -> testbed.startFault(Fault.DELAY, worker, seconds).get();
+          case SLOW_DISK -> SlowDisk.delayReads(worker.readPid(), DISK_READ_DELAY, seconds);
+        }
         double recoverySeconds =
             Testbed.measureWaitSeconds(() -> testbed.countEjectedWorkers() == 0);
         report.checkAtMost(

@@ -28,7 +28,11 @@ public record MaintenanceChecks(Testbed testbed) {
         LongQuery query = LongQuery.calibrateQuery(client, workloadDirectory, longQueryDuration);
         long usualNanos = query.measureNanos(client);
         report.addFigure("roll: usual long query, s", usualNanos / 1e9);
-        longQueryRatio = () -> (double) query.measureNanos(client) / usualNanos;
+        longQueryRatio = () -> {
+          double ratio = (double) query.measureNanos(client) / usualNanos;
+          report.checkAtMost("roll: long query / usual", ratio, 1.5);
+          return ratio;
+        };
       }
       int startSecond = load.waitForInterval(SETTLING_SECONDS);
       report.addFigure(
@@ -43,7 +47,7 @@ public record MaintenanceChecks(Testbed testbed) {
           load.getWorstIntervalP99Millis(startSecond, endSecond),
           1000);
       if (longQuery != null) {
-        report.checkAtMost("roll: long query / usual", longQuery.get(), 1.5);
+        longQuery.get();
       }
     }
   }

@@ -1,12 +1,13 @@
 package io.sluice.bench.resilience;
 
-import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 
-/** The measured figures, each beside its bound. */
+/** The measured figures, each beside its bound. Thread-safe. */
 public final class Report {
-  private final List<String> lines = new ArrayList<>();
-  private int missCount;
+  private final List<String> lines = new CopyOnWriteArrayList<>();
+  private final AtomicInteger missCount = new AtomicInteger();
 
   /** Adds a figure that has no bound. */
   public void addFigure(String name, double value) {
@@ -27,11 +28,11 @@ public final class Report {
     IO.println();
     lines.forEach(IO::println);
     IO.println("missed bounds: " + missCount);
-    return missCount == 0;
+    return missCount.get() == 0;
   }
 
   private void addCheck(String name, double value, String relation, double bound, boolean isMet) {
-    missCount += isMet ? 0 : 1;
+    missCount.addAndGet(isMet ? 0 : 1);
     addLine(
         "%-72s %9.2f  %s %7.1f  %s"
             .formatted(name, value, relation, bound, isMet ? "ok" : "MISSED"));
