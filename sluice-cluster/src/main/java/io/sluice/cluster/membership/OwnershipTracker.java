@@ -140,8 +140,10 @@ final class OwnershipTracker {
       if (owners.secondIndex() != owners.firstIndex() && owners.hasStandby()) {
         addUnit(unit, rowsByIndex.apply(owners.secondIndex()).second());
       }
-      for (int rank = 0; rank < Math.min(unit.replicaCount(), ring.getWorkerCount() - 2); rank++) {
-        addUnit(unit, rowsByIndex.apply(ring.findReplica(owners, rank)).second());
+      for (int index : ring.listPlannedReplicas(entry)) {
+        if (index != owners.firstIndex()) {
+          addUnit(unit, rowsByIndex.apply(index).second());
+        }
       }
     }
   }

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +31,8 @@ public final class WorkerRing {
    * @param hasStandby whether the second owner has the key's rows too. If no worker holds them,
    *     whether it is that of the map
    * @param isReplicable whether other workers may cache the key's rows too
-   * @param copyCount how many workers have loaded them ahead: the owners, and then the replicas
+   * @param replicaCount how many replicas the map plans for them
+   * @param copyCount how many of the map's owners and replicas are in this ring
    */
   public record Owners(
       long key,
@@ -38,6 +40,7 @@ public final class WorkerRing {
       int secondIndex,
       boolean hasStandby,
       boolean isReplicable,
+      int replicaCount,
       int copyCount) {}
 
   private final Member[] workers;
@@ -197,6 +200,7 @@ public final class WorkerRing {
         hasStandby ? holderIndexes[1] : otherIndex,
         hasStandby,
         assigned.isReplicable,
+        assigned.replicaCount,
         assigned.copyCount);
   }
 
@@ -206,20 +210,40 @@ public final class WorkerRing {
     int firstIndex = findOwnerExcept(key, entry, -1);
     int secondIndex = workers.length == 1 ? 0 : findOwnerExcept(key, entry, firstIndex);
     if (entry == null) {
-      return new Owners(key, firstIndex, secondIndex, true, true, 2);
+      return new Owners(key, firstIndex, secondIndex, true, true, 0, 2);
     }
     // The worker that replaces an absent one has yet to load the rows.
-    int replicaCount = entry.unit().replicaCount();
     boolean hasStandby = hashes[secondIndex] == entry.secondOwner();
-    boolean lacksCopy =
-        replicaCount > 0 ? workers.length < map.getWorkerHashes().size() : !hasStandby;
+    long ownerCount =
+        LongStream.of(entry.firstOwner(), entry.secondOwner())
+            .filter(hash -> Arrays.binarySearch(hashes, hash) >= 0)
+            .count();
     return new Owners(
         key,
         firstIndex,
         secondIndex,
         hasStandby,
         entry.unit().isReplicable(),
-        replicaCount + (lacksCopy ? 1 : 2));
+        entry.unit().replicaCount(),
+        (int) ownerCount + listPlannedReplicas(entry).length);
+  }
+
+  /**
+   * Returns the indexes of the replicas of {@code entry} that are in this ring. They are ranked
+   * among the map's workers, so an absence makes no other worker load or drop the unit.
+   */
+  int[] listPlannedReplicas(PlacementMap.Entry entry) {
+    long key = entry.unit().getKey();
+    int replicaCount = entry.unit().replicaCount();
+    return replicaCount == 0
+        ? new int[0]
+        : map.getWorkerHashes().stream()
+            .filter(hash -> hash != entry.firstOwner() && hash != entry.secondOwner())
+            .sorted(Comparator.comparingLong(hash -> ~computeScore(key, hash)))
+            .limit(replicaCount)
+            .mapToInt(hash -> Arrays.binarySearch(hashes, hash))
+            .filter(index -> index >= 0)
+            .toArray();
   }
 
   private int findOwnerExcept(long key, PlacementMap.@Nullable Entry entry, int excludedIndex) {

@@ -104,11 +104,11 @@ final class WorkerRangeChooser {
     }
     double busyWorkerCount = Math.min(ringSize, estimateBusyWorkers(view, ring) * workerCount);
     int requiredCount = (int) (OWNER_SLACK * share * busyWorkerCount);
-    int loadedCount = owners.copyCount() - 2;
+    int loadedCount = Math.max(0, owners.copyCount() - 2);
     int replicaCount =
         Math.min(
             ringSize - 2,
-            requiredCount > 2 * Math.max(0, loadedCount) + 1 ? requiredCount : loadedCount);
+            requiredCount > 2 * owners.replicaCount() + 1 ? requiredCount : loadedCount);
     boolean isHeld = ring.holdsUnit(owners.firstIndex(), key);
     long chosenLoad = sumLoad(ring, chosenIndex, workerCount);
     int sampleCount = Math.min(replicaCount, SAMPLED_RANGE_COUNT);

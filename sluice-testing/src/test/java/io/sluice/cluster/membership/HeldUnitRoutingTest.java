@@ -84,9 +84,44 @@ class HeldUnitRoutingTest {
         .isSameAs(workers.get(formerIndex));
   }
 
+  @Test
+  void keepsReplicasWhereTheyAreWhileAnyWorkersAreAbsent() {
+    List<Member> allWorkers = TestMembers.createWorkers(7, 1);
+    var hotMap = createMap(allWorkers, 1, 0, 1, 2);
+    List<Member> holders = listLoadingWorkers(allWorkers, hotMap);
+    assertThat(holders).hasSize(4);
+    holders.forEach(
+        worker -> TestMembers.setHeldBuckets(worker, BitSet.valueOf(new long[] {1 << BUCKET})));
+
+    for (int presentMask = 0; presentMask < 1 << allWorkers.size(); presentMask++) {
+      List<Member> present =
+          BitSet.valueOf(new long[] {presentMask}).stream().mapToObj(allWorkers::get).toList();
+      if (present.contains(allWorkers.get(0)) || present.contains(allWorkers.get(1))) {
+        List<Member> expected = holders.stream().filter(present::contains).toList();
+        assertThat(listLoadingWorkers(present, hotMap)).isEqualTo(expected);
+
+        WorkerRing ring = TestMembers.createView(present, hotMap).workers();
+        WorkerRing.Owners owners = ring.findOwners(KEY);
+        assertThat(owners.copyCount()).isEqualTo(expected.size());
+        for (int rank = 0; rank < owners.copyCount() - 2; rank++) {
+          assertThat(ring.holdsUnit(ring.findReplica(owners, rank), KEY)).isTrue();
+        }
+      }
+    }
+  }
+
+  private static List<Member> listLoadingWorkers(List<Member> present, PlacementMap map) {
+    OwnershipTracker tracker = new OwnershipTracker();
+    tracker.offerMap(map);
+    return listLoadingWorkers(tracker, TestMembers.createView(present, map));
+  }
+
   private List<Member> listLoadingWorkers(OwnershipTracker tracker) {
-    ClusterView view = createView(tracker);
-    return workers.stream()
+    return listLoadingWorkers(tracker, createView(tracker));
+  }
+
+  private static List<Member> listLoadingWorkers(OwnershipTracker tracker, ClusterView view) {
+    return view.members().stream()
         .filter(worker -> tracker.findOwnedRows(worker, view).listAllUnits().countUnits() > 0)
         .toList();
   }
@@ -109,13 +144,18 @@ class HeldUnitRoutingTest {
   }
 
   private PlacementMap createMap(long version, int firstIndex, int secondIndex) {
+    return createMap(workers, version, firstIndex, secondIndex, 0);
+  }
+
+  private static PlacementMap createMap(
+      List<Member> workers, long version, int firstIndex, int secondIndex, int replicaCount) {
     return new PlacementMap(
         version,
         false,
         workers.stream().map(Member::getPlacementHash).sorted().toList(),
         List.of(
             new PlacementMap.Entry(
-                new PlacementUnit(BUCKET, null, true, 0),
+                new PlacementUnit(BUCKET, null, true, replicaCount),
                 1,
                 workers.get(firstIndex).getPlacementHash(),
                 workers.get(secondIndex).getPlacementHash())),
