@@ -3,6 +3,8 @@ package io.sluice.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.cluster.membership.Member;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
 import io.sluice.simulation.Simulation;
 import java.time.Duration;
 import java.util.HashSet;
@@ -62,6 +64,25 @@ class SlowWorkerTest {
       runLightQueries(Duration.ofSeconds(1));
       assertThat(listSlowNodes()).isEmpty();
     }
+  }
+
+  @Test
+  void ejectsASlowWorkerOnlyOnceTheOthersHaveSpareThreads() {
+    runLightQueries(Duration.ofSeconds(2));
+    WORKER_IDS.forEach(workerId -> setCpuSlowdown(workerId, 50));
+    RecordedQuery query = cluster.startQuery(HEAVY_QUERY.replace("300", "300000"), 0);
+    simulation.runFor(Duration.ofSeconds(2));
+    setLinkDelay("w1", Duration.ofMillis(30));
+    cluster.runUntil(() ->
+        cluster.getProcess("c0").node().getClusterView().members().stream()
+            .anyMatch(Member::isSlow));
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(query.hasEnded()).isFalse();
+    assertThat(listEjectedIds()).isEmpty();
+
+    query.getHandle().cancelQuery(new QueryException(SqlState.QUERY_CANCELED, "the load ends"));
+    simulation.runFor(Duration.ofSeconds(3));
+    assertThat(listEjectedIds()).containsExactly("w1");
   }
 
   @Test

@@ -1,8 +1,8 @@
 package io.sluice.bench.resilience;
 
+import io.sluice.bench.fault.SlowDisk;
 import io.sluice.bench.history.Fault;
 import io.sluice.server.launcher.NodeProcess;
-import io.sluice.bench.fault.SlowDisk;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;

@@ -28,11 +28,12 @@ public record MaintenanceChecks(Testbed testbed) {
         LongQuery query = LongQuery.calibrateQuery(client, workloadDirectory, longQueryDuration);
         long usualNanos = query.measureNanos(client);
         report.addFigure("roll: usual long query, s", usualNanos / 1e9);
-        longQueryRatio = () -> {
-          double ratio = (double) query.measureNanos(client) / usualNanos;
-          report.checkAtMost("roll: long query / usual", ratio, 1.5);
-          return ratio;
-        };
+        longQueryRatio =
+            () -> {
+              double ratio = (double) query.measureNanos(client) / usualNanos;
+              report.checkAtMost("roll: long query / usual", ratio, 1.5);
+              return ratio;
+            };
       }
       int startSecond = load.waitForInterval(SETTLING_SECONDS);
       report.addFigure(

@@ -23,7 +23,9 @@ public record Ejections(List<Member> workers, WorkerRing ring) {
   static Ejections selectWorkers(WorkerRing ring) {
     Stream<Member> slowWorkers =
         selectReplaceable(
-                ring, Member::isSlow, worker -> !worker.getCacheProgress().isFillingCache())
+                ring,
+                worker -> worker.speed.isEjectable(),
+                worker -> !worker.getCacheProgress().isFillingCache())
             .limit(Math.max(1, ring.getWorkerCount() / WORKERS_PER_EJECTION));
     Stream<Member> coldWorkers =
         selectReplaceable(ring, Ejections::isCold, worker -> !worker.hasLastingBacklog());

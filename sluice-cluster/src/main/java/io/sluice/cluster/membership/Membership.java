@@ -141,8 +141,7 @@ public final class Membership {
     }
     long nowNanos = runtime.clock().getNanos();
     if (member.detector.isProbePending()) {
-      outliers.recordAnswer(
-          member, nowNanos - member.lastProbeNanos, status.usage().serviceTimes());
+      outliers.recordAnswer(member, nowNanos, status.usage().serviceTimes());
     }
     hasNewHoldings |= !status.heldUnits().equals(member.getCacheProgress().getHeldUnits());
     member.recordStatus(status, nowNanos);

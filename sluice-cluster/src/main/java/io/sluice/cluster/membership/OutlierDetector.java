@@ -9,7 +9,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Finds the workers whose machines are much slower than the median one at the same time. Load that
- * delays all of them raises the median, and so makes none slow. Confined to the membership's event
+ * delays all of them raises the median, and so makes none slow. One that is slow during an overload
+ * is not ejected, since the others could not take its work. Confined to the membership's event
  * loop.
  */
 final class OutlierDetector {
@@ -21,6 +22,9 @@ final class OutlierDetector {
   /** Of fewer workers, no majority differs from one. */
   private static final int MIN_COMPARED_WORKER_COUNT = 3;
 
+  /** Uneven traffic leaves some threads idle even at the peak rate. */
+  private static final double MIN_OVERLOADED_BUSY_SHARE = 0.7;
+
   private final double[] delayLimits = new double[SlowResource.values().length];
   private long tickCount;
 
@@ -29,22 +33,24 @@ final class OutlierDetector {
   }
 
   /** Records the answer to a probe. */
-  void recordAnswer(Member worker, long roundTripNanos, ServiceTimes times) {
-    addSample(worker, SlowResource.ROUND_TRIP, (double) roundTripNanos);
+  void recordAnswer(Member worker, long nowNanos, ServiceTimes times) {
+    addSample(worker, SlowResource.ROUND_TRIP, (double) (nowNanos - worker.lastProbeNanos));
+    worker.speed.recordRuns(times.runs(), nowNanos);
     worker.speed.deriveDelays(times, (resource, delay) -> addSample(worker, resource, delay));
   }
 
-  /** Returns those of {@code workers} that have become slow, or have recovered. */
+  /** Returns those of {@code workers} that have become slow or ejectable, or have recovered. */
   List<Member> recordTick(List<Member> workers) {
     tickCount++;
     for (SlowResource resource : SlowResource.values()) {
       delayLimits[resource.ordinal()] = computeDelayLimit(resource, workers);
     }
+    double busyShare = computeBusyShare(workers);
     List<Member> changedWorkers = new ArrayList<>();
     for (Member worker : workers) {
-      if (worker.speed.updateVerdict(tickCount)) {
+      if (worker.speed.updateVerdict(tickCount, busyShare < MIN_OVERLOADED_BUSY_SHARE)) {
         changedWorkers.add(worker);
-        logVerdict(worker);
+        logVerdict(worker, busyShare);
       }
     }
     return changedWorkers;
@@ -67,14 +73,25 @@ final class OutlierDetector {
         : resource.computeDelayLimit(delays[delays.length / 2]);
   }
 
-  private void logVerdict(Member worker) {
+  /** Returns the share of their time in which the threads of workers that are not slow run. */
+  private static double computeBusyShare(List<Member> workers) {
+    return workers.stream()
+        .filter(worker -> !worker.isSlow())
+        .mapToDouble(
+            worker -> worker.speed.getBusyThreadCount() / worker.getDescription().threadCount())
+        .average()
+        .orElse(0);
+  }
+
+  private void logVerdict(Member worker, double busyShare) {
     if (worker.getSlowResource() instanceof SlowResource resource) {
       LOGGER.info(
-          "Node {} is slow: resource={}, latest_delay={}, delay_limit={}",
+          "Node {} is slow: resource={}, latest_delay={}, delay_limit={}, busy_share={}",
           worker.getNodeId(),
           resource,
           (float) worker.speed.getSamples(resource).getLatestDelay(),
-          (float) delayLimits[resource.ordinal()]);
+          (float) delayLimits[resource.ordinal()],
+          (float) busyShare);
     } else {
       LOGGER.info("Node {} is no longer slow", worker.getNodeId());
     }

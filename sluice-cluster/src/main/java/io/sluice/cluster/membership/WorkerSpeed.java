@@ -21,6 +21,8 @@ final class WorkerSpeed {
   /** 80 s. */
   private static final int MAX_HOLD_TICKS = 1_600;
 
+  private static final long BUSY_SAMPLE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private final List<DelaySamples> samples =
       Stream.of(SlowResource.values()).map(_ -> new DelaySamples()).toList();
 
@@ -29,11 +31,36 @@ final class WorkerSpeed {
 
   private ServiceTimes sampledReads = ServiceTimes.NONE;
   private volatile @Nullable SlowResource slowResource;
+  private boolean isEjectable;
+  private long busySampleNanos;
+  private long busySampleRunNanos;
+  private double busyThreadCount;
   private int holdTicks;
   private long holdEndTick = -MAX_HOLD_TICKS;
 
   @Nullable SlowResource getSlowResource() {
     return slowResource;
+  }
+
+  /** Returns whether it is slow, and the others have had time for its work since it became so. */
+  boolean isEjectable() {
+    return isEjectable;
+  }
+
+  /** Returns the mean number of foreground threads that have lately been running a task. */
+  double getBusyThreadCount() {
+    return busyThreadCount;
+  }
+
+  void recordRuns(RunTimes runs, long nowNanos) {
+    if (busySampleNanos == 0 || nowNanos - busySampleNanos >= BUSY_SAMPLE_NANOS) {
+      busyThreadCount =
+          busySampleNanos == 0
+              ? 0
+              : (double) (runs.elapsedNanos() - busySampleRunNanos) / (nowNanos - busySampleNanos);
+      busySampleNanos = nowNanos;
+      busySampleRunNanos = runs.elapsedNanos();
+    }
   }
 
   DelaySamples getSamples(SlowResource resource) {
@@ -61,8 +88,9 @@ final class WorkerSpeed {
     }
   }
 
-  /** Returns whether the worker has become slow at {@code tick}, or has recovered. */
-  boolean updateVerdict(long tick) {
+  /** Returns whether the worker has become slow or ejectable at {@code tick}, or has recovered. */
+  boolean updateVerdict(long tick, boolean hasSpareThreads) {
+    boolean wasEjectable = isEjectable;
     boolean wasSlow = slowResource != null;
     for (SlowResource resource : SlowResource.values()) {
       if (getSamples(resource).takeOutlierMajority()) {
@@ -77,6 +105,7 @@ final class WorkerSpeed {
     if (wasSlow && tick >= holdEndTick) {
       slowResource = null;
     }
-    return wasSlow != (slowResource != null);
+    isEjectable = slowResource != null && (isEjectable || hasSpareThreads);
+    return wasSlow != (slowResource != null) || wasEjectable != isEjectable;
   }
 }

@@ -25,7 +25,11 @@ class ReadTimerTest {
     AtomicBoolean hasExpired = new AtomicBoolean();
     AtomicLong progress = new AtomicLong();
     channel.freezeTime();
-    new ReadTimer(channel.eventLoop(), Duration.ofSeconds(10), new ClientWaits(), () -> hasExpired.set(true))
+    new ReadTimer(
+            channel.eventLoop(),
+            Duration.ofSeconds(10),
+            new ClientWaits(),
+            () -> hasExpired.set(true))
         .startTimer(progress::get);
     advanceSeconds(1, 3600);
     advanceSeconds(8, 1);
