@@ -28,6 +28,7 @@ public final class LogicalOptimizer {
   public LogicalPlan optimizeQuery(
       CatalogMetadata catalog, BiPredicate<String, Column> derivedColumnAdmission) {
     LogicalPlan plan = JsonOrdering.convertSortKeys(query.root(), allocator);
+    plan = Predicates.removeUnreachedConjuncts(plan);
     plan = OuterValues.correlateVolatileCalls(plan, allocator);
     plan = RowOrdering.makeOrdersExplicit(plan, query.outputs(), allocator);
     plan = TieBreaking.chooseTieBreakers(plan, query.outputs());

@@ -106,7 +106,8 @@ final class PredicatePushdown {
         new ArrayList<>(
             filter.predicate().equals(Expressions.TRUE) ? List.of(Expressions.TRUE) : List.of());
     PartialCalls.divideConjuncts(
-        Plans.concatenateLists(simplifyConjuncts(filter.predicate()), conjuncts),
+        Predicates.removeUnreachedConjuncts(
+            Plans.concatenateLists(simplifyConjuncts(filter.predicate()), conjuncts)),
         conjunct -> !isVolatile(conjunct),
         pushed,
         kept);

@@ -1,5 +1,6 @@
 package io.sluice.sql.optimizer;
 
+import java.util.ArrayList;
 import static io.sluice.plan.Expressions.combineConjuncts;
 import static io.sluice.plan.Expressions.combineDisjuncts;
 import static io.sluice.plan.Expressions.isCall;
@@ -73,6 +74,35 @@ public final class Predicates {
       }
     }
     return propagatesNulls(predicate, columns);
+  }
+
+  /** Applies {@link #removeUnreachedConjuncts(List)} to each filter and join of {@code plan}. */
+  static LogicalPlan removeUnreachedConjuncts(LogicalPlan plan) {
+    LogicalPlan node = PlanRewriter.mapInputs(plan, Predicates::removeUnreachedConjuncts);
+    return node instanceof Filter || node instanceof Join
+        ? PlanRewriter.mapExpressions(node, Predicates::removeUnreachedConjuncts)
+        : node;
+  }
+
+  private static Expression removeUnreachedConjuncts(Expression predicate) {
+    List<Expression> conjuncts = splitConjuncts(predicate);
+    List<Expression> kept = removeUnreachedConjuncts(conjuncts);
+    return kept.equals(conjuncts) ? predicate : combineConjuncts(kept);
+  }
+
+  /**
+   * Removes the conjuncts of a filter that can fail if another is a constant that is not TRUE, as
+   * PostgreSQL does. The others stay, because they restrict scans.
+   */
+  static List<Expression> removeUnreachedConjuncts(List<Expression> conjuncts) {
+    if (conjuncts.stream().noneMatch(conjunct -> conjunct.equals(Expressions.FALSE) || propagatesNulls(conjunct, Set.of()))) {
+      return conjuncts;
+    }
+    List<Expression> kept = new ArrayList<>(conjuncts);
+    if (kept.removeIf(conjunct -> !cannotFail(conjunct))) {
+      kept.addFirst(Expressions.FALSE);
+    }
+    return kept;
   }
 
   /** Returns whether evaluating {@code expression} where no row needs it can raise an error. */
@@ -150,7 +180,9 @@ public final class Predicates {
 
   private static boolean propagatesNulls(Expression expression, Set<ColumnReference> columns) {
     if (!(expression instanceof Call(String name, List<Expression> arguments, _))) {
-      return expression instanceof ColumnReference column && columns.contains(column);
+      return expression instanceof Expression.Constant constant
+          ? constant.value().isNull()
+          : expression instanceof ColumnReference column && columns.contains(column);
     }
     if (name.equals(FunctionNames.IN)) {
       return propagatesNulls(arguments.getFirst(), columns);
