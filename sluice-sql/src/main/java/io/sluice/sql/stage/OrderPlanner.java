@@ -197,10 +197,45 @@ final class OrderPlanner {
   private static Fragment sortPartitions(
       Fragment input, List<SortKey> keys, List<ColumnReference> partitionKeys) {
     int keyCount = Set.copyOf(partitionKeys).size();
-    return keys.isEmpty()
+    List<SortKey> resolved = input.resolveSortKeys(keys);
+    return keys.isEmpty() || hasOrder(input.node(), resolved, keyCount)
         ? input
-        : input.withNode(
-            new PlanNode.Sort(input.node(), input.resolveSortKeys(keys), null, null, keyCount));
+        : input.withNode(new PlanNode.Sort(input.node(), resolved, null, null, keyCount));
+  }
+
+  /** Returns whether the sort of a lower window has already arranged the rows of {@code node}. */
+  private static boolean hasOrder(PlanNode node, List<SortKey> keys, int partitionKeyCount) {
+    List<? extends Expression> sources;
+    switch (node) {
+      case PlanNode.Sort(_, var sortKeys, _, _, int groupedKeyCount) -> {
+        return groupedKeyCount == partitionKeyCount
+            && sortKeys.size() >= keys.size()
+            && sortKeys.subList(0, keys.size()).equals(keys);
+      }
+      case PlanNode.Project project -> sources = project.expressions();
+      case PlanNode.Filter filter -> {
+        List<DataType> types = filter.input().getOutputTypes();
+        sources =
+            filter.outputIndexes().stream()
+                .map(index -> new ColumnReference(index, types.get(index)))
+                .toList();
+      }
+      case PlanNode.Window window -> {
+        return keys.stream().allMatch(key -> key.column().index() < window.input().getOutputTypes().size())
+            && hasOrder(window.input(), keys, partitionKeyCount);
+      }
+      default -> {
+        return false;
+      }
+    }
+    List<SortKey> inputKeys = new ArrayList<>();
+    for (SortKey key : keys) {
+      if (!(sources.get(key.column().index()) instanceof ColumnReference column)) {
+        return false;
+      }
+      inputKeys.add(key.withColumn(column));
+    }
+    return hasOrder(node.getInputs().getFirst(), inputKeys, partitionKeyCount);
   }
 
   private static Fragment addSort(Fragment input, List<SortKey> keys, @Nullable Limit limit) {
