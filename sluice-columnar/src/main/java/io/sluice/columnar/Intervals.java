@@ -39,6 +39,17 @@ public final class Intervals {
     return Math.floorMod(micros, MICROS_PER_DAY);
   }
 
+  /**
+   * Returns the span in microseconds. From 100 million days on, all spans of one sign have the same
+   * result.
+   */
+  public static long getSaturatedSpan(long highWord, long micros) {
+    long days = getSpanDays(highWord, micros);
+    return Math.abs(days) < 100_000_000
+        ? days * MICROS_PER_DAY + getSpanMicros(micros)
+        : (days >> 63) ^ Long.MAX_VALUE;
+  }
+
   /** Returns the days of {@code highWord}, with 30-day months. */
   public static long countDays(long highWord) {
     return (long) getMonths(highWord) * DAYS_PER_MONTH + getDays(highWord);

@@ -1,5 +1,6 @@
 package io.sluice.function;
 
+import io.sluice.columnar.Value;
 import io.sluice.columnar.ArrayCodec;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.TypeKind;
@@ -41,6 +42,15 @@ public final class CallFusion {
     }
     if (call.name().equals("floor") && inner.name().equals("/") && inner.type().isDecimal()) {
       return new Call(RoundingFunctions.FLOOR_QUOTIENT, inner.arguments(), call.type());
+    }
+    if (call.name().equals("round")
+        && call.type().equals(DataType.NUMERIC)
+        && inner.name().equals(FunctionNames.CAST)
+        && inner.type().equals(DataType.NUMERIC)
+        && inner.getArgument(0).type().equals(DataType.DOUBLE)) {
+      Expression digitCount =
+          call.arguments().size() > 1 ? call.getArgument(1) : new Constant(Value.fromLong(0), DataType.INTEGER);
+      return Expressions.createCall("round", call.type(), inner.getArgument(0), digitCount);
     }
     if (call.name().equals("subscript") && inner.type().kind() == TypeKind.JSONB) {
       Expression path = Expressions.createCall("array", PATH_TYPE, call.getArgument(1));

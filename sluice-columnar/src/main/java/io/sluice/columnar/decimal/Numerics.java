@@ -98,6 +98,18 @@ public final class Numerics {
     appendUnscaled(unscaled >> 63, unscaled, scale, target);
   }
 
+  /** Like {@link #appendUnscaled(long, int, BytesVector)}, with the least scale for the value. */
+  public static void appendTrimmed(long unscaled, int scale, BytesVector target) {
+    scale = unscaled == 0 ? 0 : scale;
+    for (; scale >= 4 && unscaled % 10_000 == 0; scale -= 4) {
+      unscaled /= 10_000;
+    }
+    for (; scale > 0 && unscaled % 10 == 0; scale--) {
+      unscaled /= 10;
+    }
+    appendUnscaled(unscaled, scale, target);
+  }
+
   /** Like {@link #appendUnscaled(long, int, BytesVector)}, for 128 bits. */
   public static void appendUnscaled(MutableInt128 unscaled, int scale, BytesVector target) {
     appendUnscaled(unscaled.getHigh(), unscaled.getLow(), scale, target);

@@ -1,5 +1,6 @@
 package io.sluice.function.comparison;
 
+import io.sluice.columnar.Intervals;
 import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
@@ -98,6 +99,9 @@ final class ComparisonKernel implements Kernel {
       compareLongs(left.getLowWords(), rightWords, target, call.getRowCount());
       return;
     }
+    if (type.kind() == TypeKind.INTERVAL && tryCompareSpans(call, left, right, target)) {
+      return;
+    }
     for (int row = 0, count = call.getRowCount(); row < count; row++) {
       target[row] =
           comparison.testOrder(
@@ -108,6 +112,37 @@ final class ComparisonKernel implements Kernel {
                   right.getHighWords()[row & rightMask],
                   right.getLowWords()[row & rightMask]));
     }
+  }
+
+  /** Compares intervals as microseconds, unless one is too long for that. */
+  private boolean tryCompareSpans(
+      Invocation call, Int128Vector left, Int128Vector right, long[] target) {
+    int count = call.getRowCount();
+    leftKeys = leftKeys.length >= count ? leftKeys : new long[target.length];
+    rightKeys = rightKeys.length >= count ? rightKeys : new long[target.length];
+    if (count == 0 || !tryComputeSpans(left, count, leftKeys)
+        || !tryComputeSpans(right, call.isScalar(1) ? 1 : count, rightKeys)) {
+      return false;
+    }
+    if (call.isScalar(1)) {
+      compareWithScalar(leftKeys, rightKeys[0], target, count);
+    } else {
+      compareLongs(leftKeys, rightKeys, target, count);
+    }
+    return true;
+  }
+
+  private static boolean tryComputeSpans(Int128Vector intervals, int count, long[] spans) {
+    long[] highWords = intervals.getHighWords();
+    long[] micros = intervals.getLowWords();
+    long excessBits = 0;
+    for (int row = 0; row < count; row++) {
+      long days = Intervals.countDays(highWords[row]);
+      spans[row] = days * Intervals.MICROS_PER_DAY + micros[row];
+      // Each term is below 2^62 if there are fewer than 2^25 days.
+      excessBits |= (Math.abs(days) >>> 25) | (Math.abs(micros[row]) >>> 62);
+    }
+    return excessBits == 0;
   }
 
   private void compareWithString(Invocation call, long[] target) {

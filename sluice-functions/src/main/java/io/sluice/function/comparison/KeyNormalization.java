@@ -1,5 +1,6 @@
 package io.sluice.function.comparison;
 
+import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.Intervals;
@@ -24,9 +25,7 @@ public final class KeyNormalization {
       case REAL, DOUBLE -> normalizeDoubles(call);
       case INTERVAL -> RowKernel.applyFunction(call, KeyNormalization::normalizeInterval);
       case JSONB -> RowKernel.applyFunction(call, KeyNormalization::normalizeJsonb);
-      case NUMERIC ->
-          RowKernel.applyFunction(
-              call, row -> row.returnDecimal(Numerics.trimScale(row.getDecimal(0))));
+      case NUMERIC -> RowKernel.applyFunction(call, KeyNormalization::normalizeNumeric);
       case ARRAY ->
           RowKernel.applyFunction(
               call, row -> row.returnElementResults(KeyNormalization::normalizeRows));
@@ -42,6 +41,17 @@ public final class KeyNormalization {
       target[row] = Double.doubleToLongBits(Double.longBitsToDouble(source[row]) + 0.0);
     }
     return result;
+  }
+
+  private static void normalizeNumeric(Row row) {
+    byte[] data = row.getData(0);
+    int start = row.getStart(0);
+    int end = row.getEnd(0);
+    if (end - start <= Numerics.MAX_NARROW_BYTES) {
+      Numerics.appendTrimmed(Numerics.decodeUnscaled(data, start, end), Numerics.decodeScale(data, start), (BytesVector) row.getResult());
+    } else {
+      row.returnDecimal(Numerics.trimScale(row.getDecimal(0)));
+    }
   }
 
   /** Represents a span as days and a time of the same sign, which is how timestamps differ. */

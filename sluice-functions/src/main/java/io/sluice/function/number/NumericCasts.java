@@ -37,7 +37,7 @@ public final class NumericCasts {
       return switch (target.kind()) {
         case DOUBLE -> Conversions.IDENTITY;
         case REAL -> Conversions.createRowCast(NumericCasts::narrowDouble);
-        case NUMERIC -> Conversions.createRowCast(row -> row.returnDecimal(readNumber(row)));
+        case NUMERIC -> Conversions.createRowCast(NumericCasts::convertDoubleToNumeric);
         case DECIMAL -> Conversions.createRowCast(NumericCasts::convertDoubleToDecimal);
         default -> Conversions.createCast(NumericCasts::roundDoubles);
       };
@@ -131,6 +131,12 @@ public final class NumericCasts {
         return widenRows(call, Decimals.getPowerOfTen(exponent));
       }
     }
+    if (exponent < 0
+        && -exponent <= MAX_FACTOR_DIGITS
+        && target.kind() == TypeKind.BIGINT
+        && DecimalArithmetic.findNarrowValues(call, 0) instanceof long[] values) {
+      return RoundingFunctions.dropDigits(call, values, -exponent, RoundingMode.HALF_UP);
+    }
     FlatVector result = call.startFixedWidthResult();
     FlatVector column = call.getColumn(0);
     MutableInt128 value = new MutableInt128();
@@ -211,8 +217,27 @@ public final class NumericCasts {
     row.returnDouble(narrowed);
   }
 
+  private static void convertDoubleToNumeric(Row row) {
+    MutableInt128 unscaled = row.startNumber(0);
+    int scale =
+        convertToDecimal(row.getDouble(0), row.getType(0).kind() == TypeKind.REAL, unscaled);
+    if (scale >= 0) {
+      Numerics.appendTrimmed(unscaled.getLow(), scale, (BytesVector) row.getResult());
+    } else {
+      row.returnDecimal(unscaled.toBigDecimal(scale));
+    }
+  }
+
   private static void convertDoubleToDecimal(Row row) {
     DataType type = row.getCall().getResultType();
+    long nearest =
+        row.getType(0).kind() == TypeKind.DOUBLE
+            ? RoundingFunctions.findNearest(row.getDouble(0), type.scale())
+            : RoundingFunctions.UNDECIDED;
+    if (nearest != RoundingFunctions.UNDECIDED) {
+      row.returnUnscaled(row.startNumber(nearest));
+      return;
+    }
     MutableInt128 unscaled = row.startNumber(0);
     int scale =
         convertToDecimal(row.getDouble(0), row.getType(0).kind() == TypeKind.REAL, unscaled);

@@ -1,5 +1,6 @@
 package io.sluice.function.number;
 
+import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int64Vector;
@@ -40,6 +41,8 @@ public final class RoundingFunctions {
 
   /** A double that is rounded to at most this many digits has a fixed scale, and may overflow. */
   private static final int MAX_FIXED_DOUBLE_SCALE = 10;
+
+  static final long UNDECIDED = Long.MIN_VALUE;
 
   private RoundingFunctions() {}
 
@@ -123,6 +126,12 @@ public final class RoundingFunctions {
     if (source == null) {
       return RowKernel.applyFunction(call, row -> roundDecimal(row, mode));
     }
+    return dropDigits(call, source, droppedDigits, mode);
+  }
+
+  /** Returns the unscaled {@code source} values without their last {@code droppedDigits}. */
+  static FlatVector dropDigits(
+      Invocation call, long[] source, int droppedDigits, RoundingMode mode) {
     long unit = Decimals.getPowerOfTen(droppedDigits);
     // The magnitude is rounded up if its remainder reaches the threshold for its sign.
     long positiveThreshold =
@@ -154,6 +163,9 @@ public final class RoundingFunctions {
     if (!row.getType(0).isFloatingPoint() && NarrowNumerics.tryRound(row, row.getInt(1, 0), mode)) {
       return;
     }
+    if (row.getType(0).isFloatingPoint() && tryRoundToNumeric(row, mode)) {
+      return;
+    }
     BigDecimal number = NumericCasts.readNumber(row);
     int minScale = -1 - (int) Math.max(Numerics.countIntegerDigits(number), 0);
     int scale = Math.clamp(row.getInt(1, 0), minScale, Numerics.MAX_DIGIT_COUNT);
@@ -164,13 +176,31 @@ public final class RoundingFunctions {
     row.returnDecimal(number.setScale(scale, mode));
   }
 
+  private static boolean tryRoundToNumeric(Row row, RoundingMode mode) {
+    int digits = row.getInt(1, 0);
+    long unscaled =
+        mode == RoundingMode.HALF_UP
+            ? findNearest(row.getDouble(0), digits)
+            : UNDECIDED;
+    if (unscaled != UNDECIDED && row.getResult() instanceof BytesVector numbers) {
+      Numerics.appendUnscaled(unscaled, digits, numbers);
+      return true;
+    }
+    return false;
+  }
+
   private static void roundDecimal(Row row, RoundingMode mode) {
     DataType type = row.getCall().getResultType();
     int digits = Math.clamp(row.getInt(1, 0), -DataType.MAX_DECIMAL_PRECISION - 1, type.scale());
     MutableInt128 value;
     int scale;
     if (row.getType(0).isFloatingPoint()) {
-      if (mode == RoundingMode.HALF_UP && digits == type.scale() && returnNearest(row, digits)) {
+      long nearest =
+          mode == RoundingMode.HALF_UP && digits == type.scale()
+              ? findNearest(row.getDouble(0), digits)
+              : UNDECIDED;
+      if (nearest != UNDECIDED) {
+        row.returnUnscaled(row.startNumber(nearest));
         return;
       }
       value = row.startNumber(0);
@@ -188,15 +218,17 @@ public final class RoundingFunctions {
     row.returnUnscaled(value);
   }
 
-  /** Returns false near a half, where the result depends on the conversion to 15 digits. */
-  private static boolean returnNearest(Row row, int digits) {
-    double scaled = row.getDouble(0) * Decimals.getPowerOfTen(digits);
-    double nearest = Math.rint(scaled);
-    boolean decided = Math.abs(scaled) < 1e12 && Math.abs(scaled - nearest) < 0.498;
-    if (decided) {
-      row.returnUnscaled(row.startNumber((long) nearest));
+  /**
+   * Returns {@code value} rounded to {@code digits} and unscaled, or {@link #UNDECIDED} near a half,
+   * where the result depends on the conversion to 15 digits.
+   */
+  static long findNearest(double value, int digits) {
+    if (digits < 0 || digits > MAX_FIXED_DOUBLE_SCALE) {
+      return UNDECIDED;
     }
-    return decided;
+    double scaled = value * Decimals.getPowerOfTen(digits);
+    double nearest = Math.rint(scaled);
+    return Math.abs(scaled) < 1e12 && Math.abs(scaled - nearest) < 0.498 ? (long) nearest : UNDECIDED;
   }
 
   private static FlatVector roundDoubles(Invocation call, RoundingMode mode) {

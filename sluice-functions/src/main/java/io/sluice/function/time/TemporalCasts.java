@@ -35,10 +35,7 @@ public final class TemporalCasts {
           yield Conversions.createRowCast(
               row -> row.returnLong(Dates.getTimeOfDay(row.getLowWord(0))));
         }
-        yield fromTimestamp
-            ? Conversions.createRowCast(
-                row -> row.returnLong(Dates.getTimeOfDay(getLocalTime(row, 0))))
-            : null;
+        yield fromTimestamp ? Conversions.createCast(TemporalCasts::convertToTimes) : null;
       }
       case INTERVAL ->
           source == TypeKind.TIME
@@ -134,6 +131,20 @@ public final class TemporalCasts {
       target[row] = days[row] * Dates.MICROS_PER_DAY;
     }
     convertToInstants(target, call.getZoneConverter(), result);
+    return result;
+  }
+
+  private static FlatVector convertToTimes(Invocation call) {
+    Int64Vector result = call.startInt64Result();
+    long[] source = call.getLongs(0);
+    long[] target = result.getValues();
+    if (call.getType(0).kind() == TypeKind.TIMESTAMPTZ) {
+      convertToLocal(source, call.getZoneConverter(), result);
+      source = target;
+    }
+    for (int row = 0, count = call.getRowCount(); row < count; row++) {
+      target[row] = Dates.getTimeOfDay(source[row]);
+    }
     return result;
   }
 

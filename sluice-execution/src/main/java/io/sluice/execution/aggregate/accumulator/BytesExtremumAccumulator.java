@@ -173,6 +173,10 @@ public final class BytesExtremumAccumulator extends ResultStateAccumulator {
 
   private boolean supersedesString(int group, byte[] data, int start, int end) {
     byte[] current = Objects.requireNonNull(longStrings.getElement(group));
+    // Each row has this value if it represents a normalized key.
+    if (Arrays.equals(data, start, end, current, 0, current.length)) {
+      return false;
+    }
     int order = TotalOrder.compareBytes(type, data, start, end, current);
     return maximum ? order > 0 : order < 0;
   }
