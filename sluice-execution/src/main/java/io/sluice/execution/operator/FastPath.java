@@ -1,5 +1,6 @@
 package io.sluice.execution.operator;
 
+import io.sluice.function.kernel.RowKernel;
 import io.sluice.expression.ExpressionCounters;
 import io.sluice.storage.segment.ColumnCounters;
 import java.util.concurrent.atomic.LongAdder;
@@ -50,7 +51,11 @@ public enum FastPath {
   DAY_TEXT_DICTIONARIES(ExpressionCounters.DAY_TEXT_DICTIONARIES),
   UNPACKED_NUMERIC_BATCHES(ExpressionCounters.UNPACKED_NUMERIC_BATCHES),
   REJECTED_NUMERIC_BATCHES(ExpressionCounters.REJECTED_NUMERIC_BATCHES),
+  ROW_KERNEL_RUNS(RowKernel.RUN_BATCHES),
   STORED_SUBSTRING_SEARCHES,
+  STORED_DOCUMENT_SEARCHES,
+  LISTED_ARRAY_CONSTRAINTS,
+  BOUNDED_ARRAY_CONSTRAINTS,
   DEFERRED_STRINGS(ColumnCounters.DEFERRED_STRINGS),
   DEFERRED_SORTED_ROWS(ColumnCounters.DEFERRED_SORTED_ROWS),
   EXCLUDED_ENTRY_LOOKUPS(ColumnCounters.EXCLUDED_ENTRY_LOOKUPS),
@@ -59,6 +64,8 @@ public enum FastPath {
   JOIN_UNIQUE_GROUPS,
   JOIN_CODE_SLOTS,
   JOIN_TABLE_HITS,
+  JOIN_RANGE_FILTERS,
+  JOIN_SORTED_CHAINS,
   SWAPPED_JOINS,
   TOP_N_SKIPPED_GROUPS,
   TOP_N_SKIPPED_TIES,
