@@ -1,5 +1,12 @@
 package io.sluice.execution.scan;
 
+import io.sluice.plan.ScanPredicate.Comparison;
+import java.util.stream.IntStream;
+import io.sluice.columnar.order.ValueOrder;
+import io.sluice.execution.operator.FastPath;
+import io.sluice.columnar.ArrayCodec;
+import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.Column;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.text.FormatSettings;
@@ -22,6 +29,9 @@ import java.util.function.Function;
 /** The compiled predicates of a scan, from which coordinators prune and workers filter. */
 public final class ScanConstraints {
   private static final long MAX_PRUNING_BYTES = 1 << 20;
+
+  /** Sorting more elements would take too long for one step, and megabytes outside the pool. */
+  private static final int MAX_LISTED_ELEMENT_COUNT = 1 << 15;
 
   private final PlanNode.Scan scan;
   private final int callNodeCount;
@@ -97,8 +107,46 @@ public final class ScanConstraints {
             });
       }
       Column column = scan.columns().get(predicate.columnIndex());
-      constraints.add(new ColumnConstraint(column, predicate.comparison(), values));
+      if (predicate.comparison() == Comparison.IN
+          && predicate.operands().getFirst().type().kind() == TypeKind.ARRAY) {
+        constraints.addAll(bindArray(column, values.getFirst()));
+      } else {
+        constraints.add(new ColumnConstraint(column, predicate.comparison(), values));
+      }
     }
     return constraints;
+  }
+
+  /** Returns constraints that accept at least the elements of {@code array}. */
+  private static List<ColumnConstraint> bindArray(Column column, Value array) {
+    FlatVector elements = column.type().createVector();
+    if (!array.isNull()) {
+      ArrayCodec.appendElements(array.toBytes(), 0, elements);
+    }
+    int count = elements.getRowCount();
+    if (count <= MAX_LISTED_ELEMENT_COUNT) {
+      FastPath.LISTED_ARRAY_CONSTRAINTS.recordUse();
+      List<Value> values = IntStream.range(0, count).mapToObj(elements::getValue).toList();
+      return List.of(new ColumnConstraint(column, Comparison.IN, values));
+    }
+    FastPath.BOUNDED_ARRAY_CONSTRAINTS.recordUse();
+    int minRow = 0;
+    int maxRow = 0;
+    for (int row = 1; row < count; row++) {
+      if (elements.isNull(row)) {
+        continue;
+      }
+      if (elements.isNull(minRow)) {
+        minRow = row;
+        maxRow = row;
+      } else if (ValueOrder.compareRows(column.type(), elements, row, elements, minRow) < 0) {
+        minRow = row;
+      } else if (ValueOrder.compareRows(column.type(), elements, row, elements, maxRow) > 0) {
+        maxRow = row;
+      }
+    }
+    return List.of(
+        new ColumnConstraint(column, Comparison.GREATER_OR_EQUAL, List.of(elements.getValue(minRow))),
+        new ColumnConstraint(column, Comparison.LESS_OR_EQUAL, List.of(elements.getValue(maxRow))));
   }
 }

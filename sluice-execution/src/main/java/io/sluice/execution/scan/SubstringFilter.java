@@ -30,15 +30,24 @@ import org.jspecify.annotations.Nullable;
  */
 final class SubstringFilter {
   private static final Set<String> CASE_FUNCTIONS = Set.of("lower", "upper");
+  private static final Set<DataType> TEXT_TYPES = Set.of(DataType.TEXT, DataType.JSON, DataType.JSONB);
   private static final int MAX_TEST_COUNT = 3;
 
   /** The flags of a block, and the transitions of one search. */
   private static final int BYTES_PER_TEST = 12 << 10;
 
-  /** One LIKE of the scan column at {@code position}. */
+  /** The characters that the conversion to {@code jsonb} may add, remove or reorder tokens at. */
+  private static final String JSON_SEPARATORS = "{}[],:\" \t\n\r\\";
+
+  /**
+   * One LIKE of the scan column at {@code position}.
+   *
+   * @param isCanonicalized whether the pattern applies to the {@code jsonb} text of the column
+   */
   record PatternTest(
       int position,
       boolean ignoresCase,
+      boolean isCanonicalized,
       CompiledExpression pattern,
       @Nullable CompiledExpression escape) {}
 
@@ -81,10 +90,18 @@ final class SubstringFilter {
       text = conversion.getArgument(0);
       ignoresCase = true;
     }
-    return text instanceof Expression.ColumnReference column && column.type().equals(DataType.TEXT)
+    boolean isCanonicalized = false;
+    while (text instanceof Call cast
+        && cast.name().equals(FunctionNames.CAST)
+        && TEXT_TYPES.contains(cast.type())) {
+      isCanonicalized |= cast.type().equals(DataType.JSONB);
+      text = cast.getArgument(0);
+    }
+    return text instanceof Expression.ColumnReference column && TEXT_TYPES.contains(column.type())
         ? new PatternTest(
             column.index(),
             ignoresCase,
+            isCanonicalized,
             ExpressionCompiler.compile(call.getArgument(1)),
             call.arguments().size() > 2 ? ExpressionCompiler.compile(call.getArgument(2)) : null)
         : null;
@@ -104,6 +121,9 @@ final class SubstringFilter {
         return;
       }
       searches[index] = search;
+      if (tests.get(index).isCanonicalized()) {
+        usedPaths.recordUse(FastPath.STORED_DOCUMENT_SEARCHES);
+      }
     }
     if (searches.length > 0) {
       usedPaths.recordUse(FastPath.STORED_SUBSTRING_SEARCHES);
@@ -128,7 +148,12 @@ final class SubstringFilter {
       if (literal.length == 0) {
         return List.of();
       }
-      results.add(new Substring(literal, test.ignoresCase()));
+      Substring substring = new Substring(literal, test.ignoresCase());
+      if (test.isCanonicalized()) {
+        // An escape sequence can stand for any character.
+        substring.addCandidateByte('\\');
+      }
+      results.add(substring);
     }
     return results;
   }
@@ -142,7 +167,7 @@ final class SubstringFilter {
       return test.pattern().evaluateConstant(query) instanceof Value.Bytes(byte[] pattern)
               && escape instanceof Value.Bytes(byte[] escapeBytes)
               && escapeBytes.length == 1
-          ? findLongestLiteral(pattern, escapeBytes[0], test.ignoresCase())
+          ? findLongestLiteral(pattern, escapeBytes[0], test)
           : new byte[0];
     } catch (QueryException _) {
       // The residual filter raises the error if a row reaches the pattern.
@@ -152,18 +177,25 @@ final class SubstringFilter {
 
   /**
    * Returns the longest part of {@code pattern} without a special character, or none if the pattern
-   * may be invalid.
+   * may be invalid. For canonicalized text, the part lies within one token that is not a number,
+   * because numbers are rewritten.
    */
-  private static byte[] findLongestLiteral(byte[] pattern, byte escape, boolean requiresAscii) {
+  private static byte[] findLongestLiteral(byte[] pattern, byte escape, PatternTest test) {
     int bestStart = 0;
     int bestEnd = 0;
+    boolean mayBeNumber = test.isCanonicalized();
     for (int start = 0, index = 0;
         index < pattern.length && pattern[pattern.length - 1] != escape;
         index++) {
       byte value = pattern[index];
-      if (value == '%' || value == '_' || value == escape || (requiresAscii && value < 0)) {
+      if (value == '%' || value == '_' || value == escape || (test.ignoresCase() && value < 0)
+          || (test.isCanonicalized() && JSON_SEPARATORS.indexOf(value) >= 0)) {
         start = index + 1;
-      } else if (index - start >= bestEnd - bestStart) {
+        mayBeNumber = test.isCanonicalized();
+        continue;
+      }
+      mayBeNumber &= value == '-' || value == '.' || (value >= '0' && value <= '9');
+      if (!mayBeNumber && index - start >= bestEnd - bestStart) {
         bestStart = start;
         bestEnd = index + 1;
       }

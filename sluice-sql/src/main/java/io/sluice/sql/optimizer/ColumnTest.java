@@ -44,6 +44,25 @@ public record ColumnTest(ColumnReference column, Comparison comparison, List<Exp
         : null;
   }
 
+  /** Returns {@code column = ANY (array)} as an IN test whose only operand is the array. */
+  public static @Nullable ColumnTest matchArrayMembership(Expression conjunct) {
+    if (!(conjunct instanceof Call call)
+        || !call.name().equals("any =")
+        || !Expressions.isRowIndependent(call.getArgument(1))) {
+      return null;
+    }
+    Expression value = call.getArgument(0);
+    if (!value.type().equals(call.getArgument(1).type().element())) {
+      return null;
+    }
+    if (value instanceof Call cast && cast.type().isInteger() && Predicates.isTotalCast(cast)) {
+      value = cast.getArgument(0);
+    }
+    return value instanceof ColumnReference column
+        ? new ColumnTest(column, Comparison.IN, List.of(call.getArgument(1)))
+        : null;
+  }
+
   /** Returns the column of a {@code conjunct} that {@link #matchConjunct} accepts. */
   static Expression getColumn(Expression conjunct) {
     return conjunct instanceof Call call ? call.getArgument(0) : conjunct;

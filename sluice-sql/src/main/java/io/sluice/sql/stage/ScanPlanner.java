@@ -22,9 +22,13 @@ import java.util.function.ToIntFunction;
 
 /** Plans scans, and separates the conjuncts that storage can enforce from the others. */
 final class ScanPlanner {
+  /** Each execution sorts an array once for each predicate, so a plan has only this many. */
+  private static final int MAX_ARRAY_PREDICATE_COUNT = 16;
+
   private final Partitioning partitioning;
   private final ToIntFunction<Scan> shardKeyIndexes;
   private int scanCount;
+  private int arrayPredicateCount;
 
   /**
    * {@code shardKeyIndexes} returns the position of a scan's shard key among its columns, or -1.
@@ -46,13 +50,14 @@ final class ScanPlanner {
     for (Expression conjunct : splitConjuncts(predicate)) {
       ColumnTest test = ColumnTest.matchConjunct(conjunct);
       if (test != null && isEnforceable(test)) {
-        predicates.add(
-            new ScanPredicate(
-                layout.indexOf(test.column()),
-                test.comparison(),
-                test.operands().stream().distinct().toList()));
+        predicates.add(createPredicate(test, layout));
       } else {
         residual.add(Fragment.resolveExpression(conjunct, layout));
+        if (ColumnTest.matchArrayMembership(conjunct) instanceof ColumnTest membership
+            && isEnforceable(membership)
+            && arrayPredicateCount++ < MAX_ARRAY_PREDICATE_COUNT) {
+          predicates.add(createPredicate(membership, layout));
+        }
       }
     }
     PlanNode node =
@@ -73,6 +78,13 @@ final class ScanPlanner {
         keyIndex < 0
             ? partitioning
             : Partitioning.createSharded(List.of(scan.outputs().get(keyIndex))));
+  }
+
+  private static ScanPredicate createPredicate(ColumnTest test, List<ColumnReference> layout) {
+    return new ScanPredicate(
+        layout.indexOf(test.column()),
+        test.comparison(),
+        test.operands().stream().distinct().toList());
   }
 
   /**

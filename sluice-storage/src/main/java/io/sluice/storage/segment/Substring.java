@@ -47,6 +47,11 @@ public final class Substring {
     }
   }
 
+  /** Also makes each row with the ASCII character {@code value} a candidate. */
+  public void addCandidateByte(char value) {
+    byteTransitions[value] = INTERRUPTION;
+  }
+
   /** Returns the transition of each code of {@code symbols}. */
   long[] createTransitions(SymbolTable symbols) {
     long[] transitions = new long[BYTE_VALUE_COUNT];
