@@ -1,9 +1,9 @@
 package io.sluice.function;
 
-import io.sluice.columnar.Value;
 import io.sluice.columnar.ArrayCodec;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.TypeKind;
+import io.sluice.columnar.Value;
 import io.sluice.function.json.JsonExtraction;
 import io.sluice.function.json.JsonFunctions;
 import io.sluice.function.number.RoundingFunctions;
@@ -49,7 +49,9 @@ public final class CallFusion {
         && inner.type().equals(DataType.NUMERIC)
         && inner.getArgument(0).type().equals(DataType.DOUBLE)) {
       Expression digitCount =
-          call.arguments().size() > 1 ? call.getArgument(1) : new Constant(Value.fromLong(0), DataType.INTEGER);
+          call.arguments().size() > 1
+              ? call.getArgument(1)
+              : new Constant(Value.fromLong(0), DataType.INTEGER);
       return Expressions.createCall("round", call.type(), inner.getArgument(0), digitCount);
     }
     if (call.name().equals("subscript") && inner.type().kind() == TypeKind.JSONB) {

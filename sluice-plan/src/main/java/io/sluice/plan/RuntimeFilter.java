@@ -5,6 +5,8 @@ package io.sluice.plan;
  * rows whose value is not among the keys, and is correct without doing so.
  *
  * @param filterId the same in the join and in the scan, and unique in the plan
- * @param index in a join, the position in its keys; in a scan, the position in its columns
+ * @param index in a scan, the position in its columns. In a join, the position in its keys followed
+ *     by the conjuncts of its condition. Such a conjunct is an inequality between the scanned
+ *     column and right values, whose extreme bounds the scan
  */
 public record RuntimeFilter(int filterId, int index) {}

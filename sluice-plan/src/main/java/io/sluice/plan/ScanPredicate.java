@@ -7,9 +7,9 @@ import java.util.List;
  *
  * @param columnIndex the position in {@link PlanNode.Scan#columns}
  * @param operands row-independent expressions in the column's representation, although an integer
- *     may lie outside the column type's range. A NULL operand matches no row. The only
- *     operand of IN may also be an array of such values. The scan may then pass further rows, so its
- *     filter must repeat the condition
+ *     may lie outside the column type's range. A NULL operand matches no row. The only operand of
+ *     IN may also be an array of such values. The scan may then pass further rows, so its filter
+ *     must repeat the condition
  */
 public record ScanPredicate(int columnIndex, Comparison comparison, List<Expression> operands) {
 

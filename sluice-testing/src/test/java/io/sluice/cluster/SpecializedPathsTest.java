@@ -28,13 +28,62 @@ class SpecializedPathsTest {
           new Column("event_time", DataType.TIMESTAMP),
           new Column("visitor_id", DataType.BIGINT),
           new Column("url", DataType.TEXT),
-          new Column("amount", DataType.BIGINT));
+          new Column("amount", DataType.BIGINT),
+          new Column("payload", DataType.JSON));
 
   /** The reference statement has the text between braces, and {@code sql} lacks it. */
   record Shape(FastPath path, String sql) {}
 
   static List<Shape> listShapes() {
     return List.of(
+        new Shape(
+            FastPath.STORED_DOCUMENT_SEARCHES,
+            """
+            SELECT (SELECT count(*) FROM e WHERE payload::text{ || ''} LIKE '%"plan": "p$number"%'),
+              (SELECT count(*) FROM e WHERE payload::text{ || ''} ILIKE '%P1_7%' OR payload::text LIKE '%: $number0,%'),
+              (SELECT count(*) FROM e WHERE lower(payload::text{ || ''}) LIKE '%p$number%')\
+            """),
+        new Shape(
+            FastPath.LISTED_ARRAY_CONSTRAINTS,
+            """
+            SELECT (SELECT count(*) FROM e WHERE visitor_id{ + 0} = ANY (E'\\173$visitor,5,NULL\\175')),
+              (SELECT count(*) FROM e WHERE url{ || ''} = ANY (E'\\173/page-7?click=$number,/page-1?click=1\\175')),
+              (SELECT count(*) FROM e WHERE amount{ + 0} = ANY (CASE WHEN $number < 1500 THEN ARRAY[$number, 7]::bigint[] END)),
+              (SELECT count(*) FROM e WHERE amount{ + 0} = ANY (E'\\173\\175'))\
+            """),
+        new Shape(
+            FastPath.BOUNDED_ARRAY_CONSTRAINTS,
+            "SELECT count(*), sum(amount) FROM e WHERE amount{ + 0} = ANY (E'\\173NULL,$number,%s-5\\175')"
+                .formatted("700,900,NULL,".repeat(11_000))),
+        new Shape(
+            FastPath.JOIN_RANGE_FILTERS,
+            """
+            , w AS (SELECT * FROM e ORDER BY event_time LIMIT 40 OFFSET $number)
+            SELECT (SELECT (count(*), sum(e.amount))::text FROM e JOIN w ON e.visitor_id % 7 = w.visitor_id % 7
+                    AND e.event_time{ + interval '0'} BETWEEN w.event_time AND w.event_time + w.amount * interval '10 ms'),
+              (SELECT count(*) FROM w WHERE NOT EXISTS (SELECT FROM e WHERE e.url = w.url AND e.event_time{ + interval '0'} < w.event_time))\
+            """),
+        new Shape(
+            FastPath.JOIN_SORTED_CHAINS,
+            """
+            SELECT count(*), count(w.url), sum(e.amount * w.amount)
+            FROM e LEFT JOIN (SELECT * FROM e WHERE visitor_id % 13 = $number % 13) w ON e.amount % 40 = w.amount % 40
+              AND (e.event_time >= w.event_time AND e.event_time < w.event_time + w.amount * interval '10 ms'){ IS TRUE}\
+            """),
+        new Shape(
+            FastPath.JOIN_SORTED_CHAINS,
+            """
+            SELECT count(*), sum(e.amount - w.amount)
+            FROM e JOIN (SELECT * FROM e WHERE visitor_id % 29 = $number % 29) w ON left(e.url, 7) = left(w.url, 7) AND e.amount % 2 IS NOT DISTINCT FROM w.amount % 2
+              AND (w.amount::float8 > e.amount - 50.5::float8 AND (w.visitor_id IS NULL OR w.visitor_id <= e.visitor_id) AND w.amount <= e.amount + $number){ IS TRUE}\
+            """),
+        new Shape(
+            FastPath.ROW_KERNEL_RUNS,
+            """
+            SELECT to_timestamp(floor(extract(epoch FROM event_time) / ($number / 50 + 1)){ + amount % 2}){ - amount % 2 * interval '1 s'},
+              date_trunc('minute', event_time) + (extract(second FROM event_time)::int / 15{ + amount % 2}) * interval '15 s'{ - amount % 2 * interval '15 s'}, count(*)
+            FROM e WHERE amount IS NOT NULL GROUP BY 1, 2 ORDER BY 1, 2\
+            """),
         new Shape(
             FastPath.BLOCKS_SKIPPED_BY_INDEX,
             "SELECT * FROM e WHERE visitor_id{ + 0} IN ($visitor, 5) ORDER BY 1"),
@@ -156,10 +205,15 @@ class SpecializedPathsTest {
               random.nextInt(50) == 0
                   ? Values.NULL
                   : Value.fromText("/page-%d?click=%d".formatted(index % 8, index / 8)),
-              random.nextInt(4) == 0
-                  ? Values.NULL
-                  : Value.fromLong(random.nextInt(-2_000, 5_000))));
+              random.nextInt(4) == 0 ? Values.NULL : Value.fromLong(random.nextInt(-2_000, 5_000)),
+              index % 50 == 0 ? Values.NULL : Value.fromText(createDocument(index))));
     }
     return rows;
+  }
+
+  /** The canonical text differs in its spaces, its order of keys, an exponent and an escape. */
+  private static String createDocument(int index) {
+    return "{\"plan\":\"%s%d\",\"n\":%de1,\"serial\":%d}"
+        .formatted(index % 7 == 0 ? "\\u0070" : "p", index % 3_000, index % 2_999, index);
   }
 }

@@ -9,13 +9,17 @@ import io.sluice.execution.operator.QueryContext;
 import io.sluice.execution.reuse.JoinTableDefinition;
 import io.sluice.execution.rows.ColumnEncoding;
 import io.sluice.execution.scan.ScanInputs;
+import io.sluice.plan.Expression;
+import io.sluice.plan.Expressions;
 import io.sluice.plan.JoinKey;
 import io.sluice.plan.JoinType;
 import io.sluice.plan.PlanNode;
 import io.sluice.plan.RuntimeFilter;
 import io.sluice.plan.TableScope;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +37,12 @@ public final class JoinFactory implements OperatorFactory {
   final List<RangeBound> rangeBounds;
   final List<RangeBound> periodBounds;
   final List<JoinAlternative> alternatives;
+
+  /** The runtime filters of keys. */
   final List<RuntimeFilter> runtimeFilters;
+
+  /** By filter id, the bounds of the other runtime filters. */
+  final Map<Integer, RangeBound> filterBounds = new LinkedHashMap<>();
 
   /** The positions among the right columns of those in the output, in ascending order. */
   final int[] rightOutputIndexes;
@@ -92,7 +101,7 @@ public final class JoinFactory implements OperatorFactory {
     outputIndexes = node.outputIndexes().stream().mapToInt(Integer::intValue).toArray();
     condition = node.condition() == null ? null : JoinExpression.compile(node.condition());
     rangeBounds =
-        node.condition() == null || !keys.isEmpty()
+        node.condition() == null
             ? List.of()
             : RangeBound.findBounds(node.condition(), leftTypes.size());
     periodBounds =
@@ -101,7 +110,16 @@ public final class JoinFactory implements OperatorFactory {
             : PeriodMatcher.findPeriodBounds(node.condition(), leftTypes.size());
     alternatives = JoinAlternative.findAlternatives(node);
     tableDefinition = alternatives.isEmpty() ? JoinTableDefinition.findDefinition(node) : null;
-    runtimeFilters = node.runtimeFilters();
+    runtimeFilters =
+        node.runtimeFilters().stream().filter(filter -> filter.index() < keys.size()).toList();
+    for (RuntimeFilter filter : node.runtimeFilters()) {
+      if (filter.index() >= keys.size() && node.condition() instanceof Expression test) {
+        RangeBound.findBounds(
+                Expressions.splitConjuncts(test).get(filter.index() - keys.size()),
+                leftTypes.size())
+            .forEach(bound -> filterBounds.put(filter.filterId(), bound));
+      }
+    }
     rightOutputIndexes =
         Arrays.stream(outputIndexes)
             .map(index -> index - leftTypes.size())
@@ -137,6 +155,16 @@ public final class JoinFactory implements OperatorFactory {
         List.of(),
         isSwapped,
         null);
+  }
+
+  /**
+   * Returns whether sorted chains could replace those of the keys. One bound would exclude only
+   * half of a chain, and {@link UnmatchedRowCursor} already shortens the chains that it visits.
+   */
+  boolean hasKeyedRange() {
+    return !keys.isEmpty()
+        && type.outputsLeftColumns()
+        && rangeBounds.stream().map(RangeBound::rightIsGreater).distinct().count() == 2;
   }
 
   /** Returns whether the result has a row for each matching pair. */

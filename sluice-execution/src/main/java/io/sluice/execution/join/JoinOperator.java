@@ -194,6 +194,7 @@ final class JoinOperator implements Operator {
       scanFilters.add(new JoinScanFilter(table, index));
       context.publishScanFilter(join.runtimeFilters.get(index).filterId(), scanFilters.getLast());
     }
+    table.getRangeFilters().forEach(context::publishScanFilter);
     probe = new TableProbe(join, build, () -> doesRemainingWork, context);
     return passFirstLeftBatch();
   }

@@ -4,6 +4,7 @@ import io.sluice.columnar.Batch;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.Dictionary;
 import io.sluice.columnar.DictionaryVector;
+import io.sluice.execution.operator.FastPath;
 import io.sluice.execution.operator.QueryContext;
 import io.sluice.execution.operator.ScanFilter;
 import io.sluice.execution.rows.AppendBuffers;
@@ -16,7 +17,10 @@ import io.sluice.runtime.memory.MemoryAccount;
 import io.sluice.runtime.scheduler.Waker;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +52,13 @@ final class JoinTable {
   private final RowStore rows;
   private final StateArena matchArena;
   private final PagedBits matchedRows;
+
+  /** By filter id. A cached table has none, because they may depend on parameters. */
+  private final Map<Integer, RangeScanFilter> rangeFilters = new LinkedHashMap<>();
+
+  /** By the index whose chains they sort. They may depend on parameters, so none is cached. */
+  private final Map<KeyIndex, SortedChains> sortedChains = new HashMap<>();
+
   private int rowCount;
   private @Nullable CodedColumn codedKey;
   private @Nullable JoinIndex codeIndex;
@@ -60,6 +71,9 @@ final class JoinTable {
 
   /** One for each runtime filter. Null until they and the index of values are complete. */
   private volatile @Nullable List<KeyFilter> valueFilters;
+
+  /** An index that is complete once {@code schedule} has run. */
+  record SortedChains(RangeIndex index, BuildSchedule schedule, StateArena arena) {}
 
   /** {@code concurrent} tells whether several threads index and probe the table. */
   JoinTable(JoinFactory join, boolean concurrent, QueryContext query) {
@@ -189,10 +203,13 @@ final class JoinTable {
     if (join.type.tracksRightMatches()) {
       matchedRows.scheduleAllocation(schedule, rowCount / Long.SIZE + 1);
     }
+    join.filterBounds.forEach((filterId, bound) ->
+        rangeFilters.put(
+            filterId, new RangeScanFilter(bound, join.leftTypes.size(), this, query, schedule)));
     if (!join.alternatives.isEmpty()) {
       valueIndex = new AlternativeIndex(join, this, query, schedule);
     } else if (join.keys.isEmpty()) {
-      valueIndex = new RangeIndex(join, this, query, schedule);
+      valueIndex = new RangeIndex(join, this, null, arena, query, schedule);
     } else if (join.keys.size() == 1
         && rows.getColumn(join.rightKeyIndexes[0]) instanceof CodedColumn key) {
       codedKey = key;
@@ -233,6 +250,27 @@ final class JoinTable {
       scheduleValueIndex(valueSchedule);
     }
     return valueSchedule;
+  }
+
+  /** Returns the sorted form of the chains of {@code keys}, or null if memory is short. */
+  synchronized @Nullable SortedChains trySortChains(KeyIndex keys, Waker phaseWaker) {
+    if (!sortedChains.containsKey(keys)) {
+      var chainArena =
+          new StateArena(
+              query.getMemory().createAccount(), query.getMemory().getPool().getPagePool());
+      long byteCount = RangeIndex.estimateKeyedRowBytes(join.rangeBounds.size()) * rowCount;
+      // As much again must remain for the other operators, because the index cannot spill.
+      if (!chainArena.tryReserveBytes(2 * byteCount)) {
+        chainArena.releaseAll();
+        return null;
+      }
+      chainArena.reserveBytes(-2 * byteCount);
+      FastPath.JOIN_SORTED_CHAINS.recordUse();
+      var schedule = new BuildSchedule(phaseWaker);
+      var index = new RangeIndex(join, this, keys, chainArena, query, schedule);
+      sortedChains.put(keys, new SortedChains(index, schedule, chainArena));
+    }
+    return sortedChains.get(keys);
   }
 
   /** Returns the rows. In an outer join, the row after the last one has only NULLs. */
@@ -288,6 +326,10 @@ final class JoinTable {
     return filters == null ? null : filters.get(filterIndex);
   }
 
+  Map<Integer, RangeScanFilter> getRangeFilters() {
+    return rangeFilters;
+  }
+
   /** Returns the keys for a position in the join's runtime filters if there are few, or null. */
   @Nullable ColumnVector listFewKeys(int filterIndex) {
     int keyIndex = join.rightKeyIndexes[join.runtimeFilters.get(filterIndex).index()];
@@ -307,7 +349,9 @@ final class JoinTable {
   }
 
   /** Releases all but {@link #getMatchedRows}, and returns the arena of those. */
-  StateArena releaseRows() {
+  synchronized StateArena releaseRows() {
+    sortedChains.values().forEach(chains -> chains.arena().releaseAll());
+    sortedChains.clear();
     arena.releaseAll();
     memory.releaseAll();
     return matchArena;

@@ -177,6 +177,20 @@ final class KeyIndex implements JoinIndex {
     }
   }
 
+  /** Returns the first row of the chain of each table row in {@code [start, end)}. */
+  Int64Vector findChains(int start, int end) {
+    int count = end - start;
+    int[] rows = new int[count];
+    Batch keys = new RightColumns(keyColumns).gatherRange(start, end, rows);
+    findRows(keys, rows, new long[count], new long[count]);
+    Int64Vector chains = new Int64Vector();
+    long[] firstRows = chains.resetRows(count);
+    for (int index = 0; index < count; index++) {
+      firstRows[index] = rows[index];
+    }
+    return chains;
+  }
+
   /** Adds a phase that passes the words of all rows to {@code task}. */
   private void scheduleWords(JoinTable table, BuildSchedule schedule, WordTask task) {
     int stepSize = Math.min(table.getRowCount(), table.getStepRowCount());

@@ -37,9 +37,15 @@ final class Prober implements Operator {
     EMITTING_RIGHT_ROWS
   }
 
+  /** Searching and sorting a row cost about as much as testing this many pairs. */
+  private static final int PAIRS_PER_SEARCH = 2;
+
+  private static final int PAIRS_PER_SORTED_ROW = 4;
+
   private final JoinFactory join;
   private final JoinType type;
   private final JoinTable table;
+  private final JoinIndex index;
   private final @Nullable MatchHistory history;
   private final MemoryAccount memory;
   private final StateArena arena;
@@ -58,6 +64,9 @@ final class Prober implements Operator {
   private int maxPairCount;
   private int nextRightRow;
   private long outputBytes;
+
+  /** The rejected pairs, less the cost of a search in sorted chains for each left row. */
+  private long avoidablePairCount;
 
   /** For each left row, a right row that matches it, or {@link WordIndex#NO_ROW}. */
   private int[] matches = {};
@@ -79,6 +88,7 @@ final class Prober implements Operator {
     this.join = join;
     this.type = join.type;
     this.table = table;
+    this.index = index;
     this.history = history;
     this.memory = query.getMemory().createAccount();
     this.arena = new StateArena(memory, query.getMemory().getPool().getPagePool());
@@ -158,6 +168,16 @@ final class Prober implements Operator {
     memory.releaseAll();
   }
 
+  /** Returns the index if sorting its chains would have paid since the last time, or else null. */
+  @Nullable KeyIndex pollCostlyIndex() {
+    if (avoidablePairCount > (long) PAIRS_PER_SORTED_ROW * table.getRowCount() + Batch.MAX_ROW_COUNT
+        && index instanceof KeyIndex keys) {
+      avoidablePairCount = 0;
+      return join.hasKeyedRange() ? keys : null;
+    }
+    return null;
+  }
+
   private int probeBatch() {
     if (!finder.tryEvaluateOperands(left)) {
       return 0;
@@ -212,6 +232,7 @@ final class Prober implements Operator {
     if (!type.outputsLeftColumns() && filter.acceptsAllPairs()) {
       skipVisitedChains(rowCount);
     }
+    avoidablePairCount -= (long) PAIRS_PER_SEARCH * rowCount;
     cursors.startChains(matches, rowCount, finder);
     Arrays.fill(matches, 0, rowCount, WordIndex.NO_ROW);
     if (history != null) {
@@ -256,7 +277,9 @@ final class Prober implements Operator {
         filter.hasDeferredPairs()
             ? filter.takeDeferredPairs(leftRows, rightRows)
             : cursors.listPairs(leftRows, rightRows, maxPairCount);
+    avoidablePairCount += count;
     count = filter.retainMatches(left, leftRows, rightRows, count);
+    avoidablePairCount -= count;
     markRightRows(count);
     if (type == JoinType.INNER || type == JoinType.RIGHT) {
       return emitPairs(count);

@@ -22,38 +22,65 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The index of a join without keys: one chain of all right rows, of which each left row visits a
+ * The index of a join's inequalities: one chain of all right rows, of which each left row visits a
  * section.
  *
  * <p>With {@link RangeBound}s, the chain is sorted by the right value of the first one. Each bound
  * has an ascending <em>envelope</em> along the chain: the running maximum of its right values if
  * they must be greater than the left value, and otherwise the minimum of those that remain. A
  * binary search of an envelope therefore excludes a prefix or a suffix of the chain.
+ *
+ * <p>With keys, each chain of a {@link KeyIndex} is a <em>group</em> of adjacent positions, which
+ * is sorted and has envelopes of its own.
  */
 final class RangeIndex implements JoinIndex {
   private final List<RangeBound> bounds;
   private final JoinTable table;
+  private final StateArena buildArena;
+  private final @Nullable KeyIndex keys;
   private final int rowCount;
   private final PagedInts nextRows;
+
+  /** The right value of each bound and, with keys, the first row of the chain. */
   private final RowStore rightValues;
+
+  /** By the first row of a chain of {@link #keys}, the positions of its group. */
+  private final PagedInts groupStarts;
+
+  private final PagedInts groupEnds;
   private final PagedLongs[] envelopes;
   private final BoundOperands rightOperands;
   private @Nullable RowSorter sorter;
 
   /** Creates the index of {@code table}, which is complete once {@code schedule} has run. */
-  RangeIndex(JoinFactory join, JoinTable table, QueryContext query, BuildSchedule schedule) {
+  RangeIndex(
+      JoinFactory join,
+      JoinTable table,
+      @Nullable KeyIndex keys,
+      StateArena arena,
+      QueryContext query,
+      BuildSchedule schedule) {
+    this.keys = keys;
+    this.buildArena = arena;
+    this.groupStarts = new PagedInts(arena, 0);
+    this.groupEnds = new PagedInts(arena, 0);
     this.bounds = join.rangeBounds;
     this.table = table;
     this.rowCount = table.getRowCount();
-    List<DataType> types = bounds.stream().map(RangeBound::type).toList();
-    this.nextRows = new PagedInts(table.getArena(), WordIndex.NO_ROW);
-    this.rightValues = new RowStore(types, table.getArena());
+    List<DataType> types =
+        Stream.concat(
+                bounds.stream().map(RangeBound::type),
+                Stream.of(DataType.BIGINT).filter(_ -> keys != null))
+            .toList();
+    this.nextRows = new PagedInts(arena, WordIndex.NO_ROW);
+    this.rightValues = new RowStore(types, arena);
     this.envelopes = new PagedLongs[bounds.size()];
-    Arrays.setAll(envelopes, _ -> new PagedLongs(table.getArena(), 0));
-    this.rightOperands = new BoundOperands(true, query, table.getArena());
+    Arrays.setAll(envelopes, _ -> new PagedLongs(arena, 0));
+    this.rightOperands = new BoundOperands(true, query, arena);
     if (!bounds.isEmpty()) {
       schedule.addResumablePhase(
           rowCount, table.getStepRowCount(), (start, end) -> tryAppendValues(join, start, end));
@@ -62,6 +89,8 @@ final class RangeIndex implements JoinIndex {
       schedule.addSerialPhase(
           rowCount, WordIndex.ALLOCATION_STEP_SIZE, (_, end) -> nextRows.ensureLength(end));
       schedule.addParallelPhase(rowCount, Batch.MAX_ROW_COUNT, this::linkRows);
+      schedule.addSerialPhase(
+          keys == null ? 0 : rowCount, Batch.MAX_ROW_COUNT, this::delimitGroups);
     }
   }
 
@@ -70,9 +99,16 @@ final class RangeIndex implements JoinIndex {
     return RowSorter.BYTES_PER_ROW + Integer.BYTES + boundCount * (2L * Long.BYTES + 1);
   }
 
+  /** Like {@link #estimateRowBytes}, with the first row of the chain and the ends of a group. */
+  static long estimateKeyedRowBytes(int boundCount) {
+    return estimateRowBytes(boundCount) + Long.BYTES + 2 * Integer.BYTES;
+  }
+
   @Override
   public Finder createFinder(QueryContext query, StateArena arena) {
-    return new SectionFinder(query, arena);
+    return keys == null
+        ? new SectionFinder(query, arena)
+        : new GroupFinder(keys.createFinder(query, arena), query, arena);
   }
 
   @Override
@@ -94,7 +130,7 @@ final class RangeIndex implements JoinIndex {
 
   @Override
   public boolean hasKeyCollisions() {
-    return false;
+    return keys != null && keys.hasKeyCollisions();
   }
 
   private boolean tryAppendValues(JoinFactory join, int start, int end) {
@@ -103,7 +139,12 @@ final class RangeIndex implements JoinIndex {
     if (!rightOperands.tryEvaluateRows(columns, end - start)) {
       return false;
     }
-    Batch values = new Batch(bounds.size());
+    Batch values = new Batch(bounds.size() + (keys == null ? 0 : 1));
+    if (keys != null) {
+      values.setColumn(bounds.size(), keys.findChains(start, end));
+      groupStarts.ensureLength(end);
+      groupEnds.ensureLength(end);
+    }
     for (int index = 0; index < bounds.size(); index++) {
       values.setColumn(index, rightOperands.getValues(index));
       envelopes[index].ensureLength(end);
@@ -116,10 +157,12 @@ final class RangeIndex implements JoinIndex {
   /** Does one step of the sort, and returns whether it is complete. */
   private boolean sortRows(List<DataType> types) {
     if (sorter == null) {
-      SortKey key = SortKey.createAscending(new ColumnReference(0, types.getFirst()));
-      sorter =
-          new RowSorter(
-              new SortOrder(types, List.of(key)), rightValues, rowCount, table.getArena());
+      List<SortKey> order = new ArrayList<>();
+      if (keys != null) {
+        order.add(SortKey.createAscending(new ColumnReference(bounds.size(), DataType.BIGINT)));
+      }
+      order.add(SortKey.createAscending(new ColumnReference(0, types.getFirst())));
+      sorter = new RowSorter(new SortOrder(types, order), rightValues, rowCount, buildArena);
     }
     sorter.sortStep();
     return sorter.getSortedCount() == rowCount;
@@ -131,13 +174,20 @@ final class RangeIndex implements JoinIndex {
       RangeBound bound = bounds.get(index);
       Int64Column column = (Int64Column) rightValues.getColumn(index);
       boolean forward = bound.rightIsGreater();
-      long extreme = forward ? Long.MIN_VALUE : Long.MAX_VALUE;
+      long initialExtreme = forward ? Long.MIN_VALUE : Long.MAX_VALUE;
+      long extreme = initialExtreme;
+      int group = WordIndex.NO_ROW;
       if (start > 0) {
-        extreme = envelopes[index].getLong(forward ? start - 1 : rowCount - start);
+        int previousPosition = forward ? start - 1 : rowCount - start;
+        extreme = envelopes[index].getLong(previousPosition);
+        group = getGroup(getRow(previousPosition));
       }
       for (int step = start; step < end; step++) {
         int position = forward ? step : rowCount - 1 - step;
         int row = getRow(position);
+        int previousGroup = group;
+        group = getGroup(row);
+        extreme = group == previousGroup ? extreme : initialExtreme;
         if (!column.isNull(row)) {
           long value = getOrderedValue(bound, column.getValues().getLong(row));
           extreme = forward ? Math.max(extreme, value) : Math.min(extreme, value);
@@ -151,6 +201,25 @@ final class RangeIndex implements JoinIndex {
     for (int position = start; position < end; position++) {
       nextRows.setInt(getRow(position), getRow(position + 1));
     }
+  }
+
+  private void delimitGroups(int start, int end) {
+    for (int position = start; position < end; position++) {
+      int group = getGroup(getRow(position));
+      if (group != WordIndex.NO_ROW) {
+        if (groupEnds.getInt(group) == 0) {
+          groupStarts.setInt(group, position);
+        }
+        groupEnds.setInt(group, position + 1);
+      }
+    }
+  }
+
+  /** Returns the first row of the chain of {@code row}, which is absent if its key is NULL. */
+  private int getGroup(int row) {
+    return keys == null
+        ? 0
+        : (int) ((Int64Column) rightValues.getColumn(bounds.size())).getValues().getLong(row);
   }
 
   private int getRow(int position) {
@@ -189,13 +258,23 @@ final class RangeIndex implements JoinIndex {
     }
   }
 
-  private int countLesserElements(PagedLongs envelope, long value) {
-    int count = 0;
-    for (int length = rowCount; length > 0; length /= 2) {
-      int step = (length + 1) / 2;
-      count += envelope.getLong(count + step - 1) < value ? step : 0;
+  /**
+   * Returns where bound {@code index} starts or ends the section of the ordered left {@code value},
+   * among the positions {@code [start, end)} of one group.
+   */
+  private int findPosition(int index, long value, int start, int end) {
+    boolean isSectionStart = bounds.get(index).rightIsGreater();
+    if (!isSectionStart && value == Long.MAX_VALUE) {
+      return end;
     }
-    return count;
+    long limit = isSectionStart ? value : value + 1;
+    PagedLongs envelope = envelopes[index];
+    int position = start;
+    for (int length = end - start; length > 0; length /= 2) {
+      int step = (length + 1) / 2;
+      position += step & (int) RowKernels.getLessMask(envelope.getLong(position + step - 1), limit);
+    }
+    return position;
   }
 
   /** The left or the right operands of all bounds. */
@@ -223,6 +302,70 @@ final class RangeIndex implements JoinIndex {
 
     Int64Vector getValues(int boundIndex) {
       return evaluators.get(boundIndex).getValues();
+    }
+  }
+
+  /** Narrows the chain of each left row's keys to a section of its group. */
+  private final class GroupFinder implements Finder {
+    private final Finder chainFinder;
+    private final StateArena arena;
+    private final BoundOperands operands;
+    private int[] rows = {};
+    private int[] starts = {};
+    private int[] ends = {};
+
+    GroupFinder(Finder chainFinder, QueryContext query, StateArena arena) {
+      this.chainFinder = chainFinder;
+      this.arena = arena;
+      this.operands = new BoundOperands(false, query, arena);
+    }
+
+    @Override
+    public boolean tryEvaluateOperands(Batch left) {
+      return operands.tryEvaluateRows(left::getColumn, left.getRowCount());
+    }
+
+    @Override
+    public void findFirstRows(Batch left, int[] firstRows) {
+      int leftCount = left.getRowCount();
+      rows = arena.ensureBuffer(rows, leftCount);
+      starts = arena.ensureBuffer(starts, leftCount);
+      ends = arena.ensureBuffer(ends, leftCount);
+      chainFinder.findFirstRows(left, firstRows);
+      int count = RowKernels.listNonNegativeRows(firstRows, leftCount, rows);
+      for (int index = 0; index < count; index++) {
+        int row = rows[index];
+        starts[row] = groupStarts.getInt(firstRows[row]);
+        ends[row] = groupEnds.getInt(firstRows[row]);
+      }
+      for (int boundIndex = 0; boundIndex < bounds.size(); boundIndex++) {
+        narrowSections(boundIndex, count);
+      }
+      for (int index = 0; index < count; index++) {
+        int row = rows[index];
+        firstRows[row] = starts[row] < ends[row] ? getRow(starts[row]) : WordIndex.NO_ROW;
+      }
+    }
+
+    @Override
+    public int getEndRow(int leftRow) {
+      return getRow(ends[leftRow]);
+    }
+
+    private void narrowSections(int boundIndex, int count) {
+      RangeBound bound = bounds.get(boundIndex);
+      Int64Vector values = operands.getValues(boundIndex);
+      long[] words = values.getValues();
+      int[] positions = bound.rightIsGreater() ? starts : ends;
+      for (int index = 0; index < count; index++) {
+        int row = rows[index];
+        if (values.isNull(row)) {
+          ends[row] = starts[row];
+        } else {
+          positions[row] =
+              findPosition(boundIndex, getOrderedValue(bound, words[row]), starts[row], ends[row]);
+        }
+      }
     }
   }
 
@@ -302,8 +445,10 @@ final class RangeIndex implements JoinIndex {
       for (int row = 0; bound.type().isFloatingPoint() && row < count; row++) {
         searched[row] = getOrderedValue(bound, words[row]);
       }
-      int minPosition = findPosition(index, ~RowKernels.findGreatest(searched, 0, count, -1));
-      int maxPosition = findPosition(index, RowKernels.findGreatest(searched, 0, count, 0));
+      int minPosition =
+          findPosition(index, ~RowKernels.findGreatest(searched, 0, count, -1), 0, rowCount);
+      int maxPosition =
+          findPosition(index, RowKernels.findGreatest(searched, 0, count, 0), 0, rowCount);
       if (bound.rightIsGreater()) {
         commonStart = Math.max(commonStart, minPosition);
       } else {
@@ -327,17 +472,6 @@ final class RangeIndex implements JoinIndex {
           ends[row] = Math.min(ends[row], positions[row]);
         }
       }
-    }
-
-    /**
-     * Returns where bound {@code index} starts or ends the section of the ordered left {@code
-     * value}.
-     */
-    private int findPosition(int index, long value) {
-      if (bounds.get(index).rightIsGreater()) {
-        return countLesserElements(envelopes[index], value);
-      }
-      return value == Long.MAX_VALUE ? rowCount : countLesserElements(envelopes[index], value + 1);
     }
   }
 }

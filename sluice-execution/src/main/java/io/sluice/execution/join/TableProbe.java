@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Joins left batches with a table in memory, through its index of dictionary codes while the left
  * keys share that dictionary, and otherwise through its index of values, which it builds on demand.
+ * It also sorts the chains of either index once the join's inequalities have rejected enough pairs.
  */
 final class TableProbe implements Operator {
   private final JoinFactory join;
@@ -24,8 +25,10 @@ final class TableProbe implements Operator {
   /** Null until the first left rows or their end, so that a waiting instance stays small. */
   private @Nullable Prober prober;
 
-  /** A batch that waits for the index of values. */
+  /** A batch that waits for {@link #awaitedChains}, or else for the index of values. */
   private @Nullable Batch waitingBatch;
+
+  private JoinTable.@Nullable SortedChains awaitedChains;
 
   TableProbe(
       JoinFactory join, JoinBuild build, BooleanSupplier leftFinisher, OperatorContext context) {
@@ -39,11 +42,24 @@ final class TableProbe implements Operator {
   @Override
   public OperatorStatus advance() {
     if (waitingBatch != null) {
-      OperatorStatus status = table.getValueSchedule(build::wakeInstances).runStep(context);
+      BuildSchedule schedule =
+          awaitedChains == null
+              ? table.getValueSchedule(build::wakeInstances)
+              : awaitedChains.schedule();
+      OperatorStatus status = schedule.runStep(context);
       if (status != OperatorStatus.FINISHED) {
         return status;
       }
-      prober = valueProber = createProber(table.getValueIndex());
+      if (awaitedChains == null) {
+        prober = valueProber = createProber(table.getValueIndex());
+      } else {
+        boolean probesCodes = prober == codeProber;
+        Objects.requireNonNull(prober).close();
+        prober = createProber(awaitedChains.index());
+        codeProber = probesCodes ? prober : codeProber;
+        valueProber = probesCodes ? valueProber : prober;
+        awaitedChains = null;
+      }
       prober.addInput(waitingBatch);
       waitingBatch = null;
     }
@@ -62,7 +78,14 @@ final class TableProbe implements Operator {
       waitingBatch = input;
       return;
     }
-    prober.addInput(input);
+    if (prober.pollCostlyIndex() instanceof KeyIndex keys) {
+      awaitedChains = table.trySortChains(keys, build::wakeInstances);
+    }
+    if (awaitedChains == null) {
+      prober.addInput(input);
+    } else {
+      waitingBatch = input;
+    }
   }
 
   @Override

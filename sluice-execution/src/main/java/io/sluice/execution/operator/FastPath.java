@@ -1,7 +1,7 @@
 package io.sluice.execution.operator;
 
-import io.sluice.function.kernel.RowKernel;
 import io.sluice.expression.ExpressionCounters;
+import io.sluice.function.kernel.RowKernel;
 import io.sluice.storage.segment.ColumnCounters;
 import java.util.concurrent.atomic.LongAdder;
 

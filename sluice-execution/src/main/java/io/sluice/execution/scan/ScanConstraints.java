@@ -1,15 +1,13 @@
 package io.sluice.execution.scan;
 
-import io.sluice.plan.ScanPredicate.Comparison;
-import java.util.stream.IntStream;
-import io.sluice.columnar.order.ValueOrder;
-import io.sluice.execution.operator.FastPath;
 import io.sluice.columnar.ArrayCodec;
+import io.sluice.columnar.Column;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.TypeKind;
-import io.sluice.columnar.Column;
 import io.sluice.columnar.Value;
+import io.sluice.columnar.order.ValueOrder;
 import io.sluice.columnar.text.FormatSettings;
+import io.sluice.execution.operator.FastPath;
 import io.sluice.execution.operator.QueryContext;
 import io.sluice.expression.CompiledExpression;
 import io.sluice.expression.ConstantContext;
@@ -18,6 +16,7 @@ import io.sluice.plan.Expression;
 import io.sluice.plan.Expressions;
 import io.sluice.plan.PlanNode;
 import io.sluice.plan.ScanPredicate;
+import io.sluice.plan.ScanPredicate.Comparison;
 import io.sluice.storage.source.ColumnConstraint;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -25,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /** The compiled predicates of a scan, from which coordinators prune and workers filter. */
 public final class ScanConstraints {
@@ -146,7 +146,8 @@ public final class ScanConstraints {
       }
     }
     return List.of(
-        new ColumnConstraint(column, Comparison.GREATER_OR_EQUAL, List.of(elements.getValue(minRow))),
+        new ColumnConstraint(
+            column, Comparison.GREATER_OR_EQUAL, List.of(elements.getValue(minRow))),
         new ColumnConstraint(column, Comparison.LESS_OR_EQUAL, List.of(elements.getValue(maxRow))));
   }
 }

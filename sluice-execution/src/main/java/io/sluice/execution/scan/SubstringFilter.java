@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class SubstringFilter {
   private static final Set<String> CASE_FUNCTIONS = Set.of("lower", "upper");
-  private static final Set<DataType> TEXT_TYPES = Set.of(DataType.TEXT, DataType.JSON, DataType.JSONB);
+  private static final Set<DataType> TEXT_TYPES =
+      Set.of(DataType.TEXT, DataType.JSON, DataType.JSONB);
   private static final int MAX_TEST_COUNT = 3;
 
   /** The flags of a block, and the transitions of one search. */
@@ -188,7 +189,10 @@ final class SubstringFilter {
         index < pattern.length && pattern[pattern.length - 1] != escape;
         index++) {
       byte value = pattern[index];
-      if (value == '%' || value == '_' || value == escape || (test.ignoresCase() && value < 0)
+      if (value == '%'
+          || value == '_'
+          || value == escape
+          || (test.ignoresCase() && value < 0)
           || (test.isCanonicalized() && JSON_SEPARATORS.indexOf(value) >= 0)) {
         start = index + 1;
         mayBeNumber = test.isCanonicalized();

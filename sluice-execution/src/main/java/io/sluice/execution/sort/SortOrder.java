@@ -200,7 +200,9 @@ public final class SortOrder {
       // Saturation keeps the order, and distinguishes all values that fit in 64 bits.
       return high == low >> 63 ? low : (high >> 63) ^ Long.MAX_VALUE;
     }
-    return type.kind() == TypeKind.UUID ? high ^ Long.MIN_VALUE : Intervals.getSaturatedSpan(high, low);
+    return type.kind() == TypeKind.UUID
+        ? high ^ Long.MIN_VALUE
+        : Intervals.getSaturatedSpan(high, low);
   }
 
   private static int compareAs(

@@ -1,11 +1,11 @@
 package io.sluice.function.comparison;
 
-import io.sluice.columnar.Intervals;
 import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int128Vector;
 import io.sluice.columnar.Int64Vector;
+import io.sluice.columnar.Intervals;
 import io.sluice.columnar.Layout;
 import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.order.ValueOrder;
@@ -120,7 +120,8 @@ final class ComparisonKernel implements Kernel {
     int count = call.getRowCount();
     leftKeys = leftKeys.length >= count ? leftKeys : new long[target.length];
     rightKeys = rightKeys.length >= count ? rightKeys : new long[target.length];
-    if (count == 0 || !tryComputeSpans(left, count, leftKeys)
+    if (count == 0
+        || !tryComputeSpans(left, count, leftKeys)
         || !tryComputeSpans(right, call.isScalar(1) ? 1 : count, rightKeys)) {
       return false;
     }

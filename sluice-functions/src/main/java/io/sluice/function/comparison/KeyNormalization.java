@@ -48,7 +48,10 @@ public final class KeyNormalization {
     int start = row.getStart(0);
     int end = row.getEnd(0);
     if (end - start <= Numerics.MAX_NARROW_BYTES) {
-      Numerics.appendTrimmed(Numerics.decodeUnscaled(data, start, end), Numerics.decodeScale(data, start), (BytesVector) row.getResult());
+      Numerics.appendTrimmed(
+          Numerics.decodeUnscaled(data, start, end),
+          Numerics.decodeScale(data, start),
+          (BytesVector) row.getResult());
     } else {
       row.returnDecimal(Numerics.trimScale(row.getDecimal(0)));
     }

@@ -1,10 +1,10 @@
 package io.sluice.function.kernel;
 
-import java.util.concurrent.atomic.LongAdder;
-import java.util.Arrays;
-import io.sluice.columnar.Int128Vector;
 import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.Int128Vector;
+import java.util.Arrays;
+import java.util.concurrent.atomic.LongAdder;
 
 /** Applies a {@link RowFunction} to each row that is not NULL by strictness. */
 public final class RowKernel implements Kernel {
@@ -50,8 +50,8 @@ public final class RowKernel implements Kernel {
   }
 
   /**
-   * Returns whether sampled rows equal their predecessors, as time buckets do, and all values have a
-   * fixed width. No volatile function has an argument.
+   * Returns whether sampled rows equal their predecessors, as time buckets do, and all values have
+   * a fixed width. No volatile function has an argument.
    */
   private static boolean hasRuns(Invocation call, FlatVector result) {
     int count = call.getRowCount();
@@ -95,7 +95,9 @@ public final class RowKernel implements Kernel {
     }
   }
 
-  /** Returns the first row before {@code end} whose arguments differ from those of {@code start}. */
+  /**
+   * Returns the first row before {@code end} whose arguments differ from those of {@code start}.
+   */
   private static int findRunEnd(Invocation call, int start, int end) {
     for (int index = 0; index < call.getArgumentCount(); index++) {
       if (!call.isScalar(index)) {

@@ -179,9 +179,7 @@ public final class RoundingFunctions {
   private static boolean tryRoundToNumeric(Row row, RoundingMode mode) {
     int digits = row.getInt(1, 0);
     long unscaled =
-        mode == RoundingMode.HALF_UP
-            ? findNearest(row.getDouble(0), digits)
-            : UNDECIDED;
+        mode == RoundingMode.HALF_UP ? findNearest(row.getDouble(0), digits) : UNDECIDED;
     if (unscaled != UNDECIDED && row.getResult() instanceof BytesVector numbers) {
       Numerics.appendUnscaled(unscaled, digits, numbers);
       return true;
@@ -219,8 +217,8 @@ public final class RoundingFunctions {
   }
 
   /**
-   * Returns {@code value} rounded to {@code digits} and unscaled, or {@link #UNDECIDED} near a half,
-   * where the result depends on the conversion to 15 digits.
+   * Returns {@code value} rounded to {@code digits} and unscaled, or {@link #UNDECIDED} near a
+   * half, where the result depends on the conversion to 15 digits.
    */
   static long findNearest(double value, int digits) {
     if (digits < 0 || digits > MAX_FIXED_DOUBLE_SCALE) {
@@ -228,7 +226,9 @@ public final class RoundingFunctions {
     }
     double scaled = value * Decimals.getPowerOfTen(digits);
     double nearest = Math.rint(scaled);
-    return Math.abs(scaled) < 1e12 && Math.abs(scaled - nearest) < 0.498 ? (long) nearest : UNDECIDED;
+    return Math.abs(scaled) < 1e12 && Math.abs(scaled - nearest) < 0.498
+        ? (long) nearest
+        : UNDECIDED;
   }
 
   private static FlatVector roundDoubles(Invocation call, RoundingMode mode) {

@@ -16,14 +16,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param isUpperBound whether it requires {@code value < bound} or {@code value <= bound}
  */
-record Inequality(Expression value, Expression bound, boolean isUpperBound, boolean isStrict) {
+public record Inequality(
+    Expression value, Expression bound, boolean isUpperBound, boolean isStrict) {
   private static final Set<String> LESS_NAMES =
       Set.of(FunctionNames.LESS, FunctionNames.LESS_OR_EQUAL);
   private static final Set<String> GREATER_NAMES =
       Set.of(FunctionNames.GREATER, FunctionNames.GREATER_OR_EQUAL);
 
   /** Returns {@code conjunct} as an inequality between the two sets of columns, if it is one. */
-  static @Nullable Inequality matchSides(
+  public static @Nullable Inequality matchSides(
       Expression conjunct, Set<ColumnReference> valueColumns, Set<ColumnReference> boundColumns) {
     if (!(conjunct instanceof Call(String name, List<Expression> operands, _))
         || !(LESS_NAMES.contains(name) || GREATER_NAMES.contains(name))

@@ -1,6 +1,5 @@
 package io.sluice.sql.optimizer;
 
-import java.util.ArrayList;
 import static io.sluice.plan.Expressions.combineConjuncts;
 import static io.sluice.plan.Expressions.combineDisjuncts;
 import static io.sluice.plan.Expressions.isCall;
@@ -18,6 +17,7 @@ import io.sluice.plan.FunctionNames;
 import io.sluice.sql.logical.LogicalPlan;
 import io.sluice.sql.logical.LogicalPlan.Filter;
 import io.sluice.sql.logical.LogicalPlan.Join;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -95,7 +95,9 @@ public final class Predicates {
    * PostgreSQL does. The others stay, because they restrict scans.
    */
   static List<Expression> removeUnreachedConjuncts(List<Expression> conjuncts) {
-    if (conjuncts.stream().noneMatch(conjunct -> conjunct.equals(Expressions.FALSE) || propagatesNulls(conjunct, Set.of()))) {
+    if (conjuncts.stream()
+        .noneMatch(conjunct ->
+            conjunct.equals(Expressions.FALSE) || propagatesNulls(conjunct, Set.of()))) {
       return conjuncts;
     }
     List<Expression> kept = new ArrayList<>(conjuncts);

@@ -15,6 +15,7 @@ import io.sluice.plan.TableScope;
 import io.sluice.sql.logical.LogicalPlan;
 import io.sluice.sql.logical.LogicalPlan.Join;
 import io.sluice.sql.optimizer.Equality;
+import io.sluice.sql.optimizer.Inequality;
 import io.sluice.sql.optimizer.PartialCalls;
 import io.sluice.sql.optimizer.Plans;
 import java.util.ArrayList;
@@ -153,6 +154,16 @@ final class JoinPlanner {
     }
 
     List<ColumnReference> leftColumns = left.fragment().columns();
+    for (int index = 0; index < residual.size(); index++) {
+      if (findBoundedColumn(join, residual.get(index)) instanceof ColumnReference column) {
+        int filterId = planner.allocateRuntimeFilterId();
+        if (RuntimeFilters.attachToProbeScan(probe, left.fragment().getIndex(column), filterId)
+            instanceof PlanNode filtered) {
+          probe = filtered;
+          filters.add(new RuntimeFilter(filterId, keys.size() + index));
+        }
+      }
+    }
     List<ColumnReference> both = Plans.concatenateLists(leftColumns, right.fragment().columns());
     List<ColumnReference> layout =
         join.mark() == null ? both : Plans.concatenateLists(leftColumns, List.of(join.mark()));
@@ -276,6 +287,20 @@ final class JoinPlanner {
     return planner.getEstimator().estimateMatchShare(join) <= MAX_FILTER_SHARE
         || (estimateRowCount(join.left()) >= MIN_SPECULATIVE_FILTER_ROW_COUNT
             && hasFilter(join.right()));
+  }
+
+  /**
+   * Returns the left column that {@code conjunct} bounds by right values, if the bounds of a scan's
+   * blocks can then exclude rows.
+   */
+  private static @Nullable ColumnReference findBoundedColumn(Join join, Expression conjunct) {
+    return !join.type().keepsUnmatchedLeftRows()
+            && Inequality.matchSides(
+                    conjunct, Plans.getOutputSet(join.left()), Plans.getOutputSet(join.right()))
+                instanceof Inequality(ColumnReference column, _, _, _)
+            && (column.type().isInteger() || column.type().isDateOrTimestamp())
+        ? column
+        : null;
   }
 
   private static boolean hasFilter(LogicalPlan plan) {

@@ -221,7 +221,8 @@ final class OrderPlanner {
                 .toList();
       }
       case PlanNode.Window window -> {
-        return keys.stream().allMatch(key -> key.column().index() < window.input().getOutputTypes().size())
+        return keys.stream()
+                .allMatch(key -> key.column().index() < window.input().getOutputTypes().size())
             && hasOrder(window.input(), keys, partitionKeyCount);
       }
       default -> {

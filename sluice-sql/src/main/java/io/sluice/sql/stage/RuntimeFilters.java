@@ -41,6 +41,24 @@ final class RuntimeFilters {
     };
   }
 
+  /**
+   * Like {@link #attachFilter}, unless the scan fills a join table or an aggregation, which the
+   * filter would keep from being reused.
+   */
+  static @Nullable PlanNode attachToProbeScan(PlanNode node, int index, int filterId) {
+    PlanNode filtered = attachFilter(node, index, filterId);
+    PlanNode source = filtered;
+    while (source instanceof PlanNode.Filter
+        || source instanceof PlanNode.Project
+        || source instanceof PlanNode.Join) {
+      source = source.getInputs().getFirst();
+    }
+    return source instanceof PlanNode.Scan scan
+            && scan.runtimeFilters().stream().anyMatch(filter -> filter.filterId() == filterId)
+        ? filtered
+        : null;
+  }
+
   private static @Nullable PlanNode attachBelowJoin(PlanNode.Join join, int index, int filterId) {
     JoinType type = join.type();
     int leftColumnCount = join.left().getOutputTypes().size();
