@@ -282,6 +282,26 @@ class MemoryArbitratorTest {
   }
 
   @Test
+  void otherTenantPassesABacklogOnceThatHoldsMemory() {
+    TestAttempt holder = new TestAttempt("busy", MemoryPriority.LIGHT, 0);
+    List<TestAttempt> backlog =
+        Stream.generate(() -> new TestAttempt("busy", MemoryPriority.LIGHT, 0)).limit(5).toList();
+    TestAttempt otherTenant = new TestAttempt("other", MemoryPriority.LIGHT, 0);
+    holder.account.reserve(90 * MEBIBYTE);
+    List<CompletableFuture<MemoryGrant>> backlogGrants =
+        backlog.stream().map(attempt -> attempt.requestGrant(40)).toList();
+    CompletableFuture<MemoryGrant> otherGrant = otherTenant.requestGrant(40);
+    assertThat(otherGrant).isNotDone();
+
+    holder.endAttempt();
+    backlogGrants.getFirst().resultNow().close();
+    backlog.getFirst().endAttempt();
+
+    assertThat(otherGrant).isCompleted();
+    assertThat(backlogGrants).filteredOn(CompletableFuture::isDone).hasSize(2);
+  }
+
+  @Test
   void grownLightAttemptsDelayOnlyTheAdmissionsOfTheirTenant() {
     TestAttempt sameTenant = new TestAttempt("large", MemoryPriority.LIGHT, 0);
     TestAttempt otherTenant = new TestAttempt("small", MemoryPriority.LIGHT, 0);
