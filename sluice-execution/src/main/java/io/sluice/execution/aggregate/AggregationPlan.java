@@ -180,6 +180,13 @@ public final class AggregationPlan implements MergingAggregation.Factory {
         : new DenseAggregateOperator(densePlan, !writesStates, general, context);
   }
 
+  /** Creates the operator that takes the input of {@code builder}, owns it, and has its output. */
+  public MergingAggregation createStateOperator(StateBuilder builder, OperatorContext context) {
+    return densePlan == null
+        ? builder
+        : new DenseAggregateOperator(densePlan, false, builder, context);
+  }
+
   private MergingAggregation createGeneralOperator(OperatorContext context) {
     if (isPartial) {
       return new PartialAggregateOperator(this, context);

@@ -113,6 +113,10 @@ final class DenseAggregateOperator implements MergingAggregation {
       isGeneralInputFinished = true;
       general.finishInput();
     } else {
+      if (general instanceof StateBuilder builder && !hasGeneralInput && table.hasUniqueKeys()) {
+        FastPath.DENSE_BUILT_STATES.recordUse();
+        builder.expectUniqueStates();
+      }
       startFlush();
     }
     return OperatorStatus.IN_PROGRESS;

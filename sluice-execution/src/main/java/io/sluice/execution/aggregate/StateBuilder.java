@@ -40,6 +40,7 @@ public final class StateBuilder implements MergingAggregation {
 
   private @Nullable Dictionary keyDictionary;
   private boolean isInputFinished;
+  private boolean hasUniqueInput;
   private boolean hasCounts;
   private long uncountedPairCount;
   private int emittedGroupCount;
@@ -59,6 +60,11 @@ public final class StateBuilder implements MergingAggregation {
           SqlState.OUT_OF_MEMORY,
           "a state of reserved_bytes=" + arena.getReservedBytes() + " does not fit in memory");
     }
+    if (hasUniqueInput && inputState != null) {
+      output = inputState.rows();
+      inputState = null;
+      return OperatorStatus.HAS_OUTPUT;
+    }
     if ((input != null && !table.addBatch(input))
         || (inputState != null && !table.addStateBatch(inputState))) {
       return OperatorStatus.IN_PROGRESS;
@@ -76,6 +82,11 @@ public final class StateBuilder implements MergingAggregation {
   @Override
   public void addState(StateBatch state) {
     inputState = state;
+  }
+
+  /** Before any input, declares that it is states with each group once, which need no table. */
+  void expectUniqueStates() {
+    hasUniqueInput = true;
   }
 
   @Override

@@ -32,13 +32,15 @@ public final class StateConverter {
     this.results = AggregationTable.createVectors(plan.resultTypes, arena);
   }
 
-  /** Returns whether {@code plan} returns results, each of which is cheap to compute. */
+  /** Returns whether {@code plan} has keys, and results that are cheap to compute. */
   public static boolean supportsPlan(AggregationPlan plan) {
-    return plan.convertsUniqueStates && !plan.writesStates;
+    return plan.convertsUniqueStates;
   }
 
   public int getOutputColumnCount() {
-    return plan.keyIndexes.length + aggregators.length;
+    return plan.writesStates
+        ? plan.stateRowTypes.size()
+        : plan.keyIndexes.length + aggregators.length;
   }
 
   /**
@@ -49,7 +51,7 @@ public final class StateConverter {
   public ColumnVector computeColumn(
       int outputIndex, int rowCount, IntFunction<ColumnVector> stateColumns) {
     int call = outputIndex - plan.keyIndexes.length;
-    if (call < 0) {
+    if (call < 0 || plan.writesStates) {
       return stateColumns.apply(outputIndex);
     }
     if (plan.endsStateWithResult[call]) {

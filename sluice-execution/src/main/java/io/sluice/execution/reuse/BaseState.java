@@ -68,9 +68,11 @@ final class BaseState {
       PartialState state,
       StateReader reader,
       StateCache cache,
+      int instanceCount,
       StateArena arena) {
     PlanNode.Aggregate node = fragment.getNode();
-    if (node.step() != AggregateStep.SINGLE
+    // Another instance's table may claim to have all rows of its groups.
+    if ((node.step() == AggregateStep.PARTIAL && (state.isCounted() || instanceCount > 1))
         || state.getRowCount() * SPAN_ROWS_PER_BASE_ROW < cache.getMinSpanRowCount()) {
       return null;
     }

@@ -10,9 +10,9 @@ sealed interface CachedResult
   /** Returns the rows that a scan would visit instead. */
   long getSourceRowCount();
 
-  /** Returns the cost of one of those rows, as a multiple of that of aggregating a row. */
-  default int getRowWeight() {
-    return 1;
+  /** Returns what a hit saves, in aggregations of one row. */
+  default long estimateSaving() {
+    return getSourceRowCount();
   }
 
   long getRetainedBytes();

@@ -105,7 +105,7 @@ public final class Fragment implements MergingAggregation.Factory {
       PlanNode.Aggregate node,
       @Nullable OuterAggregation outer,
       Function<PlanNode, OperatorFactory> compiler) {
-    if (node.step() != AggregateStep.SINGLE && node.step() != AggregateStep.PARTIAL) {
+    if (node.step() == AggregateStep.FINAL || node.step() == AggregateStep.DISJOINT_MERGE) {
       return AggregationPlan.compileAggregate(node);
     }
     if (!node.calls().stream().allMatch(AggregateCatalog::isDecomposable)) {
@@ -146,11 +146,6 @@ public final class Fragment implements MergingAggregation.Factory {
 
   ReuseBenefit getBenefit(StateCache cache) {
     return cache.getBenefit(definition);
-  }
-
-  /** Returns whether states have replaced most rows of recent executions. */
-  boolean coversMostRows(StateCache cache) {
-    return getBenefit(cache).getCoverageBalance() >= 0;
   }
 
   PlanNode.Aggregate getNode() {
@@ -199,14 +194,10 @@ public final class Fragment implements MergingAggregation.Factory {
   }
 
   /**
-   * Records an execution, and returns whether a recent one had its parameters, or one has stored
-   * states.
+   * Records an execution whose lowest fragment has {@code key}, and returns whether a recent one had
+   * that key too, or one has stored states.
    */
-  boolean isRecurring(QueryContext query, int timePosition, StateCache cache) {
-    if (lowerFragment != null) {
-      return lowerFragment.isRecurring(query, timePosition, cache);
-    }
-    FragmentKey key = createKey(query, timePosition);
+  boolean isRecurring(QueryContext query, FragmentKey key, StateCache cache) {
     return cache.countRequest(~key.hashCode()) > 1
         || (estimateRowCount(query, factScan) >= cache.getMinStoredRowCount()
             && new StoredStates(cache, key, query).hasStates());

@@ -34,8 +34,8 @@ public final class JoinTableLookup {
     }
 
     @Override
-    public int getRowWeight() {
-      return BUILD_ROW_WEIGHT;
+    public long estimateSaving() {
+      return BUILD_ROW_WEIGHT * sourceRowCount;
     }
 
     @Override
@@ -110,10 +110,13 @@ public final class JoinTableLookup {
 
     /**
      * Records a request that no suitable table served, and returns the recent ones since this
-     * version was last stored.
+     * version was last stored. Returns 0 if the cache would not admit the table.
      */
     public int countMiss() {
-      return cache.countRequest(hashVersionedKey());
+      cache.countRequest(key.hashCode());
+      int missCount = cache.countRequest(hashVersionedKey());
+      long byteCount = ESTIMATED_BYTES_PER_ROW * found.sourceRowCount();
+      return cache.admitsResult(key, found.estimateSaving(), byteCount) ? missCount : 0;
     }
 
     /** Caches {@code table} in place of any other version, if there is memory for it. */

@@ -90,10 +90,7 @@ public final class MappingLookup implements DictionaryMapping.Cache {
                 new DictionaryMapping(expression.type()),
                 (long) BYTES_PER_NODE * Expressions.countNodes(expression));
     Runnable storeAction =
-        () -> {
-          cache.removeResult(key);
-          cache.addResult(key, cached, query.getTaskGroup().getTenant());
-        };
+        () -> cache.replaceResult(key, cached, query.getTaskGroup().getTenant());
     if (found == null) {
       cache.resetRequests(key.hashCode());
       storeAction.run();

@@ -96,10 +96,11 @@ final class OuterSubtraction {
   }
 
   private boolean tryStart(Groups groups) {
-    PartialState cached = cache.findState(outer.createKey(context.getQuery(), baseKey));
-    if (cached != null) {
+    StateKey key = outer.createKey(context.getQuery(), baseKey);
+    if (cache.findState(key) instanceof PartialState cached) {
       return !cached.isRejected() && tryContinue(cached, groups);
     }
+    cache.countRequest(key.hashCode());
     startComputation(
         createReader(), List.of(), outer.createSource(context, groups.createSource(false)));
     return true;

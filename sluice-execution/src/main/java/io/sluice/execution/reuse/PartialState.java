@@ -8,17 +8,9 @@ final class PartialState implements CachedResult {
   /** The stored form of a {@link io.sluice.execution.aggregate.StateBatch}. */
   record Part(int distinctIndex, int rowCount, List<CompactVector> columns) {}
 
-  /** Reading and merging a row of a state costs about as much as aggregating this many rows. */
-  private static final int ROWS_PER_MERGED_ROW = 4;
-
-  private static final int MIN_SMALL_ROWS_PER_BYTE = 4;
-  private static final int ALWAYS_SMALL_BYTES = 4 << 10;
-
   private final List<Part> parts;
-  private final long rowCount;
-  private final long sourceRowCount;
+  private final StateSize size;
   private final long sourceNanos;
-  private final long retainedBytes;
   private final boolean isCounted;
   private final boolean isRejected;
 
@@ -40,10 +32,9 @@ final class PartialState implements CachedResult {
       boolean isRejected) {
     this.isCounted = isCounted;
     this.parts = parts;
-    this.rowCount = parts.stream().mapToLong(Part::rowCount).sum();
-    this.sourceRowCount = sourceRowCount;
+    this.size =
+        new StateSize(sourceRowCount, parts.stream().mapToLong(Part::rowCount).sum(), retainedBytes);
     this.sourceNanos = sourceNanos;
-    this.retainedBytes = retainedBytes;
     this.isRejected = isRejected;
   }
 
@@ -53,17 +44,16 @@ final class PartialState implements CachedResult {
   }
 
   long getRowCount() {
-    return rowCount;
+    return size.rowCount();
   }
 
-  /** Returns whether such states for all levels of spans take far less space than their rows. */
-  boolean isSmall() {
-    return retainedBytes <= Math.max(ALWAYS_SMALL_BYTES, sourceRowCount / MIN_SMALL_ROWS_PER_BYTE);
+  StateSize getSize() {
+    return size;
   }
 
-  /** Returns the number of rows whose aggregation costs as much as merging this state. */
-  long estimateMergeCost() {
-    return ROWS_PER_MERGED_ROW * rowCount;
+  @Override
+  public long estimateSaving() {
+    return size.estimateSaving();
   }
 
   List<Part> getParts() {
@@ -72,12 +62,12 @@ final class PartialState implements CachedResult {
 
   @Override
   public long getSourceRowCount() {
-    return sourceRowCount;
+    return size.sourceRowCount();
   }
 
   @Override
   public long getRetainedBytes() {
-    return retainedBytes;
+    return size.byteCount();
   }
 
   /** See {@link io.sluice.execution.aggregate.StateBuilder#isCounted}. */

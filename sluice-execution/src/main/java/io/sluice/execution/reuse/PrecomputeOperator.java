@@ -184,7 +184,7 @@ final class PrecomputeOperator implements Operator {
   private void finishSpan(Span span, PartialState state) {
     if (!state.isRejected()) {
       childStates.put(span, state);
-      if (state.isSmall()) {
+      if (state.getSize().isSmall()) {
         write = storedStates.startWrite(span, state);
         FastPath.PRECOMPUTED_STATES.recordUse();
       }

@@ -1,54 +1,77 @@
 package io.sluice.execution.reuse;
 
 /**
- * How well a fragment's recent states have repaid their computation. Threads share it without a
- * lock: a lost update only changes when a state is computed.
+ * How large a fragment's recent states were, and how well they have repaid their computation. Costs
+ * are those of {@link StateSize}. Threads share it without a lock: a lost update only changes when a
+ * state is computed.
  */
 final class ReuseBenefit {
-  /** A computation costs about this many scans of its rows besides the one that it replaces. */
-  private static final int SCANS_PER_COMPUTATION = 2;
-
-  private static final int COVERAGE_DECAY_DIVISOR = 16;
   private static final int MIN_REQUEST_COUNT = 2;
   private static final int MAX_REQUEST_COUNT = 10;
-  private static final int DEFICIT_PER_REQUEST = 256;
-  private static final int MAX_DEFICIT =
-      (MAX_REQUEST_COUNT - MIN_REQUEST_COUNT) * DEFICIT_PER_REQUEST;
 
-  /** The scans of a smallest span that have yet to be saved to repay the computations. */
-  private double deficit;
+  /** The deficit for which a state needs one more request, in smallest spans. */
+  private static final int SPANS_PER_REQUEST = 256;
 
-  /** A decaying sum of the rows that had a state, minus those that were scanned. */
-  private long coverageBalance;
+  /** The sizes may be those of other tenants, so even a state that seems useless is tried at last. */
+  private static final int MAX_INPUT_PER_SAVED_ROW = 16;
 
-  long getCoverageBalance() {
-    return coverageBalance;
+  private static final float SAMPLE_WEIGHT = 0.5f;
+
+  private final long deficitPerRequest;
+
+  // By the logarithm of the source's row count, for each of those rows. They are 0 without a sample.
+  private final float[] rowRatios = new float[Long.SIZE];
+  private final float[] byteRatios = new float[Long.SIZE];
+
+  /** What has yet to be saved to repay the computations. */
+  private long deficit;
+
+  ReuseBenefit(int minSpanRowCount) {
+    this.deficitPerRequest = (long) SPANS_PER_REQUEST * minSpanRowCount;
   }
 
-  void recordCoverage(long coveredRowCount, long scannedRowCount) {
-    coverageBalance += coveredRowCount - scannedRowCount - coverageBalance / COVERAGE_DECAY_DIVISOR;
+  StateSize predictSize(long sourceRowCount) {
+    int index = getIndex(sourceRowCount);
+    return new StateSize(
+        sourceRowCount,
+        (long) (rowRatios[index] * (double) sourceRowCount),
+        (long) (byteRatios[index] * (double) sourceRowCount));
   }
 
-  /** Returns the number of recent requests for a span from which its state is computed. */
-  int getMinRequestCount() {
-    return MIN_REQUEST_COUNT + (int) deficit / DEFICIT_PER_REQUEST;
+  /**
+   * Returns the number of requests from which a state is computed: that at which it would have
+   * saved its cost, and more while the fragment has a deficit.
+   */
+  int computeMinRequestCount(StateSize size, long inputCost, long savingPerHit) {
+    long breakEvenCount =
+        size.estimateComputationCost(inputCost)
+            / Math.max(savingPerHit, 1 + inputCost / MAX_INPUT_PER_SAVED_ROW);
+    return Math.clamp(
+        breakEvenCount,
+        MIN_REQUEST_COUNT + (int) (deficit / deficitPerRequest),
+        RequestCounter.MAX_COUNT - 1);
   }
 
-  /** {@code spanCount} is the input, as a multiple of the rows of the smallest span. */
-  void recordComputation(double spanCount) {
-    deficit = Math.min(MAX_DEFICIT, deficit + SCANS_PER_COMPUTATION * spanCount);
+  void recordSize(StateSize size) {
+    int index = getIndex(size.sourceRowCount());
+    float weight = byteRatios[index] == 0 ? 1 : SAMPLE_WEIGHT;
+    float sourceRowCount = (float) size.sourceRowCount();
+    rowRatios[index] += weight * ((float) size.rowCount() / sourceRowCount - rowRatios[index]);
+    byteRatios[index] += weight * ((float) size.byteCount() / sourceRowCount - byteRatios[index]);
   }
 
-  /** Records a state of several spans that was too large, whose rows were then aggregated twice. */
-  void recordRejectedMerge() {
-    deficit = Math.min(MAX_DEFICIT, deficit + DEFICIT_PER_REQUEST);
+  void recordComputation(long cost) {
+    deficit = Math.min((MAX_REQUEST_COUNT - MIN_REQUEST_COUNT) * deficitPerRequest, deficit + cost);
   }
 
-  /** {@code spanCount} is the saved work in the same unit. */
-  void recordReuse(double spanCount) {
-    double previous = deficit;
+  void recordSaving(long saving) {
+    long previous = deficit;
     if (previous > 0) {
-      deficit = Math.clamp(previous - spanCount, 0, MAX_DEFICIT);
+      deficit = Math.max(0, previous - saving);
     }
+  }
+
+  private static int getIndex(long sourceRowCount) {
+    return Long.SIZE - Long.numberOfLeadingZeros(sourceRowCount);
   }
 }

@@ -22,7 +22,8 @@ public enum ReuseOutcome {
   VOLATILE_OR_LARGE_PLAN,
   OFF,
   SWAPPED_INPUTS,
-  RESTORED;
+  RESTORED,
+  BUDGET_EXHAUSTED;
 
   /** Adds this outcome to the profile of the operator that is being created or advanced. */
   public void recordOutcome(OperatorContext context) {

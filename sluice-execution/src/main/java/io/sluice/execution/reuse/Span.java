@@ -108,6 +108,29 @@ record Span(RowRun run, StateKey.Rows rows) {
     return rowCount;
   }
 
+  /** Returns those of {@code spans} whose segments are within a level's size of the smallest. */
+  static List<Span> listSmallestSegmentSpans(List<Span> spans) {
+    long minRowCount = Long.MAX_VALUE;
+    for (Span span : spans) {
+      minRowCount = Math.min(minRowCount, span.run().getSegmentRowCount());
+    }
+    long limitRowCount = LEVEL_RATIO * Long.highestOneBit(minRowCount);
+    List<Span> selected = new ArrayList<>(spans);
+    selected.removeIf(span -> span.run().getSegmentRowCount() >= limitRowCount);
+    return selected;
+  }
+
+  /** Returns all rows of the segments of {@code spans}, which are grouped by run. */
+  static long countSegmentRows(List<Span> spans) {
+    long rowCount = 0;
+    RowRun previous = null;
+    for (Span span : spans) {
+      rowCount += span.run() == previous ? 0 : span.run().getSegmentRowCount();
+      previous = span.run();
+    }
+    return rowCount;
+  }
+
   /** Returns the rows of the disjoint {@code intervals} as maximal ones, in ascending order. */
   static List<Interval> uniteIntervals(List<Interval> intervals) {
     List<Interval> united = new ArrayList<>(intervals);

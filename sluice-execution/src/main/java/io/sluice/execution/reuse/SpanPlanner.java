@@ -1,5 +1,7 @@
 package io.sluice.execution.reuse;
 
+import java.util.Collections;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import io.sluice.execution.operator.FastPath;
@@ -24,10 +26,11 @@ import org.jspecify.annotations.Nullable;
  * Divides the cached rows of one execution's scan into spans, and decides which states are reused,
  * computed, or not worth having.
  *
- * <p>The candidates form a tree: all spans of the window, then its <em>core</em> and its other
- * spans, then the spans of the core. The core is the large spans, which stay the same while the
- * window slides by a few percent. A higher state has each group once and not once for each span,
- * but serves fewer windows.
+ * <p>The candidates form a tree. Its root is all spans of the window. Each level below omits the
+ * smallest segments, which merges soon replace. The next is the <em>core</em>: the large spans, which
+ * stay the same while the window slides by a few percent. Single spans are the leaves. A higher
+ * state has each group once and not once for each span, but serves fewer windows. A candidate is
+ * computed once its requests would have repaid that, if it is also worth its memory.
  *
  * <p>A fragment with joins has states at two <em>levels</em>. Those of its facts outlive the
  * versions of the joined tables. The joined ones are smaller, and are derived from them.
@@ -42,8 +45,11 @@ final class SpanPlanner {
   /** Spans are merged only if those with rejected states have at most this fraction of the rows. */
   private static final int REJECTED_SHARE_DIVISOR = 4;
 
-  /** Copying a large core to add the other spans takes this many times the requests to repay. */
-  private static final int LARGE_WINDOW_REQUEST_FACTOR = 3;
+  /** Segments count as small while they have at most this fraction of a window's rows together. */
+  private static final int SMALL_SEGMENT_SHARE_DIVISOR = 4;
+
+  /** Finding a state and starting to merge it costs about this fraction of the smallest span. */
+  private static final int LOOKUP_COST_DIVISOR = 8;
 
   /** The ways to the states of some spans. Each span is in one of them. */
   static final class Plan {
@@ -56,10 +62,16 @@ final class SpanPlanner {
     final List<StateTask> tasks = new ArrayList<>(0);
     private final List<Span> scannedSpans = new ArrayList<>(0);
     private long rejectedRowCount;
+    private long coveredRowCount;
     private long otherRowCount;
 
     boolean isEmpty() {
       return factStates.isEmpty() && joinedStates.isEmpty() && tasks.isEmpty();
+    }
+
+    /** Returns the rows that have a state or a task. */
+    long getCoveredRowCount() {
+      return coveredRowCount;
     }
 
     /** Returns the rows that have gone back to the scan. */
@@ -78,7 +90,7 @@ final class SpanPlanner {
 
   /** {@code minRowCount} is that of the spans for which a state is computed. */
   private record Level(
-      Fragment fragment, FragmentKey key, int keyHashCode, int minRequestCount, long minRowCount) {
+      Fragment fragment, FragmentKey key, int keyHashCode, ReuseBenefit benefit, long minRowCount) {
     static Level createLevel(
         Fragment fragment, StateCache cache, QueryContext query, int timePosition) {
       FragmentKey key = fragment.createKey(query, timePosition);
@@ -86,7 +98,7 @@ final class SpanPlanner {
           fragment,
           key,
           key.hashCode(),
-          fragment.getBenefit(cache).getMinRequestCount(),
+          fragment.getBenefit(cache),
           fragment.estimateJoinedRowCount(query) / JOINED_SHARE_DIVISOR);
     }
 
@@ -128,6 +140,9 @@ final class SpanPlanner {
   private final List<Span> spans = new ArrayList<>();
   private @Nullable Lookup window;
 
+  /** The rows of all spans, rounded down to a power of two, which a sliding window keeps. */
+  private long windowRowCount;
+
   /**
    * Creates the planner for the taken {@code runs}. {@code memory} holds the states that it reads.
    */
@@ -162,7 +177,8 @@ final class SpanPlanner {
       Span.divideRun(run, timePosition, cuts, cache.getMinSpanRowCount(), spans);
     }
     if (!spans.isEmpty()) {
-      window = findStates(spans, Long.highestOneBit(Span.countRows(spans)) / CORE_SHARE_DIVISOR);
+      windowRowCount = Long.highestOneBit(Span.countRows(spans));
+      window = findStates(spans, windowRowCount / SMALL_SEGMENT_SHARE_DIVISOR);
     }
     return restoration.startReads(query, factLevel.fragment().getAggregation(), cache);
   }
@@ -179,7 +195,8 @@ final class SpanPlanner {
     return plan;
   }
 
-  private Lookup findStates(List<Span> selected, long minCoreRowCount) {
+  /** The parts may omit small segments of {@code maxOmittedRowCount} rows together. */
+  private Lookup findStates(List<Span> selected, long maxOmittedRowCount) {
     List<StateKey.Rows> rows = new ArrayList<>(selected.size());
     for (Span span : selected) {
       rows.add(span.rows());
@@ -198,7 +215,7 @@ final class SpanPlanner {
       return new Lookup(selected, joined, facts, List.of());
     }
     if (selected.size() > 1) {
-      return new Lookup(selected, joined, facts, findParts(selected, minCoreRowCount));
+      return new Lookup(selected, joined, facts, findParts(selected, maxOmittedRowCount));
     }
     Span span = selected.getFirst();
     if (facts.state() == null && storedStates.findRecords(span) instanceof StateRecords records) {
@@ -210,21 +227,33 @@ final class SpanPlanner {
             && StateComputation.isLimitedByPool(span.getRowCount(), cache);
     List<Span> children =
         hasSmallerStates ? span.listChildren(cache.getMinSpanRowCount()) : List.of();
-    return new Lookup(selected, joined, facts, findParts(children, 0));
+    return new Lookup(selected, joined, facts, findSingleStates(children));
   }
 
-  private List<Lookup> findParts(List<Span> selected, long minCoreRowCount) {
-    List<Span> core = new ArrayList<>(selected);
-    core.removeIf(span -> span.getRowCount() < minCoreRowCount);
-    boolean hasCore = core.size() > 1 && core.size() < selected.size();
-    List<Lookup> parts = new ArrayList<>();
-    if (hasCore) {
-      parts.add(findStates(core, 0));
+  private List<Lookup> findParts(List<Span> selected, long maxOmittedRowCount) {
+    List<Span> omitted = Span.listSmallestSegmentSpans(selected);
+    long remainingRowCount = maxOmittedRowCount - Span.countSegmentRows(omitted);
+    if (remainingRowCount < 0 || omitted.size() == selected.size()) {
+      omitted = new ArrayList<>(selected);
+      omitted.removeIf(span -> span.getRowCount() >= windowRowCount / CORE_SHARE_DIVISOR);
+      remainingRowCount = 0;
     }
+    if (omitted.isEmpty() || omitted.size() >= selected.size() - 1) {
+      return findSingleStates(selected);
+    }
+    Set<Span> omittedSet = Collections.newSetFromMap(new IdentityHashMap<>());
+    omittedSet.addAll(omitted);
+    List<Span> others = new ArrayList<>(selected);
+    others.removeIf(omittedSet::contains);
+    List<Lookup> parts = findSingleStates(omitted);
+    parts.addFirst(findStates(others, remainingRowCount));
+    return parts;
+  }
+
+  private List<Lookup> findSingleStates(List<Span> selected) {
+    List<Lookup> parts = new ArrayList<>(selected.size() + 1);
     for (Span span : selected) {
-      if (!hasCore || span.getRowCount() < minCoreRowCount) {
-        parts.add(findStates(List.of(span), 0));
-      }
+      parts.add(findStates(List.of(span), 0));
     }
     return parts;
   }
@@ -243,9 +272,7 @@ final class SpanPlanner {
             && joined.state() == null
             && lookup.parts().stream()
                 .noneMatch(part -> part.joined() != null && part.joined().isRejected())
-            && !cache.isMemoryShort()
-            && cache.countRequestSinceEviction(joined.key().hashCode())
-                >= requireNonNull(joinedLevel).minRequestCount();
+            && findObstacle(requireNonNull(joinedLevel), joined.key(), lookup.spans(), false) == null;
     Plan plan = planFacts(lookup, mayJoin && !isJoined, context);
     return isJoined && plan.tasks.isEmpty()
         ? planTask(
@@ -275,7 +302,7 @@ final class SpanPlanner {
     if (lookup.parts().isEmpty()) {
       plan.scannedSpans.addAll(lookup.spans());
       plan.rejectedRowCount = facts.state() == null ? 0 : Span.countRows(lookup.spans());
-      ReuseOutcome obstacle = findObstacle(lookup.spans().getFirst(), facts);
+      ReuseOutcome obstacle = findSpanObstacle(lookup.spans().getFirst(), facts);
       if (obstacle != null) {
         obstacle.recordOutcome(context);
       }
@@ -299,42 +326,59 @@ final class SpanPlanner {
   /**
    * Records a request for one span without a usable state, and returns why it gets none, or null.
    */
-  private @Nullable ReuseOutcome findObstacle(Span span, Entry facts) {
+  private @Nullable ReuseOutcome findSpanObstacle(Span span, Entry facts) {
     if (facts.state() != null) {
       return ReuseOutcome.STATE_TOO_LARGE;
     } else if (span.getRowCount() < factLevel.minRowCount()) {
       return ReuseOutcome.TOO_FEW_ROWS;
     }
-    boolean isStorable = storedStates.findRecords(span) != null;
-    if (cache.isMemoryShort() && !isStorable) {
+    return findObstacle(
+        factLevel, facts.key(), List.of(span), storedStates.findRecords(span) != null);
+  }
+
+  /** Records a request for a state that replaces the rows of {@code selected}. */
+  private @Nullable ReuseOutcome findObstacle(
+      Level level, StateKey key, List<Span> selected, boolean isStorable) {
+    StateSize size = level.benefit().predictSize(Span.countRows(selected));
+    int minRequestCount =
+        level.benefit().computeMinRequestCount(size, size.sourceRowCount(), size.estimateSaving());
+    boolean needsMemory = !isStorable || !size.isSmall();
+    if (needsMemory && cache.isMemoryShort()) {
+      return ReuseOutcome.MEMORY_SHORTAGE;
+    } else if (cache.countRequest(key.hashCode()) < minRequestCount) {
+      return ReuseOutcome.TOO_FEW_REQUESTS;
+    } else if (needsMemory && !cache.admitsResult(key, size.estimateSaving(), size.byteCount())) {
       return ReuseOutcome.MEMORY_SHORTAGE;
     }
-    int hashCode = facts.key().hashCode();
-    int requestCount =
-        isStorable ? cache.countRequest(hashCode) : cache.countRequestSinceEviction(hashCode);
-    return requestCount < factLevel.minRequestCount() ? ReuseOutcome.TOO_FEW_REQUESTS : null;
+    return cache.getBudget().hasCredit() ? null : ReuseOutcome.BUDGET_EXHAUSTED;
   }
 
   /** Records a request for several spans without a common state of their facts. */
   private boolean shouldMergeParts(Lookup lookup, StateKey key, Plan parts) {
+    int requestCount = cache.countRequest(key.hashCode());
     Lookup first = lookup.parts().getFirst();
-    boolean hasCore = first.spans().size() > 1;
-    if (hasCore && first.facts() != null && first.facts().isRejected()) {
+    long rowCount = Span.countRows(lookup.spans());
+    if ((first.spans().size() > 1 && first.facts() != null && first.facts().isRejected())
+        || !parts.tasks.isEmpty()
+        || !parts.joinedStates.isEmpty()
+        || rowCount < factLevel.minRowCount()
+        || parts.rejectedRowCount > rowCount / REJECTED_SHARE_DIVISOR) {
       return false;
     }
-    boolean copiesLargeCore =
-        hasCore && !parts.factStates.values().stream().allMatch(PartialState::isSmall);
-    int requiredCount =
-        Math.min(
-            RequestCounter.MAX_COUNT,
-            1 + factLevel.minRequestCount() * (copiesLargeCore ? LARGE_WINDOW_REQUEST_FACTOR : 1));
-    long rowCount = Span.countRows(lookup.spans());
-    return cache.countRequestSinceEviction(key.hashCode()) >= requiredCount
-        && parts.tasks.isEmpty()
-        && parts.joinedStates.isEmpty()
-        && !cache.isMemoryShort()
-        && rowCount >= factLevel.minRowCount()
-        && parts.rejectedRowCount <= rowCount / REJECTED_SHARE_DIVISOR;
+    long lookupCost = cache.getMinSpanRowCount() / LOOKUP_COST_DIVISOR;
+    long inputCost =
+        StateTask.estimateInputCost(parts.scannedSpans, parts.factStates.values())
+            + lookupCost * parts.factStates.size();
+    // The largest state bypasses the table, whether it is a part or the result.
+    long remainingCost = lookupCost;
+    for (PartialState state : parts.factStates.values()) {
+      remainingCost = Math.max(remainingCost, lookupCost + state.getSize().estimateMergeCost());
+    }
+    StateSize size = factLevel.benefit().predictSize(rowCount);
+    return requestCount
+            > factLevel.benefit().computeMinRequestCount(size, inputCost, inputCost - remainingCost)
+        && cache.admitsResult(key, size.estimateSaving(), size.byteCount())
+        && cache.getBudget().hasCredit();
   }
 
   private static Plan planTask(StateTask task) {
@@ -346,7 +390,7 @@ final class SpanPlanner {
   private void creditSmallStates(Plan plan) {
     long rowCount = 0;
     for (PartialState state : plan.factStates.values()) {
-      rowCount += state.isSmall() ? state.getSourceRowCount() : 0;
+      rowCount += state.getSize().isSmall() ? state.getSourceRowCount() : 0;
     }
     if (factLevel.key().isStorable()
         && rowCount >= (long) Span.LEVEL_RATIO * cache.getMinStoredRowCount()) {
@@ -364,7 +408,7 @@ final class SpanPlanner {
     for (Span span : plan.scannedSpans) {
       rangesByRun.computeIfAbsent(span.run(), _ -> new ArrayList<>()).add(span.getInterval());
     }
-    long coveredRowCount = Span.countRows(spans) - Span.countRows(plan.scannedSpans);
+    plan.coveredRowCount = Span.countRows(spans) - Span.countRows(plan.scannedSpans);
     long rowCount = 0;
     int spanIndex = 0;
     for (RowRun run : runs) {
@@ -385,7 +429,6 @@ final class SpanPlanner {
         FastPath.STORED_SPANS.recordUse();
       }
     }
-    plan.otherRowCount = rowCount - coveredRowCount;
-    fragment.getBenefit(cache).recordCoverage(coveredRowCount, plan.otherRowCount);
+    plan.otherRowCount = rowCount - plan.coveredRowCount;
   }
 }

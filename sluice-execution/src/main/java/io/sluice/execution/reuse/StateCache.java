@@ -1,5 +1,6 @@
 package io.sluice.execution.reuse;
 
+import java.util.function.DoubleSupplier;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.runtime.io.Clock;
@@ -23,27 +24,19 @@ import org.jspecify.annotations.Nullable;
 /**
  * A worker's partial states and join tables, in its memory pool. Thread-safe.
  *
- * <p>Eviction is GreedyDual-Size-Frequency. An entry's priority is the rows that it has saved for
- * each of its bytes, plus the priority of the last evicted entry at the time of its latest use. A
- * hit only writes to the entry, whose position in the queue is corrected when it becomes the first.
+ * <p>An entry's priority is the rows that it has recently saved for each of its bytes. In a full
+ * pool, it is admitted and retained only if that exceeds the {@link MemoryPrice} of segments. A hit
+ * only writes to the entry, whose position in the queue is corrected when it becomes the first.
  */
 public final class StateCache {
   /** Scanning fewer rows costs about as much as finding and merging a state. */
   public static final int DEFAULT_MIN_SPAN_ROW_COUNT = 1 << 13;
 
-  /** Up to this fraction of the pool, states always displace the pages of other caches. */
+  /** Memory is short if queries push the results below this fraction of the pool. */
   private static final int MIN_SHARE_DIVISOR = 16;
 
-  /** Up to this fraction, they use free memory, and displace pages if recent hits justify it. */
+  /** All results together have at most this fraction. */
   private static final int MAX_SHARE_DIVISOR = 3;
-
-  /** The guaranteed share is this multiple of the working set, which leaves room for its growth. */
-  private static final double WORKING_SET_FACTOR = 1.25;
-
-  /**
-   * An entry without a hit is among the first to go: it survives evictions of about this fraction.
-   */
-  private static final int TURNOVER_DIVISOR = 4;
 
   /** One result has at most this fraction of the pool. */
   private static final int STATE_SHARE_DIVISOR = 64;
@@ -58,20 +51,25 @@ public final class StateCache {
     final CachedResult result;
     final String tenant;
     final long byteCount;
+    final double logDensity;
     double queuePriority;
     long sequenceNumber;
 
     // Hints for eviction. A lost update only changes which entry is evicted.
-    double priority;
-    long useCount;
-    long inheritedUseCount;
-    long lastHitPeriod;
+    double logCount;
+    long hitCount;
 
-    Entry(StateKey key, CachedResult result, String tenant) {
+    Entry(StateKey key, CachedResult result, String tenant, double logCount) {
       this.tenant = tenant;
       this.key = key;
       this.result = result;
       this.byteCount = key.estimateRetainedBytes() + result.getRetainedBytes();
+      this.logDensity = MemoryPrice.computeLogDensity(result.estimateSaving(), byteCount);
+      this.logCount = logCount;
+    }
+
+    double getPriority() {
+      return logCount + logDensity;
     }
   }
 
@@ -81,7 +79,10 @@ public final class StateCache {
   private final int minSpanRowCount;
   private final Map<StateKey, Entry> entries = new ConcurrentHashMap<>();
   private final Map<StateKey, PendingState> pendingStates = new ConcurrentHashMap<>();
-  private final WorkingSet workingSet;
+  private final long startNanos;
+  private final MemoryPrice price;
+  private final ComputeBudget budget;
+  private final CoverageTable coverage = new CoverageTable();
   private final Map<FragmentDefinition, ReuseBenefit> benefits =
       Caffeine.newBuilder()
           .weakKeys()
@@ -101,16 +102,23 @@ public final class StateCache {
   @GuardedBy("this")
   private long lastSequenceNumber;
 
-  /** The evicted bytes as a multiple of those that an entry without a hit survives. */
-  private volatile double turnoverCount;
-
-  private volatile double evictedPriority;
   private volatile long shortageEndNanos;
 
-  /** Creates a cache of states over spans of a multiple of {@code minSpanRowCount} rows. */
-  public StateCache(MemoryPool pool, Clock clock, int minSpanRowCount) {
+  /**
+   * Creates a cache of states over spans of a multiple of {@code minSpanRowCount} rows.
+   *
+   * @param marginalReadRate returns how often a second the least valuable segments' bytes are read
+   */
+  public StateCache(
+      MemoryPool pool,
+      DoubleSupplier marginalReadRate,
+      Clock clock,
+      int threadCount,
+      int minSpanRowCount) {
     this.clock = clock;
-    this.workingSet = new WorkingSet(clock);
+    this.startNanos = clock.getNanos();
+    this.price = new MemoryPrice(pool, marginalReadRate);
+    this.budget = new ComputeBudget(clock, threadCount);
     this.shortageEndNanos = clock.getNanos();
     this.pool = pool;
     this.minSpanRowCount = minSpanRowCount;
@@ -140,7 +148,7 @@ public final class StateCache {
           entry.tenant,
           entry.result,
           entry.byteCount,
-          entry.useCount - 1);
+          entry.hitCount);
     }
     return summary.listLargestFragments(maxCount);
   }
@@ -154,7 +162,15 @@ public final class StateCache {
   }
 
   ReuseBenefit getBenefit(FragmentDefinition definition) {
-    return benefits.computeIfAbsent(definition, _ -> new ReuseBenefit());
+    return benefits.computeIfAbsent(definition, _ -> new ReuseBenefit(minSpanRowCount));
+  }
+
+  ComputeBudget getBudget() {
+    return budget;
+  }
+
+  CoverageTable getCoverage() {
+    return coverage;
   }
 
   Clock getClock() {
@@ -192,20 +208,21 @@ public final class StateCache {
 
   /** Records a request for a key with {@code hashCode}, and returns the recent ones' number. */
   int countRequest(int hashCode) {
-    return requests.countRequest(hashCode);
-  }
-
-  /**
-   * Like {@link #countRequest}, but counts only the requests that a new entry would have survived
-   * until now.
-   */
-  int countRequestSinceEviction(int hashCode) {
-    return requests.countRequest(hashCode + (int) turnoverCount);
+    return requests.countRequest(hashCode, getTime());
   }
 
   void resetRequests(int hashCode) {
     requests.resetRequests(hashCode);
-    requests.resetRequests(hashCode + (int) turnoverCount);
+  }
+
+  /**
+   * Returns whether the counted requests for {@code key} justify the memory of a result of {@code
+   * byteCount} bytes, each hit of which saves {@code savedRowCount} rows.
+   */
+  boolean admitsResult(StateKey key, long savedRowCount, long byteCount) {
+    double logDensity =
+        MemoryPrice.computeLogDensity(savedRowCount, key.estimateRetainedBytes() + byteCount);
+    return !isMemoryShort() && findLogCount(key) + logDensity >= price.getAdmissionPriority();
   }
 
   @Nullable PartialState findState(StateKey key) {
@@ -213,12 +230,16 @@ public final class StateCache {
   }
 
   @Nullable CachedResult findResult(StateKey key, Predicate<CachedResult> isUsable) {
+    double time = getTime();
+    if (price.updatePrice(time)) {
+      evictEntries(Long.MAX_VALUE, price.getRetentionPriority());
+    }
     Entry entry = entries.get(key);
     if (entry == null || !isUsable.test(entry.result)) {
       return null;
     }
-    recordUse(entry);
-    entry.lastHitPeriod = workingSet.recordHit(entry.lastHitPeriod, entry.byteCount);
+    entry.hitCount++;
+    entry.logCount = DecayingCounts.addEvent(entry.logCount, time);
     return entry.result;
   }
 
@@ -248,37 +269,40 @@ public final class StateCache {
     claim.completion().complete(null);
   }
 
-  /** Adds {@code result}, unless its key exists or no memory can be found for it. */
+  /** Adds {@code result}, unless its key exists or its requests do not justify its memory. */
   void addResult(StateKey key, CachedResult result, String tenant) {
-    addEntry(new Entry(key, result, tenant));
+    addEntry(new Entry(key, result, tenant, findLogCount(key)));
   }
 
   /**
    * Like {@link #addResult}, for a successor that is as likely to be used as the present result.
    */
   void replaceResult(StateKey key, CachedResult result, String tenant) {
-    Entry entry = new Entry(key, result, tenant);
-    entry.inheritedUseCount =
-        entries.get(key) instanceof Entry previous
-            ? (previous.inheritedUseCount + previous.useCount) / 2
-            : 0;
+    Entry entry = new Entry(key, result, tenant, findLogCount(key));
     removeResult(key);
     addEntry(entry);
   }
 
+  /** Returns the log count of the uses of {@code key}, which are at least the present one. */
+  private double findLogCount(StateKey key) {
+    double logCount = Math.max(getTime(), requests.getLogCount(key.hashCode()));
+    return entries.get(key) instanceof Entry entry ? Math.max(logCount, entry.logCount) : logCount;
+  }
+
   private void addEntry(Entry entry) {
-    long limitBytes =
-        pool.hasSpareBytes(entry.byteCount)
-            ? pool.getCapacityBytes() / MAX_SHARE_DIVISOR
-            : Math.max(getGuaranteedBytes(), getReservedBytes());
-    while (getReservedBytes() + entry.byteCount > limitBytes
-        || !memory.tryReserve(entry.byteCount)) {
-      boolean isGuaranteed = getReservedBytes() + entry.byteCount <= getGuaranteedBytes();
-      if (isGuaranteed ? !memory.evictCaches(entry.byteCount) : evictEntries(1) == 0) {
+    if (entry.getPriority() < price.getRetentionPriority()) {
+      return;
+    }
+    long excessBytes =
+        getReservedBytes() + entry.byteCount - pool.getCapacityBytes() / MAX_SHARE_DIVISOR;
+    if (excessBytes > 0 && evictEntries(excessBytes, entry.getPriority()) < excessBytes) {
+      return;
+    }
+    while (!memory.tryReserve(entry.byteCount)) {
+      if (!memory.evictCaches(entry.byteCount)) {
         return;
       }
     }
-    recordUse(entry);
     if (!tryInsertEntry(entry)) {
       memory.release(entry.byteCount);
     }
@@ -300,52 +324,45 @@ public final class StateCache {
     if (entries.putIfAbsent(entry.key, entry) != null) {
       return false;
     }
-    entry.queuePriority = entry.priority;
+    entry.queuePriority = entry.getPriority();
     entry.sequenceNumber = ++lastSequenceNumber;
     evictionQueue.add(entry);
     return true;
   }
 
-  private void recordUse(Entry entry) {
-    entry.priority =
-        evictedPriority
-            + (double) (entry.inheritedUseCount + ++entry.useCount)
-                * entry.result.getRowWeight()
-                * entry.result.getSourceRowCount()
-                / entry.byteCount;
+  private double getTime() {
+    return DecayingCounts.convertToTime(clock.getNanos() - startNanos);
   }
 
-  private long getGuaranteedBytes() {
-    return Math.clamp(
-        (long) (WORKING_SET_FACTOR * workingSet.getBytes()),
-        pool.getCapacityBytes() / MIN_SHARE_DIVISOR,
-        pool.getCapacityBytes() / MAX_SHARE_DIVISOR);
-  }
-
+  /** Entries are protected if they are worth more than the segments that would go instead. */
   private long evictBytes(long bytes, boolean includeProtected) {
-    long surplusBytes = getReservedBytes() - getGuaranteedBytes();
-    if (includeProtected
-        && getReservedBytes() - bytes < pool.getCapacityBytes() / MIN_SHARE_DIVISOR) {
+    if (!includeProtected) {
+      price.updatePrice(getTime());
+      return evictEntries(bytes, price.getRetentionPriority());
+    }
+    if (getReservedBytes() - bytes < pool.getCapacityBytes() / MIN_SHARE_DIVISOR) {
       shortageEndNanos = clock.getNanos() + SHORTAGE_NANOS;
     }
-    return evictEntries(includeProtected ? bytes : Math.min(bytes, surplusBytes));
+    return evictEntries(bytes, Double.POSITIVE_INFINITY);
   }
 
-  private long evictEntries(long bytes) {
+  /** Evicts about {@code bytes} of the entries below {@code limitPriority}, the lowest first. */
+  private long evictEntries(long bytes, double limitPriority) {
     long evictedBytes = 0;
     synchronized (this) {
-      while (evictedBytes < bytes && !evictionQueue.isEmpty()) {
+      while (evictedBytes < bytes
+          && !evictionQueue.isEmpty()
+          && evictionQueue.getFirst().queuePriority < limitPriority) {
         Entry entry = evictionQueue.removeFirst();
-        if (entry.priority > entry.queuePriority) {
-          entry.queuePriority = entry.priority;
+        double priority = entry.getPriority();
+        if (priority > entry.queuePriority) {
+          entry.queuePriority = priority;
           evictionQueue.add(entry);
         } else {
-          evictedPriority = entry.queuePriority;
           entries.remove(entry.key);
           evictedBytes += entry.byteCount;
         }
       }
-      turnoverCount += (double) TURNOVER_DIVISOR * evictedBytes / Math.max(1, getReservedBytes());
     }
     memory.release(evictedBytes);
     return evictedBytes;

@@ -1,5 +1,6 @@
 package io.sluice.execution.reuse;
 
+import io.sluice.execution.aggregate.MergingAggregation;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Dictionary;
@@ -35,6 +36,7 @@ final class StateComputation {
   private final Clock clock;
 
   private final StateBuilder builder;
+  private final MergingAggregation operator;
   private final StateReader inputStates;
   private final Operator joinedStates;
   private final Operator inputRows;
@@ -70,6 +72,8 @@ final class StateComputation {
     this.clock = cache.getClock();
     this.computeNanos = inputStates.getSourceNanos();
     this.builder = new StateBuilder(aggregation, context);
+    this.operator = aggregation.createStateOperator(builder, context);
+    operator.setExpectedRowCount(sourceRowCount);
     this.inputStates = inputStates;
     this.joinedStates = joinedStates;
     this.inputRows = inputRows;
@@ -122,7 +126,7 @@ final class StateComputation {
   }
 
   void close() {
-    builder.close();
+    operator.close();
     memory.releaseAll();
     try {
       joinedStates.close();
@@ -132,7 +136,7 @@ final class StateComputation {
   }
 
   private OperatorStatus advanceBuilder() {
-    OperatorStatus status = builder.advance();
+    OperatorStatus status = operator.advance();
     if (status == OperatorStatus.HAS_OUTPUT) {
       isAbandoned = !tryStoreOutput();
       return isAbandoned ? OperatorStatus.FINISHED : OperatorStatus.IN_PROGRESS;
@@ -142,22 +146,22 @@ final class StateComputation {
     }
     StateBatch state = inputStates.readBatch();
     if (state != null) {
-      builder.addState(state);
+      operator.addState(state);
       return OperatorStatus.IN_PROGRESS;
     }
     if (hasJoinedStates) {
       status = joinedStates.advance();
       if (status == OperatorStatus.HAS_OUTPUT) {
-        builder.addState(new StateBatch(StateBatch.CALL_STATES, joinedStates.getOutput()));
+        operator.addState(new StateBatch(StateBatch.CALL_STATES, joinedStates.getOutput()));
       }
       hasJoinedStates = status != OperatorStatus.FINISHED;
       return status == OperatorStatus.BLOCKED ? status : OperatorStatus.IN_PROGRESS;
     }
     status = inputRows.advance();
     if (status == OperatorStatus.HAS_OUTPUT) {
-      builder.addInput(inputRows.getOutput());
+      operator.addInput(inputRows.getOutput());
     } else if (status == OperatorStatus.FINISHED) {
-      builder.finishInput();
+      operator.finishInput();
     }
     return status == OperatorStatus.BLOCKED ? status : OperatorStatus.IN_PROGRESS;
   }

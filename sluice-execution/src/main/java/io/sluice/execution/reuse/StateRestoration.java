@@ -63,7 +63,8 @@ final class StateRestoration {
       FastPath.RESTORED_STATES.recordUse();
       request.records().recordRead(state.getSourceRowCount(), state.getSourceNanos());
       states.put(request.key(), state);
-      if (!cache.isMemoryShort()) {
+      cache.countRequest(request.key().hashCode());
+      if (cache.admitsResult(request.key(), state.estimateSaving(), state.getRetainedBytes())) {
         cache.addResult(request.key(), state, query.getTaskGroup().getTenant());
       }
     }

@@ -1,5 +1,6 @@
 package io.sluice.execution.reuse;
 
+import java.util.Collection;
 import java.util.List;
 
 /**
@@ -18,8 +19,15 @@ record StateTask(
     List<Span> scannedSpans) {
   /** Returns the cost of the input in rows, without the joins, which the query needs anyway. */
   long estimateInputCost() {
-    return Span.countRows(scannedSpans)
-        + states.stream().mapToLong(PartialState::estimateMergeCost).sum();
+    return estimateInputCost(scannedSpans, states);
+  }
+
+  static long estimateInputCost(List<Span> scannedSpans, Collection<PartialState> states) {
+    long cost = Span.countRows(scannedSpans);
+    for (PartialState state : states) {
+      cost += state.getSize().estimateMergeCost();
+    }
+    return cost;
   }
 
   long getSourceRowCount() {

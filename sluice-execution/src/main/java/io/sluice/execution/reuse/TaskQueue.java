@@ -44,6 +44,10 @@ final class TaskQueue {
   @GuardedBy("this")
   private boolean isLocating;
 
+  /** That of the key of the lowest fragment. */
+  @GuardedBy("this")
+  private int keyHashCode;
+
   /**
    * Plans the tasks if the caller is the first, which precedes any read of {@code scan}. Returns
    * the plan, whose cached states only that caller merges: dividing them would only add partial
@@ -76,6 +80,9 @@ final class TaskQueue {
     planning = null;
     domains = new HashMap<>();
     SpanPlanner.Plan plan = current.planner().planTasks(context, scan);
+    cache
+        .getCoverage()
+        .recordCoverage(keyHashCode, plan.getCoveredRowCount(), plan.getOtherRowCount());
     if (plan.isEmpty()) {
       scan.releaseTakenRuns();
       return plan;
@@ -108,7 +115,9 @@ final class TaskQueue {
     if (!isLocating) {
       boolean lacksSpace =
           cache.isMemoryShort() && !query.getService(ScanInputs.class).getCache().hasDiskTier();
-      if (lacksSpace || !fragment.isRecurring(query, scan.getTimePosition(), cache)) {
+      FragmentKey key = fragment.getLowestFragment().createKey(query, scan.getTimePosition());
+      keyHashCode = key.hashCode();
+      if (lacksSpace || !fragment.isRecurring(query, key, cache)) {
         (lacksSpace ? ReuseOutcome.MEMORY_SHORTAGE : ReuseOutcome.TOO_FEW_REQUESTS)
             .recordOutcome(context);
         domains = Map.of();
@@ -120,7 +129,7 @@ final class TaskQueue {
     List<RowRun> runs =
         isLocating
             ? scan.takeCachedAndStoredRuns(
-                cursor, cache.getMinSpanRowCount(), !fragment.coversMostRows(cache))
+                cursor, cache.getMinSpanRowCount(), cache.getCoverage().coversMostRows(keyHashCode))
             : scan.takeCachedRuns();
     if (runs == null) {
       return null;

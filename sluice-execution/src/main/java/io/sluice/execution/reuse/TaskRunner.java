@@ -178,7 +178,7 @@ final class TaskRunner {
         reuseState(fragment, state);
       }
       if (state != largest.getValue() || aggregation == table) {
-        inputRowCount += state.estimateMergeCost();
+        inputRowCount += state.getSize().estimateMergeCost();
       }
     }
     table.setExpectedRowCount(otherRowCount < 0 ? scan.getEstimatedRowCount() : inputRowCount);
@@ -188,7 +188,8 @@ final class TaskRunner {
     recordReuse(fragment, state);
     StateArena arena =
         new StateArena(context.createMemoryAccount(), query.getMemory().getPool().getPagePool());
-    if (BaseState.tryDivideState(fragment, state, createReader(), cache, arena)
+    if (BaseState.tryDivideState(
+            fragment, state, createReader(), cache, context.getInstanceId().localCount(), arena)
         instanceof BaseState base) {
       OuterSubtraction subtraction =
           fragment.findOuterAggregation() instanceof OuterAggregation outer
@@ -215,6 +216,11 @@ final class TaskRunner {
       } else {
         reuseState(task.fragment(), state);
       }
+      return null;
+    }
+    if (!cache.getBudget().hasCredit()) {
+      ReuseOutcome.BUDGET_EXHAUSTED.recordOutcome(context);
+      skipTask(task);
       return null;
     }
     PendingState claim = new PendingState(query.getTaskGroup(), new CompletableFuture<>());
@@ -276,9 +282,7 @@ final class TaskRunner {
     }
     PartialState state = current.computation().getState();
     StateTask task = current.task();
-    task.fragment()
-        .getBenefit(cache)
-        .recordComputation((double) task.estimateInputCost() / cache.getMinSpanRowCount());
+    recordComputation(task, state);
     // If the state is evicted, it must be requested as often again.
     cache.resetRequests(task.key().hashCode());
     cache.addResult(task.key(), state, query.getTaskGroup().getTenant());
@@ -286,8 +290,6 @@ final class TaskRunner {
       var _ =
           new StoredStates(cache, task.key().getFragmentKey(), query)
               .startWrite(task.spans().getFirst(), state);
-    } else if (state.isRejected()) {
-      task.fragment().getBenefit(cache).recordRejectedMerge();
     }
     (state.isRejected() ? ReuseOutcome.STATE_TOO_LARGE : ReuseOutcome.COMPUTED)
         .recordOutcome(context);
@@ -305,6 +307,20 @@ final class TaskRunner {
     task.lowerStates().forEach(input -> recordReuse(fragment.getLowestFragment(), input));
     addState(task.fragment(), state);
     return OperatorStatus.IN_PROGRESS;
+  }
+
+  private void recordComputation(StateTask task, PartialState state) {
+    ReuseBenefit benefit = task.fragment().getBenefit(cache);
+    long inputCost = task.estimateInputCost();
+    long cost = state.getSize().estimateComputationCost(inputCost);
+    if (state.isRejected()) {
+      // The query aggregates the input again.
+      cost += inputCost;
+    } else {
+      benefit.recordSize(state.getSize());
+    }
+    benefit.recordComputation(cost);
+    cache.getBudget().recordComputation(cost);
   }
 
   /** Passes the input of {@code task} to the aggregation without computing its state. */
@@ -371,11 +387,8 @@ final class TaskRunner {
   private void recordReuse(Fragment owner, PartialState state) {
     ReuseOutcome.HIT.recordOutcome(context);
     inputs.addReusedRows(state.getSourceRowCount());
-    owner
-        .getBenefit(cache)
-        .recordReuse(
-            (double) (state.getSourceRowCount() - state.estimateMergeCost())
-                / cache.getMinSpanRowCount());
+    owner.getBenefit(cache).recordSaving(state.estimateSaving());
+    cache.getBudget().recordSaving(state.estimateSaving());
     cache.addReusedRows(state.getSourceRowCount());
   }
 

@@ -370,6 +370,11 @@ public final class SegmentCache {
     return resources.queue().hasFreeBytes(bytes);
   }
 
+  /** See {@link EvictionQueue#sampleMarginalReadRate}. */
+  public double sampleMarginalReadRate() {
+    return resources.queue().sampleMarginalReadRate();
+  }
+
   public boolean hasDiskTier() {
     return resources.hasDiskTier();
   }

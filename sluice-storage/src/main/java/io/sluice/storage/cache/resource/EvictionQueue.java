@@ -145,6 +145,12 @@ public final class EvictionQueue {
     }
   }
 
+  /** Returns the reads per second that a byte of the next victims saves. */
+  public synchronized double sampleMarginalReadRate() {
+    var _ = sampleVictim(item -> !item.isEvictedLast());
+    return sketch.convertToRate(admissionValue, clock.getNanos());
+  }
+
   public synchronized boolean hasEvictedProtected() {
     return admissionValue > 0;
   }

@@ -12,11 +12,13 @@ public final class FrequencySketch {
   private static final int POOL_BYTES_PER_COUNTER = 2048;
 
   private final char[] counters;
+  private final long startNanos;
   private volatile long lastDecayNanos;
 
   FrequencySketch(long poolBytes, long nanos) {
     this.counters =
         new char[Integer.highestOneBit(Math.clamp(poolBytes / POOL_BYTES_PER_COUNTER, 1, 1 << 22))];
+    this.startNanos = nanos;
     this.lastDecayNanos = nanos;
   }
 
@@ -31,6 +33,11 @@ public final class FrequencySketch {
 
   public int estimateFrequency(long hash) {
     return Math.min(counters[getIndex(hash)], counters[getIndex(hash >>> Integer.SIZE)]);
+  }
+
+  /** Returns the uses per second that have {@code frequency} on average at {@code nanos}. */
+  double convertToRate(double frequency, long nanos) {
+    return frequency * 1e9 / Math.clamp(nanos - startNanos, 1, 3 * HALF_LIFE_NANOS / 2);
   }
 
   private synchronized void halveCounters(long nanos) {

@@ -1,0 +1,40 @@
+package io.sluice.execution.reuse;
+
+/**
+ * The measured or expected size of a state over {@code sourceRowCount} rows, and the costs that
+ * follow from it. Their unit is the aggregation of one row.
+ */
+record StateSize(long sourceRowCount, long rowCount, long byteCount) {
+  /** Reading and merging a row of a state costs about as much as aggregating this many rows. */
+  private static final int ROWS_PER_MERGED_ROW = 4;
+
+  /** The garbage collector copies and compacts each retained byte for the time of this many rows. */
+  private static final int ROWS_PER_RETAINED_BYTE = 1;
+
+  private static final int MIN_SMALL_ROWS_PER_BYTE = 4;
+  private static final int ALWAYS_SMALL_BYTES = 4 << 10;
+
+  /** Returns whether such states for all levels of spans take far less space than their rows. */
+  boolean isSmall() {
+    return byteCount <= Math.max(ALWAYS_SMALL_BYTES, sourceRowCount / MIN_SMALL_ROWS_PER_BYTE);
+  }
+
+  long estimateMergeCost() {
+    return ROWS_PER_MERGED_ROW * rowCount;
+  }
+
+  /** Returns what a hit saves over a scan of the rows. */
+  long estimateSaving() {
+    return Math.max(0, sourceRowCount - estimateMergeCost());
+  }
+
+  /**
+   * Returns what computing the state adds to a query that would otherwise aggregate the same input:
+   * operators of its own, packing and merging the groups, and retaining their bytes.
+   */
+  long estimateComputationCost(long inputCost) {
+    return inputCost
+        + 2 * estimateMergeCost()
+        + ROWS_PER_RETAINED_BYTE * Math.max(0, byteCount - ALWAYS_SMALL_BYTES);
+  }
+}
