@@ -344,7 +344,13 @@ public final class ClusterNode implements AutoCloseable {
         .getSegmentCache()
         .setQueryLoadProbe(() -> 2 * scheduler.countIdleThreads() < config.threadCount());
 
-    StateCache states = new StateCache(pool, storage.getSegmentCache()::sampleMarginalReadRate, Clock.SYSTEM, config.threadCount(), StateCache.DEFAULT_MIN_SPAN_ROW_COUNT);
+    StateCache states =
+        new StateCache(
+            pool,
+            storage.getSegmentCache()::sampleMarginalReadRate,
+            Clock.SYSTEM,
+            config.threadCount(),
+            StateCache.DEFAULT_MIN_SPAN_ROW_COUNT);
     return new WorkerRuntime(
         scheduler,
         ioExecutor,

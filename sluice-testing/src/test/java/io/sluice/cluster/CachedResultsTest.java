@@ -80,6 +80,7 @@ class CachedResultsTest {
                 FastPath.TOP_N_SKIPPED_GROUPS,
                 FastPath.JOINED_STATES,
                 FastPath.EXTENDED_STATES,
+                FastPath.DENSE_BUILT_STATES,
                 FastPath.BASE_STATE_GROUPS,
                 FastPath.BASE_STATE_PAIRS)
             .collect(Collectors.toMap(counter -> counter, FastPath::getUseCount));
@@ -132,6 +133,30 @@ class CachedResultsTest {
       }
     }
     assertThat(path.getUseCount()).isGreaterThan(initialCount);
+    cluster.assertReleasedWithin(Duration.ofSeconds(5));
+  }
+
+  @Test
+  void matchesUncachedExecutionOfPartialSteps() {
+    Random random = new Random(9);
+    ChangingCatalog tables = new ChangingCatalog(random);
+    SimulatedCluster cluster =
+        new SimulatedCluster(9)
+            .setCatalog(tables.getCatalog())
+            .setResources(64 << 20, 1, 64 << 10)
+            .setRowsPerPartition(700)
+            .startNodes(1, 3);
+    cluster.getSimulation().runFor(Duration.ofSeconds(3));
+    long initialCount = FastPath.BASE_STATE_PARTIAL_GROUPS.getUseCount();
+
+    for (String statement : STATEMENTS.subList(7, STATEMENTS.size())) {
+      for (int step = 0; step < 10; step++) {
+        String window = "event_time >= '1970-01-01T00:%02d'".formatted(1 + random.nextInt(10));
+        checkStatement(cluster, statement, "tenant_id = 1", window, () -> {});
+      }
+    }
+
+    assertThat(FastPath.BASE_STATE_PARTIAL_GROUPS.getUseCount()).isGreaterThan(initialCount);
     cluster.assertReleasedWithin(Duration.ofSeconds(5));
   }
 

@@ -81,6 +81,26 @@ class ShardedQueryTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT count(*), count(DISTINCT user_id) FILTER (WHERE user_id < 200), sum(amount) FROM e",
+        "SELECT amount % 2, count(DISTINCT user_id), sum(DISTINCT user_id), max(event_id) FROM e WHERE user_id % 16 = 0 GROUP BY 1"
+      })
+  void reusesStatesOfDistinctShardKeys(String statement) {
+    SimulatedCluster cluster =
+        new SimulatedCluster(0).setCatalog(CATALOG).setResources(64 << 20, 1, 256 << 10);
+    cluster.startNodes(1, 5).getSimulation().runFor(Duration.ofSeconds(3));
+    String sql = restrictStatement(statement, FILTERS.getFirst());
+
+    for (int execution = 0; execution < 20; execution++) {
+      assertCorrectResult(sql, cluster.runQuery(sql, 0));
+    }
+
+    assertThat(cluster.runQuery("EXPLAIN ANALYZE " + sql, 0).getRows())
+        .anyMatch(line -> line.contains("disjoint_partial") && line.contains("reuse=hit"));
+  }
+
   @Test
   void dividesOnlyLargeTenants() {
     SimulatedCluster cluster = startCluster(0);

@@ -280,7 +280,9 @@ public final class SimulatedCluster {
 
     SegmentCache segments =
         new Storage(storageConfig, pool, simulation, ioExecutor, host).getSegmentCache();
-    StateCache states = new StateCache(pool, segments::sampleMarginalReadRate, simulation, threadCount, MIN_SPAN_ROW_COUNT);
+    StateCache states =
+        new StateCache(
+            pool, segments::sampleMarginalReadRate, simulation, threadCount, MIN_SPAN_ROW_COUNT);
     return new WorkerRuntime(
         host.getScheduler(),
         ioExecutor,

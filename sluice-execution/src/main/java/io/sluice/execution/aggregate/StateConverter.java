@@ -37,6 +37,11 @@ public final class StateConverter {
     return plan.convertsUniqueStates;
   }
 
+  /** Returns whether the output is that of a partial step, and so equals the states. */
+  public boolean writesStates() {
+    return plan.writesStates;
+  }
+
   public int getOutputColumnCount() {
     return plan.writesStates
         ? plan.stateRowTypes.size()

@@ -210,7 +210,8 @@ final class BaseStateAggregation implements MergingAggregation {
     if (selection.getRowCount() == 0) {
       return OperatorStatus.IN_PROGRESS;
     }
-    FastPath.BASE_STATE_GROUPS.recordUse();
+    (converter.writesStates() ? FastPath.BASE_STATE_PARTIAL_GROUPS : FastPath.BASE_STATE_GROUPS)
+        .recordUse();
     computeOutput(part);
     return OperatorStatus.HAS_OUTPUT;
   }

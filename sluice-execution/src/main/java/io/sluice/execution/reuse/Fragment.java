@@ -194,8 +194,8 @@ public final class Fragment implements MergingAggregation.Factory {
   }
 
   /**
-   * Records an execution whose lowest fragment has {@code key}, and returns whether a recent one had
-   * that key too, or one has stored states.
+   * Records an execution whose lowest fragment has {@code key}, and returns whether a recent one
+   * had that key too, or one has stored states.
    */
   boolean isRecurring(QueryContext query, FragmentKey key, StateCache cache) {
     return cache.countRequest(~key.hashCode()) > 1

@@ -89,8 +89,7 @@ public final class MappingLookup implements DictionaryMapping.Cache {
             : new CachedMapping(
                 new DictionaryMapping(expression.type()),
                 (long) BYTES_PER_NODE * Expressions.countNodes(expression));
-    Runnable storeAction =
-        () -> cache.replaceResult(key, cached, query.getTaskGroup().getTenant());
+    Runnable storeAction = () -> cache.replaceResult(key, cached, query.getTaskGroup().getTenant());
     if (found == null) {
       cache.resetRequests(key.hashCode());
       storeAction.run();

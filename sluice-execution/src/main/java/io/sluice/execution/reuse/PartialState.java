@@ -33,7 +33,8 @@ final class PartialState implements CachedResult {
     this.isCounted = isCounted;
     this.parts = parts;
     this.size =
-        new StateSize(sourceRowCount, parts.stream().mapToLong(Part::rowCount).sum(), retainedBytes);
+        new StateSize(
+            sourceRowCount, parts.stream().mapToLong(Part::rowCount).sum(), retainedBytes);
     this.sourceNanos = sourceNanos;
     this.isRejected = isRejected;
   }

@@ -68,6 +68,7 @@ public final class Precomputer {
   private final AtomicBoolean isPolling = new AtomicBoolean();
   private final LongAdder aggregatedRowCount = new LongAdder();
   private volatile Map<Scope, List<StoredTenantRows>> rowsByScope = Map.of();
+  private volatile long lastPollNanos;
   private volatile CreditListener creditListener = (_, _) -> {};
 
   /** {@code groupFactory} creates a task group of a tenant. */
@@ -145,15 +146,14 @@ public final class Precomputer {
         .computeIfAbsent(key, _ -> new PrecomputeAccount(description, fragment, nanos))
         .addCredit(rowCount, isLocal, nanos);
     if (isPolling.compareAndSet(false, true)) {
-      schedulePoll(POLL_INTERVAL_NANOS);
+      schedulePoll();
     }
   }
 
-  private void schedulePoll(long delayNanos) {
-    timer.scheduleAction(delayNanos, () -> ioExecutor.execute(null, this::pollAccounts));
+  private void schedulePoll() {
+    timer.scheduleAction(POLL_INTERVAL_NANOS, () -> ioExecutor.execute(null, this::pollAccounts));
   }
 
-  /** Starts one computation, or schedules the next poll. */
   private void pollAccounts() {
     long nanos = states.getClock().getNanos();
     accounts.values().removeIf(account -> account.isExpired(nanos));
@@ -178,6 +178,17 @@ public final class Precomputer {
                             scope.tenant(),
                             states.getMinStoredRowCount(),
                             previous.getOrDefault(scope, List.of()))));
+    lastPollNanos = states.getClock().getNanos();
+    continueComputing();
+  }
+
+  /** Starts one computation for the rows of a recent poll, or leads to the next poll. */
+  private void continueComputing() {
+    long nanos = states.getClock().getNanos();
+    if (nanos - lastPollNanos >= POLL_INTERVAL_NANOS) {
+      pollAccounts();
+      return;
+    }
     for (Map.Entry<Key, PrecomputeAccount> entry : accounts.entrySet()) {
       List<StoredTenantRows> current = rowsByScope.getOrDefault(entry.getKey().scope(), List.of());
       if (entry.getValue().startAttempt(current, nanos) instanceof StoredTenantRows rows
@@ -187,7 +198,7 @@ public final class Precomputer {
         return;
       }
     }
-    schedulePoll(POLL_INTERVAL_NANOS);
+    schedulePoll();
   }
 
   private void startComputation(
@@ -230,7 +241,7 @@ public final class Precomputer {
     InstanceListener listener =
         (_, _) -> {
           memory.close();
-          schedulePoll(0);
+          ioExecutor.execute(null, this::continueComputing);
         };
     new Driver(tree, query, InstanceId.createSingle(0), listener, null).start();
   }

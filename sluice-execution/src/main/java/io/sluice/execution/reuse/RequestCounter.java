@@ -18,7 +18,9 @@ final class RequestCounter {
   /** See {@link DecayingCounts}. */
   private final double[] logCounts = new double[SLOT_COUNT];
 
-  /** Records a request at {@code time}, and returns the number since the last reset, including it. */
+  /**
+   * Records a request at {@code time}, and returns the number since the last reset, including it.
+   */
   int countRequest(int hashCode, double time) {
     long hash = VectorHasher.hashLong(hashCode);
     int slot = getSlot(hash);

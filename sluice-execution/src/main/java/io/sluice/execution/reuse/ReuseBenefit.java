@@ -2,8 +2,8 @@ package io.sluice.execution.reuse;
 
 /**
  * How large a fragment's recent states were, and how well they have repaid their computation. Costs
- * are those of {@link StateSize}. Threads share it without a lock: a lost update only changes when a
- * state is computed.
+ * are those of {@link StateSize}. Threads share it without a lock: a lost update only changes when
+ * a state is computed.
  */
 final class ReuseBenefit {
   private static final int MIN_REQUEST_COUNT = 2;
@@ -12,14 +12,17 @@ final class ReuseBenefit {
   /** The deficit for which a state needs one more request, in smallest spans. */
   private static final int SPANS_PER_REQUEST = 256;
 
-  /** The sizes may be those of other tenants, so even a state that seems useless is tried at last. */
+  /**
+   * The sizes may be those of other tenants, so even a state that seems useless is tried at last.
+   */
   private static final int MAX_INPUT_PER_SAVED_ROW = 16;
 
   private static final float SAMPLE_WEIGHT = 0.5f;
 
   private final long deficitPerRequest;
 
-  // By the logarithm of the source's row count, for each of those rows. They are 0 without a sample.
+  // By the logarithm of the source's row count, for each of those rows. They are 0 without a
+  // sample.
   private final float[] rowRatios = new float[Long.SIZE];
   private final float[] byteRatios = new float[Long.SIZE];
 

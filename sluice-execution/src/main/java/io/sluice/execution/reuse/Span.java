@@ -120,6 +120,26 @@ record Span(RowRun run, StateKey.Rows rows) {
     return selected;
   }
 
+  /**
+   * Returns the smallest of the {@code spans} that have fewer than {@code limitRowCount} rows and
+   * do not end their segment. Only an edge of the window makes those so small.
+   */
+  static List<Span> listSmallestEdgeSpans(List<Span> spans, long limitRowCount) {
+    List<Span> selected = new ArrayList<>();
+    long minRowCount = limitRowCount - 1;
+    for (Span span : spans) {
+      if (span.rows().endRow() < span.run().getSegmentRowCount()
+          && span.getRowCount() <= minRowCount) {
+        if (span.getRowCount() < minRowCount) {
+          selected.clear();
+          minRowCount = span.getRowCount();
+        }
+        selected.add(span);
+      }
+    }
+    return selected;
+  }
+
   /** Returns all rows of the segments of {@code spans}, which are grouped by run. */
   static long countSegmentRows(List<Span> spans) {
     long rowCount = 0;

@@ -1,7 +1,5 @@
 package io.sluice.execution.reuse;
 
-import java.util.Collections;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import io.sluice.execution.operator.FastPath;
@@ -14,11 +12,13 @@ import io.sluice.storage.scan.TableScan;
 import io.sluice.storage.segment.Interval;
 import io.sluice.storage.source.Int64Range;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -26,17 +26,18 @@ import org.jspecify.annotations.Nullable;
  * Divides the cached rows of one execution's scan into spans, and decides which states are reused,
  * computed, or not worth having.
  *
- * <p>The candidates form a tree. Its root is all spans of the window. Each level below omits the
- * smallest segments, which merges soon replace. The next is the <em>core</em>: the large spans, which
- * stay the same while the window slides by a few percent. Single spans are the leaves. A higher
- * state has each group once and not once for each span, but serves fewer windows. A candidate is
- * computed once its requests would have repaid that, if it is also worth its memory.
+ * <p>The candidates form a tree. Its root is all spans of the window. The levels below omit first
+ * the smallest segments, which merges soon replace, and then the smallest spans at the window's
+ * edges. What remains is the <em>core</em>, which stays the same while the window slides by a few
+ * percent. Single spans are the leaves. A higher state has each group once and not once for each
+ * span, but serves fewer windows. A candidate is computed once its requests would have repaid that,
+ * if it is also worth its memory.
  *
  * <p>A fragment with joins has states at two <em>levels</em>. Those of its facts outlive the
  * versions of the joined tables. The joined ones are smaller, and are derived from them.
  */
 final class SpanPlanner {
-  /** Spans with less than this fraction of a window's rows are not part of its core. */
+  /** Edge spans with less than this fraction of a window's rows are not part of its core. */
   private static final int CORE_SHARE_DIVISOR = 32;
 
   /** A computation may build the join tables, so it has this fraction of their rows or more. */
@@ -234,8 +235,7 @@ final class SpanPlanner {
     List<Span> omitted = Span.listSmallestSegmentSpans(selected);
     long remainingRowCount = maxOmittedRowCount - Span.countSegmentRows(omitted);
     if (remainingRowCount < 0 || omitted.size() == selected.size()) {
-      omitted = new ArrayList<>(selected);
-      omitted.removeIf(span -> span.getRowCount() >= windowRowCount / CORE_SHARE_DIVISOR);
+      omitted = Span.listSmallestEdgeSpans(selected, windowRowCount / CORE_SHARE_DIVISOR);
       remainingRowCount = 0;
     }
     if (omitted.isEmpty() || omitted.size() >= selected.size() - 1) {
@@ -272,7 +272,8 @@ final class SpanPlanner {
             && joined.state() == null
             && lookup.parts().stream()
                 .noneMatch(part -> part.joined() != null && part.joined().isRejected())
-            && findObstacle(requireNonNull(joinedLevel), joined.key(), lookup.spans(), false) == null;
+            && findObstacle(requireNonNull(joinedLevel), joined.key(), lookup.spans(), false)
+                == null;
     Plan plan = planFacts(lookup, mayJoin && !isJoined, context);
     return isJoined && plan.tasks.isEmpty()
         ? planTask(
@@ -369,14 +370,14 @@ final class SpanPlanner {
     long inputCost =
         StateTask.estimateInputCost(parts.scannedSpans, parts.factStates.values())
             + lookupCost * parts.factStates.size();
-    // The largest state bypasses the table, whether it is a part or the result.
+    // The largest state bypasses the table, apart from the groups that the other input has too.
     long remainingCost = lookupCost;
     for (PartialState state : parts.factStates.values()) {
       remainingCost = Math.max(remainingCost, lookupCost + state.getSize().estimateMergeCost());
     }
     StateSize size = factLevel.benefit().predictSize(rowCount);
-    return requestCount
-            > factLevel.benefit().computeMinRequestCount(size, inputCost, inputCost - remainingCost)
+    long saving = 2 * (inputCost - remainingCost);
+    return requestCount > factLevel.benefit().computeMinRequestCount(size, inputCost, saving)
         && cache.admitsResult(key, size.estimateSaving(), size.byteCount())
         && cache.getBudget().hasCredit();
   }
@@ -392,8 +393,10 @@ final class SpanPlanner {
     for (PartialState state : plan.factStates.values()) {
       rowCount += state.getSize().isSmall() ? state.getSourceRowCount() : 0;
     }
+    long leafRowCount = (long) Span.LEVEL_RATIO * cache.getMinStoredRowCount();
     if (factLevel.key().isStorable()
-        && rowCount >= (long) Span.LEVEL_RATIO * cache.getMinStoredRowCount()) {
+        && rowCount >= leafRowCount
+        && factLevel.benefit().predictSize(leafRowCount).isSmall()) {
       query
           .getService(Precomputer.class)
           .recordReuse(factLevel.fragment(), factLevel.key(), query, rowCount);

@@ -1,6 +1,5 @@
 package io.sluice.execution.reuse;
 
-import java.util.function.DoubleSupplier;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.runtime.io.Clock;
@@ -17,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.DoubleSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -144,11 +144,7 @@ public final class StateCache {
     }
     for (Entry entry : entries.values()) {
       summary.addEntry(
-          entry.key.getDefinition(),
-          entry.tenant,
-          entry.result,
-          entry.byteCount,
-          entry.hitCount);
+          entry.key.getDefinition(), entry.tenant, entry.result, entry.byteCount, entry.hitCount);
     }
     return summary.listLargestFragments(maxCount);
   }

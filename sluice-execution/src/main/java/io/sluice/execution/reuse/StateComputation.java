@@ -1,11 +1,11 @@
 package io.sluice.execution.reuse;
 
-import io.sluice.execution.aggregate.MergingAggregation;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Dictionary;
 import io.sluice.columnar.DictionaryVector;
 import io.sluice.execution.aggregate.AggregationPlan;
+import io.sluice.execution.aggregate.MergingAggregation;
 import io.sluice.execution.aggregate.StateBatch;
 import io.sluice.execution.aggregate.StateBuilder;
 import io.sluice.execution.operator.Operator;

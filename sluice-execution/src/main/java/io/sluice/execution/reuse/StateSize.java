@@ -8,7 +8,9 @@ record StateSize(long sourceRowCount, long rowCount, long byteCount) {
   /** Reading and merging a row of a state costs about as much as aggregating this many rows. */
   private static final int ROWS_PER_MERGED_ROW = 4;
 
-  /** The garbage collector copies and compacts each retained byte for the time of this many rows. */
+  /**
+   * The garbage collector copies and compacts each retained byte for the time of this many rows.
+   */
   private static final int ROWS_PER_RETAINED_BYTE = 1;
 
   private static final int MIN_SMALL_ROWS_PER_BYTE = 4;

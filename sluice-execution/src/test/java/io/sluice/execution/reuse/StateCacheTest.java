@@ -1,0 +1,111 @@
+package io.sluice.execution.reuse;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sluice.columnar.text.FormatSettings;
+import io.sluice.runtime.memory.CacheMemory;
+import io.sluice.runtime.memory.MemoryPool;
+import io.sluice.simulation.Simulation;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+/** The bounds on the memory and the work that states take. */
+class StateCacheTest {
+  private static final int POOL_BYTES = 64 << 20;
+  private static final int STATE_BYTES = 256 << 10;
+  private static final Duration REQUEST_INTERVAL = Duration.ofMillis(200);
+
+  private final Simulation simulation = new Simulation(1);
+  private final MemoryPool pool = new MemoryPool(POOL_BYTES, simulation);
+  private final CacheMemory segments = pool.registerCache(this::evictSegments);
+  private double marginalReadRate = 1;
+  private final StateCache cache = new StateCache(pool, () -> marginalReadRate, simulation, 1, 64);
+
+  @Test
+  void admitsAnyStateIntoSpareMemory() {
+    requestStates(1, 1_000);
+
+    assertThat(cache.findState(createKey(1_000))).isNotNull();
+  }
+
+  @Test
+  void displacesSegmentsOnlyWithStatesThatSaveMore() {
+    assertThat(segments.tryReserve(POOL_BYTES * 7L / 8)).isTrue();
+
+    // At 5 requests a second, these save the reading of 0.15 and 15 bytes a second for each byte.
+    requestStates(200, 1_000, 100_000);
+    assertThat(cache.findState(createKey(1_000))).isNull();
+    assertThat(cache.findState(createKey(100_000))).isNotNull();
+
+    marginalReadRate = 100;
+    requestStates(2, 100_000);
+    assertThat(cache.getReservedBytes()).isZero();
+  }
+
+  @Test
+  void evictsIdleStatesBeforeSegments() {
+    requestStates(100, 100_000);
+    long segmentBytes = POOL_BYTES * 7L / 8;
+    assertThat(segments.tryReserve(segmentBytes)).isTrue();
+    simulation.runFor(Duration.ofMinutes(5));
+
+    assertThat(segments.evictCaches(1)).isTrue();
+
+    assertThat(cache.getReservedBytes()).isZero();
+    assertThat(segments.getReservedBytes()).isEqualTo(segmentBytes);
+  }
+
+  @Test
+  void boundsComputationsByTheAllowanceAndHalfTheSavings() {
+    Random random = new Random(1);
+    ComputeBudget budget = cache.getBudget();
+    int maxCost = 10_000_000;
+    long creditRowCount =
+        ComputeBudget.ROWS_PER_THREAD_SECOND * ComputeBudget.MAX_ACCRUAL.toSeconds();
+    long spentRowCount = 0;
+    for (int second = 0; second < 1_000; second++) {
+      while (budget.hasCredit()) {
+        int cost = random.nextInt(maxCost);
+        budget.recordComputation(cost);
+        spentRowCount += cost;
+      }
+      assertThat(spentRowCount).isBetween(creditRowCount, creditRowCount + maxCost);
+
+      int halfSaving = random.nextInt(maxCost);
+      budget.recordSaving(2L * halfSaving);
+      simulation.runFor(Duration.ofSeconds(1));
+      creditRowCount += halfSaving + ComputeBudget.ROWS_PER_THREAD_SECOND;
+    }
+  }
+
+  /** Requests a state over each of {@code sourceRowCounts} in each round. */
+  private void requestStates(int roundCount, int... sourceRowCounts) {
+    for (int round = 0; round < roundCount; round++) {
+      simulation.runFor(REQUEST_INTERVAL);
+      for (int rowCount : sourceRowCounts) {
+        StateKey key = createKey(rowCount);
+        if (cache.findState(key) == null) {
+          cache.countRequest(key.hashCode());
+          if (cache.admitsResult(key, rowCount, STATE_BYTES)) {
+            cache.addResult(key, new PartialState(List.of(), rowCount, 0, STATE_BYTES, false), "1");
+          }
+        }
+      }
+    }
+  }
+
+  private long evictSegments(long bytes, boolean includeProtected) {
+    long evictedBytes = includeProtected ? Math.min(bytes, segments.getReservedBytes()) : 0;
+    segments.release(evictedBytes);
+    return evictedBytes;
+  }
+
+  private static StateKey createKey(int rowCount) {
+    var fragment =
+        new FragmentKey(
+            FragmentDefinition.MAPPINGS, -1, List.of(), FormatSettings.DEFAULT, List.of());
+    return new StateKey(fragment, 0, List.of(new StateKey.Rows("segment", 0, 0, rowCount)));
+  }
+}
