@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SlowWorkerTest {
   private static final List<String> WORKER_IDS = List.of("w0", "w1", "w2", "w3", "w4");
@@ -47,6 +49,20 @@ class SlowWorkerTest {
     setLinkDelay("w1", Duration.ZERO);
     simulation.runFor(Duration.ofSeconds(6));
     assertThat(runLightQueries(Duration.ofSeconds(1))).contains("w1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {100, 200, 400, 1_000})
+  void ejectsAWorkerSoonAndWithoutInterruptionWhateverItsLinkDelay(int delayMillis) {
+    runLightQueries(Duration.ofSeconds(2));
+    setLinkDelay("w1", Duration.ofMillis(delayMillis));
+    simulation.runFor(Duration.ofSeconds(8));
+    for (int step = 0; step < 200; step++) {
+      assertThat(cluster.getProcess("c0").node().getClusterView().workers().listWorkers())
+          .extracting(Member::getNodeId)
+          .doesNotContain("w1");
+      simulation.runFor(Duration.ofMillis(100));
+    }
   }
 
   @Test

@@ -2,17 +2,19 @@ package io.sluice.cluster.membership;
 
 /** The recent delays of one worker's resource. Confined to the membership's event loop. */
 final class DelaySamples {
-  /** A pause prolongs only one sample, however long it is. */
+  /** One pause is no majority, however long it is. */
   private static final int SAMPLE_COUNT = 21;
 
   /** Bit {@code i} is set if the {@code i}th latest sample was an outlier. */
   private int outlierBits;
 
   private double latestDelay;
+  private boolean isLatestOutlier;
   private long latestTick = Long.MIN_VALUE;
 
   void addSample(double delay, double delayLimit, long tick) {
-    outlierBits = (outlierBits << 1 | (delay > delayLimit ? 1 : 0)) & ((1 << SAMPLE_COUNT) - 1);
+    isLatestOutlier = delay > delayLimit;
+    outlierBits = (outlierBits << 1 | (isLatestOutlier ? 1 : 0)) & ((1 << SAMPLE_COUNT) - 1);
     latestDelay = delay;
     latestTick = tick;
   }
@@ -23,6 +25,10 @@ final class DelaySamples {
 
   double getLatestDelay() {
     return latestDelay;
+  }
+
+  boolean isLatestOutlier() {
+    return isLatestOutlier;
   }
 
   /** Returns whether one of the last three samples was an outlier. */

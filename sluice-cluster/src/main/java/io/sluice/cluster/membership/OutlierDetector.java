@@ -4,6 +4,7 @@ import io.sluice.cluster.protocol.ServiceTimes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,6 +23,12 @@ final class OutlierDetector {
   /** Of fewer workers, no majority differs from one. */
   private static final int MIN_COMPARED_WORKER_COUNT = 3;
 
+  /** No probe is sent while one is pending, so a long round trip counts as several samples. */
+  private static final long ROUND_TRIP_NANOS_PER_SAMPLE = TimeUnit.MILLISECONDS.toNanos(200);
+
+  /** A verdict takes at least three round trips. */
+  private static final int MAX_ROUND_TRIP_WEIGHT = 5;
+
   /** Uneven traffic leaves some threads idle even at the peak rate. */
   private static final double MIN_OVERLOADED_BUSY_SHARE = 0.7;
 
@@ -34,7 +41,11 @@ final class OutlierDetector {
 
   /** Records the answer to a probe. */
   void recordAnswer(Member worker, long nowNanos, ServiceTimes times) {
-    addSample(worker, SlowResource.ROUND_TRIP, (double) (nowNanos - worker.lastProbeNanos));
+    long roundTripNanos = nowNanos - worker.lastProbeNanos;
+    int weight = Math.clamp(roundTripNanos / ROUND_TRIP_NANOS_PER_SAMPLE, 1, MAX_ROUND_TRIP_WEIGHT);
+    for (int index = 0; index < weight; index++) {
+      addSample(worker, SlowResource.ROUND_TRIP, (double) roundTripNanos);
+    }
     worker.speed.recordRuns(times.runs(), nowNanos);
     worker.speed.deriveDelays(times, (resource, delay) -> addSample(worker, resource, delay));
   }

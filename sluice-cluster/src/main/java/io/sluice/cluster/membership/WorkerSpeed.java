@@ -102,7 +102,8 @@ final class WorkerSpeed {
         holdEndTick = tick + holdTicks;
       }
     }
-    if (wasSlow && tick >= holdEndTick) {
+    // Behind a slow enough link, the next majority takes longer than the hold time.
+    if (wasSlow && tick >= holdEndTick && !getSamples(SlowResource.ROUND_TRIP).isLatestOutlier()) {
       slowResource = null;
     }
     isEjectable = slowResource != null && (isEjectable || hasSpareThreads);
