@@ -6,7 +6,7 @@ import django
 from django.conf import settings
 from django.core.management import call_command
 from django.db import connection, models, transaction
-from django.db.models.functions import TruncDay
+from django.db.models.functions import JSONArray, JSONObject, TruncDay
 
 ZONE = "America/New_York"
 settings.configure(
@@ -40,6 +40,10 @@ assert Event.objects.count() > row_count
 instant = models.Value(datetime.datetime(2026, 3, 9, 3, tzinfo=datetime.timezone.utc))
 event = Event.objects.filter(tenant_id__in=[0, tenant], country__icontains="").annotate(day=TruncDay(instant)).first()
 assert event.day.isoformat() == "2026-03-08T00:00:00-05:00", event.day
+
+document = JSONObject(country="country", ids=JSONArray("event_id", "tenant_id"))
+expected = {"country": event.country, "ids": [event.event_id, event.tenant_id]}
+assert Event.objects.annotate(document=document).get(event_id=event.event_id, document__contains=expected).document == expected
 
 source = io.StringIO()
 call_command("inspectdb", "events", stdout=source)

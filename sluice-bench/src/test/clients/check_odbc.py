@@ -3,7 +3,7 @@ import os
 
 import pyodbc
 
-address = f"Server={os.environ['PGHOST']};Port={os.environ['PGPORT']}"
+address = f"Server={os.environ['PGHOST']};Port={os.environ['PGPORT']};SSLmode={os.environ.get('PGSSLMODE', 'disable')}"
 cursor = pyodbc.connect(f"Driver=PostgreSQL Unicode;{address};Database=sluice;Uid=sluice").cursor()
 assert "events" in [row.table_name for row in cursor.tables(schema="public")]
 assert {row.column_name: row.type_name for row in cursor.columns(table="events")}["event_time"] == "timestamp"

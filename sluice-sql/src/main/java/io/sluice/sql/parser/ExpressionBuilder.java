@@ -461,6 +461,9 @@ final class ExpressionBuilder extends SqlBaseVisitor<ExpressionNode> {
 
   @Override
   public ExpressionNode visitFunctionCall(FunctionCallContext context) {
+    if (JsonConstructors.hasClause(context)) {
+      return JsonConstructors.buildCall(context, this);
+    }
     int position = findPosition(context);
     WindowNode window = null;
     if (context.OVER() != null) {
@@ -494,9 +497,6 @@ final class ExpressionBuilder extends SqlBaseVisitor<ExpressionNode> {
 
   @Override
   public ExpressionNode visitArgument(ArgumentContext context) {
-    if (context.jsonValue != null) {
-      throw createUnsupported("an SQL/JSON constructor", context.getStart());
-    }
     ExpressionNode value = visit(context.expression(0));
     if (context.VARIADIC() != null) {
       return new ExpressionNode.VariadicArgument(value, findPosition(context));

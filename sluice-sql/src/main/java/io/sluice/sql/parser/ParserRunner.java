@@ -31,7 +31,7 @@ final class ParserRunner {
   /** A token's nodes in the parse tree and in the syntax tree. */
   private static final int NODES_PER_TOKEN = 2;
 
-  private static final Pattern JSON_FUNCTIONS =
+  static final Pattern JSON_FUNCTIONS =
       Pattern.compile("json(_(object|array)(agg)?|_exists|_query|_value|_table|_serialize)?");
 
   private static volatile PredictionMemo memo = new PredictionMemo();

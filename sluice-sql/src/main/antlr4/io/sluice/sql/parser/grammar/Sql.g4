@@ -17,10 +17,10 @@ tokens {
   JOIN, LAST, LATERAL, LEADING, LEFT, LIKE, LIMIT, LOCAL, LOCALTIME, LOCALTIMESTAMP, MATERIALIZED,
   MINUTE, MONTH, MOVE, NATURAL, NEXT, NO, NOT, NOTNULL, NULL, NULLS, OFFSET, ON, ONLY, OPERATOR,
   OR, ORDER, ORDINALITY, OTHERS, OUTER, OVER, OVERLAPS, OVERLAY, PARTITION, PLACING, POSITION,
-  PRECEDING, PRECISION, PREPARE, QUALIFY, RANGE, RECURSIVE, RELEASE, RESET, RESPECT, RIGHT, ROLLBACK, ROLLUP, ROW,
-  ROWS, SAVEPOINT, SECOND, SELECT, SESSION, SESSION_USER, SET, SETS, SHOW, SIMILAR, SOME, START,
+  PRECEDING, PRECISION, PREPARE, QUALIFY, RANGE, RECURSIVE, RELEASE, RESET, RESPECT, RETURNING, RIGHT,
+  ROLLBACK, ROLLUP, ROW, ROWS, SAVEPOINT, SECOND, SELECT, SESSION, SESSION_USER, SET, SETS, SHOW, SIMILAR, SOME, START,
   SUBSTRING, SYMMETRIC, TABLE, TABLESAMPLE, THEN, TIES, TIME, TIMESTAMP, TO, TRAILING, TRANSACTION,
-  TRIM, TRUE, UNBOUNDED, UNION, UNKNOWN, USER, USING, VALUES, VARIADIC, VARYING, WHEN, WHERE, WINDOW, WITH,
+  TRIM, TRUE, UNBOUNDED, UNION, UNKNOWN, USER, USING, VALUE, VALUES, VARIADIC, VARYING, WHEN, WHERE, WINDOW, WITH,
   WITHIN, WITHOUT, WORK, YEAR, ZONE
 }
 
@@ -226,7 +226,8 @@ primary
       | CURRENT_USER | CURRENT_ROLE | SESSION_USER | USER | CURRENT_CATALOG | CURRENT_SCHEMA)
       ('(' NUMBER? ')')?                                                       #sessionValue
   | (qualifiedName | LEFT | RIGHT)
-      '(' (star='*' | (ALL | DISTINCT)? argument (',' argument)* orderBy? nullTreatment?)? ')'
+      '(' (star='*' | (ALL | DISTINCT)? argument (',' argument)* orderBy? nullTreatment?)?
+      (NULL ON NULL)? (RETURNING dataType)? ')'
       (WITHIN GROUP '(' withinGroup=orderBy ')')?
       (FILTER '(' WHERE filter=expression ')')? nullTreatment?
       (OVER (identifier | window))?                                            #functionCall
@@ -236,7 +237,7 @@ primary
 
 whenClause: WHEN expression THEN expression;
 
-argument: VARIADIC? (identifier '=>')? expression (':' jsonValue=expression)?;
+argument: VARIADIC? (identifier '=>')? expression ((':' | VALUE) jsonValue=expression)?;
 
 arrayElements: '[' (expressionList | arrayElements (',' arrayElements)*)? ']';
 
@@ -272,7 +273,7 @@ identifier
   | OVER | OVERLAY | PARTITION | POSITION | PRECEDING | PRECISION | PREPARE | QUALIFY | RANGE | RECURSIVE
   | RELEASE | RESET | RESPECT | ROLLBACK | ROLLUP | ROW | ROWS | SAVEPOINT | SECOND | SESSION | SET | SETS
   | SHOW | START | SUBSTRING | TIES | TIME | TIMESTAMP | TRANSACTION | TRIM | UNBOUNDED | UNKNOWN
-  | VALUES | VARYING | WITHIN | WITHOUT | WORK | YEAR | ZONE
+  | RETURNING | VALUE | VALUES | VARYING | WITHIN | WITHOUT | WORK | YEAR | ZONE
   ;
 
 // A name after AS or a period, where reserved keywords are allowed too.
