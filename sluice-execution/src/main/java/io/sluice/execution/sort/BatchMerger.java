@@ -248,12 +248,14 @@ public final class BatchMerger implements Operator {
 
   private void gatherIntegers(int columnIndex, int count, Int64Vector target) {
     long[][] sources = new long[inputs.length][];
+    boolean[][] sourceNulls = new boolean[inputs.length][];
     boolean mayHaveNulls = false;
     for (int index = 0; index < inputs.length; index++) {
       Batch batch = inputs[index].batch;
       if (batch.getColumnCount() > 0
           && batch.getColumn(columnIndex) instanceof Int64Vector source) {
         sources[index] = source.getValues();
+        sourceNulls[index] = source.mayHaveNulls() ? source.getNulls() : null;
         mayHaveNulls |= source.mayHaveNulls();
       }
     }
@@ -261,10 +263,11 @@ public final class BatchMerger implements Operator {
     for (int index = 0; index < count; index++) {
       values[index] = sources[mergedIds[index] >>> ROW_BITS][mergedIds[index] & ROW_MASK];
     }
-    for (int index = 0; mayHaveNulls && index < count; index++) {
-      int id = mergedIds[index];
-      if (inputs[id >>> ROW_BITS].batch.getColumn(columnIndex).isNull(id & ROW_MASK)) {
-        target.setNull(index);
+    if (mayHaveNulls) {
+      boolean[] nulls = target.getWritableNulls();
+      for (int index = 0; index < count; index++) {
+        boolean[] flags = sourceNulls[mergedIds[index] >>> ROW_BITS];
+        nulls[index] = flags != null && flags[mergedIds[index] & ROW_MASK];
       }
     }
   }

@@ -2,6 +2,7 @@ package io.sluice.execution.sort;
 
 import io.sluice.columnar.RowKernels;
 import io.sluice.columnar.VectorHasher;
+import io.sluice.execution.operator.FastPath;
 import io.sluice.execution.rows.CodedColumn;
 import io.sluice.execution.rows.RowStore;
 import io.sluice.execution.state.PagedInts;
@@ -238,20 +239,12 @@ public final class RowSorter {
       case COUNT_BUCKETS -> {
         scatteredWords.ensureLength(shift > 0 ? position + count : 0);
         rangeWords.copyRange(position - start, count, words, 0);
-        for (int index = 0; index < count; index++) {
-          bucketOffsets[getBucket(words[index])]++;
-        }
+        countBuckets(count);
       }
       case SCATTER_ROWS -> {
         rangeWords.copyRange(position - start, count, words, 0);
         sortedRows.copyRange(position, count, rows, 0);
-        for (int index = 0; index < count; index++) {
-          int offset = bucketOffsets[getBucket(words[index])]++;
-          scatteredRows.setInt(offset, rows[index]);
-          if (shift > 0) {
-            scatteredWords.setLong(start + offset, words[index]);
-          }
-        }
+        scatterRows(count);
       }
       case COPY_ROWS -> {
         scatteredRows.copyRange(position - start, count, rows, 0);
@@ -264,6 +257,64 @@ public final class RowSorter {
       finishPass();
     }
     return count;
+  }
+
+  private void countBuckets(int count) {
+    int ascendingCount = countAscendingWords(count);
+    for (int index = 0, runEnd; index < ascendingCount; index = runEnd) {
+      runEnd = findBucketEnd(index, ascendingCount);
+      bucketOffsets[getBucket(words[index])] += runEnd - index;
+    }
+    for (int index = ascendingCount; index < count; index++) {
+      bucketOffsets[getBucket(words[index])]++;
+    }
+  }
+
+  /** Moves ascending words, such as the times of events in arrival order, a bucket at a time. */
+  private void scatterRows(int count) {
+    int ascendingCount = countAscendingWords(count);
+    if (ascendingCount == STEP_ROW_COUNT) {
+      FastPath.ASCENDING_SCATTER.recordUse();
+    }
+    for (int index = 0, runEnd; index < ascendingCount; index = runEnd) {
+      runEnd = findBucketEnd(index, ascendingCount);
+      int offset = bucketOffsets[getBucket(words[index])];
+      bucketOffsets[getBucket(words[index])] += runEnd - index;
+      scatteredRows.writeRange(offset, runEnd - index, rows, index);
+      if (shift > 0) {
+        scatteredWords.writeRange(start + offset, runEnd - index, words, index);
+      }
+    }
+    for (int index = ascendingCount; index < count; index++) {
+      int offset = bucketOffsets[getBucket(words[index])]++;
+      scatteredRows.setInt(offset, rows[index]);
+      if (shift > 0) {
+        scatteredWords.setLong(start + offset, words[index]);
+      }
+    }
+  }
+
+  private int countAscendingWords(int count) {
+    int index = 1;
+    while (index < count && words[index - 1] <= words[index]) {
+      index++;
+    }
+    return Math.min(index, count);
+  }
+
+  /** Returns the end of the bucket of {@code words[from]} in the ascending words up to {@code to}. */
+  private int findBucketEnd(int from, int to) {
+    int bucket = getBucket(words[from]);
+    int low = from + 1;
+    for (int high = to; low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (getBucket(words[middle]) == bucket) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
   }
 
   private void finishPass() {

@@ -69,17 +69,27 @@ public final class PagedLongs {
 
   /** Copies {@code source[0, count)} to the elements from {@code startIndex}. */
   public void writeRange(int startIndex, int count, long[] source) {
-    writeRange(startIndex, count, source, ArrayCopier.IMMEDIATE);
+    writeRange(startIndex, count, source, 0);
+  }
+
+  /** Copies {@code count} elements, from {@code sourceOffset}, to those from {@code startIndex}. */
+  public void writeRange(int startIndex, int count, long[] source, int sourceOffset) {
+    writeRange(startIndex, count, source, sourceOffset, ArrayCopier.IMMEDIATE);
   }
 
   public void writeRange(int startIndex, int count, long[] source, ArrayCopier copier) {
+    writeRange(startIndex, count, source, 0, copier);
+  }
+
+  private void writeRange(
+      int startIndex, int count, long[] source, int sourceOffset, ArrayCopier copier) {
     // Growth would replace a small first page before a deferred copy reaches it.
     ArrayCopier safeCopier = capacity < PAGE_LENGTH ? ArrayCopier.IMMEDIATE : copier;
     for (int copiedCount = 0; copiedCount < count; ) {
       int index = startIndex + copiedCount;
       int offset = index & PAGE_MASK;
       int length = Math.min(count - copiedCount, PAGE_LENGTH - offset);
-      safeCopier.copyElements(source, copiedCount, pages[index >>> PAGE_SHIFT], offset, length);
+      safeCopier.copyElements(source, sourceOffset + copiedCount, pages[index >>> PAGE_SHIFT], offset, length);
       copiedCount += length;
     }
   }

@@ -63,6 +63,39 @@ final class SortOperatorTest {
   }
 
   @Test
+  void sortsConcatenatedAscendingRuns() {
+    List<DataType> types = List.of(DataType.BIGINT);
+    List<SortKey> keys = List.of(SortKey.createAscending(new ColumnReference(0, DataType.BIGINT)));
+    long useCount = FastPath.ASCENDING_SCATTER.getUseCount();
+    for (int seed = 0; seed < 20; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      long maxStep = 1L << random.nextInt(1, 40);
+      List<Batch> batches = new ArrayList<>();
+      List<List<Value>> rows = new ArrayList<>();
+      long value = 0;
+      while (batches.size() < 15) {
+        long[] values = new long[Batch.MAX_ROW_COUNT];
+        Int64Vector column = new Int64Vector(values);
+        for (int row = 0; row < values.length; row++) {
+          value = random.nextInt(8000) == 0 ? -value / 2 : value + random.nextLong(maxStep);
+          values[row] = value;
+          rows.add(List.of(column.getValue(row)));
+        }
+        batches.add(new Batch(values.length, new ColumnVector[] {column}));
+      }
+      assertThat(
+              new SimulatedStage(seed, AMPLE_MEMORY_BYTES)
+                  .setInput(0, batches)
+                  .runPlan(
+                      new PlanNode.Sort(new PlanNode.ExchangeSource(0, types), keys, null, null),
+                      1))
+          .as("seed=%d", seed)
+          .isEqualTo(rows.stream().sorted(createComparator(keys)).toList());
+    }
+    assertThat(FastPath.ASCENDING_SCATTER.getUseCount()).isGreaterThan(useCount);
+  }
+
+  @Test
   void keepsCodesBetweenBatchesOfNulls() {
     List<DataType> types = List.of(DataType.TEXT, DataType.TEXT, DataType.BIGINT);
     List<SortKey> keys =
