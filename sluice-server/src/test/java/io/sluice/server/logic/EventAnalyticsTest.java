@@ -3,6 +3,7 @@ package io.sluice.server.logic;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.sluice.execution.operator.FastPath;
 import io.sluice.server.node.TestNode;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -86,6 +87,24 @@ class EventAnalyticsTest {
   @Test
   void roundsExactPercentile() throws SQLException {
     compareResults(PERCENTILE_SQL, PERCENTILE_ORACLE_SQL);
+  }
+
+  /** Buckets of both signs and of many powers of two collide in a large group's table. */
+  @ParameterizedTest
+  @CsvSource({"kind, amount", "kind, amount * 2 ^ (id % 40)", "id / 60000, 1e7 + abs(amount)"})
+  void roundsExactPercentilesOfLargeGroups(String key, String value) throws SQLException {
+    String input =
+        "(SELECT floor(%s) AS k, %s AS x FROM events) e GROUP BY 1".formatted(key, value);
+    long useCount = FastPath.MAPPED_SKETCH.getUseCount();
+    compareResults(
+        "SELECT k, f, p FROM (SELECT k, approx_percentile(x, ARRAY[0.125, 0.5, 0.875]) AS a FROM %s) g, unnest(a) WITH ORDINALITY u (p, f)"
+            .formatted(input),
+        """
+        SELECT k, f, round(x / unit) * unit FROM (SELECT k, f, a[f] AS x, 2 ** (floor(log2(abs(x))) - 7) AS unit
+          FROM (SELECT k, quantile_disc(x, [0.125, 0.5, 0.875]) AS a FROM %s), range(1, 4) r (f))
+        """
+            .formatted(input));
+    assertThat(FastPath.MAPPED_SKETCH.getUseCount()).isGreaterThan(useCount);
   }
 
   @Test

@@ -6,6 +6,7 @@ import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.LittleEndian;
 import io.sluice.execution.aggregate.grouping.GroupAssignment;
+import io.sluice.execution.operator.FastPath;
 import io.sluice.execution.state.PagedObjects;
 import io.sluice.execution.state.StateArena;
 import io.sluice.function.aggregate.PercentileSketch;
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * Builds a {@link PercentileSketch} for each group. A group is a list of entries after their count.
  * Rows are appended, which touches one cache line of each group, and equal buckets are combined
  * when the list is full.
+ *
+ * <p>The first half of a long list is a direct-mapped table, in which 0 is a free slot. A row is
+ * counted there, and appended only if another bucket has its slot.
  */
 public final class SketchAccumulator extends Accumulator {
   private static final int MIN_LIST_LENGTH = 4;
@@ -25,6 +29,8 @@ public final class SketchAccumulator extends Accumulator {
 
   /** A shorter list grows without an attempt to combine its entries. */
   private static final int MIN_COMBINED_LENGTH = 64;
+
+  private static final int MIN_MAPPED_LENGTH = 2048;
 
   private final PagedObjects<long[]> lists;
 
@@ -52,6 +58,12 @@ public final class SketchAccumulator extends Accumulator {
   @Override
   public void addRows(ColumnVector[] inputs, GroupAssignment groups) {
     long[] values = decodeWords(inputs[0]);
+    if (groups.hasRuns()) {
+      for (int run = 0; run < groups.getRunCount(); run++) {
+        addRun(groups.getRunGroup(run), values, groups.getRunStart(run), groups.getRunEnd(run));
+      }
+      return;
+    }
     int[] ids = groups.getGroupIds();
     for (int row = 0, rowCount = groups.getRowCount(); row < rowCount; row++) {
       appendEntry(ids[row], PercentileSketch.findBucket(values[row]) + 1);
@@ -114,19 +126,70 @@ public final class SketchAccumulator extends Accumulator {
     }
   }
 
+  private void addRun(int group, long[] values, int startRow, int endRow) {
+    for (int row = startRow; row < endRow; ) {
+      long[] list = ensureCapacity(group);
+      int chunkEnd = (int) Math.min(endRow, row + list.length - 1L - list[0]);
+      for (; row < chunkEnd; row++) {
+        addEntry(list, PercentileSketch.findBucket(values[row]) + 1);
+      }
+    }
+  }
+
   private void appendEntry(int group, long entry) {
+    addEntry(ensureCapacity(group), entry);
+  }
+
+  /** Returns the group's list with at least one free element. */
+  private long[] ensureCapacity(int group) {
     long[] list = lists.getElement(group);
-    if (list == null || list[0] == list.length - 1) {
-      list = freeCapacity(group, list);
+    return list == null || list[0] == list.length - 1 ? freeCapacity(group, list) : list;
+  }
+
+  private static void addEntry(long[] list, long entry) {
+    int mappedCount = list.length >> 1;
+    // Reading a list compacts it, so its table can be absent. Any slot in use may take any entry.
+    if (list.length >= MIN_MAPPED_LENGTH && list[0] >= mappedCount) {
+      int slot = 1 + ((int) (entry >> PercentileSketch.COUNT_BITS) & (mappedCount - 1));
+      long known = list[slot];
+      if (!isOtherBucket(known, entry)) {
+        list[slot] = entry + (known & PercentileSketch.COUNT_MASK);
+        return;
+      }
     }
     list[(int) ++list[0]] = entry;
   }
 
-  /** Returns the group's list with about half of its capacity free, or more. */
+  /** One test, without a branch, for a slot that is neither free nor that of the entry's bucket. */
+  private static boolean isOtherBucket(long known, long entry) {
+    return Math.min(
+            known & PercentileSketch.COUNT_MASK, (known ^ entry) >>> PercentileSketch.COUNT_BITS)
+        != 0;
+  }
+
+  /** Moves the entries of a combined list, which fill less than half of it, into its table. */
+  private void mapEntries(long[] list) {
+    FastPath.MAPPED_SKETCH.recordUse();
+    int entryCount = (int) list[0];
+    slots = arena.ensureBuffer(slots, entryCount);
+    System.arraycopy(list, 1, slots, 0, entryCount);
+    Arrays.fill(list, 1, list.length / 2 + 1, 0);
+    list[0] = list.length / 2;
+    for (int index = 0; index < entryCount; index++) {
+      addEntry(list, slots[index]);
+    }
+  }
+
+  /** Returns the group's list with at least a quarter of its capacity free. */
   private long[] freeCapacity(int group, long @Nullable [] list) {
     if (list != null && list.length >= MIN_COMBINED_LENGTH) {
       combineEntries(list);
-      if (list[0] < list.length / 2) {
+      if (list[0] < list.length / 2 && list.length >= MIN_MAPPED_LENGTH) {
+        mapEntries(list);
+        if (list[0] < list.length / 4 * 3) {
+          return list;
+        }
+      } else if (list[0] < list.length / 2) {
         return list;
       }
     }
@@ -148,12 +211,12 @@ public final class SketchAccumulator extends Accumulator {
     int keptCount = 0;
     for (int index = 1; index <= entryCount; index++) {
       long entry = list[index];
+      if (entry == 0) {
+        continue;
+      }
       int slot = (int) (((entry >> PercentileSketch.COUNT_BITS) * HASH_MULTIPLIER) >>> shift);
       long known = table[slot];
-      // One test, which rarely holds, for a slot that is neither free nor the bucket's own.
-      while (Math.min(
-              known & PercentileSketch.COUNT_MASK, (known ^ entry) >>> PercentileSketch.COUNT_BITS)
-          != 0) {
+      while (isOtherBucket(known, entry)) {
         slot = (slot + 1) & (slotCount - 1);
         known = table[slot];
       }
