@@ -43,11 +43,7 @@ public abstract sealed class PlainColumn implements StoredColumn
     appendValues(source, count, source.mayHaveNulls() ? ArrayCopier.IMMEDIATE : copier);
     int wordCount = Math.ceilDiv(rowCount + count, Long.SIZE);
     if (source.mayHaveNulls()) {
-      for (int row = 0; row < count; row++) {
-        if (source.isNull(row)) {
-          setNull(rowCount + row, wordCount);
-        }
-      }
+      appendNullBits(source, count, wordCount);
     }
     if (nullBits != null) {
       nullBits.ensureLength(wordCount);
@@ -76,12 +72,24 @@ public abstract sealed class PlainColumn implements StoredColumn
 
   abstract void gatherValues(int[] rows, int count, ColumnVector target);
 
-  private void setNull(int row, int wordCount) {
-    if (nullBits == null) {
-      nullBits = new PagedLongs(arena, 0);
+  private void appendNullBits(ColumnVector source, int count, int wordCount) {
+    for (int row = 0; row < count; ) {
+      int wordIndex = (rowCount + row) >>> 6;
+      int endRow = Math.min(count, row + Long.SIZE - ((rowCount + row) & (Long.SIZE - 1)));
+      long bits = 0;
+      for (; row < endRow; row++) {
+        if (source.isNull(row)) {
+          bits |= 1L << (rowCount + row);
+          clearValue(rowCount + row);
+        }
+      }
+      if (bits != 0) {
+        if (nullBits == null) {
+          nullBits = new PagedLongs(arena, 0);
+        }
+        nullBits.ensureLength(wordCount);
+        nullBits.addLong(wordIndex, bits);
+      }
     }
-    nullBits.ensureLength(wordCount);
-    nullBits.addLong(row >>> 6, 1L << row);
-    clearValue(row);
   }
 }

@@ -302,7 +302,9 @@ public final class RowSorter {
     return Math.min(index, count);
   }
 
-  /** Returns the end of the bucket of {@code words[from]} in the ascending words up to {@code to}. */
+  /**
+   * Returns the end of the bucket of {@code words[from]} in the ascending words up to {@code to}.
+   */
   private int findBucketEnd(int from, int to) {
     int bucket = getBucket(words[from]);
     int low = from + 1;

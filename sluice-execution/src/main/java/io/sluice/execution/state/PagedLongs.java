@@ -89,7 +89,8 @@ public final class PagedLongs {
       int index = startIndex + copiedCount;
       int offset = index & PAGE_MASK;
       int length = Math.min(count - copiedCount, PAGE_LENGTH - offset);
-      safeCopier.copyElements(source, sourceOffset + copiedCount, pages[index >>> PAGE_SHIFT], offset, length);
+      safeCopier.copyElements(
+          source, sourceOffset + copiedCount, pages[index >>> PAGE_SHIFT], offset, length);
       copiedCount += length;
     }
   }

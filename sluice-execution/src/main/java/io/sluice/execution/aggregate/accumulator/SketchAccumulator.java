@@ -186,7 +186,7 @@ public final class SketchAccumulator extends Accumulator {
       combineEntries(list);
       if (list[0] < list.length / 2 && list.length >= MIN_MAPPED_LENGTH) {
         mapEntries(list);
-        if (list[0] < list.length / 4 * 3) {
+        if (list[0] < list.length - list.length / 4) {
           return list;
         }
       } else if (list[0] < list.length / 2) {
