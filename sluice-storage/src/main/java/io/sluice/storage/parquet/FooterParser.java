@@ -9,10 +9,10 @@ import io.sluice.columnar.Values;
 import io.sluice.columnar.VectorHasher;
 import io.sluice.columnar.order.ValueOrder;
 import io.sluice.runtime.error.QueryException;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.commons.io.input.UnsynchronizedByteArrayInputStream;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.Statistics;
@@ -33,7 +33,8 @@ final class FooterParser {
   static ParquetFooter parseFooter(byte[] footer, long dataEnd) throws IOException {
     // The limit also bounds the declared lengths of lists and strings, which Thrift allocates
     // first.
-    FileMetaData metadata = Util.readFileMetaData(new ByteArrayInputStream(footer), footer.length);
+    FileMetaData metadata = Util.readFileMetaData(
+ UnsynchronizedByteArrayInputStream.builder().setByteArray(footer).get(), footer.length);
     if (metadata.isSetEncryption_algorithm()) {
       throw QueryException.createUnsupported("encrypted Parquet");
     }

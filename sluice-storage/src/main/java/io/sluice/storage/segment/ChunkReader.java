@@ -15,7 +15,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,14 +77,23 @@ public final class ChunkReader {
     return FileRowSource.mayUseDictionary(data.getIndex(), translateIndex(columnIndex));
   }
 
-  /** Returns the number within the chunk of each row that {@link #readColumns} supplies. */
-  int[] listRows(MemoryBudget budget) {
-    budget.reserve((long) Integer.BYTES * chunk.getRowCount());
+  /**
+   * Returns the ascending numbers within the chunk of the rows that {@link #readColumns} supplies,
+   * or null if it supplies all.
+   */
+  int @Nullable [] findRows(MemoryBudget budget) {
     if (slicedBuckets == null) {
-      return IntStream.range(0, chunk.getRowCount()).toArray();
+      return null;
     }
     List<Slice> slices = readSlices(slicedBuckets, List.of(), budget);
-    return slices.isEmpty() ? new int[0] : slices.getFirst().rows().listRows();
+    int[] rows = new int[slices.stream().mapToInt(Slice::getRowCount).sum()];
+    budget.reserve((long) Integer.BYTES * rows.length);
+    int offset = 0;
+    for (Slice slice : slices) {
+      slice.rows().expandInto(rows, offset);
+      offset += slice.getRowCount();
+    }
+    return rows;
   }
 
   void readColumns(List<Integer> columnIndexes, MemoryBudget budget, ColumnConsumer consumer) {

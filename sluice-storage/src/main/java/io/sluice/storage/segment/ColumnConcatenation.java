@@ -10,7 +10,6 @@ import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.Layout;
 import io.sluice.storage.store.MemoryBudget;
 import io.sluice.storage.store.ScopedBudget;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -94,16 +93,34 @@ final class ColumnConcatenation {
     return entries;
   }
 
+  int getEntryIndex(int row) {
+    return entryIndexes[row];
+  }
+
+  /** Returns the first row after {@code start} that has another value, or else the row count. */
+  int findRunEnd(int start) {
+    int entry = entryIndexes[start];
+    for (int row = start + 1; row < rowCount; row++) {
+      if (entryIndexes[row] != entry) {
+        if (!ValueInterner.areEqual(entries, entryIndexes[row], entries, entry)) {
+          return row;
+        }
+        entry = entryIndexes[row];
+      }
+    }
+    return rowCount;
+  }
+
   /**
    * Returns the result of {@code function} for the entry of each row. It runs once for each entry.
    */
-  int[] mapEntries(IntUnaryOperator function) {
-    int[] resultsByEntry = budget.allocateInts(entries.getRowCount());
+  int[] mapEntries(IntUnaryOperator function, MemoryBudget scratch) {
+    int[] resultsByEntry = scratch.allocateInts(entries.getRowCount());
     for (int entry = 0; entry < entries.getRowCount(); entry++) {
       resultsByEntry[entry] = function.applyAsInt(entry);
     }
-    budget.reserve((long) Integer.BYTES * rowCount);
-    int[] results = Arrays.copyOf(entryIndexes, rowCount);
+    int[] results = scratch.allocateInts(rowCount);
+    System.arraycopy(entryIndexes, 0, results, 0, rowCount);
     CodeArray.translateCodes(results, rowCount, resultsByEntry);
     return results;
   }
@@ -114,28 +131,46 @@ final class ColumnConcatenation {
    * @param isIndexed whether to stage entries; required unless the values have 64 bits
    */
   StagedColumn stageRows(int[] order, boolean isIndexed) {
-    // Without dictionaries, each row is its own entry.
-    int[] ordered = hasDictionaryEntries ? budget.allocateInts(order.length) : order;
-    for (int row = 0; hasDictionaryEntries && row < order.length; row++) {
-      ordered[row] = entryIndexes[order[row]];
-    }
+    return stageRows(order, order.length, isIndexed);
+  }
+
+  /** The same for the first {@code count} of {@code order}, or for all rows if that is null. */
+  StagedColumn stageRows(int @Nullable [] order, int count, boolean isIndexed) {
+    int[] ordered = order == null ? entryIndexes : listEntries(order, count);
     if (isIndexed) {
       return new StagedColumn(entries, ordered, hasDictionaryEntries);
     }
-    budget.reserve(order.length);
-    Int64Vector values = (Int64Vector) budget.allocateVector(Layout.INT64, order.length, 0);
+    boolean isStaged = order == null && !hasDictionaryEntries;
+    return new StagedColumn(isStaged ? entries : gatherNumbers(ordered, count), null, false);
+  }
+
+  private int[] listEntries(int[] order, int count) {
+    if (!hasDictionaryEntries) {
+      // Each row is its own entry.
+      return order;
+    }
+    int[] ordered = budget.allocateInts(count);
+    for (int row = 0; row < count; row++) {
+      ordered[row] = entryIndexes[order[row]];
+    }
+    return ordered;
+  }
+
+  private Int64Vector gatherNumbers(int[] ordered, int count) {
+    budget.reserve(count);
+    Int64Vector values = (Int64Vector) budget.allocateVector(Layout.INT64, count, 0);
     long[] words = ((Int64Vector) entries).getValues();
-    long[] target = values.resetRows(order.length);
-    for (int row = 0; row < order.length; row++) {
+    long[] target = values.resetRows(count);
+    for (int row = 0; row < count; row++) {
       target[row] = words[ordered[row]];
     }
     // The dictionary of an optional column has a NULL entry whether or not any row uses it.
-    for (int row = 0; entries.mayHaveNulls() && row < order.length; row++) {
+    for (int row = 0; entries.mayHaveNulls() && row < count; row++) {
       if (entries.isNull(ordered[row])) {
         values.setNull(row);
       }
     }
-    return new StagedColumn(values, null, false);
+    return values;
   }
 
   /** A shared dictionary may be far larger than the column, so its values are copied by row. */

@@ -3,13 +3,10 @@ package io.sluice.storage.segment;
 import static java.util.Objects.requireNonNull;
 
 import io.sluice.columnar.Column;
-import io.sluice.columnar.VectorHasher;
-import io.sluice.storage.source.Shard;
+import io.sluice.storage.segment.ChunkPartitioning.Range;
 import io.sluice.storage.source.ShardFilter;
 import io.sluice.storage.source.TableLayout;
-import io.sluice.storage.source.TenantBuckets;
 import io.sluice.storage.store.MemoryBudget;
-import io.sluice.storage.store.ScopedBudget;
 import io.sluice.storage.store.ScratchBudget;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -20,18 +17,19 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntFunction;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rows of a {@link SourceChunk} as serialized {@link Slice}s, one for each <em>partition</em>:
- * a tenant bucket, or one of the key ranges of a tenant. Each column is decoded once, and an
+ * The rows of a {@link SourceChunk} as the serialized {@link Slice}s of a {@link
+ * ChunkPartitioning}. Each column is decoded once, and an
  * extract only concatenates stored blocks. Not thread-safe.
  */
 public final class DecodedChunk {
-  private static final int NO_PARTITION = -1;
+  /** A {@link Range} with its tenant. */
+  private static final int BYTES_PER_RUN = 96;
 
   /** An append-only sequence of bytes. */
   public interface BlockStore {
@@ -54,9 +52,6 @@ public final class DecodedChunk {
     }
   }
 
-  /** The reader's rows in the order of their slices, and the offset of each slice among them. */
-  private record Partitioning(int[] order, int[] offsets) {}
-
   private final BlockStore store;
   private final Map<Column, Blocks> columnBlocks = new HashMap<>();
 
@@ -66,6 +61,9 @@ public final class DecodedChunk {
   /** The partition of each slice. */
   private int[] partitions = {};
 
+  /** The partitioning if it moves no rows. Another one is restored from {@link #rowBlocks}. */
+  private @Nullable ChunkPartitioning runs;
+
   private int partitioningColumnCount;
 
   public DecodedChunk(BlockStore store) {
@@ -74,7 +72,8 @@ public final class DecodedChunk {
 
   /** Returns the memory outside of the store. */
   public long getRetainedBytes() {
-    return (columnBlocks.size() + 2L) * (256 + (long) Long.BYTES * partitions.length);
+    return (columnBlocks.size() + 2L) * (256 + (long) Long.BYTES * partitions.length)
+        + (runs == null ? 0 : (long) BYTES_PER_RUN * partitions.length);
   }
 
   /**
@@ -102,7 +101,7 @@ public final class DecodedChunk {
             .sorted()
             .toList();
     if (rowBlocks == null || (!missingColumns.isEmpty() && partitions.length > 0)) {
-      try (ScopedBudget scratch = new ScopedBudget(budget)) {
+      try (ScratchBudget scratch = new ScratchBudget(budget)) {
         decodeColumns(layout, missingColumns, opener.get(), scratch);
       }
     }
@@ -142,10 +141,10 @@ public final class DecodedChunk {
 
   private void decodeColumns(
       TableLayout layout, List<Integer> columnIndexes, ChunkReader reader, MemoryBudget budget) {
-    Partitioning partitioning =
+    ChunkPartitioning partitioning =
         rowBlocks == null
             ? partitionRows(layout, reader, budget)
-            : restorePartitioning(rowBlocks, reader, budget);
+            : runs != null ? runs : restorePartitioning(rowBlocks, reader, budget);
     List<Integer> remaining =
         columnIndexes.stream()
             .filter(index -> !columnBlocks.containsKey(layout.getColumn(index)))
@@ -159,125 +158,133 @@ public final class DecodedChunk {
   }
 
   /** Also stores the source rows, and the columns that decide the partitions. */
-  private Partitioning partitionRows(TableLayout layout, ChunkReader reader, MemoryBudget budget) {
+  private ChunkPartitioning partitionRows(
+      TableLayout layout, ChunkReader reader, MemoryBudget budget) {
     ShardFilter filter = layout.shardFilter();
-    Shard.KeyRange range = filter == null ? null : filter.findKeyRange();
+    boolean hasKeyRanges = filter != null && filter.findKeyRange() != null;
     int tenantIndex = layout.tenantColumnIndex();
-    int keyIndex = filter == null || range == null ? tenantIndex : filter.keyColumnIndex();
+    int keyIndex = filter != null && hasKeyRanges ? filter.keyColumnIndex() : tenantIndex;
     try (ScratchBudget scratch = new ScratchBudget(budget)) {
       Map<Integer, ColumnConcatenation> columns =
           reader.collectColumns(
               IntStream.of(tenantIndex, keyIndex).distinct().sorted().boxed().toList(), scratch);
       ColumnConcatenation tenants = requireNonNull(columns.get(tenantIndex));
-      int[] rowPartitions =
-          tenants.mapEntries(entry ->
-              filter == null
-                  ? TenantBuckets.getBucket(tenants.getEntries(), entry)
-                  : filter.shard().containsTenant(tenants.getEntries().getValue(entry))
-                      ? 0
-                      : NO_PARTITION);
-      if (range != null) {
-        ColumnConcatenation keys = requireNonNull(columns.get(keyIndex));
-        int[] rangeIndexes =
-            keys.mapEntries(
-                entry -> range.computeIndex(VectorHasher.hashRow(keys.getEntries(), entry)));
-        Arrays.setAll(
-            rowPartitions,
-            row -> rowPartitions[row] == NO_PARTITION ? NO_PARTITION : rangeIndexes[row]);
-      }
-      Partitioning partitioning = sortByPartition(rowPartitions, budget);
-      columns.forEach(
-          (columnIndex, rows) -> storeColumn(reader, columnIndex, rows, partitioning, budget));
+      runs = hasKeyRanges ? null : ChunkPartitioning.divideRuns(tenants, layout.findShard());
+      ChunkPartitioning partitioning =
+          runs != null
+              ? runs
+              : ChunkPartitioning.sortRows(
+                  tenants,
+                  requireNonNull(columns.get(keyIndex)),
+                  layout.findShard(),
+                  scratch,
+                  budget);
+      partitions = partitioning.slices().stream().mapToInt(Range::partition).toArray();
+      columns.forEach((columnIndex, rows) -> {
+        if (runs != null) {
+          storeTenants(layout.getColumn(tenantIndex), partitioning, scratch);
+        } else {
+          storeColumn(reader, columnIndex, rows, partitioning, budget);
+        }
+      });
       columnBlocks.values().forEach(blocks -> blocks.unreadSlices().clear());
       partitioningColumnCount = columns.size();
-      int[] rows = partitioning.order().clone();
-      CodeArray.translateCodes(rows, rows.length, reader.listRows(scratch));
-      int[] offsets = partitioning.offsets();
-      rowBlocks =
-          storeBlocks(slice ->
-              ExtractCodec.encodeRows(
-                  new SourceRows(rows, offsets[slice], offsets[slice + 1]), scratch));
+      rowBlocks = storeRows(reader, partitioning, scratch);
       return partitioning;
     }
   }
 
-  private Partitioning sortByPartition(int[] rowPartitions, MemoryBudget budget) {
-    int[] rowCounts = new int[Arrays.stream(rowPartitions).max().orElse(0) + 1];
-    for (int partition : rowPartitions) {
-      if (partition != NO_PARTITION) {
-        rowCounts[partition]++;
-      }
-    }
-    partitions =
-        IntStream.range(0, rowCounts.length)
-            .filter(partition -> rowCounts[partition] > 0)
-            .toArray();
-    int[] offsets = new int[partitions.length + 1];
-    int[] nextOffsets = new int[rowCounts.length];
-    for (int slice = 0; slice < partitions.length; slice++) {
-      nextOffsets[partitions[slice]] = offsets[slice];
-      offsets[slice + 1] = offsets[slice] + rowCounts[partitions[slice]];
-    }
-    budget.reserve(3L * Integer.BYTES * offsets[partitions.length]);
-    int[] order = new int[offsets[partitions.length]];
-    for (int row = 0; row < rowPartitions.length; row++) {
-      if (rowPartitions[row] != NO_PARTITION) {
-        order[nextOffsets[rowPartitions[row]]++] = row;
-      }
-    }
-    return new Partitioning(order, offsets);
+  private Blocks storeRows(
+      ChunkReader reader, ChunkPartitioning partitioning, MemoryBudget scratch) {
+    int[] rows = translateOrder(partitioning, reader.findRows(scratch), scratch);
+    return storeBlocks(
+        partitioning,
+        slice ->
+            ExtractCodec.encodeRows(
+                rows == null
+                    ? SourceRows.createRange(slice.start(), slice.getRowCount())
+                    : new SourceRows(rows, slice.start(), slice.end()),
+                scratch));
   }
 
-  private Partitioning restorePartitioning(
+  /** Returns the chunk's rows in the order of their slices, or null if that is their own order. */
+  private static int @Nullable [] translateOrder(
+      ChunkPartitioning partitioning, int @Nullable [] readerRows, MemoryBudget scratch) {
+    int[] order = partitioning.order();
+    if (order == null || readerRows == null) {
+      return order == null ? readerRows : order;
+    }
+    int[] rows = scratch.allocateInts(partitioning.rowCount());
+    System.arraycopy(order, 0, rows, 0, partitioning.rowCount());
+    CodeArray.translateCodes(rows, partitioning.rowCount(), readerRows);
+    return rows;
+  }
+
+  private ChunkPartitioning restorePartitioning(
       Blocks storedRows, ChunkReader reader, MemoryBudget budget) {
     byte[] extract =
         readSlices(IntStream.range(0, partitions.length).toArray(), List.of(storedRows), budget);
     budget.reserve(extract.length);
     List<Slice> slices = ExtractCodec.decodeSlices(extract, List.of());
-    int[] readerRows = reader.listRows(budget);
-    int[] positionsByRow = budget.allocateInts(readerRows[readerRows.length - 1] + 1);
-    for (int position = 0; position < readerRows.length; position++) {
-      positionsByRow[readerRows[position]] = position;
+    int[] order = budget.allocateInts(slices.stream().mapToInt(Slice::getRowCount).sum());
+    List<Range> ranges = new ArrayList<>();
+    int rowCount = 0;
+    for (Slice slice : slices) {
+      slice.rows().expandInto(order, rowCount);
+      ranges.add(
+          new Range(partitions[ranges.size()], rowCount, rowCount + slice.getRowCount(), null));
+      rowCount += slice.getRowCount();
     }
-    int[] offsets = new int[slices.size() + 1];
-    budget.reserve((long) Integer.BYTES * readerRows.length);
-    int[] order = new int[slices.stream().mapToInt(Slice::getRowCount).sum()];
-    for (int slice = 0; slice < slices.size(); slice++) {
-      slices.get(slice).rows().expandInto(order, offsets[slice]);
-      offsets[slice + 1] = offsets[slice] + slices.get(slice).getRowCount();
+    if (reader.findRows(budget) instanceof int[] readerRows) {
+      int[] positionsByRow = budget.allocateInts(readerRows[readerRows.length - 1] + 1);
+      for (int position = 0; position < readerRows.length; position++) {
+        positionsByRow[readerRows[position]] = position;
+      }
+      CodeArray.translateCodes(order, rowCount, positionsByRow);
     }
-    CodeArray.translateCodes(order, order.length, positionsByRow);
-    return new Partitioning(order, offsets);
+    return new ChunkPartitioning(ranges, order, rowCount);
+  }
+
+  private void storeTenants(Column column, ChunkPartitioning partitioning, MemoryBudget scratch) {
+    columnBlocks.put(
+        column,
+        storeBlocks(
+            partitioning,
+            slice ->
+                ExtractCodec.encodeColumn(
+                    ColumnEncoder.encodeConstant(
+                        column.type(), requireNonNull(slice.tenant()), slice.getRowCount()),
+                    scratch)));
   }
 
   private void storeColumn(
       ChunkReader reader,
       int columnIndex,
       ColumnConcatenation rows,
-      Partitioning partitioning,
+      ChunkPartitioning partitioning,
       MemoryBudget budget) {
-    Column column = reader.getLayout().getColumn(columnIndex);
-    int[] offsets = partitioning.offsets();
     try (ScratchBudget scratch = new ScratchBudget(budget)) {
       ColumnEncoder encoder =
           new ColumnEncoder(
               reader.getLayout().getType(columnIndex),
-              rows.stageRows(partitioning.order(), reader.mayUseDictionary(columnIndex)),
-              IntStream.range(0, partitions.length)
-                  .map(slice -> offsets[slice + 1] - offsets[slice])
-                  .max()
-                  .orElse(0),
+              rows.stageRows(
+                  partitioning.order(),
+                  partitioning.rowCount(),
+                  reader.mayUseDictionary(columnIndex)),
+              partitioning.getMaxRowCount(),
               scratch);
       columnBlocks.put(
-          column,
-          storeBlocks(slice ->
-              ExtractCodec.encodeColumn(
-                  encoder.encodeForExtract(offsets[slice], offsets[slice + 1]), scratch)));
+          reader.getLayout().getColumn(columnIndex),
+          storeBlocks(
+              partitioning,
+              slice ->
+                  ExtractCodec.encodeColumn(
+                      encoder.encodeForExtract(slice.start(), slice.end()), scratch)));
     }
   }
 
-  private Blocks storeBlocks(IntFunction<byte[]> encoder) {
-    List<byte[]> blocks = IntStream.range(0, partitions.length).mapToObj(encoder).toList();
+  private Blocks storeBlocks(ChunkPartitioning partitioning, Function<Range, byte[]> encoder) {
+    List<byte[]> blocks = partitioning.slices().stream().map(encoder).toList();
     long[] positions = new long[blocks.size() + 1];
     positions[0] = store.appendBlocks(blocks);
     for (int slice = 0; slice < blocks.size(); slice++) {

@@ -41,6 +41,13 @@ public final class SourceRows {
     this.runs = runs;
   }
 
+  /** Returns the non-empty run of {@code rowCount} rows from {@code firstRow} on. */
+  static SourceRows createRange(int firstRow, int rowCount) {
+    byte[] run = new byte[writeRun(0, rowCount, null, 0)];
+    writeRun(0, rowCount, run, 0);
+    return new SourceRows(rowCount, 1, firstRow, run);
+  }
+
   static SourceRows decode(ByteBuffer input) {
     SourceRows rows =
         new SourceRows(input.getInt(), input.getInt(), input.getInt(), new byte[input.remaining()]);
@@ -119,13 +126,15 @@ public final class SourceRows {
       while (index < end && rows[index] == rows[index - 1] + 1) {
         index++;
       }
-      long zigzag = Integer.toUnsignedLong((distance << 1) ^ (distance >> 31));
-      position = writeVarint((zigzag << 1) | (index - runStart > 1 ? 1 : 0), target, position);
-      if (index - runStart > 1) {
-        position = writeVarint(index - runStart, target, position);
-      }
+      position = writeRun(distance, index - runStart, target, position);
     }
     return position;
+  }
+
+  private static int writeRun(int distance, int length, byte @Nullable [] target, int position) {
+    long zigzag = Integer.toUnsignedLong((distance << 1) ^ (distance >> 31));
+    int end = writeVarint((zigzag << 1) | (length > 1 ? 1 : 0), target, position);
+    return length > 1 ? writeVarint(length, target, end) : end;
   }
 
   private static int writeVarint(long value, byte @Nullable [] target, int position) {
