@@ -74,7 +74,7 @@ public final class ExtractService implements ExtractSource, AutoCloseable {
   private final Timer timer;
   private final SegmentCache cache;
   private final Clock clock;
-  private final OldestFirstExecutor serverExecutor;
+  private final DeadlineExecutor serverExecutor;
   private final Executor backgroundExecutor;
   private final AtomicLong lastRequestId;
 
@@ -104,7 +104,7 @@ public final class ExtractService implements ExtractSource, AutoCloseable {
     this.timer = runtime.eventLoop();
     this.cache = cache;
     this.clock = runtime.clock();
-    this.serverExecutor = new OldestFirstExecutor(serverExecutor);
+    this.serverExecutor = new DeadlineExecutor(serverExecutor);
     // A late reply to an earlier process at this address must not match a request.
     this.lastRequestId = new AtomicLong(runtime.seed());
     transport.registerHandler(ExtractRequestMessage.TYPE, this::handleRequest);
@@ -137,13 +137,13 @@ public final class ExtractService implements ExtractSource, AutoCloseable {
   @Override
   public CompletableFuture<Optional<byte[]>> sendRequest(
       PeerRequest request, RequestPriority priority) {
-    return sendRequest(request, priority, 0, null);
+    return sendRequest(request, priority, priority.getSlack().toNanos(), null);
   }
 
   @Override
   public CompletableFuture<Optional<byte[]>> sendScanRequest(
-      ExtractRequest request, long ageNanos) {
-    return sendRequest(request, RequestPriority.DEMAND, ageNanos, null);
+      ExtractRequest request, long slackNanos) {
+    return sendRequest(request, RequestPriority.DEMAND, slackNanos, null);
   }
 
   /**
@@ -152,7 +152,7 @@ public final class ExtractService implements ExtractSource, AutoCloseable {
   private CompletableFuture<Optional<byte[]>> sendRequest(
       PeerRequest request,
       RequestPriority priority,
-      long ageNanos,
+      long slackNanos,
       @Nullable NodeAddress previousPeer) {
     NodeAddress peer = choosePeer(request, priority, previousPeer);
     Runnable releaseAction =
@@ -174,7 +174,7 @@ public final class ExtractService implements ExtractSource, AutoCloseable {
     AtomicReference<Timer.Timeout> expiry = new AtomicReference<>();
     scheduleExpiry(requestId, pending, priority.getPeerTimeout().toNanos(), expiry);
     transport.send(
-        peer, PRIORITY, new ExtractRequestMessage(requestId, priority, ageNanos, request));
+        peer, PRIORITY, new ExtractRequestMessage(requestId, priority, slackNanos, request));
     return pending
         .content()
         .whenComplete((_, _) -> {
@@ -254,7 +254,9 @@ public final class ExtractService implements ExtractSource, AutoCloseable {
             ? Thread::startVirtualThread
             : isBackground
                 ? backgroundExecutor
-                : action -> serverExecutor.execute(clock.getNanos() - message.ageNanos(), action);
+                : action ->
+                    serverExecutor.execute(
+                        computeDeadline(message), computeExclusionKey(message), action);
     executor.execute(() -> {
       try {
         createReply(message).forEach(replySender);
@@ -262,6 +264,20 @@ public final class ExtractService implements ExtractSource, AutoCloseable {
         releaseAction.run();
       }
     });
+  }
+
+  /** A request that needs no decoding takes a hundredth of the time of one that does. */
+  private long computeDeadline(ExtractRequestMessage message) {
+    return message.request() instanceof ExtractRequest request
+            && cache.getExtractServer().isDecoded(request)
+        ? Long.MIN_VALUE
+        : clock.getNanos() + message.slackNanos();
+  }
+
+  private static long computeExclusionKey(ExtractRequestMessage message) {
+    return message.request() instanceof ExtractRequest request
+        ? request.computeReadId()
+        : message.requestId();
   }
 
   private List<ExtractReplyMessage> createReply(ExtractRequestMessage message) {

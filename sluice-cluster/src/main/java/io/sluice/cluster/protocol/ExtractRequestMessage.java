@@ -9,10 +9,11 @@ import io.sluice.storage.segment.RequestPriority;
 /**
  * Asks another worker for an extract, a copy, or deleted rows.
  *
- * @param ageNanos for how long the scan that needs the reply has been waiting, or 0
+ * @param slackNanos the time until the deadline by which the receiver orders its requests;
+ *     negative if that has passed
  */
 public record ExtractRequestMessage(
-    long requestId, RequestPriority priority, long ageNanos, PeerRequest request)
+    long requestId, RequestPriority priority, long slackNanos, PeerRequest request)
     implements Message {
   public static final MessageType<ExtractRequestMessage> TYPE =
       new MessageType<>(
@@ -32,6 +33,6 @@ public record ExtractRequestMessage(
   @Override
   public void encode(ByteBuf output) {
     request.encodeTagged(
-        output.writeLong(requestId).writeByte(priority.ordinal()).writeLong(ageNanos));
+        output.writeLong(requestId).writeByte(priority.ordinal()).writeLong(slackNanos));
   }
 }

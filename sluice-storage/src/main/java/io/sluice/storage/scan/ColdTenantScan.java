@@ -6,13 +6,21 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.storage.cache.SegmentCache;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Registers a scan of listed tenants with the cache from its first miss to its end. Thread-safe.
  */
 final class ColdTenantScan {
+  /**
+   * A scan's deadlines advance at the speed of about one decoder thread. One that gets more yields
+   * to later scans, so a small scan passes a large one, which cannot starve.
+   */
+  private static final long DEADLINE_NANOS_PER_ROW = 200;
+
   private final SegmentCache cache;
+  private final AtomicLong chunkRowCount = new AtomicLong();
   private final boolean isContended;
 
   /** Null once the scan has ended. */
@@ -27,6 +35,11 @@ final class ColdTenantScan {
   /** Returns whether so many scans are cold that they had better share loads than stream. */
   boolean isContended() {
     return isContended;
+  }
+
+  /** Returns the time from the scan's start to the deadline of a further chunk. */
+  long addChunk(int rowCount) {
+    return DEADLINE_NANOS_PER_ROW * chunkRowCount.getAndAdd(rowCount);
   }
 
   /** Runs {@code action} when the scan has ended, so that it does not delay the scan. */

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * fill early. No thread waits for the reply.
  */
 final class ExtractTask implements ColdTask {
-  /** Decoders answer in order of arrival, so a large scan needs a share of their queues. */
+  /** A large scan must keep the decoders busy while its replies are in transit. */
   private static final int PIPELINE_DEPTH = 4;
 
   private final SegmentCache cache;
@@ -37,7 +37,7 @@ final class ExtractTask implements ColdTask {
   private final ChunkRead read;
   private final Supplier<List<ColdTask>> fileStreams;
   private final long grantBytes;
-  private final long startNanos;
+  private final long deadlineNanos;
 
   /** Set until the request is sent. The task runs only once it is granted. */
   private ExtractPermits.@Nullable Permit permit;
@@ -59,9 +59,9 @@ final class ExtractTask implements ColdTask {
       List<Value> tenants,
       ChunkRead read,
       long estimatedBytes,
-      long startNanos,
+      long deadlineNanos,
       Supplier<List<ColdTask>> fileStreams) {
-    this.startNanos = startNanos;
+    this.deadlineNanos = deadlineNanos;
     this.cache = cache;
     this.view = view;
     this.tenants = tenants;
@@ -138,7 +138,7 @@ final class ExtractTask implements ColdTask {
 
   private void sendRequest(Output output) {
     ExtractPermits.Permit held =
-        permit != null ? permit : cache.getLoader().getExtractPermits().requestPermit(startNanos);
+        permit != null ? permit : cache.getLoader().getExtractPermits().requestPermit(deadlineNanos);
     permit = held;
     if (!held.getGranted().isDone()) {
       output.addTaskAfter(held.getGranted(), this);
@@ -155,7 +155,7 @@ final class ExtractTask implements ColdTask {
         reply =
             cache
                 .getLoader()
-                .requestExtract(read.request(), cache.getClock().getNanos() - startNanos);
+                .requestExtract(read.request(), deadlineNanos - cache.getClock().getNanos());
         output.addTaskAfter(CompletableFuture.allOf(reply), this);
       }
     } finally {

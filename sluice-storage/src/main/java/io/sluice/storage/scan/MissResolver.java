@@ -97,7 +97,6 @@ final class MissResolver {
     if (miss.listsTenants()
         && joinFill(miss)
         && readGroup(() -> planExtracts(miss)) instanceof List<ColdTask> tasks) {
-      reads.openTenantScan();
       output.addTasks(tasks);
       return;
     }
@@ -133,6 +132,7 @@ final class MissResolver {
   private List<ColdTask> planExtracts(GroupMiss miss) {
     RowGroupIndex index = group.openData().getIndex();
     List<Integer> columnIndexes = Arrays.stream(CachedColumn.listIndexes(columns)).boxed().toList();
+    ColdTenantScan scan = reads.openTenantScan();
     List<ColdTask> tasks = new ArrayList<>();
     for (List<SegmentRequest> requests :
         miss.requests().stream()
@@ -156,7 +156,7 @@ final class MissResolver {
                 tenants,
                 read,
                 Math.min(estimatedBytes, MAX_ESTIMATED_EXTRACT_BYTES),
-                pinner.nanos(),
+                pinner.nanos() + scan.addChunk(read.request().chunk().getRowCount()),
                 () -> planStreams(bucketMiss, view.openFiles(), chunkRowGroups)));
       }
     }

@@ -14,12 +14,12 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,7 +53,7 @@ public final class DecodedChunk {
   }
 
   private final BlockStore store;
-  private final Map<Column, Blocks> columnBlocks = new HashMap<>();
+  private final Map<Column, Blocks> columnBlocks = new ConcurrentHashMap<>();
 
   /** Null before the first extract. */
   private @Nullable Blocks rowBlocks;
@@ -84,6 +84,15 @@ public final class DecodedChunk {
     return partitions.length == 0
         || (columnBlocks.size() > partitioningColumnCount
             && columnBlocks.values().stream().allMatch(blocks -> blocks.unreadSlices().isEmpty()));
+  }
+
+  /** Returns whether the columns of {@code request} are decoded. Any thread may call this. */
+  public boolean hasColumns(ExtractRequest request) {
+    TableLayout layout = request.table().getLayout();
+    return !columnBlocks.isEmpty()
+        && request.columnIndexes().stream()
+            .map(layout::getColumn)
+            .allMatch(columnBlocks::containsKey);
   }
 
   /**

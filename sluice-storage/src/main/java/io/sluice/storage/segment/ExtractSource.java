@@ -15,9 +15,9 @@ public interface ExtractSource {
    */
   CompletableFuture<Optional<byte[]>> sendRequest(PeerRequest request, RequestPriority priority);
 
-  /** The same for a scan that has waited for {@code ageNanos}. Older ones are answered first. */
+  /** The same for a scan. The request with the least {@code slackNanos} is answered first. */
   default CompletableFuture<Optional<byte[]>> sendScanRequest(
-      ExtractRequest request, long ageNanos) {
+      ExtractRequest request, long slackNanos) {
     return sendRequest(request, RequestPriority.DEMAND);
   }
 }

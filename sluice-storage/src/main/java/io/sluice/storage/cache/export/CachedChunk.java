@@ -73,6 +73,10 @@ final class CachedChunk extends CacheItem {
     }
   }
 
+  boolean hasColumns(ExtractRequest request) {
+    return decoded.hasColumns(request);
+  }
+
   /** Returns the reply to {@code request}, which only the first call computes. Blocks. */
   synchronized byte[] encodeDeletes(DeleteRequest request, FooterCache footers, LoadBudget budget) {
     byte[] reply = deleteReply;

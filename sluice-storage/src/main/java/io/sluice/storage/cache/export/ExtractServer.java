@@ -123,6 +123,12 @@ public final class ExtractServer {
     }
   }
 
+  /** Returns whether {@code request} probably needs no decoding. Does not block. */
+  public boolean isDecoded(ExtractRequest request) {
+    return chunks.get(request.computePartitioningId()) instanceof CachedChunk chunk
+        && chunk.hasColumns(request);
+  }
+
   /**
    * Reserves a copy of {@code request}, and returns the action that releases it. Returns null if it
    * does not fit: the worker that needs the reply must then read the files itself.

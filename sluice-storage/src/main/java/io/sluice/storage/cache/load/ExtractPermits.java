@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the extracts that a worker's scans have requested and not yet received. Each reserves
- * memory while it waits, so hundreds of cold scans would leave none to the decoders. The oldest
- * scan gets the next permit. Thread-safe.
+ * memory while it waits, so hundreds of cold scans would leave none to the decoders. The earliest
+ * deadline gets the next permit. Thread-safe.
  */
 public final class ExtractPermits {
   /** A scan whose client has stopped reading runs no task, and must not keep its permits. */
@@ -26,17 +26,17 @@ public final class ExtractPermits {
 
   private final Timer timer;
   private final Queue<Permit> waitingPermits =
-      new PriorityQueue<>(Comparator.comparingLong(permit -> permit.startNanos));
+      new PriorityQueue<>(Comparator.comparingLong(permit -> permit.deadlineNanos));
   private int freeCount;
 
   /** The right to one outstanding request. */
   public final class Permit {
-    private final long startNanos;
+    private final long deadlineNanos;
     private final CompletableFuture<Void> granted = new CompletableFuture<>();
     private final AtomicReference<State> state = new AtomicReference<>(State.UNUSED);
 
-    private Permit(long startNanos) {
-      this.startNanos = startNanos;
+    private Permit(long deadlineNanos) {
+      this.deadlineNanos = deadlineNanos;
     }
 
     public CompletableFuture<Void> getGranted() {
@@ -71,9 +71,9 @@ public final class ExtractPermits {
     this.timer = timer;
   }
 
-  /** Requests a permit for a scan that began at {@code startNanos}. */
-  public synchronized Permit requestPermit(long startNanos) {
-    Permit permit = new Permit(startNanos);
+  /** Requests a permit for an extract that is due at {@code deadlineNanos}. */
+  public synchronized Permit requestPermit(long deadlineNanos) {
+    Permit permit = new Permit(deadlineNanos);
     if (freeCount > 0) {
       freeCount--;
       permit.granted.complete(null);

@@ -104,9 +104,9 @@ public final class SegmentLoader {
   }
 
   /** Asks the decoder of a chunk for rows that a query waits for. Does not block. */
-  public CompletableFuture<Optional<byte[]>> requestExtract(ExtractRequest request, long ageNanos) {
+  public CompletableFuture<Optional<byte[]>> requestExtract(ExtractRequest request, long slackNanos) {
     scannedExtractCount.increment();
-    return countRequest(peers.sendScanRequest(request, ageNanos));
+    return countRequest(peers.sendScanRequest(request, slackNanos));
   }
 
   /** Returns how many extracts scans have requested in place of a load. */
