@@ -22,6 +22,9 @@ public record SourceChunk(TableDefinition table, List<FilePart> parts, int first
    */
   public static final int MAX_ROW_COUNT = 128 * 1024;
 
+  /** The fixed cost of a smaller chunk is not worth the rows that its readers are spared. */
+  public static final int MIN_ROW_COUNT = MAX_ROW_COUNT / 4;
+
   private static final int MAX_PART_COUNT = 128;
 
   /** Returns whether {@link #divideParts} needs the index of {@code parts}. */
@@ -74,7 +77,10 @@ public record SourceChunk(TableDefinition table, List<FilePart> parts, int first
     return endRow - firstRow;
   }
 
-  /** Divides these whole parts, whose first row is row {@code offset} of {@code index}. */
+  /**
+   * Divides these whole parts, whose first row is row {@code offset} of {@code index}. Row groups
+   * of different tenants are kept apart, because a cold query waits for its whole chunks.
+   */
   private void divideRowGroups(
       @Nullable RowGroupIndex index, int offset, List<SourceChunk> chunks) {
     if (getRowCount() <= MAX_ROW_COUNT) {
@@ -83,7 +89,10 @@ public record SourceChunk(TableDefinition table, List<FilePart> parts, int first
     }
     int count = requireNonNull(index).findRowGroup(offset + endRow - 1) + 1;
     for (int start = index.findRowGroup(offset), end = start + 1; end <= count; end++) {
-      if (end == count || index.getFirstRow(end + 1) - index.getFirstRow(start) > MAX_ROW_COUNT) {
+      if (end == count
+          || index.getFirstRow(end + 1) - index.getFirstRow(start) > MAX_ROW_COUNT
+          || (index.getFirstRow(end) - index.getFirstRow(start) >= MIN_ROW_COUNT
+              && index.getTenantBounds().advancesAt(end))) {
         chunks.add(
             new SourceChunk(
                 table, parts, index.getFirstRow(start) - offset, index.getFirstRow(end) - offset));

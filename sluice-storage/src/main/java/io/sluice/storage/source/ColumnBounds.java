@@ -88,6 +88,14 @@ public final class ColumnBounds {
         && (maxes.isNull(run) || ValueOrder.compareRows(type, maxes, run, values, row) >= 0);
   }
 
+  /** Returns whether {@code run} and its predecessor ascend, and have more than one value. */
+  public boolean advancesAt(int run) {
+    return isKnown(run - 1)
+        && isKnown(run)
+        && ValueOrder.compareRows(type, maxes, run - 1, mins, run) <= 0
+        && ValueOrder.compareRows(type, mins, run - 1, maxes, run) < 0;
+  }
+
   /** Returns the number of runs whose bounds are known and start at or after the previous end. */
   int countAscendingRuns() {
     int count = 0;

@@ -47,8 +47,9 @@ final class CachedChunk extends CacheItem {
 
   private volatile byte @Nullable [] deleteReply;
 
+  /** The memory that the spool counts for this chunk; 0 unless the chunk pins itself. */
   @GuardedBy("this")
-  private boolean hasSpoolPin;
+  private long pinnedBytes;
 
   private volatile boolean isObsolete;
 
@@ -153,13 +154,18 @@ final class CachedChunk extends CacheItem {
 
   /** Evicting a spooled chunk would free almost no memory, so it pins itself until it expires. */
   @GuardedBy("this")
-  private void setSpoolPin(boolean isPinned) {
-    if (isPinned && !hasSpoolPin) {
+  private void setSpoolPin(boolean isRequested) {
+    if (spool == null) {
+      return;
+    }
+    boolean wasPinned = pinnedBytes > 0;
+    spool.unpinBytes(pinnedBytes);
+    pinnedBytes = isRequested && spool.tryPinBytes(retainedBytes) ? retainedBytes : 0;
+    if (pinnedBytes > 0 && !wasPinned) {
       addPin();
-    } else if (!isPinned && hasSpoolPin) {
+    } else if (pinnedBytes == 0 && wasPinned) {
       releasePin();
     }
-    hasSpoolPin = isPinned;
   }
 
   @GuardedBy("this")

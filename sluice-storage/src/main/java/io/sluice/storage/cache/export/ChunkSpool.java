@@ -17,20 +17,30 @@ final class ChunkSpool {
 
   private final DiskTier diskTier;
   private final AtomicLong usedBytes = new AtomicLong();
-  private final AtomicLong fileCount = new AtomicLong();
+  private final long maxPinnedBytes;
+  private final AtomicLong pinnedBytes = new AtomicLong();
   private final AtomicLong lastFileNumber = new AtomicLong();
 
-  ChunkSpool(DiskTier diskTier) {
+  ChunkSpool(DiskTier diskTier, long maxPinnedBytes) {
+    this.maxPinnedBytes = maxPinnedBytes;
     this.diskTier = diskTier;
   }
 
   Path createPath() {
-    fileCount.incrementAndGet();
     return diskTier.resolveTemporaryFile("chunk-" + lastFileNumber.incrementAndGet());
   }
 
-  long countFiles() {
-    return fileCount.get();
+  /** Returns whether a chunk may pin {@code byteCount} bytes of memory, and counts them if so. */
+  boolean tryPinBytes(long byteCount) {
+    if (pinnedBytes.addAndGet(byteCount) <= maxPinnedBytes) {
+      return true;
+    }
+    unpinBytes(byteCount);
+    return false;
+  }
+
+  void unpinBytes(long byteCount) {
+    pinnedBytes.addAndGet(-byteCount);
   }
 
   /** Leaves a quarter of the free space, into which the tier grows until chunks are deleted. */
@@ -53,7 +63,6 @@ final class ChunkSpool {
 
   /** Deletes a file for which {@code byteCount} bytes are reserved. Blocks. */
   void deleteFile(Path path, long byteCount) {
-    fileCount.decrementAndGet();
     usedBytes.addAndGet(-byteCount);
     try {
       Files.deleteIfExists(path);

@@ -54,11 +54,8 @@ public final class ExtractServer {
 
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(4);
 
-  /** Smaller files mostly arrive alone, and all workers request them at the same time. */
-  private static final int MIN_SPOOLED_ROW_COUNT = SourceChunk.MAX_ROW_COUNT / 4;
-
-  /** A spooled chunk pins between 3 and 40 KB for the positions of its blocks. */
-  private static final int POOL_BYTES_PER_SPOOLED_CHUNK = 256 << 10;
+  /** Spooled chunks pin the positions of their blocks up to this share of the pool. */
+  private static final int SPOOL_CAPACITY_DIVISOR = 6;
 
   private final CachedTables tables;
   private final SegmentLoader loader;
@@ -91,7 +88,9 @@ public final class ExtractServer {
     this.eraser = eraser;
     this.ownership = ownership;
     this.spool =
-        resources.diskTier() instanceof DiskTier diskTier ? new ChunkSpool(diskTier) : null;
+        resources.diskTier() instanceof DiskTier diskTier
+            ? new ChunkSpool(diskTier, resources.queue().getCapacityBytes() / SPOOL_CAPACITY_DIVISOR)
+            : null;
     this.resources = resources;
     this.queue = resources.queue();
     this.exportedDictionaries =
@@ -195,10 +194,8 @@ public final class ExtractServer {
 
   private byte[] readChunk(
       long chunkId, List<FilePart> parts, Function<CachedChunk, byte[]> reader) {
-    boolean isSpooled =
-        parts.stream().mapToLong(FilePart::rowCount).sum() >= MIN_SPOOLED_ROW_COUNT
-            && spool != null
-            && spool.countFiles() < queue.getCapacityBytes() / POOL_BYTES_PER_SPOOLED_CHUNK;
+    // Smaller files mostly arrive alone, and all workers request them at the same time.
+    boolean isSpooled = parts.stream().mapToLong(FilePart::rowCount).sum() >= SourceChunk.MIN_ROW_COUNT;
     CachedChunk created =
         new CachedChunk(
             parts, isSpooled ? spool : null, evicted -> chunks.remove(chunkId, evicted));
