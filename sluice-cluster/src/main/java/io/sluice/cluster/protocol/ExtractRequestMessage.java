@@ -9,8 +9,8 @@ import io.sluice.storage.segment.RequestPriority;
 /**
  * Asks another worker for an extract, a copy, or deleted rows.
  *
- * @param slackNanos the time until the deadline by which the receiver orders its requests;
- *     negative if that has passed
+ * @param slackNanos the time until the deadline by which the receiver orders its requests; negative
+ *     if that has passed
  */
 public record ExtractRequestMessage(
     long requestId, RequestPriority priority, long slackNanos, PeerRequest request)

@@ -33,8 +33,9 @@ final class FooterParser {
   static ParquetFooter parseFooter(byte[] footer, long dataEnd) throws IOException {
     // The limit also bounds the declared lengths of lists and strings, which Thrift allocates
     // first.
-    FileMetaData metadata = Util.readFileMetaData(
- UnsynchronizedByteArrayInputStream.builder().setByteArray(footer).get(), footer.length);
+    FileMetaData metadata =
+        Util.readFileMetaData(
+            UnsynchronizedByteArrayInputStream.builder().setByteArray(footer).get(), footer.length);
     if (metadata.isSetEncryption_algorithm()) {
       throw QueryException.createUnsupported("encrypted Parquet");
     }

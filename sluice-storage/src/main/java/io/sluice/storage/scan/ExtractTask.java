@@ -138,7 +138,9 @@ final class ExtractTask implements ColdTask {
 
   private void sendRequest(Output output) {
     ExtractPermits.Permit held =
-        permit != null ? permit : cache.getLoader().getExtractPermits().requestPermit(deadlineNanos);
+        permit != null
+            ? permit
+            : cache.getLoader().getExtractPermits().requestPermit(deadlineNanos);
     permit = held;
     if (!held.getGranted().isDone()) {
       output.addTaskAfter(held.getGranted(), this);

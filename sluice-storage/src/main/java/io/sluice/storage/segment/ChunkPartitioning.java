@@ -52,6 +52,7 @@ record ChunkPartitioning(List<Range> slices, int @Nullable [] order, int rowCoun
       }
       start = end;
     }
+    ColumnCounters.SORTED_CHUNKS.increment();
     return new ChunkPartitioning(slices, null, tenants.getRowCount());
   }
 

@@ -13,5 +13,8 @@ public final class ColumnCounters {
   /** Filters for {@code <>} that search the dictionary for their operand. */
   public static final LongAdder EXCLUDED_ENTRY_LOOKUPS = new LongAdder();
 
+  /** Source chunks whose slices are the runs of their tenants, so that no row is moved. */
+  public static final LongAdder SORTED_CHUNKS = new LongAdder();
+
   private ColumnCounters() {}
 }

@@ -16,16 +16,16 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of a {@link SourceChunk} as the serialized {@link Slice}s of a {@link
- * ChunkPartitioning}. Each column is decoded once, and an
- * extract only concatenates stored blocks. Not thread-safe.
+ * ChunkPartitioning}. Each column is decoded once, and an extract only concatenates stored blocks.
+ * Not thread-safe.
  */
 public final class DecodedChunk {
   /** A {@link Range} with its tenant. */

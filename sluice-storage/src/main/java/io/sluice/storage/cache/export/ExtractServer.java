@@ -89,7 +89,8 @@ public final class ExtractServer {
     this.ownership = ownership;
     this.spool =
         resources.diskTier() instanceof DiskTier diskTier
-            ? new ChunkSpool(diskTier, resources.queue().getCapacityBytes() / SPOOL_CAPACITY_DIVISOR)
+            ? new ChunkSpool(
+                diskTier, resources.queue().getCapacityBytes() / SPOOL_CAPACITY_DIVISOR)
             : null;
     this.resources = resources;
     this.queue = resources.queue();
@@ -195,7 +196,8 @@ public final class ExtractServer {
   private byte[] readChunk(
       long chunkId, List<FilePart> parts, Function<CachedChunk, byte[]> reader) {
     // Smaller files mostly arrive alone, and all workers request them at the same time.
-    boolean isSpooled = parts.stream().mapToLong(FilePart::rowCount).sum() >= SourceChunk.MIN_ROW_COUNT;
+    boolean isSpooled =
+        parts.stream().mapToLong(FilePart::rowCount).sum() >= SourceChunk.MIN_ROW_COUNT;
     CachedChunk created =
         new CachedChunk(
             parts, isSpooled ? spool : null, evicted -> chunks.remove(chunkId, evicted));

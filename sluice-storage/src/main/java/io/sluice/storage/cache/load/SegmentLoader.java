@@ -104,7 +104,8 @@ public final class SegmentLoader {
   }
 
   /** Asks the decoder of a chunk for rows that a query waits for. Does not block. */
-  public CompletableFuture<Optional<byte[]>> requestExtract(ExtractRequest request, long slackNanos) {
+  public CompletableFuture<Optional<byte[]>> requestExtract(
+      ExtractRequest request, long slackNanos) {
     scannedExtractCount.increment();
     return countRequest(peers.sendScanRequest(request, slackNanos));
   }
