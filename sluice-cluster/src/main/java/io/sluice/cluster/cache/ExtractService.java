@@ -38,6 +38,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -80,8 +82,13 @@ public final class ExtractService implements ExtractSource, AutoCloseable {
 
   private final Map<Long, PendingRequest> pendingRequests = new ConcurrentHashMap<>();
 
-  /** The peers that have recently missed a timeout or lost their link. */
-  private final Set<NodeAddress> failedPeers = ConcurrentHashMap.newKeySet();
+  /**
+   * For each priority, the peers that have recently lost their link, or missed a timeout that is at
+   * least as long as its own.
+   */
+  private final Map<RequestPriority, Set<NodeAddress>> failedPeers =
+      Stream.of(RequestPriority.values())
+          .collect(Collectors.toMap(priority -> priority, _ -> ConcurrentHashMap.newKeySet()));
 
   /**
    * Those of them that have lost their link. The others still get requests for background copies.
@@ -210,7 +217,7 @@ public final class ExtractService implements ExtractSource, AutoCloseable {
           } else if (remainingNanos > 0 && !(pending.request() instanceof DeleteRequest)) {
             scheduleExpiry(requestId, pending, remainingNanos, expiry);
           } else {
-            handleTimeout(pending.peer());
+            handleTimeout(pending.peer(), priority.getPeerTimeout());
           }
         };
     expiry.set(timer.scheduleAction(delayNanos, action));
@@ -220,7 +227,9 @@ public final class ExtractService implements ExtractSource, AutoCloseable {
       PeerRequest request, RequestPriority priority, @Nullable NodeAddress previousPeer) {
     long readId = request.computeReadId();
     Set<NodeAddress> excludedPeers =
-        isBackgroundCopy(request, priority) ? unreachablePeers : failedPeers;
+        isBackgroundCopy(request, priority)
+            ? unreachablePeers
+            : requireNonNull(failedPeers.get(priority));
     Predicate<NodeAddress> isAvailable =
         peer -> !excludedPeers.contains(peer) && !peer.equals(previousPeer);
     if (request instanceof UnitRequest) {
@@ -231,7 +240,7 @@ public final class ExtractService implements ExtractSource, AutoCloseable {
           .findFirst()
           .orElse(null);
     }
-    return peers.listActiveWorkers().stream()
+    return peers.listDecoders(priority.isRepeatable()).stream()
         .limit(MAX_DECODER_COUNT)
         .filter(isAvailable)
         .max(Comparator.comparingLong(peer -> VectorHasher.hashLong(readId ^ peer.hashCode())))
@@ -337,14 +346,23 @@ public final class ExtractService implements ExtractSource, AutoCloseable {
     return request instanceof UnitRequest && priority.isRepeatable();
   }
 
-  private void handleTimeout(NodeAddress peer) {
-    startBackoff(peer, failedPeers);
+  /** A peer that is too slow for an arriving file may well be fast enough for other requests. */
+  private void handleTimeout(NodeAddress peer, Duration timeout) {
+    Predicate<RequestPriority> isAffected =
+        priority -> priority.getPeerTimeout().compareTo(timeout) <= 0;
+    failedPeers.forEach((priority, excludedPeers) -> {
+      if (isAffected.test(priority)) {
+        startBackoff(peer, excludedPeers);
+      }
+    });
     endRequests(pending ->
-        pending.peer().equals(peer) && !isBackgroundCopy(pending.request(), pending.priority()));
+        pending.peer().equals(peer)
+            && isAffected.test(pending.priority())
+            && !isBackgroundCopy(pending.request(), pending.priority()));
   }
 
   private void handleLinkFailure(NodeAddress peer) {
-    startBackoff(peer, failedPeers);
+    failedPeers.values().forEach(excludedPeers -> startBackoff(peer, excludedPeers));
     startBackoff(peer, unreachablePeers);
     endRequests(pending -> pending.peer().equals(peer));
   }
@@ -368,7 +386,11 @@ public final class ExtractService implements ExtractSource, AutoCloseable {
       pending.content().complete(Optional.empty());
     } else {
       var _ =
-          sendRequest(pending.request(), pending.priority(), 0, pending.peer())
+          sendRequest(
+                  pending.request(),
+                  pending.priority(),
+                  pending.priority().getSlack().toNanos(),
+                  pending.peer())
               .thenAccept(pending.content()::complete);
     }
   }

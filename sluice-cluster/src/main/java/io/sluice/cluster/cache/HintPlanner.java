@@ -103,9 +103,16 @@ final class HintPlanner {
   /** A worker that holds a unit precedes an owner that has yet to load it. */
   static PeerDirectory describePeers(ClusterView view) {
     WorkerRing ring = view.workers();
-    List<Member> workers =
+    List<Member> decoders =
         Stream.concat(
                 ring.listWorkers().stream(),
+                view.listJoinedWorkers().stream()
+                    .filter(member -> member.getState() == Member.State.SUSPECTED))
+            .distinct()
+            .toList();
+    List<Member> workers =
+        Stream.concat(
+                decoders.stream(),
                 view.members().stream().filter(member -> member.getDescription().role().isWorker()))
             .distinct()
             .toList();
@@ -125,7 +132,10 @@ final class HintPlanner {
       }
     }
     return new PeerDirectory(
-        workers.stream().map(Member::getAddress).toList(), ring.getWorkerCount(), ownerIndexes);
+        workers.stream().map(Member::getAddress).toList(),
+        ring.getWorkerCount(),
+        decoders.size(),
+        ownerIndexes);
   }
 
   /** An empty list means that the parts are unknown, so a catalog without parts lists one id. */

@@ -14,15 +14,25 @@ import java.util.stream.Stream;
  *
  * @param activeCount how many of the first {@code workers} get queries. The others are suspected,
  *     ejected, starting or draining, and only supply copies for which no query waits
+ * @param decoderCount how many of the first {@code workers} decode chunks for which no query waits:
+ *     the active and the suspected ones. Most suspicions end at once, and a chunk that moves to
+ *     another worker is decoded again
  * @param ownerIndexes by placement key, the indexes in {@code workers} of the unit's owners, from
  *     the best source on
  */
 public record PeerDirectory(
-    List<NodeAddress> workers, int activeCount, Map<Long, List<Integer>> ownerIndexes) {
-  public static final PeerDirectory EMPTY = new PeerDirectory(List.of(), 0, Map.of());
+    List<NodeAddress> workers,
+    int activeCount,
+    int decoderCount,
+    Map<Long, List<Integer>> ownerIndexes) {
+  public static final PeerDirectory EMPTY = new PeerDirectory(List.of(), 0, 0, Map.of());
 
   public List<NodeAddress> listActiveWorkers() {
     return workers.subList(0, activeCount);
+  }
+
+  public List<NodeAddress> listDecoders(boolean includesSuspected) {
+    return workers.subList(0, includesSuspected ? decoderCount : activeCount);
   }
 
   public Stream<NodeAddress> streamOwners(long placementKey, boolean includesInactive) {
@@ -42,8 +52,9 @@ public record PeerDirectory(
           WirePrimitives.readList(
               input, () -> Objects.checkIndex(input.readUnsignedShort(), workers.size())));
     }
-    return new PeerDirectory(
-        workers, Objects.checkIndex(input.readUnsignedShort(), workers.size() + 1), ownerIndexes);
+    int activeCount = Objects.checkIndex(input.readUnsignedShort(), workers.size() + 1);
+    int decoderCount = Objects.checkIndex(input.readUnsignedShort(), workers.size() + 1);
+    return new PeerDirectory(workers, activeCount, decoderCount, ownerIndexes);
   }
 
   void encode(ByteBuf output) {
@@ -54,6 +65,6 @@ public record PeerDirectory(
         entry ->
             WirePrimitives.writeList(
                 output.writeLong(entry.getKey()), entry.getValue(), output::writeShort));
-    output.writeShort(activeCount);
+    output.writeShort(activeCount).writeShort(decoderCount);
   }
 }

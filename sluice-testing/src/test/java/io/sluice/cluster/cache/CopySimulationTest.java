@@ -46,6 +46,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** A new owner asks two others for a copy, under partitions and with outdated or empty caches. */
@@ -102,7 +103,10 @@ class CopySimulationTest {
     simulation.runFor(Duration.ofSeconds(5));
     PeerDirectory peers =
         new PeerDirectory(
-            ADDRESSES, ADDRESSES.size(), Map.of(REQUEST.computeReadId(), List.of(0, 1)));
+            ADDRESSES,
+            ADDRESSES.size(),
+            ADDRESSES.size(),
+            Map.of(REQUEST.computeReadId(), List.of(0, 1)));
     nodes.getLast().service().setPeers(peers);
     SimulatedNetwork network = simulation.getNetwork();
     Consumer<OwnerState> partitioner =
@@ -142,6 +146,7 @@ class CopySimulationTest {
             new PeerDirectory(
                 List.of(ADDRESSES.getFirst(), ADDRESSES.getLast()),
                 2,
+                2,
                 Map.of(REQUEST.computeReadId(), List.of(0))));
     var runningReply = receiver.service().sendRequest(REQUEST, RequestPriority.BACKGROUND);
 
@@ -150,6 +155,7 @@ class CopySimulationTest {
         .setPeers(
             new PeerDirectory(
                 List.of(ADDRESSES.getLast(), ADDRESSES.getFirst()),
+                1,
                 1,
                 Map.of(REQUEST.computeReadId(), List.of(1))));
     var laterReply = receiver.service().sendRequest(REQUEST, RequestPriority.BACKGROUND);
@@ -172,7 +178,10 @@ class CopySimulationTest {
         .service()
         .setPeers(
             new PeerDirectory(
-                ADDRESSES, ADDRESSES.size(), Map.of(REQUEST.computeReadId(), List.of(0))));
+                ADDRESSES,
+                ADDRESSES.size(),
+                ADDRESSES.size(),
+                Map.of(REQUEST.computeReadId(), List.of(0))));
 
     var backgroundReply = receiver.service().sendRequest(REQUEST, RequestPriority.BACKGROUND);
     simulation.runFor(Duration.ofSeconds(31));
@@ -194,7 +203,10 @@ class CopySimulationTest {
         .service()
         .setPeers(
             new PeerDirectory(
-                ADDRESSES, ADDRESSES.size(), Map.of(REQUEST.computeReadId(), List.of(0))));
+                ADDRESSES,
+                ADDRESSES.size(),
+                ADDRESSES.size(),
+                Map.of(REQUEST.computeReadId(), List.of(0))));
     simulation.getNetwork().setDelay(ADDRESSES.getFirst(), Duration.ofMillis(1200).toNanos());
 
     var runningReply = receiver.service().sendRequest(REQUEST, RequestPriority.BACKGROUND);
@@ -202,12 +214,43 @@ class CopySimulationTest {
     simulation.runFor(Duration.ofMillis(1100));
     simulation.getNetwork().setDelay(ADDRESSES.getFirst(), 0);
     var laterReply = receiver.service().sendRequest(REQUEST, RequestPriority.BACKGROUND);
+    var demandReply = receiver.service().sendRequest(REQUEST, RequestPriority.DEMAND);
     simulation.runFor(Duration.ofSeconds(10));
 
+    assertThat(demandReply.resultNow().orElseThrow()).hasSizeGreaterThan(200_000);
     assertThat(lateReply).isCompletedWithValue(Optional.empty());
     assertThat(runningReply.resultNow().orElseThrow())
         .hasSizeGreaterThan(200_000)
         .isEqualTo(laterReply.resultNow().orElseThrow());
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"DEMAND", "URGENT_FILL", "BACKGROUND"})
+  void leavesOnlyTheChunksOfTheFillWithASuspectedWorker(RequestPriority priority) {
+    Simulation simulation = new Simulation(1);
+    CacheNode suspected = startNode(simulation, ADDRESSES.getFirst());
+    CacheNode receiver = startNode(simulation, ADDRESSES.getLast());
+    receiver
+        .service()
+        .setPeers(
+            new PeerDirectory(List.of(ADDRESSES.getLast(), ADDRESSES.getFirst()), 1, 2, Map.of()));
+    List<ExtractRequest> requests =
+        IntStream.range(0, 16)
+            .mapToObj(ordinal ->
+                MemoryCatalog.describeRows(TABLE, List.of(List.of(TENANT, TENANT)), ordinal))
+            .map(part -> new SourceChunk(TABLE, List.of(part), 0, 1))
+            .map(chunk -> new ExtractRequest(chunk, new BitSet(), List.of(0, 1)))
+            .toList();
+
+    var replies =
+        requests.stream()
+            .map(request -> receiver.service().sendRequest(request, priority))
+            .toList();
+    simulation.runFor(Duration.ofSeconds(1));
+
+    assertThat(replies).allMatch(reply -> reply.resultNow().isPresent());
+    assertThat(requests.stream().anyMatch(suspected.cache().getExtractServer()::isDecoded))
+        .isEqualTo(priority.isRepeatable());
   }
 
   @Test

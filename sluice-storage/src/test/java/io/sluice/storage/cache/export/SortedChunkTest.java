@@ -83,17 +83,18 @@ class SortedChunkTest {
       return files.writeFile(
           "events/a.parquet",
           """
-      SELECT %s AS tenant_id, TIMESTAMP '2026-01-01' + to_seconds(hash(i) %% 9999) AS event_time,
-             (hash(i + 1) %% 5000 * 1000003)::BIGINT AS user_id,
-             CASE WHEN i %% 3 > 0 THEN 'page-' || hash(i + 2) %% 900 END AS page,
-             CASE WHEN i %% 4 > 0 THEN (hash(i + 3) %% 99999)::INTEGER END AS duration,
-             CASE WHEN i %% 5 > 0 THEN (i %% 7)::INTEGER END AS status
-      FROM (SELECT i, CASE WHEN i %% 2 = 0 THEN 1050 WHEN i %% 101 = 0 THEN NULL
-                           WHEN i %% 9 = 0 THEN 2000 + hash(i) %% 3000
-                           ELSE 1000 + hash(i) %% 100 END::INTEGER AS n
-            FROM range(260000) t(i))
-      ORDER BY n, i\
-      """.formatted(tenantExpression),
+          SELECT %s AS tenant_id, TIMESTAMP '2026-01-01' + to_seconds(hash(i) %% 9999) AS event_time,
+                 (hash(i + 1) %% 5000 * 1000003)::BIGINT AS user_id,
+                 CASE WHEN i %% 3 > 0 THEN 'page-' || hash(i + 2) %% 900 END AS page,
+                 CASE WHEN i %% 4 > 0 THEN (hash(i + 3) %% 99999)::INTEGER END AS duration,
+                 CASE WHEN i %% 5 > 0 THEN (i %% 7)::INTEGER END AS status
+          FROM (SELECT i, CASE WHEN i %% 2 = 0 THEN 1050 WHEN i %% 101 = 0 THEN NULL
+                               WHEN i %% 9 = 0 THEN 2000 + hash(i) %% 3000
+                               ELSE 1000 + hash(i) %% 100 END::INTEGER AS n
+                FROM range(260000) t(i))
+          ORDER BY n, i\
+          """
+              .formatted(tenantExpression),
           "ROW_GROUP_SIZE 32768, " + option);
     }
   }
