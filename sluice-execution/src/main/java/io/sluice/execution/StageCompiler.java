@@ -2,6 +2,8 @@ package io.sluice.execution;
 
 import io.sluice.execution.aggregate.MergingAggregation;
 import io.sluice.execution.aggregate.TopGroupFilter;
+import io.sluice.execution.candidate.CandidateFilter;
+import io.sluice.execution.candidate.CandidateSearch;
 import io.sluice.execution.exchange.ExchangePlan;
 import io.sluice.execution.join.JoinFactory;
 import io.sluice.execution.operator.BatchListSource;
@@ -123,6 +125,8 @@ public final class StageCompiler {
       case PlanNode.RecursionRead _ ->
           throw new IllegalStateException("RecursionRead outside the step of a recursion");
       case PlanNode.SpoolRead read -> context -> new SpoolReader(context, read);
+      case PlanNode.CandidateSearch search -> CandidateSearch.createFactory(search);
+      case PlanNode.CandidateFilter filter -> CandidateFilter.createFactory(filter);
       case PlanNode.Aggregate aggregate -> compileAggregate(aggregate);
 
       case PlanNode.Join join ->

@@ -305,6 +305,48 @@ public sealed interface PlanNode {
   }
 
   /**
+   * Stores partial states in a spool, with the bucket of each key as a further column. Returns the
+   * buckets that may have a group of a top-N, as the indexes and bits of the words of a bitmap.
+   *
+   * @param stateIndexes the state columns of the descending first sort key: a count, or the value
+   *     count, lowest word and carries of an exact sum
+   */
+  record CandidateSearch(
+      PlanNode input,
+      int spoolId,
+      int keyCount,
+      List<Integer> stateIndexes,
+      boolean nullsFirst,
+      @Nullable Expression offset,
+      Expression limit)
+      implements Unary {
+    @Override
+    public List<DataType> getOutputTypes() {
+      return List.of(DataType.BIGINT, DataType.BIGINT);
+    }
+
+    public List<DataType> getSpoolTypes() {
+      return concatenateTypes(input.getOutputTypes(), List.of(DataType.BIGINT));
+    }
+  }
+
+  /**
+   * Returns the spooled {@code states} of a {@link CandidateSearch} whose bucket is among its
+   * broadcast {@code candidates}, without that column.
+   */
+  record CandidateFilter(SpoolRead states, ExchangeSource candidates) implements PlanNode {
+    @Override
+    public List<PlanNode> getInputs() {
+      return List.of(states, candidates);
+    }
+
+    @Override
+    public List<DataType> getOutputTypes() {
+      return states.types().subList(0, states.types().size() - 1);
+    }
+  }
+
+  /**
    * WITH RECURSIVE, in one partition. Returns the rows of the last input, and then those of {@code
    * step}, which runs again until it returns none. The other inputs are the parts of the step that
    * do not change between iterations.

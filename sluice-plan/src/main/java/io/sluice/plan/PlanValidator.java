@@ -11,7 +11,7 @@ import java.util.BitSet;
  *   <li>Stages form a tree, so no producer serves two inputs that are read in a different order.
  *   <li>A merge, which reads its producers in an order that depends on the data, reads only sorts.
  *       A sort has consumed all its input before it emits, so a stalled one holds up nobody.
- *   <li>A broadcast is read only as the build input of a join, which drains it before it probes.
+ *   <li>A broadcast is read only by a join or a candidate filter, which drains it first.
  *   <li>Instances that wait for each other to build a table all reach that join, because the joins
  *       above it, which skip their left input if their table is empty, share tables too.
  *   <li>Each distribution agrees with the partition count of its consumer.
@@ -54,16 +54,24 @@ public final class PlanValidator {
       case PlanNode.ExchangeSource source -> validateExchange(stage, source, isBroadcastBuild);
       case PlanNode.ValuesList _, PlanNode.VirtualScan _ ->
           checkRule(!stage.parallel(), stage, "would repeat constant rows in each partition");
-      case PlanNode.SpoolRead _, PlanNode.SpoolWrite _ -> {
+      case PlanNode.SpoolRead _, PlanNode.SpoolWrite _, PlanNode.CandidateSearch _ -> {
         checkRule(
             stage.parallel() || plan.stages().size() == 1,
             stage,
             "uses a spool but is not parallel");
         node.getInputs().forEach(input -> validateNode(stage, input, false));
       }
+      case PlanNode.CandidateFilter filter -> {
+        validateNode(stage, filter.states(), false);
+        validateNode(stage, filter.candidates(), true);
+      }
       case PlanNode.Aggregate aggregate -> {
         PlanNode top =
-            stage.root() instanceof PlanNode.Expand expand ? expand.input() : stage.root();
+            switch (stage.root()) {
+              case PlanNode.Expand expand -> expand.input();
+              case PlanNode.CandidateSearch search -> search.input();
+              default -> stage.root();
+            };
         checkRule(
             aggregate.step() != PlanNode.AggregateStep.PARTIAL || aggregate.equals(top),
             stage,

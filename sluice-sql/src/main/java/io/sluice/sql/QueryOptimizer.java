@@ -84,10 +84,13 @@ public final class QueryOptimizer {
 
   /** Returns false if a plan with {@code shardUse} would equal one that ignores shards. */
   private static boolean mayDiffer(ShardUse shardUse, QueryPlan plan, CatalogMetadata catalog) {
+    Stage stage = plan.getFinalStage();
+    boolean hasAggregate = !stage.listNodes(PlanNode.Aggregate.class).isEmpty();
+    boolean hasTopN =
+        stage.listNodes(PlanNode.Sort.class).stream().anyMatch(sort -> sort.limit() != null);
     return shardUse == ShardUse.NONE
         || readsShardKey(plan, catalog)
-        || (shardUse == ShardUse.SERIAL
-            && !plan.getFinalStage().listNodes(PlanNode.Aggregate.class).isEmpty());
+        || (hasAggregate && (shardUse == ShardUse.SERIAL || (shardUse == ShardUse.ALL && hasTopN)));
   }
 
   private static boolean readsShardKey(QueryPlan plan, CatalogMetadata catalog) {

@@ -89,6 +89,11 @@ class StagePlanningTest {
           gather                | SELECT count(DISTINCT user_id), sum(item) FROM visits
           gather                | SELECT tenant_id, count(*) FROM visits GROUP BY 1
           hash gather           | SELECT item, count(*) FROM visits GROUP BY 1
+          broadcast hash gather | SELECT item, count(*) FROM visits GROUP BY 1 ORDER BY 2 DESC LIMIT 5
+          hash gather           | SELECT item, count(*) FROM visits GROUP BY 1 ORDER BY 2 LIMIT 5
+          hash gather           | SELECT item, avg(user_id) FROM visits GROUP BY 1 ORDER BY 2 DESC LIMIT 5
+          hash gather           | SELECT item, -count(*) FROM visits GROUP BY 1 ORDER BY 2 DESC LIMIT 5
+          hash gather           | SELECT item, count(*) FROM visits GROUP BY 1 HAVING min(user_id) > 9 ORDER BY 2 DESC LIMIT 5
           hash gather           | SELECT item, count(DISTINCT user_id) FROM visits GROUP BY 1
           distinctvalues gather | SELECT count(DISTINCT user_id), count(DISTINCT item) FROM visits
           hash gather           | SELECT p.user_id, count(v.item) FROM visits v LEFT JOIN purchases p USING (user_id, item) GROUP BY 1

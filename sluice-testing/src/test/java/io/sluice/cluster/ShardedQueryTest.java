@@ -7,6 +7,7 @@ import io.sluice.columnar.Column;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.Values;
+import io.sluice.execution.operator.FastPath;
 import io.sluice.storage.catalog.Catalog;
 import io.sluice.storage.catalog.MemoryCatalog;
 import java.time.Duration;
@@ -25,7 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Queries on a cluster whose tenants 1 and 2 are divided, compared with those on one node. */
 class ShardedQueryTest {
-  private static final Catalog CATALOG = createCatalog();
+  private static final Catalog CATALOG = createCatalog(54_000);
   private static final String TENANT_COUNT = "SELECT count(*) FROM events WHERE tenant_id = 1";
   private static final List<String> FILTERS =
       List.of("tenant_id = 1", "tenant_id = 2", "tenant_id IN (1, 7)", "true");
@@ -47,6 +48,19 @@ class ShardedQueryTest {
           "SELECT p.price, count(DISTINCT user_id) FROM e JOIN plans p ON p.plan_id = amount GROUP BY 1",
           "SELECT count(*) FROM e JOIN users u ON u.id = e.user_id AND u.tenant_id = 2",
           "SELECT user_id FROM e UNION SELECT id FROM u");
+  private static final List<String> TOP_N_STATEMENTS =
+      List.of(
+          "SELECT page, count(*), avg(amount) FROM e GROUP BY page, section ORDER BY 2 DESC, 1 LIMIT 20",
+          "SELECT page, count(*) FROM e GROUP BY page, section ORDER BY 2 DESC LIMIT 5 OFFSET 400",
+          "SELECT page, count(*) FROM e GROUP BY page, section ORDER BY 2 DESC LIMIT 3000",
+          "SELECT page, amount, count(*) FILTER (WHERE amount > 5) FROM e GROUP BY page, amount ORDER BY 3 DESC LIMIT 9",
+          "SELECT page, min(user_id), sum(amount) FROM e GROUP BY page, section ORDER BY 3 DESC LIMIT 10",
+          "SELECT page, sum(nullif(amount, 0)) FROM e GROUP BY page, section ORDER BY 2 DESC LIMIT 10",
+          "SELECT page, sum(nullif(amount, 0)::numeric(30, 2)) FROM e GROUP BY page, section ORDER BY 2 DESC NULLS LAST LIMIT 10",
+          "SELECT page, sum(nullif(3, amount) * (event_id % 5 - 2)) FROM e GROUP BY page, section ORDER BY 2 DESC NULLS LAST LIMIT 10",
+          "SELECT page, count(DISTINCT user_id) FROM e GROUP BY page, section ORDER BY 2 DESC LIMIT 10",
+          "SELECT page, count(*) FROM e JOIN u ON u.id = e.user_id GROUP BY page, section ORDER BY 2 DESC LIMIT 10",
+          "SELECT count(*) FROM e WHERE page IN (SELECT page FROM e GROUP BY page, section ORDER BY count(*) DESC, 1 LIMIT 3)");
   private static final Map<String, Long> CHECKSUMS = new ConcurrentHashMap<>();
 
   private final SimulatedCluster reference =
@@ -99,6 +113,29 @@ class ShardedQueryTest {
 
     assertThat(cluster.runQuery("EXPLAIN ANALYZE " + sql, 0).getRows())
         .anyMatch(line -> line.contains("disjoint_partial") && line.contains("reuse=hit"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void exchangesOnlyCandidatesOfATopN(int threadCount) {
+    // The planner must expect thousands of groups for a large tenant.
+    Catalog catalog = createCatalog(120_000);
+    SimulatedCluster node = new SimulatedCluster(0).setCatalog(catalog).startNodes(1, 0);
+    SimulatedCluster cluster =
+        new SimulatedCluster(0).setCatalog(catalog).setResources(64 << 20, threadCount, 256 << 10);
+    cluster.startNodes(1, 5).getSimulation().runFor(Duration.ofSeconds(3));
+    long discardCount = FastPath.DISCARDED_PARTIAL_STATES.getUseCount();
+
+    for (String statement : TOP_N_STATEMENTS) {
+      String sql = restrictStatement(statement, FILTERS.getFirst());
+      assertThat(cluster.runQuery("EXPLAIN " + sql, 0).getRows().toString())
+          .as(sql)
+          .contains("CandidateFilter");
+      assertThat(cluster.runQuery(sql, 0).getChecksum())
+          .as(sql)
+          .isEqualTo(node.runQuery(sql, 0).getChecksum());
+    }
+    assertThat(FastPath.DISCARDED_PARTIAL_STATES.getUseCount()).isGreaterThan(discardCount);
   }
 
   @Test
@@ -157,19 +194,21 @@ class ShardedQueryTest {
         .formatted(filter, filter, statement);
   }
 
-  private static Catalog createCatalog() {
+  private static Catalog createCatalog(int eventCount) {
     MemoryCatalog catalog = new MemoryCatalog("tenant_id");
     putTable(
         catalog,
         "events",
-        List.of("tenant_id", "event_id", "user_id", "amount"),
-        54_000,
+        List.of("tenant_id", "event_id", "user_id", "amount", "page", "section"),
+        eventCount,
         row ->
             LongStream.of(
                 row < 33_000 ? 1 : row < 50_000 ? 2 : 3 + row % 1_000,
                 row,
                 row % 97 == 0 ? -1 : row * 31L % 1_009,
-                row % 7));
+                row % 7,
+                getPage(row),
+                getPage(row) % 10));
     putTable(
         catalog,
         "users",
@@ -178,6 +217,11 @@ class ShardedQueryTest {
         row -> LongStream.of(1 + row / 1_000, 300 + row % 1_000, row % 5));
     putTable(catalog, "plans", List.of("plan_id", "price"), 5, row -> LongStream.of(row, row / 2));
     return catalog;
+  }
+
+  /** Half of the rows have uniform pages, and half skewed ones. */
+  private static long getPage(int row) {
+    return row % 2 == 0 ? row % 22_000 : 9_000 / (1 + row * 37L % 9_001) - 2;
   }
 
   /** Adds a table of BIGINT columns, in which -1 stands for NULL. */

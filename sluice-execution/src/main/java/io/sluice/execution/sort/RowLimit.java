@@ -10,13 +10,13 @@ import io.sluice.plan.Expression;
 import org.jspecify.annotations.Nullable;
 
 /** Compiled OFFSET and LIMIT clauses. */
-final class RowLimit {
+public final class RowLimit {
   static final long UNLIMITED = Long.MAX_VALUE;
 
   private final @Nullable CompiledExpression offset;
   private final @Nullable CompiledExpression limit;
 
-  RowLimit(@Nullable Expression offset, @Nullable Expression limit) {
+  public RowLimit(@Nullable Expression offset, @Nullable Expression limit) {
     this.offset = offset == null ? null : ExpressionCompiler.compile(offset);
     this.limit = limit == null ? null : ExpressionCompiler.compile(limit);
   }
@@ -30,7 +30,7 @@ final class RowLimit {
   }
 
   /** Returns the number of rows up to the last one that the clauses return. */
-  long evaluateEnd(QueryContext query) {
+  public long evaluateEnd(QueryContext query) {
     long end = evaluateOffset(query) + evaluateLimit(query);
     return end < 0 ? UNLIMITED : end;
   }

@@ -1,8 +1,11 @@
 package io.sluice.execution.spool;
 
 import io.sluice.columnar.Batch;
-import io.sluice.columnar.BatchBuilder;
+import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DataType;
+import io.sluice.columnar.Dictionary;
+import io.sluice.columnar.DictionaryVector;
+import io.sluice.columnar.FlatVector;
 import io.sluice.execution.operator.Operator;
 import io.sluice.execution.operator.OperatorContext;
 import io.sluice.execution.operator.OperatorFactory;
@@ -14,6 +17,7 @@ import io.sluice.plan.PlanNode;
 import io.sluice.runtime.memory.MemoryAccount;
 import io.sluice.runtime.scheduler.WaitReason;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -30,21 +34,26 @@ public final class SpoolWriter implements Operator {
   private final SpoolBuffer buffer;
   private final MemoryAccount memory;
   private final List<Batch> batches = new ArrayList<>();
+
+  /** A column keeps the codes of its first dictionary, which the driver reserves. */
+  private final @Nullable Dictionary[] firstDictionaries;
+
   private @Nullable SpillFile file;
   private @Nullable SpillRun run;
   private boolean finished;
 
-  private SpoolWriter(OperatorContext context, PlanNode.SpoolWrite node, List<DataType> types) {
+  public SpoolWriter(OperatorContext context, int spoolId, int readerCount, List<DataType> types) {
     this.context = context;
     this.types = types;
-    this.readerCount = node.readerCount();
-    this.buffer = SpoolBuffer.findBuffer(context, node.spoolId());
+    this.readerCount = readerCount;
+    this.buffer = SpoolBuffer.findBuffer(context, spoolId);
+    this.firstDictionaries = new Dictionary[types.size()];
     this.memory = context.createMemoryAccount();
   }
 
   public static OperatorFactory createFactory(PlanNode.SpoolWrite node) {
     List<DataType> types = node.input().getOutputTypes();
-    return context -> new SpoolWriter(context, node, types);
+    return context -> new SpoolWriter(context, node.spoolId(), node.readerCount(), types);
   }
 
   @Override
@@ -81,16 +90,30 @@ public final class SpoolWriter implements Operator {
   }
 
   private boolean retainBatch(Batch input) {
-    BatchBuilder copy = new BatchBuilder(types);
-    copy.appendBatch(input);
-    long byteCount = copy.viewBatch().estimateHeapBytes();
+    ColumnVector[] columns = new ColumnVector[types.size()];
+    Arrays.setAll(columns, index -> copyColumn(input, index));
+    Batch copy = new Batch(input.getRowCount(), columns);
+    long byteCount = copy.estimateHeapBytes();
     long limitBytes =
         memory.getPoolCapacityBytes() / POOL_SHARE_DIVISOR / context.getInstanceId().localCount();
     if (memory.getReservedBytes() + byteCount > limitBytes || !memory.tryReserve(byteCount)) {
       return false;
     }
-    batches.add(copy.viewBatch());
+    batches.add(copy);
     return true;
+  }
+
+  private ColumnVector copyColumn(Batch input, int index) {
+    if (input.getColumn(index) instanceof DictionaryVector encoded
+        && (batches.isEmpty() || firstDictionaries[index] == encoded.getDictionary())) {
+      firstDictionaries[index] = encoded.getDictionary();
+      DictionaryVector codes = new DictionaryVector();
+      codes.copyCodes(encoded, encoded.getDictionary());
+      return codes;
+    }
+    FlatVector values = types.get(index).createVector();
+    values.appendRange(input.getColumn(index), 0, input.getRowCount());
+    return values;
   }
 
   private void releaseRows() {

@@ -79,6 +79,7 @@ final class OperatorBoundsTest {
           PlanNode.VirtualScan.class,
           PlanNode.ExchangeSource.class,
           PlanNode.SpoolRead.class,
+          PlanNode.CandidateFilter.class,
           PlanNode.RecursionRead.class);
 
   @Test
@@ -145,6 +146,8 @@ final class OperatorBoundsTest {
                     SOURCE, List.of(1), SortKey.createAscending(NUMBER), createBigint(9)),
                 new PlanNode.Limit(SOURCE, createBigint(1), createBigint(3000)),
                 new PlanNode.SpoolWrite(SOURCE, 0, 1, types),
+                new PlanNode.CandidateSearch(
+                    SOURCE, 0, 2, List.of(0), false, null, createBigint(1000)),
                 new PlanNode.Recursion(List.of(SOURCE), new PlanNode.RecursionRead(0, types)),
                 new PlanNode.Union(List.of(SOURCE, SOURCE))));
     for (JoinType type : JoinType.values()) {

@@ -63,6 +63,12 @@ final class NodeDescriptions {
                   describeList(
                       window.calls(), call -> describeCall(call.name(), call.arguments())));
       case PlanNode.SpoolWrite write -> "SpoolWrite spool=" + write.spoolId();
+      case PlanNode.CandidateSearch search ->
+          "CandidateSearch spool=%d states=%s"
+                  .formatted(search.spoolId(), describeIndexes(search.stateIndexes()))
+              + describeOptional("offset", search.offset())
+              + describeOptional("limit", search.limit());
+      case PlanNode.CandidateFilter _ -> "CandidateFilter";
       case PlanNode.Recursion recursion -> "Recursion step=" + describeTree(recursion.step());
       case PlanNode.RecursionRead read -> "RecursionRead input=" + read.inputIndex();
       case PlanNode.SpoolRead read -> "SpoolRead spool=" + read.spoolId();

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Plans one aggregation in one step, or as a partial and a final step around an exchange. */
 final class AggregatePlanner {
@@ -32,6 +33,7 @@ final class AggregatePlanner {
 
   private final StagePlanner planner;
   private final Aggregate aggregate;
+  private final @Nullable TopGroups topGroups;
   private final KeyColumns keyColumns;
   private final Set<ColumnReference> inputColumns = new HashSet<>();
   private final List<ColumnReference> keys = new ArrayList<>();
@@ -40,8 +42,13 @@ final class AggregatePlanner {
   /** The logical column of each key and then of each call. */
   private final List<ColumnReference> outputs = new ArrayList<>();
 
-  AggregatePlanner(StagePlanner planner, Aggregate aggregate, Set<ColumnReference> required) {
+  AggregatePlanner(
+      StagePlanner planner,
+      Aggregate aggregate,
+      Set<ColumnReference> required,
+      @Nullable TopGroups topGroups) {
     this.planner = planner;
+    this.topGroups = topGroups;
     this.aggregate = aggregate;
     this.keyColumns = new KeyColumns(planner.getAllocator());
     List<Assignment<AggregateCall>> results =
@@ -200,10 +207,33 @@ final class AggregatePlanner {
         isSerial()
             && hasFewGroups()
             && (!hasLists || calls.stream().noneMatch(AggregatePlanner::hasListState));
+    List<AggregateCall> finalCalls =
+        hasLists ? resolved : resolved.stream().map(AggregateCall::withoutDistinct).toList();
     return addResultStep(
-        gathersGroups ? planner.getStages().gatherRows(states) : colocateGroups(states),
+        gathersGroups
+            ? planner.getStages().gatherRows(states)
+            : colocateGroups(filterTopGroups(states, finalCalls)),
         AggregateStep.FINAL,
-        hasLists ? resolved : resolved.stream().map(AggregateCall::withoutDistinct).toList());
+        finalCalls);
+  }
+
+  /**
+   * Each shard has a state for most groups of another key than its own. If a top-N needs few of
+   * many such groups, a further exchange costs less than sending and merging all of them.
+   */
+  private Fragment filterTopGroups(Fragment states, List<AggregateCall> finalCalls) {
+    int callIndex =
+        topGroups == null ? -1 : outputs.indexOf(topGroups.key().column()) - keys.size();
+    if (topGroups == null
+        || callIndex < 0
+        || !(isSerial() || planner.getTopology().shardUse() == Topology.ShardUse.ALL)
+        || states.partitioning().hasShardKeyAmong(keys)
+        || hasFewGroups()
+        || finalCalls.stream().anyMatch(AggregatePlanner::hasListState)
+        || !TopGroups.isAdditive(finalCalls.get(callIndex))) {
+      return states;
+    }
+    return topGroups.filterStates(states, keys.size(), finalCalls, callIndex, planner.getStages());
   }
 
   private static boolean hasListState(AggregateCall call) {

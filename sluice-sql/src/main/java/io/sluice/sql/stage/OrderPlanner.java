@@ -71,7 +71,7 @@ final class OrderPlanner {
   Fragment planSort(Sort sort, Set<ColumnReference> required, @Nullable Limit limit) {
     Set<ColumnReference> columns = StagePlanner.addRequired(required, getColumns(sort.keys()));
     columns.addAll(sort.tieBreakers());
-    Fragment input = planner.planInput(sort.input(), columns).retainColumns(columns);
+    Fragment input = planner.planSortInput(sort, columns, limit).retainColumns(columns);
     List<SortKey> keys =
         completeOrder(Plans.appendAscending(sort.keys(), sort.tieBreakers()), input);
     Fragment sorted = addSort(gatherFewGroups(input, sort.input()), keys, limit);

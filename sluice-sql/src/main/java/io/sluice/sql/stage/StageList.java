@@ -1,6 +1,7 @@
 package io.sluice.sql.stage;
 
 import io.sluice.columnar.Column;
+import io.sluice.columnar.DataType;
 import io.sluice.plan.Distribution;
 import io.sluice.plan.Distribution.Hash.Scope;
 import io.sluice.plan.Expression.ColumnReference;
@@ -11,6 +12,8 @@ import io.sluice.plan.SortKey;
 import io.sluice.plan.Stage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 
 /**
  * The finished stages of a plan. Each method ends a stage and returns the start of its consumer.
@@ -63,6 +66,21 @@ final class StageList {
 
   Fragment broadcastRows(Fragment input) {
     return addExchange(input, new Distribution.Broadcast(), Partitioning.ARBITRARY);
+  }
+
+  /**
+   * Ends the stage of {@code states} with the search that {@code createSearch} gives a spool id.
+   */
+  Fragment filterCandidates(Fragment states, IntFunction<PlanNode.CandidateSearch> createSearch) {
+    // The spools of shared subplans have the non-negative ids.
+    PlanNode.CandidateSearch search = createSearch.apply(~stages.size());
+    List<DataType> types = search.getSpoolTypes();
+    int stageId = addStage(states.withNode(search), new Distribution.Broadcast());
+    return states.withNode(
+        new PlanNode.CandidateFilter(
+            new PlanNode.SpoolRead(
+                search.spoolId(), IntStream.range(0, types.size()).boxed().toList(), types),
+            new PlanNode.ExchangeSource(stageId, search.getOutputTypes())));
   }
 
   Fragment gatherRows(Fragment input) {

@@ -51,6 +51,9 @@ public final class StagePlanner {
   private final @Nullable RecursionPlanner recursion;
   private int runtimeFilterCount;
 
+  /** Describes the aggregation that is planned next, if a top-N reads it. */
+  private @Nullable TopGroups topGroups;
+
   public StagePlanner(
       ColumnAllocator allocator, CardinalityEstimator estimator, Topology topology) {
     this(allocator, estimator, topology, null);
@@ -113,6 +116,12 @@ public final class StagePlanner {
     return planNode(plan, required, false);
   }
 
+  /** Plans the input of {@code sort}, of which {@code limit} may need only the first rows. */
+  Fragment planSortInput(Sort sort, Set<ColumnReference> required, @Nullable Limit limit) {
+    topGroups = TopGroups.matchSort(sort, limit);
+    return planInput(sort.input(), required);
+  }
+
   /**
    * Returns a fragment with at least those of the {@code required} columns that {@code plan} has.
    *
@@ -142,7 +151,7 @@ public final class StagePlanner {
       case Project project -> planProject(project, required, ordered);
       case Expand expand -> planExpand(expand, required, ordered);
       case TableFunction function -> planTableFunction(function, required, ordered);
-      case Aggregate aggregate -> new AggregatePlanner(this, aggregate, required).planAggregate();
+      case Aggregate aggregate -> planAggregate(aggregate, required);
       case Join join -> new JoinPlanner(this).planJoin(join, required);
       case Union union -> planUnion(union, required, ordered);
       case Window window -> new OrderPlanner(this).planWindow(window, required, Expressions.TRUE);
@@ -172,6 +181,12 @@ public final class StagePlanner {
 
   static List<ColumnReference> getColumns(List<? extends Assignment<?>> assignments) {
     return assignments.stream().map(Assignment::column).toList();
+  }
+
+  private Fragment planAggregate(Aggregate aggregate, Set<ColumnReference> required) {
+    TopGroups consumer = topGroups != null && topGroups.aggregate() == aggregate ? topGroups : null;
+    topGroups = null;
+    return new AggregatePlanner(this, aggregate, required, consumer).planAggregate();
   }
 
   private Fragment planFilter(Filter filter, Set<ColumnReference> required, boolean ordered) {
