@@ -128,13 +128,14 @@ public final class CostModel {
   }
 
   /**
-   * Returns the CPU time at whose priority an attempt starts. A heavy query would reach it anyway,
-   * but would compete with lighter ones until then. Without a sample, it starts at the first
-   * background level: behind the light queries, and ahead of those that have really run long.
+   * Returns the CPU time at whose priority an attempt starts. It would reach that anyway, but would
+   * compete with lighter ones until then, and then wait with its state half built. Without a
+   * sample, one that is not interactive starts at the first background level: behind the light
+   * queries, and ahead of those that have really run long.
    */
   public long computeInitialCpuNanos(Placement placement) {
     if (placement.isInteractive()) {
-      return startsInForeground(placement) ? 0 : PriorityLevels.BACKGROUND_CPU_NANOS;
+      return Math.min(predictPriorityCpuNanos(placement), PriorityLevels.BACKGROUND_CPU_NANOS);
     }
     if (nanosPerRow == UNKNOWN) {
       return PriorityLevels.BACKGROUND_CPU_NANOS;
@@ -159,10 +160,14 @@ public final class CostModel {
   }
 
   private boolean startsInForeground(Placement placement) {
-    long totalNanos = predictInteractiveCpuNanos(countRows(placement));
-    int divisor = placement.usesLocalPriority(totalNanos) ? placement.shares().size() : 1;
     return placement.isInteractive()
-        && PriorityLevels.computeLevel(totalNanos / divisor) < PriorityLevels.FIRST_BACKGROUND;
+        && predictPriorityCpuNanos(placement) < PriorityLevels.BACKGROUND_CPU_NANOS;
+  }
+
+  /** Returns the CPU time that will count toward the priority of an interactive attempt. */
+  private long predictPriorityCpuNanos(Placement placement) {
+    long totalNanos = predictInteractiveCpuNanos(countRows(placement));
+    return totalNanos / (placement.usesLocalPriority(totalNanos) ? placement.shares().size() : 1);
   }
 
   private long predictInteractiveCpuNanos(long rowCount) {

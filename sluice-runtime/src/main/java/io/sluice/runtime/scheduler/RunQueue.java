@@ -30,6 +30,13 @@ final class RunQueue {
 
   private static final int DEADLINE_STRETCH = 8;
 
+  /**
+   * Each switch between large queries evicts their state from the CPU's caches. A turn is no longer
+   * than the CPU time of a query that waits for it. Background levels may hold backlogs of tiny
+   * queries.
+   */
+  private static final int[] QUANTA_BY_TOP_LEVEL = {1, 1, 2, 8, 8, 1, 1, 1};
+
   /** A backlog with over four times the CPU time of the foreground levels is a flood. */
   private static final double BACKLOG_WEIGHT = 0.25;
 
@@ -51,6 +58,11 @@ final class RunQueue {
 
     /** The levels that end the turn when they have a queued task. */
     int preemptingMask;
+
+    /** Returns how many quanta the turn may last if nothing preempts it. */
+    int countQuanta() {
+      return QUANTA_BY_TOP_LEVEL[topLevel];
+    }
   }
 
   private final List<PriorityQueue<TenantQueue>> levels = new ArrayList<>();

@@ -30,6 +30,11 @@ public final class SteppedScheduler extends AbstractScheduler {
     return true;
   }
 
+  /** Returns how many quanta the last turn was allowed. */
+  int countTurnQuanta() {
+    return turn.countQuanta();
+  }
+
   /** Adds a run to {@link #measureRunTimes}. */
   public void recordRun(long elapsedNanos, long cpuNanos) {
     runTimes = new RunTimes(runTimes.elapsedNanos() + elapsedNanos, runTimes.cpuNanos() + cpuNanos);

@@ -336,7 +336,7 @@ public final class ThreadPoolScheduler extends AbstractScheduler implements Auto
         deadlineNanos =
             startNanos
                 + (turn.followers.isEmpty()
-                    ? quantumNanos
+                    ? quantumNanos * turn.countQuanta()
                     : Math.min(quantumNanos, 2 * BURST_NANOS));
         requeue = runTask(task);
         runFollowers();

@@ -2,6 +2,7 @@ package io.sluice.runtime.scheduler;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -49,6 +50,35 @@ class SchedulingPolicyTest {
     }
     runTurns(5_000);
     assertThat(heavy.getCpuNanos() / TURN_NANOS).isBetween(600L, 800L);
+  }
+
+  @Test
+  void turnIsNoLongerThanTheSmallestQueryThatWaitsForIt() {
+    TaskGroup large = scheduler.createGroup("large");
+    large.setInitialCpuNanos(40 * TURN_NANOS);
+    large.createTask(_ -> TaskStatus.YIELDED).wake();
+    runTurns(1);
+    assertThat(scheduler.countTurnQuanta()).isEqualTo(8);
+
+    startClient("tiny", 1, new AtomicInteger());
+    long previousCpuNanos = large.getCpuNanos();
+    for (int turn = 0; turn < 40; turn++) {
+      runTurns(1);
+      assertThat(scheduler.countTurnQuanta()).isEqualTo(1);
+    }
+    assertThat(large.getCpuNanos()).as("turns of the floor").isGreaterThan(previousCpuNanos);
+  }
+
+  @Test
+  void queriesOfOneTenantAndPredictedCostRunOneAfterAnother() {
+    TaskGroup first = scheduler.createGroup("tenant");
+    TaskGroup second = scheduler.createGroup("tenant");
+    for (TaskGroup group : List.of(first, second)) {
+      group.setInitialCpuNanos(30 * TURN_NANOS);
+      group.createTask(_ -> TaskStatus.YIELDED).wake();
+    }
+    runTurns(30);
+    assertThat(second.getCpuNanos()).isZero();
   }
 
   @Test

@@ -139,17 +139,21 @@ class QueryPlacerTest {
     CostModel model = new CostModel();
 
     model.recordCompletion(TENANT, large, 400_000_000, 400_000_000, ALL_ROWS);
-    assertThat(model.computeInitialCpuNanos(large)).as("after one costly attempt").isZero();
+    assertThat(model.computeInitialCpuNanos(large))
+        .as("after one costly attempt")
+        .isBetween(10_000_000L, 20_000_000L);
 
     IntStream.range(0, 12)
         .forEach(_ -> model.recordCompletion(TENANT, large, 400_000_000, 400_000_000, ALL_ROWS));
     assertThat(model.computeInitialCpuNanos(large)).isEqualTo(PriorityLevels.BACKGROUND_CPU_NANOS);
     assertThat(model.predictCostClass(TENANT, large)).isEqualTo(CostClass.MEDIUM);
-    assertThat(model.computeInitialCpuNanos(small)).isZero();
+    assertThat(model.computeInitialCpuNanos(small))
+        .isLessThan(model.computeInitialCpuNanos(large) / 16);
 
     IntStream.range(0, 2)
         .forEach(_ -> model.recordCompletion(TENANT, large, 1_000_000, 1_000_000, ALL_ROWS));
-    assertThat(model.computeInitialCpuNanos(large)).isZero();
+    assertThat(model.computeInitialCpuNanos(large))
+        .isLessThan(PriorityLevels.BACKGROUND_CPU_NANOS);
   }
 
   @Test
@@ -163,7 +167,9 @@ class QueryPlacerTest {
 
     assertThat(model.predictLevel(2_000_000))
         .isGreaterThanOrEqualTo(PriorityLevels.FIRST_BACKGROUND);
-    assertThat(model.computeInitialCpuNanos(wide)).isZero();
+    assertThat(model.computeInitialCpuNanos(wide))
+        .isPositive()
+        .isLessThan(PriorityLevels.BACKGROUND_CPU_NANOS);
     assertThat(wide.usesLocalPriority(2_000_000_000)).as("after 2 s of CPU time").isFalse();
   }
 
