@@ -279,10 +279,14 @@ public final class SegmentCache {
     return columnIndexes;
   }
 
-  /** Notes that a tenant's query has read from disk. After a restart, that shows what is hot. */
+  /**
+   * Notes that a tenant's query has read from disk. After a restart, that shows what is hot. It
+   * does not show that anything is missing, so columns that are hot already start no pass.
+   */
   public void reportDiskHit(GroupView view, List<CachedColumn> columns) {
     MissHistory history = view.getGroup().getMissHistory();
-    if (columns.stream().mapToInt(history::countMiss).min().orElse(0) == 1) {
+    if (columns.stream().mapToInt(history::countMiss).min().orElse(0) == 1
+        && !diskFill.hasHotColumns(view.getManifest(), columns)) {
       addHotColumns(view, columns);
     }
   }

@@ -152,8 +152,7 @@ class QueryPlacerTest {
 
     IntStream.range(0, 2)
         .forEach(_ -> model.recordCompletion(TENANT, large, 1_000_000, 1_000_000, ALL_ROWS));
-    assertThat(model.computeInitialCpuNanos(large))
-        .isLessThan(PriorityLevels.BACKGROUND_CPU_NANOS);
+    assertThat(model.computeInitialCpuNanos(large)).isLessThan(PriorityLevels.BACKGROUND_CPU_NANOS);
   }
 
   @Test

@@ -130,6 +130,28 @@ class ClusterFillTest {
     assertThat(sumSourceBytes()).isEqualTo(sourceBytes);
   }
 
+  @Test
+  void diskHitOfHotColumnsDoesNotRestartTheFill() throws Exception {
+    startCluster("tenant_id, event_time");
+    TestWorker worker = workers.getFirst();
+    loadUnits(worker, new OwnedRows.Units(TenantBuckets.selectAllBuckets()), NO_UNITS);
+    worker.evictBytes(POOL_BYTES);
+    List<Double> fillShares = new ArrayList<>();
+    worker.setScanInterleaving(
+        () -> fillShares.add(worker.getCache().getPreloader().computeFillShare()));
+    List<ColumnConstraint> constraints =
+        List.of(
+            new ColumnConstraint(
+                table.getColumns().getFirst(),
+                ScanPredicate.Comparison.IN,
+                List.of(Value.fromLong(7))));
+
+    assertThat(worker.readRows(table.selectSplits(constraints), table.getColumns(), constraints))
+        .isNotEmpty();
+
+    assertThat(fillShares).containsOnly(1.0);
+  }
+
   /** The second owner has other codes for the same values, from another table. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
