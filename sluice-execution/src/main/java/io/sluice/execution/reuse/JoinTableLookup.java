@@ -116,7 +116,8 @@ public final class JoinTableLookup {
       cache.countRequest(key.hashCode());
       int missCount = cache.countRequest(hashVersionedKey());
       long byteCount = ESTIMATED_BYTES_PER_ROW * found.sourceRowCount();
-      return cache.admitsResult(key, found.estimateSaving(), byteCount) ? missCount : 0;
+      // The query builds the table anyway, so only the collector's work on its bytes is a cost.
+      return cache.admitsResult(key, found.estimateSaving(), byteCount, byteCount) ? missCount : 0;
     }
 
     /** Caches {@code table} in place of any other version, if there is memory for it. */

@@ -5,9 +5,10 @@ import java.time.Duration;
 import java.util.function.DoubleSupplier;
 
 /**
- * What a byte of the pool saves as part of the least valuable cached segments, which a result must
- * exceed to displace them. A <em>priority</em> is the {@linkplain DecayingCounts log count} of the
- * rows that one byte saves. Threads share it without a lock: a race only repeats a sample.
+ * What a byte of the pool saves as part of the least valuable cached segments or results, which a
+ * new result must exceed to displace them. A <em>priority</em> is the {@linkplain DecayingCounts
+ * log count} of the rows that one byte saves. Threads share it without a lock: a race loses a
+ * sample.
  */
 final class MemoryPrice {
   /** Aggregating a row takes about as long as reading this many bytes from the disk tier. */
@@ -16,15 +17,24 @@ final class MemoryPrice {
   private static final double SAMPLE_INTERVAL =
       DecayingCounts.convertToTime(Duration.ofMillis(100).toNanos());
 
+  /** Memory counts as contended for this long after a sample. */
+  private static final double CONTENTION_PERIOD =
+      DecayingCounts.convertToTime(Duration.ofSeconds(20).toNanos());
+
+  /** In contended memory, a result must repay its computation within this time. */
+  private static final double REPAYMENT_PERIOD =
+      DecayingCounts.convertToTime(Duration.ofMinutes(1).toNanos());
+
   /** Request counts are noisy, so an admitted result survives a fall to this share of the price. */
   private static final double RETENTION_SHARE = 1.0 / 3;
 
   private final MemoryPool pool;
   private final DoubleSupplier marginalReadRate;
   private volatile double nextSampleTime;
+  private volatile double contentionEndTime;
 
-  /** It keeps its last value while memory is spare, and thereby decays like a count. */
-  private volatile double admissionPriority = DecayingCounts.NO_EVENTS;
+  /** The greatest of all samples, each of which decays like a count. */
+  private volatile double retentionPriority = DecayingCounts.NO_EVENTS;
 
   /** {@code marginalReadRate} returns the reads per second of each of those segments' bytes. */
   MemoryPrice(MemoryPool pool, DoubleSupplier marginalReadRate) {
@@ -37,7 +47,7 @@ final class MemoryPrice {
     return Math.log((double) Math.max(1, savedRowCount) / byteCount);
   }
 
-  /** Samples the price if that is due and the pool is full, and returns whether it did. */
+  /** Samples the segments if that is due and the pool is full, and returns whether it did. */
   boolean updatePrice(double time) {
     if (time < nextSampleTime) {
       return false;
@@ -47,15 +57,33 @@ final class MemoryPrice {
       return false;
     }
     double readCount = marginalReadRate.getAsDouble() * DecayingCounts.MEAN_LIFE.toSeconds();
-    admissionPriority = time + Math.log(readCount / READ_BYTES_PER_ROW);
+    recordDisplacement(time + Math.log(RETENTION_SHARE * readCount / READ_BYTES_PER_ROW), time);
     return true;
   }
 
-  double getAdmissionPriority() {
-    return admissionPriority;
+  /** Records that memory is too scarce for results below {@code priority}. */
+  void recordDisplacement(double priority, double time) {
+    double previous = retentionPriority;
+    retentionPriority = Math.max(previous, priority);
+    contentionEndTime = time + CONTENTION_PERIOD;
   }
 
   double getRetentionPriority() {
-    return admissionPriority + Math.log(RETENTION_SHARE);
+    return retentionPriority;
+  }
+
+  /**
+   * Returns whether a result is worth {@code byteCount} bytes, and the {@code cost} of computing
+   * it.
+   *
+   * @param logCount that of its requests, including the present one
+   * @param saving the rows that each hit saves
+   */
+  boolean admitsResult(double logCount, long saving, long byteCount, long cost, double time) {
+    // Only the earlier requests are an unbiased estimate of the rate.
+    double earlierCount = Math.expm1(logCount - time);
+    return time >= contentionEndTime
+        || earlierCount * (double) saving - (double) cost / REPAYMENT_PERIOD
+            >= (double) byteCount * Math.exp(retentionPriority - time) / RETENTION_SHARE;
   }
 }

@@ -54,7 +54,7 @@ final class PartialState implements CachedResult {
 
   @Override
   public long estimateSaving() {
-    return size.estimateSaving();
+    return size.estimateBaseSaving();
   }
 
   List<Part> getParts() {

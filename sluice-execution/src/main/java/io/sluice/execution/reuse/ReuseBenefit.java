@@ -15,7 +15,7 @@ final class ReuseBenefit {
   /**
    * The sizes may be those of other tenants, so even a state that seems useless is tried at last.
    */
-  private static final int MAX_INPUT_PER_SAVED_ROW = 16;
+  private static final int MAX_BREAK_EVEN_COUNT = 64;
 
   private static final float SAMPLE_WEIGHT = 0.5f;
 
@@ -45,14 +45,9 @@ final class ReuseBenefit {
    * Returns the number of requests from which a state is computed: that at which it would have
    * saved its cost, and more while the fragment has a deficit.
    */
-  int computeMinRequestCount(StateSize size, long inputCost, long savingPerHit) {
-    long breakEvenCount =
-        size.estimateComputationCost(inputCost)
-            / Math.max(savingPerHit, 1 + inputCost / MAX_INPUT_PER_SAVED_ROW);
-    return Math.clamp(
-        breakEvenCount,
-        MIN_REQUEST_COUNT + (int) (deficit / deficitPerRequest),
-        RequestCounter.MAX_COUNT - 1);
+  int computeMinRequestCount(long cost, long savingPerHit) {
+    long breakEvenCount = Math.min(MAX_BREAK_EVEN_COUNT, cost / Math.max(1, savingPerHit));
+    return (int) Math.max(breakEvenCount, MIN_REQUEST_COUNT + deficit / deficitPerRequest);
   }
 
   void recordSize(StateSize size) {

@@ -341,14 +341,15 @@ final class SpanPlanner {
   private @Nullable ReuseOutcome findObstacle(
       Level level, StateKey key, List<Span> selected, boolean isStorable) {
     StateSize size = level.benefit().predictSize(Span.countRows(selected));
-    int minRequestCount =
-        level.benefit().computeMinRequestCount(size, size.sourceRowCount(), size.estimateSaving());
+    long cost = size.estimateComputationCost(size.sourceRowCount());
+    int minRequestCount = level.benefit().computeMinRequestCount(cost, size.estimateSaving());
     boolean needsMemory = !isStorable || !size.isSmall();
     if (needsMemory && cache.isMemoryShort()) {
       return ReuseOutcome.MEMORY_SHORTAGE;
     } else if (cache.countRequest(key.hashCode()) < minRequestCount) {
       return ReuseOutcome.TOO_FEW_REQUESTS;
-    } else if (needsMemory && !cache.admitsResult(key, size.estimateSaving(), size.byteCount())) {
+    } else if (needsMemory
+        && !cache.admitsResult(key, size.estimateSaving(), size.byteCount(), cost)) {
       return ReuseOutcome.MEMORY_SHORTAGE;
     }
     return cache.getBudget().hasCredit() ? null : ReuseOutcome.BUDGET_EXHAUSTED;
@@ -376,9 +377,11 @@ final class SpanPlanner {
       remainingCost = Math.max(remainingCost, lookupCost + state.getSize().estimateMergeCost());
     }
     StateSize size = factLevel.benefit().predictSize(rowCount);
+    long cost = size.estimateComputationCost(inputCost);
     long saving = 2 * (inputCost - remainingCost);
-    return requestCount > factLevel.benefit().computeMinRequestCount(size, inputCost, saving)
-        && cache.admitsResult(key, size.estimateSaving(), size.byteCount())
+    return requestCount > factLevel.benefit().computeMinRequestCount(cost, saving)
+        && cache.admitsResult(
+            key, Math.min(saving, size.estimateBaseSaving()), size.byteCount(), cost)
         && cache.getBudget().hasCredit();
   }
 

@@ -102,6 +102,8 @@ public final class StateCache {
   @GuardedBy("this")
   private long lastSequenceNumber;
 
+  private volatile double evictedPriority = DecayingCounts.NO_EVENTS;
+
   private volatile long shortageEndNanos;
 
   /**
@@ -212,13 +214,13 @@ public final class StateCache {
   }
 
   /**
-   * Returns whether the counted requests for {@code key} justify the memory of a result of {@code
-   * byteCount} bytes, each hit of which saves {@code savedRowCount} rows.
+   * Returns whether the counted requests for {@code key} justify a result of {@code byteCount}
+   * bytes. The {@code saving} of a hit and the {@code cost} of the computation are in rows.
    */
-  boolean admitsResult(StateKey key, long savedRowCount, long byteCount) {
-    double logDensity =
-        MemoryPrice.computeLogDensity(savedRowCount, key.estimateRetainedBytes() + byteCount);
-    return !isMemoryShort() && findLogCount(key) + logDensity >= price.getAdmissionPriority();
+  boolean admitsResult(StateKey key, long saving, long byteCount, long cost) {
+    long entryBytes = key.estimateRetainedBytes() + byteCount;
+    return !isMemoryShort()
+        && price.admitsResult(findLogCount(key), saving, entryBytes, cost, getTime());
   }
 
   @Nullable PartialState findState(StateKey key) {
@@ -291,8 +293,12 @@ public final class StateCache {
     }
     long excessBytes =
         getReservedBytes() + entry.byteCount - pool.getCapacityBytes() / MAX_SHARE_DIVISOR;
-    if (excessBytes > 0 && evictEntries(excessBytes, entry.getPriority()) < excessBytes) {
-      return;
+    if (excessBytes > 0) {
+      long evictedBytes = evictEntries(excessBytes, entry.getPriority());
+      price.recordDisplacement(Math.min(entry.getPriority(), evictedPriority), getTime());
+      if (evictedBytes < excessBytes) {
+        return;
+      }
     }
     while (!memory.tryReserve(entry.byteCount)) {
       if (!memory.evictCaches(entry.byteCount)) {
@@ -356,6 +362,7 @@ public final class StateCache {
           evictionQueue.add(entry);
         } else {
           entries.remove(entry.key);
+          evictedPriority = priority;
           evictedBytes += entry.byteCount;
         }
       }

@@ -64,7 +64,9 @@ final class StateRestoration {
       request.records().recordRead(state.getSourceRowCount(), state.getSourceNanos());
       states.put(request.key(), state);
       cache.countRequest(request.key().hashCode());
-      if (cache.admitsResult(request.key(), state.estimateSaving(), state.getRetainedBytes())) {
+      StateSize size = state.getSize();
+      if (cache.admitsResult(
+          request.key(), size.estimateSaving(), size.byteCount(), size.estimateRetentionCost())) {
         cache.addResult(request.key(), state, query.getTaskGroup().getTenant());
       }
     }

@@ -6,7 +6,10 @@ package io.sluice.execution.reuse;
  */
 record StateSize(long sourceRowCount, long rowCount, long byteCount) {
   /** Reading and merging a row of a state costs about as much as aggregating this many rows. */
-  private static final int ROWS_PER_MERGED_ROW = 4;
+  private static final int ROWS_PER_MERGED_ROW = 6;
+
+  /** The same for a row of a {@link BaseState}, or for packing and unpacking a row. */
+  private static final int ROWS_PER_COPIED_ROW = 2;
 
   /**
    * The garbage collector copies and compacts each retained byte for the time of this many rows.
@@ -30,13 +33,22 @@ record StateSize(long sourceRowCount, long rowCount, long byteCount) {
     return Math.max(0, sourceRowCount - estimateMergeCost());
   }
 
+  /** The same if it is the largest state of its window. */
+  long estimateBaseSaving() {
+    return Math.max(0, sourceRowCount - ROWS_PER_COPIED_ROW * rowCount);
+  }
+
   /**
    * Returns what computing the state adds to a query that would otherwise aggregate the same input:
    * operators of its own, packing and merging the groups, and retaining their bytes.
    */
   long estimateComputationCost(long inputCost) {
     return inputCost
-        + 2 * estimateMergeCost()
-        + ROWS_PER_RETAINED_BYTE * Math.max(0, byteCount - ALWAYS_SMALL_BYTES);
+        + (ROWS_PER_COPIED_ROW + ROWS_PER_MERGED_ROW) * rowCount
+        + estimateRetentionCost();
+  }
+
+  long estimateRetentionCost() {
+    return ROWS_PER_RETAINED_BYTE * Math.max(0, byteCount - ALWAYS_SMALL_BYTES);
   }
 }

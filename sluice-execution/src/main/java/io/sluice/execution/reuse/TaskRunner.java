@@ -387,8 +387,9 @@ final class TaskRunner {
   private void recordReuse(Fragment owner, PartialState state) {
     ReuseOutcome.HIT.recordOutcome(context);
     inputs.addReusedRows(state.getSourceRowCount());
-    owner.getBenefit(cache).recordSaving(state.estimateSaving());
-    cache.getBudget().recordSaving(state.estimateSaving());
+    long saving = state.getSize().estimateSaving();
+    owner.getBenefit(cache).recordSaving(saving);
+    cache.getBudget().recordSaving(saving);
     cache.addReusedRows(state.getSourceRowCount());
   }
 

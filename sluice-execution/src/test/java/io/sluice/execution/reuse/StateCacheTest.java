@@ -45,6 +45,21 @@ class StateCacheTest {
   }
 
   @Test
+  void admitsOnlyStatesThatRepayTheirCostWhileMemoryIsContended() {
+    marginalReadRate = 0;
+    assertThat(segments.tryReserve(POOL_BYTES * 7L / 8)).isTrue();
+    StateKey key = createKey(1_000);
+    for (int request = 0; request < 10; request++) {
+      simulation.runFor(Duration.ofSeconds(10));
+      assertThat(cache.findState(key)).isNull();
+      cache.countRequest(key.hashCode());
+    }
+
+    assertThat(cache.admitsResult(key, 1_000, STATE_BYTES, 3_000)).isTrue();
+    assertThat(cache.admitsResult(key, 1_000, STATE_BYTES, 10_000)).isFalse();
+  }
+
+  @Test
   void evictsIdleStatesBeforeSegments() {
     requestStates(100, 100_000);
     long segmentBytes = POOL_BYTES * 7L / 8;
@@ -88,7 +103,7 @@ class StateCacheTest {
         StateKey key = createKey(rowCount);
         if (cache.findState(key) == null) {
           cache.countRequest(key.hashCode());
-          if (cache.admitsResult(key, rowCount, STATE_BYTES)) {
+          if (cache.admitsResult(key, rowCount, STATE_BYTES, rowCount)) {
             cache.addResult(key, new PartialState(List.of(), rowCount, 0, STATE_BYTES, false), "1");
           }
         }
