@@ -38,9 +38,9 @@ final class Prober implements Operator {
   }
 
   /** Searching and sorting a row cost about as much as testing this many pairs. */
-  private static final int PAIRS_PER_SEARCH = 2;
+  private static final int PAIRS_PER_SEARCH = 5;
 
-  private static final int PAIRS_PER_SORTED_ROW = 4;
+  private static final int PAIRS_PER_SORTED_ROW = 10;
 
   private final JoinFactory join;
   private final JoinType type;
