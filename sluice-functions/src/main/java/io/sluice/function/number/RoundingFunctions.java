@@ -112,6 +112,12 @@ public final class RoundingFunctions {
    * Rounds values that fit in 64 bits by multiplication, if the result's scale is the digit count.
    */
   private static FlatVector roundDecimals(Invocation call, RoundingMode mode) {
+    if (mode == RoundingMode.HALF_UP
+        && call.getType(0).isFloatingPoint()
+        && call.getResultType().kind() == TypeKind.NUMERIC
+        && call.isScalar(1)) {
+      return roundToNumerics(call);
+    }
     if (involvesNumeric(call)) {
       return RowKernel.applyFunction(call, row -> roundNumeric(row, mode));
     }
@@ -163,9 +169,6 @@ public final class RoundingFunctions {
     if (!row.getType(0).isFloatingPoint() && NarrowNumerics.tryRound(row, row.getInt(1, 0), mode)) {
       return;
     }
-    if (row.getType(0).isFloatingPoint() && tryRoundToNumeric(row, mode)) {
-      return;
-    }
     BigDecimal number = NumericCasts.readNumber(row);
     int minScale = -1 - (int) Math.max(Numerics.countIntegerDigits(number), 0);
     int scale = Math.clamp(row.getInt(1, 0), minScale, Numerics.MAX_DIGIT_COUNT);
@@ -176,15 +179,24 @@ public final class RoundingFunctions {
     row.returnDecimal(number.setScale(scale, mode));
   }
 
-  private static boolean tryRoundToNumeric(Row row, RoundingMode mode) {
-    int digits = row.getInt(1, 0);
-    long unscaled =
-        mode == RoundingMode.HALF_UP ? findNearest(row.getDouble(0), digits) : UNDECIDED;
-    if (unscaled != UNDECIDED && row.getResult() instanceof BytesVector numbers) {
-      Numerics.appendUnscaled(unscaled, digits, numbers);
-      return true;
+  /** Rounds doubles to a scalar number of digits, as their casts to {@code numeric} would be. */
+  private static FlatVector roundToNumerics(Invocation call) {
+    BytesVector result = (BytesVector) call.startAppendedResult();
+    Int64Vector column = (Int64Vector) call.getColumn(0);
+    long[] source = column.getValues();
+    int digits = (int) call.getScalarLong(1);
+    for (int row = 0, count = call.getRowCount(); row < count; row++) {
+      long unscaled = findNearest(Double.longBitsToDouble(source[row]), digits);
+      if (column.isNull(row)) {
+        result.appendNull();
+      } else if (unscaled != UNDECIDED) {
+        Numerics.appendUnscaled(unscaled, digits, result);
+      } else {
+        call.getRow().moveTo(row);
+        roundNumeric(call.getRow(), RoundingMode.HALF_UP);
+      }
     }
-    return false;
+    return result;
   }
 
   private static void roundDecimal(Row row, RoundingMode mode) {

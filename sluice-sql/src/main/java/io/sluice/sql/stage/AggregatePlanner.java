@@ -1,5 +1,8 @@
 package io.sluice.sql.stage;
 
+import io.sluice.sql.optimizer.Plans;
+import io.sluice.sql.logical.LogicalPlan;
+import io.sluice.columnar.DataType;
 import static io.sluice.plan.Expressions.collectColumns;
 
 import io.sluice.columnar.Layout;
@@ -31,6 +34,9 @@ final class AggregatePlanner {
   /** The exchanged columns grow with the square of the DISTINCT argument lists. */
   private static final int MAX_EXPANDED_LIST_COUNT = 4;
 
+  private static final Set<String> ROUNDING_FUNCTIONS =
+      Set.of("round", "trunc", "floor", "ceil", "ceiling");
+
   private final StagePlanner planner;
   private final Aggregate aggregate;
   private final @Nullable TopGroups topGroups;
@@ -55,8 +61,8 @@ final class AggregatePlanner {
         new ArrayList<>(StagePlanner.selectRequired(aggregate.calls(), required));
     for (ColumnReference key : new LinkedHashSet<>(aggregate.keys())) {
       inputColumns.add(key);
-      keys.add(keyColumns.addKey(key));
-      if (!key.type().hasBitwiseEquality() && required.contains(key)) {
+      keys.add(hasOneScale(key) ? key : keyColumns.addKey(key));
+      if (!keys.getLast().equals(key) && required.contains(key)) {
         // The normalized key prints differently, so one of the group's values represents it.
         outputs.add(keys.getLast());
         // Of -0 and 0, max selects 0.
@@ -71,6 +77,15 @@ final class AggregatePlanner {
       calls.add(normalizeDistinct(result.value()));
       outputs.add(result.column());
     }
+  }
+
+  /** Returns whether {@code key} is a rounded {@code numeric}, whose equal values have equal bits. */
+  private boolean hasOneScale(ColumnReference key) {
+    return key.type().equals(DataType.NUMERIC)
+        && aggregate.input() instanceof LogicalPlan.Project project
+        && Plans.getDefinitions(project).get(key) instanceof Expression.Call call
+        && ROUNDING_FUNCTIONS.contains(call.name())
+        && call.arguments().stream().skip(1).allMatch(Expressions::isRowIndependent);
   }
 
   Fragment planAggregate() {
