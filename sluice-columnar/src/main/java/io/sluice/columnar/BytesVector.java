@@ -85,6 +85,11 @@ public final class BytesVector extends FlatVector {
     storedRows = rows;
   }
 
+  /** Returns the source of the bytes, unless they have been written. */
+  public @Nullable DeferredData findDeferredData() {
+    return deferredData;
+  }
+
   public @Nullable StoredRows findStoredRows() {
     return storedRows;
   }

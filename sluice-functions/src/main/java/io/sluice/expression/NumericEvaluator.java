@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An operation on {@code numeric} values, each of which has its own scale. Nested operations pass
- * each other {@link NumericRows}, so only the outermost result is encoded. All branches of a
+ * each other {@link NumericRows}, and even the outermost result is encoded only on demand. All branches of a
  * conditional are computed. After a failed row or an error, the general evaluator takes over.
  */
 final class NumericEvaluator extends Evaluator {
@@ -205,7 +205,7 @@ final class NumericEvaluator extends Evaluator {
     if (result instanceof BytesVector encoded) {
       encoded.clear();
       encoded.extendRows(rowCount);
-      rows.encodeRows(encoded);
+      rows.deferRows(encoded);
       return rows.tryWriteNulls(encoded);
     }
     Int64Vector words = (Int64Vector) result;

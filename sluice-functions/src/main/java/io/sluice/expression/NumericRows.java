@@ -1,5 +1,6 @@
 package io.sluice.expression;
 
+import io.sluice.columnar.decimal.UnpackedNumerics;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.ColumnVector;
@@ -204,20 +205,17 @@ final class NumericRows {
     return unitedStates != FAILED;
   }
 
-  /** Writes the values of all rows of {@code target}. */
-  void encodeRows(BytesVector target) {
+  /** Makes these rows those of {@code target}, for as long as they do not change. */
+  void deferRows(BytesVector target) {
     int[] offsets = target.getOffsets();
-    byte[] data = target.ensureDataCapacity(0);
-    int maxLength = Numerics.getMaxWrittenLength(MAX_SCALE);
-    for (int row = 0, end = 0, count = target.getRowCount(); row < count; row++) {
-      if (end + maxLength > data.length) {
-        data = target.ensureDataCapacity((long) end + maxLength);
-      }
-      if (states[row] == 0) {
-        end = Numerics.writeUnscaled(highWords[row], lowWords[row], scales[row], data, end);
-      }
+    int end = 0;
+    for (int row = 0, count = target.getRowCount(); row < count; row++) {
+      end += states[row] == 0 ? Numerics.getEncodedLength(highWords[row], lowWords[row], scales[row]) : 0;
       offsets[row + 1] = end;
     }
+    // The vector's growth is accounted for, and may be refused, only during an evaluation.
+    target.ensureDataCapacity((long) end + BytesVector.DeferredData.PADDING_BYTES);
+    target.deferData(new UnpackedNumerics(target, highWords, lowWords, scales));
   }
 
   /** Starts {@code count} rows with arbitrary content. */

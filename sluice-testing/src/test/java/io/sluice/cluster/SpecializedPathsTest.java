@@ -140,6 +140,20 @@ class SpecializedPathsTest {
             GROUP BY 1 ORDER BY 1\
             """),
         new Shape(
+            FastPath.UNPACKED_NUMERIC_TOTALS,
+            """
+            SELECT sum(x{::text::numeric}), avg(x{::text::numeric})
+            FROM (SELECT amount, amount::numeric(30, 2) * (amount - $number)::numeric(30, 1) AS x FROM e WHERE amount IS NOT NULL) v
+            GROUP BY amount / 2000 ORDER BY 1\
+            """),
+        new Shape(
+            FastPath.UNPACKED_NUMERIC_TERMS,
+            """
+            SELECT sum(x{::text::numeric}), avg(x{::text::numeric}), max(x)
+            FROM (SELECT visitor_id, amount / ($number + 0.5) * CASE amount % 9 WHEN 0 THEN 1e16 WHEN 1 THEN 1e-30 ELSE 1 END AS x FROM e WHERE amount IS NOT NULL) v
+            GROUP BY visitor_id % 300 ORDER BY 1\
+            """),
+        new Shape(
             FastPath.UNPACKED_NUMERIC_BATCHES,
             "SELECT max(greatest(amount, $number.5){::text::numeric} + 1) FROM e GROUP BY visitor_id % 7 ORDER BY 1"),
         new Shape(

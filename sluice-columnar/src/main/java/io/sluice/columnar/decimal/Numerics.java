@@ -122,6 +122,15 @@ public final class Numerics {
         + Long.BYTES;
   }
 
+  /** Returns the length of the encoding that {@link #writeUnscaled} writes. */
+  public static int getEncodedLength(long high, long low, int scale) {
+    return getEncodedLength(high == low >> 63 ? countBytes(low) : countBytes(high) + Long.BYTES, scale);
+  }
+
+  private static int getEncodedLength(int byteCount, int scale) {
+    return HEADER_BYTES + Math.max(byteCount, scale / MAX_FRACTION_DIGITS_PER_BYTE);
+  }
+
   /**
    * Writes an unscaled value of two words at {@code start}, and returns the end of its encoding.
    */
@@ -274,7 +283,7 @@ public final class Numerics {
   /** Writes all of a value but its last {@code byteCount} bytes, and returns its end. */
   private static int startValue(
       int byteCount, int scale, boolean negative, byte[] data, int start) {
-    int length = HEADER_BYTES + Math.max(byteCount, scale / MAX_FRACTION_DIGITS_PER_BYTE);
+    int length = getEncodedLength(byteCount, scale);
     data[start] = (byte) (scale >> Byte.SIZE);
     data[start + 1] = (byte) scale;
     if (length > HEADER_BYTES + byteCount) {

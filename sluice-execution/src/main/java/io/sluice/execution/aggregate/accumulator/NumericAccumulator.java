@@ -1,5 +1,10 @@
 package io.sluice.execution.aggregate.accumulator;
 
+import io.sluice.columnar.Batch;
+import io.sluice.execution.operator.FastPath;
+import io.sluice.execution.operator.UsedPaths;
+import io.sluice.execution.aggregate.grouping.GroupTotals;
+import io.sluice.columnar.decimal.UnpackedNumerics;
 import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.FlatVector;
@@ -30,6 +35,9 @@ public final class NumericAccumulator extends Accumulator {
 
   private static final int SUBTOTAL_WORD_COUNT = 3;
 
+  /** The sum of a batch of such values fits in a word. */
+  private static final int MAX_TOTALED_BITS = Long.SIZE - 2 - Integer.numberOfTrailingZeros(Batch.MAX_ROW_COUNT);
+
   private final AggregateFunction function;
   private final boolean hasSquares;
   private final CountAccumulator counts;
@@ -46,6 +54,8 @@ public final class NumericAccumulator extends Accumulator {
   private final MutableInt128 term = new MutableInt128();
 
   private final MutableInt128 scratchNumber = new MutableInt128();
+  private final UsedPaths usedPaths = new UsedPaths();
+  private long[] partSums = {};
   private long maxReservedBytes;
 
   public NumericAccumulator(AggregateFunction function, StateArena arena) {
@@ -106,6 +116,12 @@ public final class NumericAccumulator extends Accumulator {
   @Override
   public void addRows(ColumnVector[] inputs, GroupAssignment groups) {
     counts.countRows(groups);
+    if (!hasSquares
+        && inputs[0] instanceof BytesVector column
+        && column.findDeferredData() instanceof UnpackedNumerics numbers) {
+      addUnpackedRows(numbers, groups);
+      return;
+    }
     BytesVector values = (BytesVector) VectorRows.getValues(inputs[0]);
     int[] indexes = VectorRows.getIndexes(inputs[0]);
     int[] ids = groups.getGroupIds();
@@ -209,11 +225,46 @@ public final class NumericAccumulator extends Accumulator {
     sums.get(sumIndex).setElement(group, sum == null ? addend : sum.add(addend));
   }
 
-  /** Adds a value of up to 120 bits, without an allocation unless the subtotal overflows. */
+  private void addUnpackedRows(UnpackedNumerics numbers, GroupAssignment groups) {
+    GroupTotals totals = groups.findTotals();
+    if (totals != null && numbers.areUniform(MAX_TOTALED_BITS)) {
+      usedPaths.recordUse(FastPath.UNPACKED_NUMERIC_TOTALS);
+      partSums = totals.sumValues(numbers.lowWords(), 0, partSums);
+      for (int part = 0; part < totals.getPartCount(); part++) {
+        if (totals.getRowCount(part) > 0) {
+          addWords(totals.getGroup(part), partSums[part] >> 63, partSums[part], numbers.scales()[0]);
+        }
+      }
+      return;
+    }
+    usedPaths.recordUse(FastPath.UNPACKED_NUMERIC_TERMS);
+    int[] ids = groups.getGroupIds();
+    for (int row = 0; row < groups.getRowCount(); row++) {
+      addWords(ids[row], numbers.highWords()[row], numbers.lowWords()[row], numbers.scales()[row]);
+    }
+  }
+
+  private void addWords(int group, long high, long low, int scale) {
+    term.set(high, low);
+    if (!tryAddTerm(group, scale)) {
+      term.set(high, low);
+      reserveSums(group, Numerics.getEncodedLength(high, low, scale));
+      addTerm(0, group, term.toBigDecimal(scale));
+    }
+  }
+
   private boolean tryAddToSubtotal(int group, BytesVector values, int row) {
-    int termScale =
+    return tryAddTerm(
+        group,
         Numerics.tryLoadNumber(
-            values.getData(), values.getOffset(row), values.getOffset(row + 1), term);
+            values.getData(), values.getOffset(row), values.getOffset(row + 1), term));
+  }
+
+  /**
+   * Adds and overwrites {@link #term}, without an allocation unless the subtotal overflows. A
+   * negative {@code termScale} stands for a value that is too long.
+   */
+  private boolean tryAddTerm(int group, int termScale) {
     int subtotalScale = loadSubtotal(group);
     if (termScale < 0 || !term.scaleUp(subtotalScale - termScale)) {
       return false;
