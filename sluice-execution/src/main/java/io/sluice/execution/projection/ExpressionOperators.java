@@ -20,7 +20,7 @@ public final class ExpressionOperators {
   private ExpressionOperators() {}
 
   public static OperatorFactory compileFilter(PlanNode.Filter filter) {
-    CompiledExpression predicate = ExpressionCompiler.compile(filter.predicate());
+    CompiledExpression predicate = ExpressionCompiler.compileFilter(filter.predicate());
     int[] outputIndexes = filter.outputIndexes().stream().mapToInt(Integer::intValue).toArray();
     return context -> new FilterOperator(context, predicate, outputIndexes);
   }

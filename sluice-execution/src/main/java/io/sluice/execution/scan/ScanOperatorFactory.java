@@ -32,7 +32,7 @@ public final class ScanOperatorFactory implements OperatorFactory {
     Expression filter = scan.filter();
     this.scan = scan;
     this.constraints = ScanConstraints.compile(scan);
-    this.residualFilter = filter == null ? null : ExpressionCompiler.compile(filter);
+    this.residualFilter = filter == null ? null : ExpressionCompiler.compileFilter(filter);
     this.patternTests =
         filter == null
             ? List.of()

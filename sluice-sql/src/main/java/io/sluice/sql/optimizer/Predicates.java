@@ -1,5 +1,6 @@
 package io.sluice.sql.optimizer;
 
+import java.util.Comparator;
 import static io.sluice.plan.Expressions.combineConjuncts;
 import static io.sluice.plan.Expressions.combineDisjuncts;
 import static io.sluice.plan.Expressions.isCall;
@@ -92,13 +93,15 @@ public final class Predicates {
 
   /**
    * Removes the conjuncts of a filter that can fail if another is a constant that is not TRUE, as
-   * PostgreSQL does. The others stay, because they restrict scans.
+   * PostgreSQL does. The others stay, because they restrict scans. Otherwise the conjuncts that are the same for all rows move to the front.
    */
   static List<Expression> removeUnreachedConjuncts(List<Expression> conjuncts) {
     if (conjuncts.stream()
         .noneMatch(conjunct ->
             conjunct.equals(Expressions.FALSE) || propagatesNulls(conjunct, Set.of()))) {
-      return conjuncts;
+      return conjuncts.stream()
+          .sorted(Comparator.comparing(conjunct -> !isRowIndependent(conjunct) || Expressions.isVolatile(conjunct)))
+          .toList();
     }
     List<Expression> kept = new ArrayList<>(conjuncts);
     if (kept.removeIf(conjunct -> !cannotFail(conjunct))) {
