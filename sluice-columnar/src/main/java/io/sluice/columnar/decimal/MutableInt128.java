@@ -183,11 +183,10 @@ public final class MutableInt128 {
 
   /** Divides a non-negative value by a positive {@code divisor} and returns the remainder. */
   public long divideMagnitude(long divisor) {
-    long upperRemainder = 0;
-    if (high != 0) {
-      upperRemainder = Long.remainderUnsigned(high, divisor);
-      high = Long.divideUnsigned(high, divisor);
-    }
+    long upperQuotient =
+        Long.compareUnsigned(high, divisor) < 0 ? 0 : Long.divideUnsigned(high, divisor);
+    long upperRemainder = high - upperQuotient * divisor;
+    high = upperQuotient;
     long quotient =
         upperRemainder == 0
             ? Long.divideUnsigned(low, divisor)

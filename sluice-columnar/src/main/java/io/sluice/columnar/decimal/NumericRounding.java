@@ -37,8 +37,7 @@ public final class NumericRounding {
     int scale =
         chooseQuotientScale(
             getWeight(dividend) - getWeight(divisor),
-            getLeadingGroup(dividend),
-            getLeadingGroup(divisor),
+            getLeadingGroup(dividend) <= getLeadingGroup(divisor),
             Math.max(dividend.scale(), divisor.scale()));
     return dividend.divide(divisor, scale, RoundingMode.HALF_UP);
   }
@@ -54,11 +53,11 @@ public final class NumericRounding {
     }
     int dividendWeight = getUnscaledWeight(dividend, dividendScale);
     int divisorWeight = getUnscaledWeight(divisor, divisorScale);
+    long divisorGroup = dropDigits(Math.abs(divisor), divisorScale + GROUP_DIGITS * divisorWeight);
     int scale =
         chooseQuotientScale(
             dividendWeight - divisorWeight,
-            dropDigits(Math.abs(dividend), dividendScale + GROUP_DIGITS * dividendWeight),
-            dropDigits(Math.abs(divisor), divisorScale + GROUP_DIGITS * divisorWeight),
+            hasGroupAtMost(Math.abs(dividend), dividendScale + GROUP_DIGITS * dividendWeight, divisorGroup),
             Math.max(dividendScale, divisorScale));
     int addedDigitCount = scale - dividendScale + divisorScale;
     quotient.set(dividend);
@@ -87,9 +86,9 @@ public final class NumericRounding {
   }
 
   private static int chooseQuotientScale(
-      int weightDifference, long dividendGroup, long divisorGroup, int operandScale) {
+      int weightDifference, boolean dividendGroupIsAtMost, int operandScale) {
     return chooseScale(
-        GROUP_DIGITS * (weightDifference - (dividendGroup <= divisorGroup ? 1 : 0)), operandScale);
+        GROUP_DIGITS * (weightDifference - (dividendGroupIsAtMost ? 1 : 0)), operandScale);
   }
 
   private static int getUnscaledWeight(long unscaled, int scale) {
@@ -98,6 +97,16 @@ public final class NumericRounding {
     int estimate = ((Long.SIZE - Long.numberOfLeadingZeros(magnitude)) * 1233) >> 12;
     int exponent = estimate + (int) ((magnitude - Decimals.getPowerOfTen(estimate)) >> 63);
     return unscaled == 0 ? 0 : (exponent - scale) >> Integer.numberOfTrailingZeros(GROUP_DIGITS);
+  }
+
+  /** Returns whether {@link #dropDigits} gives at most {@code group}, without a division. */
+  private static boolean hasGroupAtMost(long magnitude, int digitCount, long group) {
+    if (digitCount <= 0 || magnitude == 0) {
+      return magnitude == 0 || dropDigits(magnitude, digitCount) <= group;
+    }
+    long power = Decimals.getPowerOfTen(digitCount);
+    return Math.multiplyHigh(group + 1, power) != 0
+        || Long.compareUnsigned(magnitude, (group + 1) * power) < 0;
   }
 
   /** Removes the last {@code digitCount} digits, or appends zeros if that is negative. */
