@@ -1,5 +1,7 @@
 package io.sluice.execution.window;
 
+import io.sluice.execution.operator.FastPath;
+import io.sluice.execution.operator.UsedPaths;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.Int128Vector;
 import io.sluice.columnar.Int64Vector;
@@ -41,6 +43,7 @@ final class FrameEdge {
 
   private final @Nullable SortKey rangeKey;
   private final int rangeBoundIndex;
+  private final UsedPaths usedPaths = new UsedPaths();
   private long position;
 
   /** By offset in their block, the edges of the last rows before {@link #knownEndRow}. */
@@ -133,7 +136,7 @@ final class FrameEdge {
         edges[index] = Math.max(partitionStarts[index], origin + index);
       }
       knownEndRow = block.endRow;
-    } else {
+    } else if (!tryFindGroupEnds(block, offset)) {
       edges[offset] = searchEdge(block, offset);
       if (edges[offset] == SUSPENDED) {
         return SUSPENDED;
@@ -142,6 +145,30 @@ final class FrameEdge {
     }
     position = edges[block.getOffset(knownEndRow) - 1];
     return edges[offset];
+  }
+
+  /**
+   * Finds the ends of partitions or peer groups in one backward pass, up to the last one of the
+   * block, which may continue in the next. Returns false for other edges, and for that group.
+   */
+  private boolean tryFindGroupEnds(WindowBlock block, int offset) {
+    if (!isPartitionEnd() && (unit == FrameUnit.ROWS || rangeKey != null || distance != 1)) {
+      return false;
+    }
+    long[] starts =
+        block.getPositions(isPartitionEnd() ? Position.PARTITION_START : Position.PEER_START);
+    long end = starts[block.getRowCount() - 1];
+    if (end <= block.startRow + offset) {
+      return false;
+    }
+    usedPaths.recordUse(FastPath.WINDOW_GROUP_ENDS);
+    knownEndRow = end;
+    for (int index = block.getOffset(end) - 1; index >= offset; index--) {
+      long nextStart = starts[index + 1];
+      end += (nextStart - end) & ((starts[index] - nextStart) >> 63);
+      edges[index] = end;
+    }
+    return true;
   }
 
   /**

@@ -1,5 +1,7 @@
 package io.sluice.execution.window;
 
+import io.sluice.columnar.Int128Vector;
+import io.sluice.function.kernel.Vectors;
 import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
@@ -59,7 +61,29 @@ final class IncrementalSum implements IncrementalState {
     return count;
   }
 
-  void setTotals(long newSum, long newCount) {
+  /** Appends the results of the totals in {@code [start, end)}, and keeps the last as its own. */
+  void appendResults(long[] sums, long[] counts, int start, int end, FlatVector results) {
+    if (results instanceof BytesVector || start == end) {
+      for (int index = start; index < end; index++) {
+        setTotals(sums[index], counts[index]);
+        appendResult(results);
+      }
+      return;
+    }
+    int firstRow = results.extendRows(end - start);
+    System.arraycopy(onlyCounts ? counts : sums, start, Vectors.getLowWords(results), firstRow, end - start);
+    if (results instanceof Int128Vector wide) {
+      wide.extendSigns(firstRow);
+    }
+    for (int index = start; index < end && !onlyCounts; index++) {
+      if (counts[index] == 0) {
+        results.setNull(firstRow + index - start);
+      }
+    }
+    setTotals(sums[end - 1], counts[end - 1]);
+  }
+
+  private void setTotals(long newSum, long newCount) {
     sum.set(newSum);
     count = newCount;
   }

@@ -24,6 +24,8 @@ final class PrefixSums {
   private final UsedPaths usedPaths = new UsedPaths();
   private long[] sums = {};
   private int[] counts = {};
+  private long[] frameSums = {};
+  private long[] frameCounts = {};
   private long loadedStartRow = -1;
   private boolean hasSmallValues;
 
@@ -65,11 +67,10 @@ final class PrefixSums {
       if (end > block.getRowCount() || (start < 0 && starts[offset] != frames.getStart())) {
         break;
       }
-      state.setTotals(
-          sums[(int) end] + (start < 0 ? carriedSum : -sums[(int) start]),
-          counts[(int) end] + (start < 0 ? carriedCount : -counts[(int) start]));
-      state.appendResult(results);
+      frameSums[offset] = sums[(int) end] + (start < 0 ? carriedSum : -sums[(int) start]);
+      frameCounts[offset] = counts[(int) end] + (start < 0 ? carriedCount : -counts[(int) start]);
     }
+    state.appendResults(frameSums, frameCounts, startOffset, offset, results);
     return offset;
   }
 
@@ -78,6 +79,8 @@ final class PrefixSums {
     if (sums.length <= rowCount) {
       sums = new long[rowCount + 1];
       counts = new int[rowCount + 1];
+      frameSums = new long[rowCount];
+      frameCounts = new long[rowCount];
     }
     FlatVector values = VectorRows.getValues(column);
     int[] indexes = VectorRows.getIndexes(column);
