@@ -1,5 +1,9 @@
 package io.sluice.expression;
 
+import io.sluice.plan.Expression.ColumnReference;
+import io.sluice.plan.Expressions;
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.Dictionary;
@@ -12,13 +16,20 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A string built from several columns, such as {@code source || '/' || medium}. If all are
- * dictionary-encoded and have few combinations, it builds each combination once, and returns codes.
+ * dictionary-encoded or boolean, and have few combinations, it builds each combination once, and returns codes.
  * After one raises an error, it evaluates only rows, since that combination may not occur.
  */
 final class CombinedCodeEvaluator extends Evaluator {
+  private static final int NULL_BOOLEAN_CODE = 2;
+
   private final Evaluator rowEvaluator;
   private final int[] columnIndexes;
   private final @Nullable Dictionary[] dictionaries;
+
+  /** By position in {@link #columnIndexes}, the codes of a boolean column that has none itself. */
+  private final @Nullable DictionaryVector[] booleanCodes;
+
+  private final Dictionary booleans = createBooleanDictionary();
   private final DictionaryVector result = new DictionaryVector();
 
   /** Separate from {@link #rowEvaluator}, whose caches an error would invalidate. */
@@ -34,6 +45,14 @@ final class CombinedCodeEvaluator extends Evaluator {
     this.rowEvaluator = call.createEvaluator(context);
     this.columnIndexes = call.getColumnIndexes();
     this.dictionaries = new Dictionary[columnIndexes.length];
+    this.booleanCodes = new DictionaryVector[columnIndexes.length];
+    for (ColumnReference column : Expressions.collectColumns(call.getSource())) {
+      for (int index = 0; index < columnIndexes.length; index++) {
+        if (columnIndexes[index] == column.index() && column.type().equals(DataType.BOOLEAN)) {
+          booleanCodes[index] = new DictionaryVector();
+        }
+      }
+    }
   }
 
   @Override
@@ -45,8 +64,11 @@ final class CombinedCodeEvaluator extends Evaluator {
     int rowCount = batch.getRowCount();
     int[] target = result.resetRows(dictionary, rowCount);
     Arrays.fill(target, 0, rowCount, 0);
-    for (int columnIndex : columnIndexes) {
-      DictionaryVector column = (DictionaryVector) batch.getColumn(columnIndex);
+    for (int index = 0; index < columnIndexes.length; index++) {
+      DictionaryVector column =
+          batch.getColumn(columnIndexes[index]) instanceof DictionaryVector encoded
+              ? encoded
+              : encodeBooleans(index, batch);
       int entryCount = column.getDictionary().getEntryCount();
       int[] codes = column.getCodes();
       for (int row = 0; row < rowCount; row++) {
@@ -62,15 +84,19 @@ final class CombinedCodeEvaluator extends Evaluator {
   private @Nullable Dictionary findDictionary(Batch batch) {
     long combinationCount = 1;
     for (int index = 0; index < columnIndexes.length; index++) {
-      if (!(batch.getColumn(columnIndexes[index]) instanceof DictionaryVector column)) {
+      Dictionary dictionary =
+          batch.getColumn(columnIndexes[index]) instanceof DictionaryVector column
+              ? column.getDictionary()
+              : booleanCodes[index] == null ? null : booleans;
+      if (dictionary == null) {
         return null;
       }
-      if (column.getDictionary() != dictionaries[index]) {
-        dictionaries[index] = column.getDictionary();
+      if (dictionary != dictionaries[index]) {
+        dictionaries[index] = dictionary;
         combined = null;
         seenRowCount = 0;
       }
-      combinationCount *= column.getDictionary().getEntryCount();
+      combinationCount *= dictionary.getEntryCount();
       if (combinationCount > context.getRowLimit()) {
         return null;
       }
@@ -83,6 +109,26 @@ final class CombinedCodeEvaluator extends Evaluator {
       combineEntries(batch.getColumnCount(), (int) combinationCount);
     }
     return combined;
+  }
+
+  private static Dictionary createBooleanDictionary() {
+    Int64Vector entries = new Int64Vector();
+    entries.appendLong(0);
+    entries.appendLong(1);
+    entries.appendNull();
+    return new Dictionary(entries, true);
+  }
+
+  private DictionaryVector encodeBooleans(int index, Batch batch) {
+    ExpressionCounters.COMBINED_BOOLEAN_BATCHES.increment();
+    Int64Vector column = (Int64Vector) batch.getColumn(columnIndexes[index]);
+    DictionaryVector encoded = Objects.requireNonNull(booleanCodes[index]);
+    int[] codes = encoded.resetRows(booleans, batch.getRowCount());
+    long[] values = column.getValues();
+    for (int row = 0, count = batch.getRowCount(); row < count; row++) {
+      codes[row] = column.isNull(row) ? NULL_BOOLEAN_CODE : (int) values[row];
+    }
+    return encoded;
   }
 
   private void combineEntries(int columnCount, int combinationCount) {

@@ -154,6 +154,23 @@ class SpecializedPathsTest {
             GROUP BY visitor_id % 300 ORDER BY 1\
             """),
         new Shape(
+            FastPath.COMBINED_BOOLEAN_BATCHES,
+            """
+            SELECT CASE WHEN is_large THEN 'large' WHEN is_listed THEN 'listed' WHEN NOT is_listed THEN 'other' END{ || left(url, 0)}, count(*)
+            FROM (SELECT url, amount > $number AS is_large, visitor_id IN (SELECT visitor_id FROM e WHERE amount < 0 AND visitor_id > 0) AS is_listed
+                  FROM e WHERE url IS NOT NULL ORDER BY event_time, url LIMIT 5000) v
+            GROUP BY 1 ORDER BY 1\
+            """),
+        new Shape(
+            FastPath.WINDOW_GROUP_ENDS,
+            """
+            SELECT count(*), sum(running * amount), sum(total * amount)
+            FROM (SELECT amount, sum(visitor_id % 9) OVER (w{ RANGE BETWEEN UNBOUNDED PRECEDING AND 0 FOLLOWING}) AS running,
+                    count(url) OVER (w RANGE BETWEEN UNBOUNDED PRECEDING AND {9999 FOLLOWING --}UNBOUNDED FOLLOWING
+                    ) AS total
+                  FROM e WHERE amount IS NOT NULL WINDOW w AS (PARTITION BY visitor_id % ($number / 9 + 1) ORDER BY amount / 100)) v\
+            """),
+        new Shape(
             FastPath.UNPACKED_NUMERIC_BATCHES,
             "SELECT max(greatest(amount, $number.5){::text::numeric} + 1) FROM e GROUP BY visitor_id % 7 ORDER BY 1"),
         new Shape(

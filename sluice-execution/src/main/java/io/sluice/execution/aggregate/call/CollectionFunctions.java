@@ -65,7 +65,7 @@ final class CollectionFunctions {
     SortOrder order = new SortOrder(types, keys);
     BiFunction<QueryContext, StateArena, Finisher> finisher =
         switch (function) {
-          case STRING_AGG -> (_, _) -> new StringJoiner();
+          case STRING_AGG -> (_, _) -> new StringJoiner(Expressions.isRowIndependent(call.arguments().getLast()));
           case ARRAY_AGG ->
               (_, _) -> new ArrayBuilder(types.getFirst(), types.getFirst().createVector());
           default -> compileJsonBuilder(call);
@@ -159,6 +159,12 @@ final class CollectionFunctions {
   private static final class StringJoiner implements Finisher {
     private final BytesVector parts = new BytesVector();
     private final TextBuffer text = new TextBuffer();
+    private final BytesVector delimiter = new BytesVector();
+    private final boolean hasOneDelimiter;
+
+    StringJoiner(boolean hasOneDelimiter) {
+      this.hasOneDelimiter = hasOneDelimiter;
+    }
 
     @Override
     public long @Nullable [] startGroup(long rowCount) {
@@ -172,10 +178,11 @@ final class CollectionFunctions {
       for (int index = start; index < end; index++) {
         parts.clear();
         if (index > start || firstRank > 0) {
-          store.appendValue(elements[index], 1, parts);
-          if (parts.isNull(0)) {
-            parts.clear();
+          if (!hasOneDelimiter || delimiter.getRowCount() == 0) {
+            delimiter.clear();
+            store.appendValue(elements[index], 1, delimiter);
           }
+          text.appendBytes(delimiter.getData(), 0, delimiter.isNull(0) ? 0 : delimiter.getDataLength());
         }
         store.appendValue(elements[index], 0, parts);
         text.appendBytes(parts.getData(), 0, parts.getDataLength());
