@@ -1,14 +1,14 @@
 package io.sluice.expression;
 
-import io.sluice.plan.Expression.ColumnReference;
-import io.sluice.plan.Expressions;
-import io.sluice.columnar.DataType;
-import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.ColumnVector;
+import io.sluice.columnar.DataType;
 import io.sluice.columnar.Dictionary;
 import io.sluice.columnar.DictionaryVector;
 import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.Int64Vector;
+import io.sluice.plan.Expression.ColumnReference;
+import io.sluice.plan.Expressions;
 import io.sluice.runtime.error.QueryException;
 import java.util.Arrays;
 import java.util.Objects;
@@ -16,8 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A string built from several columns, such as {@code source || '/' || medium}. If all are
- * dictionary-encoded or boolean, and have few combinations, it builds each combination once, and returns codes.
- * After one raises an error, it evaluates only rows, since that combination may not occur.
+ * dictionary-encoded or boolean, and have few combinations, it builds each combination once, and
+ * returns codes. After one raises an error, it evaluates only rows, since that combination may not
+ * occur.
  */
 final class CombinedCodeEvaluator extends Evaluator {
   private static final int NULL_BOOLEAN_CODE = 2;

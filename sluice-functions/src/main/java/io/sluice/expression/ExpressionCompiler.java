@@ -46,20 +46,24 @@ public final class ExpressionCompiler {
   }
 
   /**
-   * Compiles the predicate of a filter, whose conjuncts see only the rows for which the earlier ones
-   * are TRUE. A predicate of one column is computed as a value for each code, and that would
+   * Compiles the predicate of a filter, whose conjuncts see only the rows for which the earlier
+   * ones are TRUE. A predicate of one column is computed as a value for each code, and that would
    * continue after NULL.
    */
   public static CompiledExpression compileFilter(Expression predicate) {
     List<Expression> conjuncts = new ArrayList<>(Expressions.splitConjuncts(predicate));
     CompiledExpression compiled = compile(predicate);
-    if (conjuncts.size() < 2 || compiled.getColumnIndexes().length > 1 || compiled.isSpeculable() || (predicate instanceof Call call && hasPrefilter(call))) {
+    if (conjuncts.size() < 2
+        || compiled.getColumnIndexes().length > 1
+        || compiled.isSpeculable()
+        || (predicate instanceof Call call && hasPrefilter(call))) {
       return compiled;
     }
     for (int index = 0; index < conjuncts.size() - 1; index++) {
       conjuncts.set(
           index,
-          Expressions.createPredicate(FunctionNames.COALESCE, conjuncts.get(index), Expressions.FALSE));
+          Expressions.createPredicate(
+              FunctionNames.COALESCE, conjuncts.get(index), Expressions.FALSE));
     }
     return compile(Expressions.combineConjuncts(conjuncts));
   }

@@ -17,8 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An operation on {@code numeric} values, each of which has its own scale. Nested operations pass
- * each other {@link NumericRows}, and even the outermost result is encoded only on demand. All branches of a
- * conditional are computed. After a failed row or an error, the general evaluator takes over.
+ * each other {@link NumericRows}, and even the outermost result is encoded only on demand. All
+ * branches of a conditional are computed. After a failed row or an error, the general evaluator
+ * takes over.
  */
 final class NumericEvaluator extends Evaluator {
   private static final int ROWS_PER_WORK_STEP = 4;

@@ -1,6 +1,5 @@
 package io.sluice.expression;
 
-import io.sluice.columnar.decimal.UnpackedNumerics;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.ColumnVector;
@@ -13,6 +12,7 @@ import io.sluice.columnar.decimal.Decimals;
 import io.sluice.columnar.decimal.MutableInt128;
 import io.sluice.columnar.decimal.NumericRounding;
 import io.sluice.columnar.decimal.Numerics;
+import io.sluice.columnar.decimal.UnpackedNumerics;
 import java.util.Arrays;
 
 /**
@@ -210,7 +210,10 @@ final class NumericRows {
     int[] offsets = target.getOffsets();
     int end = 0;
     for (int row = 0, count = target.getRowCount(); row < count; row++) {
-      end += states[row] == 0 ? Numerics.getEncodedLength(highWords[row], lowWords[row], scales[row]) : 0;
+      end +=
+          states[row] == 0
+              ? Numerics.getEncodedLength(highWords[row], lowWords[row], scales[row])
+              : 0;
       offsets[row + 1] = end;
     }
     // The vector's growth is accounted for, and may be refused, only during an evaluation.

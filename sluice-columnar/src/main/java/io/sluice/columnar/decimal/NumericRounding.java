@@ -57,7 +57,8 @@ public final class NumericRounding {
     int scale =
         chooseQuotientScale(
             dividendWeight - divisorWeight,
-            hasGroupAtMost(Math.abs(dividend), dividendScale + GROUP_DIGITS * dividendWeight, divisorGroup),
+            hasGroupAtMost(
+                Math.abs(dividend), dividendScale + GROUP_DIGITS * dividendWeight, divisorGroup),
             Math.max(dividendScale, divisorScale));
     int addedDigitCount = scale - dividendScale + divisorScale;
     quotient.set(dividend);

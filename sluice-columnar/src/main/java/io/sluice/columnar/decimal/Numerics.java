@@ -124,7 +124,8 @@ public final class Numerics {
 
   /** Returns the length of the encoding that {@link #writeUnscaled} writes. */
   public static int getEncodedLength(long high, long low, int scale) {
-    return getEncodedLength(high == low >> 63 ? countBytes(low) : countBytes(high) + Long.BYTES, scale);
+    return getEncodedLength(
+        high == low >> 63 ? countBytes(low) : countBytes(high) + Long.BYTES, scale);
   }
 
   private static int getEncodedLength(int byteCount, int scale) {

@@ -1,13 +1,13 @@
 package io.sluice.execution.window;
 
-import io.sluice.execution.operator.FastPath;
-import io.sluice.execution.operator.UsedPaths;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.Int128Vector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.order.ValueOrder;
+import io.sluice.execution.operator.FastPath;
 import io.sluice.execution.operator.QueryContext;
+import io.sluice.execution.operator.UsedPaths;
 import io.sluice.execution.sort.SortOrder;
 import io.sluice.execution.window.WindowBlock.Position;
 import io.sluice.expression.ConstantContext;

@@ -1,16 +1,16 @@
 package io.sluice.execution.window;
 
-import io.sluice.columnar.Int128Vector;
-import io.sluice.function.kernel.Vectors;
 import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.Int128Vector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.decimal.MutableInt128;
 import io.sluice.columnar.decimal.NumericRounding;
 import io.sluice.columnar.decimal.Numerics;
 import io.sluice.execution.operator.FastPath;
+import io.sluice.function.kernel.Vectors;
 import io.sluice.plan.WindowCall;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
@@ -71,7 +71,8 @@ final class IncrementalSum implements IncrementalState {
       return;
     }
     int firstRow = results.extendRows(end - start);
-    System.arraycopy(onlyCounts ? counts : sums, start, Vectors.getLowWords(results), firstRow, end - start);
+    System.arraycopy(
+        onlyCounts ? counts : sums, start, Vectors.getLowWords(results), firstRow, end - start);
     if (results instanceof Int128Vector wide) {
       wide.extendSigns(firstRow);
     }

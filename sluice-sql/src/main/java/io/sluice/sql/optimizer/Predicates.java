@@ -1,6 +1,5 @@
 package io.sluice.sql.optimizer;
 
-import java.util.Comparator;
 import static io.sluice.plan.Expressions.combineConjuncts;
 import static io.sluice.plan.Expressions.combineDisjuncts;
 import static io.sluice.plan.Expressions.isCall;
@@ -19,6 +18,7 @@ import io.sluice.sql.logical.LogicalPlan;
 import io.sluice.sql.logical.LogicalPlan.Filter;
 import io.sluice.sql.logical.LogicalPlan.Join;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -93,14 +93,17 @@ public final class Predicates {
 
   /**
    * Removes the conjuncts of a filter that can fail if another is a constant that is not TRUE, as
-   * PostgreSQL does. The others stay, because they restrict scans. Otherwise the conjuncts that are the same for all rows move to the front.
+   * PostgreSQL does. The others stay, because they restrict scans. Otherwise the conjuncts that are
+   * the same for all rows move to the front.
    */
   static List<Expression> removeUnreachedConjuncts(List<Expression> conjuncts) {
     if (conjuncts.stream()
         .noneMatch(conjunct ->
             conjunct.equals(Expressions.FALSE) || propagatesNulls(conjunct, Set.of()))) {
       return conjuncts.stream()
-          .sorted(Comparator.comparing(conjunct -> !isRowIndependent(conjunct) || Expressions.isVolatile(conjunct)))
+          .sorted(
+              Comparator.comparing(
+                  conjunct -> !isRowIndependent(conjunct) || Expressions.isVolatile(conjunct)))
           .toList();
     }
     List<Expression> kept = new ArrayList<>(conjuncts);

@@ -1,10 +1,8 @@
 package io.sluice.sql.stage;
 
-import io.sluice.sql.optimizer.Plans;
-import io.sluice.sql.logical.LogicalPlan;
-import io.sluice.columnar.DataType;
 import static io.sluice.plan.Expressions.collectColumns;
 
+import io.sluice.columnar.DataType;
 import io.sluice.columnar.Layout;
 import io.sluice.function.aggregate.AggregateCatalog;
 import io.sluice.plan.AggregateCall;
@@ -15,7 +13,9 @@ import io.sluice.plan.Expressions;
 import io.sluice.plan.PlanNode;
 import io.sluice.plan.PlanNode.AggregateStep;
 import io.sluice.sql.logical.Assignment;
+import io.sluice.sql.logical.LogicalPlan;
 import io.sluice.sql.logical.LogicalPlan.Aggregate;
+import io.sluice.sql.optimizer.Plans;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -79,7 +79,9 @@ final class AggregatePlanner {
     }
   }
 
-  /** Returns whether {@code key} is a rounded {@code numeric}, whose equal values have equal bits. */
+  /**
+   * Returns whether {@code key} is a rounded {@code numeric}, whose equal values have equal bits.
+   */
   private boolean hasOneScale(ColumnReference key) {
     return key.type().equals(DataType.NUMERIC)
         && aggregate.input() instanceof LogicalPlan.Project project

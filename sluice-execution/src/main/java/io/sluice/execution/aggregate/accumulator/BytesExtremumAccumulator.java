@@ -1,7 +1,5 @@
 package io.sluice.execution.aggregate.accumulator;
 
-import io.sluice.columnar.TypeKind;
-import io.sluice.columnar.decimal.Numerics;
 import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DataType;
@@ -9,7 +7,9 @@ import io.sluice.columnar.Dictionary;
 import io.sluice.columnar.DictionaryVector;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.LittleEndian;
+import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.VectorRows;
+import io.sluice.columnar.decimal.Numerics;
 import io.sluice.execution.aggregate.grouping.GroupAssignment;
 import io.sluice.execution.state.GroupWords;
 import io.sluice.execution.state.PagedObjects;
@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  * {@code min} and {@code max} of byte strings.
  *
  * <p>Each group has a prefix word: the first seven bytes, big-endian, and then the length capped at
- * eight. Prefixes order like their strings, and a string of up to seven bytes needs nothing else.
- * A {@code numeric} is always a long string, whose prefix has the high bytes of its order word.
+ * eight. Prefixes order like their strings, and a string of up to seven bytes needs nothing else. A
+ * {@code numeric} is always a long string, whose prefix has the high bytes of its order word.
  */
 public final class BytesExtremumAccumulator extends ResultStateAccumulator {
   private static final int LONG_STRING = Long.BYTES;

@@ -1,10 +1,6 @@
 package io.sluice.execution.aggregate.accumulator;
 
 import io.sluice.columnar.Batch;
-import io.sluice.execution.operator.FastPath;
-import io.sluice.execution.operator.UsedPaths;
-import io.sluice.execution.aggregate.grouping.GroupTotals;
-import io.sluice.columnar.decimal.UnpackedNumerics;
 import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.FlatVector;
@@ -12,7 +8,11 @@ import io.sluice.columnar.VectorRows;
 import io.sluice.columnar.decimal.MutableInt128;
 import io.sluice.columnar.decimal.NumericRounding;
 import io.sluice.columnar.decimal.Numerics;
+import io.sluice.columnar.decimal.UnpackedNumerics;
 import io.sluice.execution.aggregate.grouping.GroupAssignment;
+import io.sluice.execution.aggregate.grouping.GroupTotals;
+import io.sluice.execution.operator.FastPath;
+import io.sluice.execution.operator.UsedPaths;
 import io.sluice.execution.state.GroupWords;
 import io.sluice.execution.state.PagedObjects;
 import io.sluice.execution.state.StateArena;
@@ -36,7 +36,8 @@ public final class NumericAccumulator extends Accumulator {
   private static final int SUBTOTAL_WORD_COUNT = 3;
 
   /** The sum of a batch of such values fits in a word. */
-  private static final int MAX_TOTALED_BITS = Long.SIZE - 2 - Integer.numberOfTrailingZeros(Batch.MAX_ROW_COUNT);
+  private static final int MAX_TOTALED_BITS =
+      Long.SIZE - 2 - Integer.numberOfTrailingZeros(Batch.MAX_ROW_COUNT);
 
   private final AggregateFunction function;
   private final boolean hasSquares;
@@ -232,7 +233,8 @@ public final class NumericAccumulator extends Accumulator {
       partSums = totals.sumValues(numbers.lowWords(), 0, partSums);
       for (int part = 0; part < totals.getPartCount(); part++) {
         if (totals.getRowCount(part) > 0) {
-          addWords(totals.getGroup(part), partSums[part] >> 63, partSums[part], numbers.scales()[0]);
+          addWords(
+              totals.getGroup(part), partSums[part] >> 63, partSums[part], numbers.scales()[0]);
         }
       }
       return;

@@ -65,7 +65,8 @@ final class CollectionFunctions {
     SortOrder order = new SortOrder(types, keys);
     BiFunction<QueryContext, StateArena, Finisher> finisher =
         switch (function) {
-          case STRING_AGG -> (_, _) -> new StringJoiner(Expressions.isRowIndependent(call.arguments().getLast()));
+          case STRING_AGG ->
+              (_, _) -> new StringJoiner(Expressions.isRowIndependent(call.arguments().getLast()));
           case ARRAY_AGG ->
               (_, _) -> new ArrayBuilder(types.getFirst(), types.getFirst().createVector());
           default -> compileJsonBuilder(call);
@@ -182,7 +183,8 @@ final class CollectionFunctions {
             delimiter.clear();
             store.appendValue(elements[index], 1, delimiter);
           }
-          text.appendBytes(delimiter.getData(), 0, delimiter.isNull(0) ? 0 : delimiter.getDataLength());
+          text.appendBytes(
+              delimiter.getData(), 0, delimiter.isNull(0) ? 0 : delimiter.getDataLength());
         }
         store.appendValue(elements[index], 0, parts);
         text.appendBytes(parts.getData(), 0, parts.getDataLength());
