@@ -1,0 +1,97 @@
+"""The keys of a JWKS URL rotate without a restart, outlast an outage of the URL, and never include a symmetric one."""
+
+import base64
+import hmac
+import json
+import subprocess
+import threading
+import time
+from http.server import BaseHTTPRequestHandler, HTTPServer
+from pathlib import Path
+
+import psycopg
+import pyarrow as pa
+import pyarrow.parquet as pq
+from harness import BASE_PORT, SecureCluster, create_temp_directory, run_check, wait_until
+
+KEY_PORT = BASE_PORT + 50
+SECRET = b"s" * 32
+TIMEOUT_SECONDS = 60
+
+
+class KeyServer(HTTPServer):
+    """Answers with status 503 while `keys` is None."""
+
+    keys: list[dict[str, str]] | None = None
+    failure_count = 0
+
+
+class KeyHandler(BaseHTTPRequestHandler):
+    server: KeyServer
+
+    def log_message(self, *_: object) -> None:
+        pass
+
+    def do_GET(self) -> None:
+        keys = self.server.keys
+        self.send_response(503 if keys is None else 200)
+        self.end_headers()
+        self.wfile.write(json.dumps({"keys": keys or []}).encode())
+        self.server.failure_count += keys is None
+
+
+def encode_base64(content: bytes) -> str:
+    return base64.urlsafe_b64encode(content).decode().rstrip("=")
+
+
+def create_key(file: Path) -> dict[str, str]:
+    """Writes a private RSA key, and returns its public JSON Web Key."""
+    subprocess.run(["openssl", "genrsa", "-out", file, "2048"], check=True, capture_output=True)
+    modulus = subprocess.check_output(["openssl", "rsa", "-in", file, "-noout", "-modulus"], text=True).strip().removeprefix("Modulus=")
+    return {"kty": "RSA", "e": "AQAB", "n": encode_base64(bytes.fromhex(modulus))}
+
+
+def create_token(key_file: Path | None) -> str:
+    """Signs with SECRET if `key_file` is None."""
+    claims = {"iss": "application", "aud": "sluice", "tenant": 2, "exp": int(time.time()) + 3600}
+    text = ".".join(encode_base64(json.dumps(part).encode()) for part in ({"alg": "RS256" if key_file else "HS256"}, claims))
+    signature = (subprocess.check_output(["openssl", "dgst", "-sha256", "-sign", key_file], input=text.encode()) if key_file
+                 else hmac.digest(SECRET, text.encode(), "sha256"))
+    return f"{text}.{encode_base64(signature)}"
+
+
+def list_accepted_tokens(cluster: SecureCluster, tokens: dict[str, str]) -> list[str]:
+    names = []
+    for name, token in tokens.items():
+        try:
+            with cluster.connect(user="token", password=token) as connection:
+                assert connection.execute("SELECT tenant_id FROM events").fetchall() == [(2,)]
+                names.append(name)
+        except psycopg.Error as error:
+            assert "the token is refused" in str(error), error
+    return names
+
+
+def find_violations() -> list[str]:
+    with create_temp_directory() as directory, KeyServer(("127.0.0.1", KEY_PORT), KeyHandler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        (directory / "data/events").mkdir(parents=True)
+        pq.write_table(pa.table({"tenant_id": [1, 2]}), directory / "data/events/part.parquet")
+        keys = {name: create_key(directory / name) for name in ("first", "second")}
+        tokens = {name: create_token(directory / name) for name in keys} | {"symmetric": create_token(None)}
+        server.keys = [keys["first"], {"kty": "oct", "k": encode_base64(SECRET)}]
+        with SecureCluster(directory / "data", "--workers", "1", "--memory", "256MB", "--token-keys", f"http://127.0.0.1:{KEY_PORT}/keys",
+                           "--token-issuer", "application", "--token-audience", "sluice") as cluster:
+            actual = [list_accepted_tokens(cluster, tokens)]
+            server.keys = None
+            assert wait_until(lambda: server.failure_count > 0, TIMEOUT_SECONDS)
+            time.sleep(1)
+            actual.append(list_accepted_tokens(cluster, tokens))
+            server.keys = [keys["second"]]
+            wait_until(lambda: "second" in list_accepted_tokens(cluster, tokens), TIMEOUT_SECONDS)
+            actual.append(list_accepted_tokens(cluster, tokens))
+    expected = [["first"], ["first"], ["second"]]
+    return [] if actual == expected else [f"accepted tokens at the start, in an outage and after a rotation: {expected=} {actual=}"]
+
+
+run_check(find_violations)
