@@ -129,11 +129,31 @@ public final class SketchAccumulator extends Accumulator {
   private void addRun(int group, long[] values, int startRow, int endRow) {
     for (int row = startRow; row < endRow; ) {
       long[] list = ensureCapacity(group);
-      int chunkEnd = (int) Math.min(endRow, row + list.length - 1L - list[0]);
-      for (; row < chunkEnd; row++) {
-        addEntry(list, PercentileSketch.findBucket(values[row]) + 1);
-      }
+      addEntry(list, PercentileSketch.findBucket(values[row++]) + 1);
+      row = hasTable(list) ? countMappedRows(list, values, row, endRow) : row;
     }
+  }
+
+  /** Counts rows until one's bucket is not in its slot, and returns that row. */
+  private static int countMappedRows(long[] list, long[] values, int startRow, int endRow) {
+    for (int row = startRow; row < endRow; row++) {
+      long bucket = PercentileSketch.findBucket(values[row]);
+      int slot = findSlot(list, bucket);
+      if ((list[slot] & ~PercentileSketch.COUNT_MASK) != bucket) {
+        return row;
+      }
+      list[slot]++;
+    }
+    return endRow;
+  }
+
+  /** Reading a list compacts it, so its table can be absent. Any slot in use may take any entry. */
+  private static boolean hasTable(long[] list) {
+    return list.length >= MIN_MAPPED_LENGTH && list[0] >= list.length >> 1;
+  }
+
+  private static int findSlot(long[] list, long entry) {
+    return 1 + ((int) (entry >> PercentileSketch.COUNT_BITS) & ((list.length >> 1) - 1));
   }
 
   private void appendEntry(int group, long entry) {
@@ -147,10 +167,8 @@ public final class SketchAccumulator extends Accumulator {
   }
 
   private static void addEntry(long[] list, long entry) {
-    int mappedCount = list.length >> 1;
-    // Reading a list compacts it, so its table can be absent. Any slot in use may take any entry.
-    if (list.length >= MIN_MAPPED_LENGTH && list[0] >= mappedCount) {
-      int slot = 1 + ((int) (entry >> PercentileSketch.COUNT_BITS) & (mappedCount - 1));
+    if (hasTable(list)) {
+      int slot = findSlot(list, entry);
       long known = list[slot];
       if (!isOtherBucket(known, entry)) {
         list[slot] = entry + (known & PercentileSketch.COUNT_MASK);
