@@ -25,12 +25,19 @@ public final class ElementLists {
   /** With fewer for each group, a batch is not sorted by group before it is appended. */
   private static final int MIN_ELEMENTS_PER_GROUP = 8;
 
+  /** The headers and ends of up to this many lists stay in a core's cache. */
+  private static final int MAX_CACHED_GROUP_COUNT = 1 << 13;
+
   private final StateArena arena;
   private final PagedObjects<long[]> lists;
   private final PagedLongs lengths;
   private int[] groupEnds = {};
   private long[] sortedElements = {};
   private int maxGroupCount;
+
+  /** Keeps the compiler from removing the reads of {@link #prefetchLists}. */
+  @SuppressWarnings("UnusedVariable")
+  private long prefetchSink;
 
   /** Null unless the owner can spill. */
   private @Nullable ArrayDeque<Part> overflowParts;
@@ -82,6 +89,9 @@ public final class ElementLists {
   void distributeElements(int[] groupIds, long[] elements, int count) {
     int groupCount = maxGroupCount;
     if (groupCount > count / MIN_ELEMENTS_PER_GROUP) {
+      if (groupCount > MAX_CACHED_GROUP_COUNT) {
+        prefetchLists(groupIds, count);
+      }
       for (int row = 0; row < count; row++) {
         appendElement(groupIds[row], elements[row]);
       }
@@ -106,6 +116,17 @@ public final class ElementLists {
         appendElements(group, sorted, start, ends[group] - start);
       }
     }
+  }
+
+  /** Reads the end of each list. Unlike those of the appends, these cache misses overlap. */
+  private void prefetchLists(int[] groupIds, int count) {
+    long sum = 0;
+    for (int row = 0; row < count; row++) {
+      if (lists.getElement(groupIds[row]) instanceof long[] list) {
+        sum += list[Math.max(0, getLength(groupIds[row]) - 1)];
+      }
+    }
+    prefetchSink = sum;
   }
 
   void appendElements(int group, long[] elements, int start, int count) {

@@ -116,9 +116,12 @@ final class ElementSorter {
   }
 
   private void copyPrefixes(int limit) {
+    // Without the comparisons in this loop, its cache misses overlap.
     for (int index = copiedCount; index < limit; index++) {
       prefixes[index] = store.getPrefix(elements[index]);
-      isOrdered = isOrdered && (index == 0 || !precedes(elements[index], elements[index - 1]));
+    }
+    for (int index = Math.max(1, copiedCount); isOrdered && index < limit; index++) {
+      isOrdered = !precedes(elements[index], elements[index - 1]);
     }
     copiedCount = limit;
     if (isOrdered && limit == elementCount) {
