@@ -133,13 +133,18 @@ public final class JvmOptions {
           "-XX:TrimNativeHeapInterval=1000");
     } else {
       // The heap is a few large arrays, so compacting it costs less than G1's continuous marking.
+      // The old generation holds the whole pool. The state of running queries dies in a survivor
+      // space, which cached arrays leave early (journal/production-throughput.md).
       Collections.addAll(
           options,
           "-XX:+UseParallelGC",
           "-Xms" + layout.heapBytes() / ByteSize.MEBIBYTE + "m",
-          "-Xmn" + layout.heapBytes() * 3 / 16,
+          "-Xmn" + layout.heapBytes() / 4,
           "-XX:-UseAdaptiveSizePolicy",
-          "-XX:SurvivorRatio=4",
+          "-XX:SurvivorRatio=3",
+          "-XX:InitialTenuringThreshold=2",
+          "-XX:MaxTenuringThreshold=2",
+          "-XX:MarkSweepDeadRatio=0",
           "-XX:-UseGCOverheadLimit",
           "-XX:ParallelGCThreads=" + Math.max(2, threadCount),
           "-XX:+UseTransparentHugePages",
