@@ -56,6 +56,8 @@ public final class FileGroup extends CacheItem {
    */
   private static final int MAX_SELF_CONTAINED_ROW_COUNT = 1 << 20;
 
+  private static final int POOL_BYTES_PER_MERGED_ROW = 1024;
+
   /** Every worker opens all files, once for each of its shards, so it cannot keep their footers. */
   private static final Duration OPEN_TIME = Duration.ofSeconds(15);
 
@@ -150,11 +152,12 @@ public final class FileGroup extends CacheItem {
 
   private FileGroup(
       CachedTable table, List<FilePart> parts, long manifestKey, boolean hasSelfContainedSources) {
+    long poolBytes = table.getResources().queue().getCapacityBytes();
     this.maxSmallRowCount =
         (int)
-            Math.min(
-                hasSelfContainedSources ? MAX_SELF_CONTAINED_ROW_COUNT : SourceChunk.MAX_ROW_COUNT,
-                table.getResources().queue().getCapacityBytes() / POOL_BYTES_PER_SMALL_ROW);
+            (hasSelfContainedSources
+                ? Math.min(MAX_SELF_CONTAINED_ROW_COUNT, poolBytes / POOL_BYTES_PER_MERGED_ROW)
+                : Math.min(SourceChunk.MAX_ROW_COUNT, poolBytes / POOL_BYTES_PER_SMALL_ROW));
     this.table = table;
     this.parts = parts;
     this.creationNanos = table.getResources().clock().getNanos();
