@@ -5,7 +5,7 @@ CONTROL=1 opens 10 cursors.
 
 import contextlib
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import duckdb
 import psycopg
@@ -14,6 +14,8 @@ from harness import IS_CONTROL, Cluster, create_temp_directory, run_check
 TENANT_COUNT = 30
 CURSOR_COUNT = 10 if IS_CONTROL else 150
 TENANT_ROW_COUNT = 40_000
+# Opening the cursors takes about 50 s of CPU time on new JVMs.
+OPEN_TIMEOUT_SECONDS = 180
 LIGHT_QUERIES = ["SELECT 1", "SELECT * FROM events ORDER BY c5 LIMIT 5", "SELECT c0, c1 FROM events LIMIT 10000"]
 POOL_SQL = "SELECT node_id, query_memory_bytes * 100 / memory_limit_bytes FROM system.nodes ORDER BY 1"
 
@@ -49,9 +51,10 @@ def find_violations() -> list[str]:
         with Cluster(data, "--workers", "2", "--memory", "256MB") as cluster, ThreadPoolExecutor(CURSOR_COUNT) as executor:
             connections = [cluster.connect(options=f"-c sluice.tenant={index % TENANT_COUNT}") for index in range(CURSOR_COUNT)]
             try:
-                for connection in connections:
-                    executor.submit(open_cursor, connection)
-                time.sleep(20)
+                fetches = [executor.submit(open_cursor, connection) for connection in connections]
+                pending_count = len(wait(fetches, OPEN_TIMEOUT_SECONDS).not_done)
+                if pending_count > 0:
+                    return [f"pending_count={pending_count} cursors have no rows after timeout_seconds={OPEN_TIMEOUT_SECONDS}"]
                 print(f"pool_percent={cluster.run_query(POOL_SQL)}")
                 return run_light_queries(cluster)
             finally:
