@@ -171,6 +171,13 @@ class SpecializedPathsTest {
                   FROM e WHERE amount IS NOT NULL WINDOW w AS (PARTITION BY visitor_id % ($number / 9 + 1) ORDER BY amount / 100)) v\
             """),
         new Shape(
+            FastPath.TOP_N_DEFAULT_VALUES,
+            """
+            SELECT ARRAY(SELECT concat(visitor_id, ':', total) FROM (SELECT visitor_id, coalesce(sum(amount), 0){ + 0} AS total FROM e GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 20) t),
+              ARRAY(SELECT concat(visitor_id, ':', peak) FROM (SELECT visitor_id, coalesce(max(amount), $number){ + 0} AS peak FROM e WHERE amount IS NULL OR amount > 1500 GROUP BY 1 ORDER BY 2, 1 LIMIT 20) t),
+              ARRAY(SELECT concat(visitor_id, ':', peak) FROM (SELECT visitor_id, coalesce(max(amount), $number){ + 0} AS peak FROM e WHERE amount IS NULL OR amount < 1500 GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 20) t)\
+            """),
+        new Shape(
             FastPath.UNPACKED_NUMERIC_BATCHES,
             "SELECT max(greatest(amount, $number.5){::text::numeric} + 1) FROM e GROUP BY visitor_id % 7 ORDER BY 1"),
         new Shape(

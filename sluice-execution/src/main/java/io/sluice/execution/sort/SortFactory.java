@@ -4,7 +4,9 @@ import io.sluice.execution.operator.Operator;
 import io.sluice.execution.operator.OperatorContext;
 import io.sluice.execution.operator.OperatorFactory;
 import io.sluice.execution.operator.ScanFilter;
+import io.sluice.expression.ConstantContext;
 import io.sluice.function.aggregate.AggregateCatalog;
+import io.sluice.plan.Expression;
 import io.sluice.plan.PlanNode;
 import io.sluice.plan.PlanNode.AggregateStep;
 import io.sluice.plan.RuntimeFilter;
@@ -21,6 +23,9 @@ public final class SortFactory implements OperatorFactory {
   private final @Nullable RuntimeFilter keyFilter;
   private final int secondSourceIndex;
 
+  /** The first key's value where the source of {@link #keyFilter} has NULL, unless that is NULL. */
+  private final @Nullable Expression defaultValue;
+
   /** {@code groupFilterIds} returns the id under which an aggregation looks for a filter. */
   public SortFactory(PlanNode.Sort node, ToIntFunction<PlanNode.Aggregate> groupFilterIds) {
     order = new SortOrder(node.getOutputTypes(), node.keys(), node.partitionKeyCount());
@@ -31,6 +36,10 @@ public final class SortFactory implements OperatorFactory {
             ? null
             : linkFilter(node, firstKey, groupFilterIds);
     secondSourceIndex = keyFilter == null ? -1 : findSecondSourceIndex(node);
+    defaultValue =
+        firstKey == null || keyFilter == null
+            ? null
+            : SourceColumn.findSource(node.input(), firstKey.column().index()).findDefaultValue();
   }
 
   /** Creates a sort without a limit, for an operator that drives it itself. */
@@ -50,6 +59,9 @@ public final class SortFactory implements OperatorFactory {
               limit,
               keyFilter == null ? -1 : keyFilter.index(),
               secondSourceIndex);
+      if (defaultValue != null) {
+        filter.setDefaultValue(ConstantContext.evaluate(defaultValue, context.getQuery()));
+      }
       if (keyFilter != null) {
         context.publishScanFilter(keyFilter.filterId(), filter);
       }
@@ -64,7 +76,8 @@ public final class SortFactory implements OperatorFactory {
             .limit(2)
             .map(key -> SourceColumn.findSource(node.input(), key.column().index()))
             .toList();
-    return sources.size() == 2 && sources.getFirst().node().equals(sources.getLast().node())
+    return sources.size() == 2
+            && sources.getFirst().skipDefaultValue().node().equals(sources.getLast().node())
         ? sources.getLast().columnIndex()
         : -1;
   }
@@ -73,8 +86,10 @@ public final class SortFactory implements OperatorFactory {
   private static @Nullable RuntimeFilter linkFilter(
       PlanNode.Sort node, SortKey key, ToIntFunction<PlanNode.Aggregate> groupFilterIds) {
     SourceColumn source = SourceColumn.findSource(node.input(), key.column().index());
+    boolean hasDefault = source.findDefaultValue() != null;
+    source = source.skipDefaultValue();
     return switch (source.node()) {
-      case PlanNode.Scan scan when TopRowsFilter.canBoundScan(key) ->
+      case PlanNode.Scan scan when !hasDefault && TopRowsFilter.canBoundScan(key) ->
           new RuntimeFilter(ScanFilter.getTopRowsId(scan.scanId()), source.columnIndex());
       case PlanNode.Aggregate aggregate
           when (aggregate.step() == AggregateStep.SINGLE || aggregate.step() == AggregateStep.FINAL)

@@ -1,8 +1,10 @@
 package io.sluice.execution.sort;
 
 import io.sluice.plan.Expression;
+import io.sluice.plan.FunctionNames;
 import io.sluice.plan.JoinType;
 import io.sluice.plan.PlanNode;
+import org.jspecify.annotations.Nullable;
 
 /** An output column of a node in the same stage. */
 record SourceColumn(PlanNode node, int columnIndex) {
@@ -23,5 +25,29 @@ record SourceColumn(PlanNode node, int columnIndex) {
           findSource(join.left(), join.outputIndexes().get(index));
       default -> new SourceColumn(node, index);
     };
+  }
+
+  /** Returns the literal or parameter with which this column replaces NULLs of another, or null. */
+  @Nullable Expression findDefaultValue() {
+    return node instanceof PlanNode.Project project
+            && project.expressions().get(columnIndex) instanceof Expression.Call call
+            && call.name().equals(FunctionNames.COALESCE)
+            && call.arguments().size() == 2
+            && call.arguments().stream().allMatch(argument -> argument.type().equals(call.type()))
+            && call.getArgument(0) instanceof Expression.ColumnReference
+            && (call.getArgument(1) instanceof Expression.Parameter
+                || call.getArgument(1) instanceof Expression.Constant)
+        ? call.getArgument(1)
+        : null;
+  }
+
+  /** Returns the source of the column whose NULLs this one replaces, or else this one. */
+  SourceColumn skipDefaultValue() {
+    return findDefaultValue() != null
+            && node instanceof PlanNode.Project project
+            && project.expressions().get(columnIndex) instanceof Expression.Call call
+            && call.getArgument(0) instanceof Expression.ColumnReference column
+        ? findSource(project.input(), column.index())
+        : this;
   }
 }

@@ -3,13 +3,16 @@ package io.sluice.execution.sort;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.BatchBuilder;
 import io.sluice.columnar.ColumnVector;
+import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.Layout;
 import io.sluice.columnar.RowKernels;
 import io.sluice.columnar.Value;
 import io.sluice.execution.operator.BatchSelection;
+import io.sluice.execution.operator.FastPath;
 import io.sluice.plan.SortKey;
 import java.util.Arrays;
+import java.util.OptionalLong;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +42,7 @@ final class TopRowsFilter extends PrefixBound {
   private @Nullable BatchSelection selection;
   private @Nullable Batch boundaryRow;
   private long boundaryPrefix;
+  private OptionalLong defaultPrefix = OptionalLong.empty();
 
   TopRowsFilter(
       SortOrder order, SortKey firstKey, long limit, int sourceColumnIndex, int secondSourceIndex) {
@@ -52,6 +56,14 @@ final class TopRowsFilter extends PrefixBound {
   static boolean canBoundScan(SortKey key) {
     return key.column().type().getLayout() == Layout.INT64
         && !key.column().type().isFloatingPoint();
+  }
+
+  /** Declares that the first key is {@code value} where an aggregation's column is NULL. */
+  void setDefaultValue(Value value) {
+    FlatVector values = firstKey.column().type().createVector();
+    values.appendValue(value);
+    computePrefixes(values, 1);
+    defaultPrefix = OptionalLong.of(prefixes[0]);
   }
 
   /** Returns the rows of {@code batch} that may be in the result, or null if there are none. */
@@ -101,6 +113,13 @@ final class TopRowsFilter extends PrefixBound {
   public int selectRows(ColumnVector values, int rowCount, int[] rows) {
     computePrefixes(values, rowCount);
     long[] rowPrefixes = prefixes;
+    if (defaultPrefix.isPresent() && values.mayHaveNulls()) {
+      FastPath.TOP_N_DEFAULT_VALUES.recordUse();
+      long prefix = defaultPrefix.getAsLong();
+      for (int row = 0; row < rowCount; row++) {
+        rowPrefixes[row] = values.isNull(row) ? prefix : rowPrefixes[row];
+      }
+    }
     long maxPrefix = threshold;
     if (~RowKernels.findGreatest(rowPrefixes, 0, rowCount, -1) > maxPrefix) {
       return 0;
