@@ -31,6 +31,8 @@ final class AggregatePlanner {
   /** With fewer groups, partitioning raw rows by the keys would leave partitions idle or skewed. */
   private static final double MIN_GROUP_COUNT_TO_PARTITION = 4096;
 
+  private static final double MIN_SERIAL_GROUP_COUNT_TO_PARTITION = 256;
+
   /** The exchanged columns grow with the square of the DISTINCT argument lists. */
   private static final int MAX_EXPANDED_LIST_COUNT = 4;
 
@@ -172,16 +174,23 @@ final class AggregatePlanner {
   }
 
   private boolean hasFewGroups() {
-    return planner.getEstimator().estimateGroupCount(aggregate.input(), aggregate.keys())
-        < MIN_GROUP_COUNT_TO_PARTITION;
+    return estimateGroupCount() < MIN_GROUP_COUNT_TO_PARTITION;
   }
 
-  /** With few groups, only the values of DISTINCT lists can divide the work evenly. */
+  private double estimateGroupCount() {
+    return planner.getEstimator().estimateGroupCount(aggregate.input(), aggregate.keys());
+  }
+
+  /**
+   * With few groups, only the values of DISTINCT lists can divide the work evenly. That repeats
+   * each key in every partition and adds a step, so without free threads it takes fewer groups.
+   */
   private boolean isWorthPartitioningValues() {
     Topology topology = planner.getTopology();
     boolean scansFewRows = topology.scanWorkerCount() < topology.workerCount();
     return calls.stream().anyMatch(AggregateCatalog::removesDuplicates)
-        && hasFewGroups()
+        && estimateGroupCount()
+            < (isSerial() ? MIN_SERIAL_GROUP_COUNT_TO_PARTITION : MIN_GROUP_COUNT_TO_PARTITION)
         && !scansFewRows;
   }
 
