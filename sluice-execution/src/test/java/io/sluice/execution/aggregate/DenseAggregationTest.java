@@ -17,6 +17,7 @@ import io.sluice.plan.AggregateCall;
 import io.sluice.plan.Expression.ColumnReference;
 import io.sluice.plan.SortKey;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
@@ -217,6 +218,53 @@ final class DenseAggregationTest {
         ReferenceAggregates.aggregateRows(
             AggregationRunner.listRows(createBatches.get()), List.of(0), calls));
     assertThat(FastPath.DENSE_SETTLED_MINIMA.getUseCount()).isGreaterThan(initialCount);
+  }
+
+  /** The batches differ in their base and step, and late ones add groups or have NULLs. */
+  @Test
+  void skipsOnlyTheRowsBelowAllExtrema() {
+    List<DataType> types = List.of(DataType.BIGINT, DataType.BIGINT);
+    List<AggregateCall> calls =
+        List.of(createCall("min", 1, types), createCall("max", 1, types), ROW_COUNT);
+    long initialCount = FastPath.DENSE_EXTREMUM_FLOORS.getUseCount();
+    for (int seed = 0; seed < 100; seed++) {
+      AggregationRunner runner =
+          new AggregationRunner(types, List.of(0), calls)
+              .setDisturbance(seed % 4 > 0 ? Disturbance.NONE : Disturbance.STATES);
+
+      assertSameRows(
+          runner.runSingle(createShiftedBatches(seed)),
+          ReferenceAggregates.aggregateRows(
+              AggregationRunner.listRows(createShiftedBatches(seed)), List.of(0), calls));
+    }
+    assertThat(FastPath.DENSE_EXTREMUM_FLOORS.getUseCount()).isGreaterThan(initialCount + 50);
+  }
+
+  private static List<Batch> createShiftedBatches(long seed) {
+    Random random = new Random(seed);
+    long firstBase = random.nextLong() >> random.nextInt(1, 60);
+    long firstStep = 1L << random.nextInt(45);
+    int codeCount = 2 << random.nextInt(10);
+    int keyCount = random.nextInt(2, 40);
+    List<Batch> batches = new ArrayList<>();
+    while (batches.size() < 20) {
+      int rowCount = random.nextInt(100, 400);
+      long base = firstBase + random.nextLong(-2 * firstStep, 2 * firstStep);
+      long step = firstStep + random.nextInt(2);
+      PackedRows packed = new PackedRows();
+      packed.setEncoding(base, step, false, false);
+      Arrays.setAll(packed.resetRows(rowCount), _ -> random.nextInt(codeCount));
+      Int64Vector values = new Int64Vector();
+      values.deferRows(rowCount, packed);
+      random.ints(random.nextInt(8) == 0 ? 50 : 0, 0, rowCount).forEach(values::setNull);
+      values.setBounds(base - random.nextInt(2), base + codeCount * step);
+      long[] keys = random.longs(rowCount, 0, keyCount).map(key -> 2 * key).toArray();
+      if (random.nextInt(10) == 0) {
+        keys[random.nextInt(rowCount)] = random.nextInt(2 * keyCount);
+      }
+      batches.add(new Batch(rowCount, new ColumnVector[] {new Int64Vector(keys), values}));
+    }
+    return batches;
   }
 
   /** Returns batches of a sparse key, a packed value with NULLs, and a flag. */

@@ -138,6 +138,45 @@ final class DenseKernels {
     }
   }
 
+  /** Returns the least of the words of the slots whose weight word is not 0. */
+  static long findLeastUsedWord(long[] words, long[] weightWords, int slotCount) {
+    long least = Long.MAX_VALUE;
+    int slot = 0;
+    if (IS_ENABLED) {
+      LongVector minima = LongVector.broadcast(LONGS, Long.MAX_VALUE);
+      for (; slot <= slotCount - LANES; slot += LANES) {
+        VectorMask<Long> isUnused = LongVector.fromArray(LONGS, weightWords, slot).eq(0);
+        minima =
+            minima.min(LongVector.fromArray(LONGS, words, slot).blend(Long.MAX_VALUE, isUnused));
+      }
+      least = minima.reduceLanes(VectorOperators.MIN);
+    }
+    for (; slot < slotCount; slot++) {
+      least = weightWords[slot] == 0 ? least : Math.min(least, words[slot]);
+    }
+    return least;
+  }
+
+  /** Lists the rows whose code is above {@code bound}, or below it if {@code complement} is -1. */
+  static int listRowsBeyondCode(int[] codes, int rowCount, int bound, int complement, int[] rows) {
+    int limit = bound ^ complement;
+    int count = 0;
+    int row = 0;
+    for (int end = IS_ENABLED ? INTS.loopBound(rowCount) : 0; row < end; row += INTS.length()) {
+      VectorMask<Integer> isBeyond =
+          IntVector.fromArray(INTS, codes, row)
+              .lanewise(VectorOperators.XOR, complement)
+              .compare(VectorOperators.GT, limit);
+      IntVector.fromArray(INTS, IDENTITY, row).compress(isBeyond).intoArray(rows, count);
+      count += isBeyond.trueCount();
+    }
+    for (; row < rowCount; row++) {
+      rows[count] = row;
+      count += (codes[row] ^ complement) > limit ? 1 : 0;
+    }
+    return count;
+  }
+
   static void countRows(int[] counts, int[] slots, int rowCount) {
     for (int row = 0; row < rowCount; row++) {
       counts[slots[row]]++;

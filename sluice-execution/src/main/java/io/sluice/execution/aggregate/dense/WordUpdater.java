@@ -50,7 +50,6 @@ final class WordUpdater {
 
   /** Returns a bound on the weights of the updated slots if {@code measuresWeights}, or else 0. */
   long addRows(SlotWords target, int[] slots, int rowCount, boolean measuresWeights) {
-    FieldLayout fields = target.fields;
     trackLayout(target.slots);
     rowCountInLayout += rowCount;
     addedRowCount += rowCount;
@@ -61,10 +60,19 @@ final class WordUpdater {
       }
       if (measures.get(index).kind() == Measure.Kind.DIGIT_SUM) {
         usedPaths.recordUse(FastPath.DENSE_DECIMAL_FRACTIONS);
-      } else if (measures.get(index).isExtremum()) {
+      }
+    }
+    long weightBound = addSums(target, slots, rowCount, measuresWeights);
+    for (int index = 0; index < inputs.length; index++) {
+      if (measures.get(index).isExtremum()) {
         updateExtremum(index, target, slots, rowCount);
       }
     }
+    return weightBound;
+  }
+
+  private long addSums(SlotWords target, int[] slots, int rowCount, boolean measuresWeights) {
+    FieldLayout fields = target.fields;
     if (hasOnlyExtrema) {
       markRowsWithoutExtrema(target, slots, rowCount);
       return 1;
@@ -242,6 +250,41 @@ final class WordUpdater {
     return operands;
   }
 
+  /**
+   * Returns whether to skip the rows below the least extremum of all groups. Every slot of the
+   * batch has a weight by now, so a new group lowers that floor to {@link DenseTable#NO_EXTREMUM}.
+   */
+  private boolean hasCheapFloor(SlotWords target, int wordIndex, int rowCount) {
+    return hasLargeGroups
+        && !hasOnlyExtrema
+        && target.slots.getSlotCount() <= rowCount
+        && target.findNarrowWords(wordIndex) == null
+        && target.findNarrowWords(target.fields.getWeightWordIndex()) == null;
+  }
+
+  /**
+   * Lists the rows whose word may exceed {@code floor}. Returns their number, or {@code rowCount}
+   * without a list if they are too many to gain by it.
+   */
+  private static int listRowsAbove(
+      long floor, MeasureInput input, int[] codes, long complement, int rowCount, int[] rows) {
+    if (floor == DenseTable.NO_EXTREMUM || input.step <= 0) {
+      return rowCount;
+    }
+    if (floor >= Math.max(input.lowerBound ^ complement, input.upperBound ^ complement)) {
+      return 0;
+    }
+    long value = floor ^ complement;
+    long code = Long.divideUnsigned(value - input.base, input.step);
+    if (value < input.base || Long.compareUnsigned(code, Integer.MAX_VALUE) >= 0) {
+      return rowCount;
+    }
+    // A minimum may lie between two codes, and the lower one is then still below it.
+    int bound = (int) (code - complement);
+    int count = DenseKernels.listRowsBeyondCode(codes, rowCount, bound, (int) complement, rows);
+    return count <= rowCount / 2 ? count : rowCount;
+  }
+
   private void updateExtremum(int measureIndex, SlotWords target, int[] slots, int rowCount) {
     int wordIndex = target.fields.getField(measureIndex).wordIndex();
     long[] words = target.getArray(wordIndex);
@@ -266,6 +309,17 @@ final class WordUpdater {
       unsettledRows = arena.ensureBuffer(unsettledRows, count);
       count = settled.listUnsettledRows(slots, rows, count, ~input.upperBound, unsettledRows);
       rows = unsettledRows;
+    } else if (input.mask == null && hasCheapFloor(target, wordIndex, rowCount)) {
+      long floor =
+          DenseKernels.findLeastUsedWord(
+              words,
+              target.getArray(target.fields.getWeightWordIndex()),
+              target.slots.getSlotCount());
+      rows = scratch;
+      count = listRowsAbove(floor, input, codes, complement, rowCount, rows);
+      if (count < rowCount) {
+        usedPaths.recordUse(FastPath.DENSE_EXTREMUM_FLOORS);
+      }
     }
     if (target.findNarrowWords(wordIndex) instanceof NarrowWords narrow) {
       DenseKernels.keepGreatest(
