@@ -321,6 +321,7 @@ public final class ClusterNode implements AutoCloseable {
             startThreads(
                 Thread.ofPlatform().name("sluice-extract-", 0).daemon().factory(),
                 2 + config.threadCount() / 2),
+            startBackgroundThreads("sluice-decoder-", 2 + config.threadCount() / 2),
             startBackgroundThreads("sluice-export-", ioExecutor.getThreadCount()));
     closeActions.push(extracts::close);
 

@@ -76,7 +76,8 @@ public final class ExtractService implements ExtractSource, AutoCloseable {
   private final Timer timer;
   private final SegmentCache cache;
   private final Clock clock;
-  private final DeadlineExecutor serverExecutor;
+  private final DeadlineExecutor promptExecutor;
+  private final DeadlineExecutor decodingExecutor;
   private final Executor backgroundExecutor;
   private final AtomicLong lastRequestId;
 
@@ -100,18 +101,27 @@ public final class ExtractService implements ExtractSource, AutoCloseable {
 
   private volatile PeerDirectory peers = PeerDirectory.EMPTY;
 
-  /** Creates the service, which registers its handlers and becomes the peers of {@code cache}. */
+  /**
+   * Creates the service, which registers its handlers and becomes the peers of {@code cache}.
+   *
+   * @param promptExecutor supplies copies, arriving files and what is decoded already
+   * @param decodingExecutor decodes for cold queries. It should yield to the compilers and to the
+   *     consumers of its extracts (journal/cold-rate.md)
+   * @param backgroundExecutor answers the requests for which nothing waits
+   */
   public ExtractService(
       NodeRuntime runtime,
       SegmentCache cache,
-      Executor serverExecutor,
+      Executor promptExecutor,
+      Executor decodingExecutor,
       Executor backgroundExecutor) {
     this.backgroundExecutor = backgroundExecutor;
     this.transport = runtime.transport();
     this.timer = runtime.eventLoop();
     this.cache = cache;
     this.clock = runtime.clock();
-    this.serverExecutor = new DeadlineExecutor(serverExecutor);
+    this.promptExecutor = new DeadlineExecutor(promptExecutor);
+    this.decodingExecutor = new DeadlineExecutor(decodingExecutor);
     // A late reply to an earlier process at this address must not match a request.
     this.lastRequestId = new AtomicLong(runtime.seed());
     transport.registerHandler(ExtractRequestMessage.TYPE, this::handleRequest);
@@ -257,16 +267,7 @@ public final class ExtractService implements ExtractSource, AutoCloseable {
       createRefusal(message, true).forEach(replySender);
       return;
     }
-    // Finding deleted rows mostly waits for storage, and must not delay extracts.
-    Executor executor =
-        message.request() instanceof DeleteRequest
-            ? Thread::startVirtualThread
-            : isBackground
-                ? backgroundExecutor
-                : action ->
-                    serverExecutor.execute(
-                        computeDeadline(message), computeExclusionKey(message), action);
-    executor.execute(() -> {
+    chooseExecutor(message).execute(() -> {
       try {
         createReply(message).forEach(replySender);
       } finally {
@@ -275,18 +276,21 @@ public final class ExtractService implements ExtractSource, AutoCloseable {
     });
   }
 
-  /** A request that needs no decoding takes a hundredth of the time of one that does. */
-  private long computeDeadline(ExtractRequestMessage message) {
-    return message.request() instanceof ExtractRequest request
-            && cache.getExtractServer().isDecoded(request)
-        ? Long.MIN_VALUE
-        : clock.getNanos() + message.slackNanos();
-  }
-
-  private static long computeExclusionKey(ExtractRequestMessage message) {
-    return message.request() instanceof ExtractRequest request
-        ? request.computeReadId()
-        : message.requestId();
+  private Executor chooseExecutor(ExtractRequestMessage message) {
+    if (message.request() instanceof DeleteRequest) {
+      // Finding deleted rows mostly waits for storage, and must not delay extracts.
+      return Thread::startVirtualThread;
+    } else if (message.priority() == RequestPriority.BACKGROUND) {
+      return backgroundExecutor;
+    }
+    long deadlineNanos = clock.getNanos() + message.slackNanos();
+    if (!(message.request() instanceof ExtractRequest request)) {
+      return action -> promptExecutor.execute(deadlineNanos, message.requestId(), action);
+    }
+    boolean isPrompt =
+        message.priority() == RequestPriority.ARRIVAL || cache.getExtractServer().isDecoded(request);
+    DeadlineExecutor executor = isPrompt ? promptExecutor : decodingExecutor;
+    return action -> executor.execute(deadlineNanos, request.computeReadId(), action);
   }
 
   private List<ExtractReplyMessage> createReply(ExtractRequestMessage message) {

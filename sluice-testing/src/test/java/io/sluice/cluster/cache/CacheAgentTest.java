@@ -75,7 +75,7 @@ class CacheAgentTest {
                 host.getIoExecutor(),
                 host)
             .getSegmentCache();
-    new CacheAgent(runtime, cache, new ExtractService(runtime, cache, host, host))
+    new CacheAgent(runtime, cache, new ExtractService(runtime, cache, host, host, host))
         .registerHandlers();
   }
 

@@ -329,6 +329,6 @@ class CopySimulationTest {
                 host)
             .getSegmentCache();
     return new CacheNode(
-        cache, new ExtractService(runtime, cache, host, backgroundExecutor.apply(host)));
+        cache, new ExtractService(runtime, cache, host, host, backgroundExecutor.apply(host)));
   }
 }
