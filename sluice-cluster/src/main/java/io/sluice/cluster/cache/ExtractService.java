@@ -267,13 +267,14 @@ public final class ExtractService implements ExtractSource, AutoCloseable {
       createRefusal(message, true).forEach(replySender);
       return;
     }
-    chooseExecutor(message).execute(() -> {
-      try {
-        createReply(message).forEach(replySender);
-      } finally {
-        releaseAction.run();
-      }
-    });
+    chooseExecutor(message)
+        .execute(() -> {
+          try {
+            createReply(message).forEach(replySender);
+          } finally {
+            releaseAction.run();
+          }
+        });
   }
 
   private Executor chooseExecutor(ExtractRequestMessage message) {
@@ -288,7 +289,8 @@ public final class ExtractService implements ExtractSource, AutoCloseable {
       return action -> promptExecutor.execute(deadlineNanos, message.requestId(), action);
     }
     boolean isPrompt =
-        message.priority() == RequestPriority.ARRIVAL || cache.getExtractServer().isDecoded(request);
+        message.priority() == RequestPriority.ARRIVAL
+            || cache.getExtractServer().isDecoded(request);
     DeadlineExecutor executor = isPrompt ? promptExecutor : decodingExecutor;
     return action -> executor.execute(deadlineNanos, request.computeReadId(), action);
   }

@@ -63,6 +63,8 @@ public final class CacheProgress {
     }
     currentState = status.preloadState();
     if (currentState == PreloadState.LOADING_FIRST) {
+      // Until its first load, a worker reports the units of each map without having their rows.
+      everHeldKeys = loadingNanos == null ? heldKeys : everHeldKeys;
       loadingNanos = nanos;
     } else if (loadingNanos != null && nanos - loadingNanos > FILL_TIMEOUT_NANOS) {
       hasFilledCache = true;

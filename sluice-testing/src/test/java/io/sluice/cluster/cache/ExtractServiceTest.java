@@ -61,7 +61,8 @@ class ExtractServiceTest {
                 host)
             .getSegmentCache();
     List<Runnable> waitingTasks = new ArrayList<>();
-    var _ = new ExtractService(runtime, cache, waitingTasks::add, waitingTasks::add, waitingTasks::add);
+    var _ =
+        new ExtractService(runtime, cache, waitingTasks::add, waitingTasks::add, waitingTasks::add);
     Transport peer = simulation.startNode(new NodeAddress("peer", 1), 1).getTransport();
     List<Integer> replySizes = new ArrayList<>();
     peer.registerHandler(

@@ -84,6 +84,19 @@ class HeldUnitRoutingTest {
         .isSameAs(workers.get(formerIndex));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void ignoresUnitsThatAWorkerReportedBeforeItsFirstLoad(int formerIndex) {
+    setHolders(2, 3);
+    workers.forEach(TestMembers::startLoading);
+    setHolders(formerIndex);
+    setHolders(0, 1);
+    workers.forEach(TestMembers::startLoading);
+
+    assertThat(findFirstOwner(TestMembers.createView(workers.subList(2, 4), map)))
+        .isSameAs(workers.get(formerIndex));
+  }
+
   @Test
   void keepsReplicasWhereTheyAreWhileAnyWorkersAreAbsent() {
     List<Member> allWorkers = TestMembers.createWorkers(7, 1);

@@ -56,7 +56,18 @@ public final class TestMembers {
     recordStatus(worker, Long.MAX_VALUE / 2, new OwnedRows.Units(buckets));
   }
 
+  /** Reports that {@code worker} holds no unit, and is loading its own. */
+  public static void startLoading(Member worker) {
+    recordStatus(
+        worker, Long.MAX_VALUE / 2, OwnedRows.Units.createEmpty(), PreloadState.LOADING_FIRST);
+  }
+
   private static void recordStatus(Member worker, long uptimeMillis, OwnedRows.Units heldUnits) {
+    recordStatus(worker, uptimeMillis, heldUnits, PreloadState.STORED);
+  }
+
+  private static void recordStatus(
+      Member worker, long uptimeMillis, OwnedRows.Units heldUnits, PreloadState state) {
     NodeUsage usage =
         new NodeUsage(
             0, 0, 0, 0, 1, 0, 0, new ProcessUsage(uptimeMillis, 0, 0, 0, 0), ServiceTimes.NONE);
@@ -66,7 +77,7 @@ public final class TestMembers {
             false,
             false,
             false,
-            PreloadState.STORED,
+            state,
             heldUnits,
             0,
             null,
