@@ -365,8 +365,10 @@ class CachedResultsTest {
     assertThat(readMetric(cluster, "sluice_partial_result_bytes")).isZero();
 
     cluster.getSimulation().runFor(Duration.ofSeconds(6));
-    assertThat(cluster.runQuery(sql, 0).getRows().toString()).contains("reuse=too_few_requests");
-    assertThat(cluster.runQuery(sql, 0).getRows().toString()).contains("reuse=computed");
+    assertThat(
+            Stream.generate(() -> cluster.runQuery(sql, 0).getRows()).limit(3).toList().toString())
+        .contains("reuse=computed", "reuse=hit")
+        .doesNotContain("memory_shortage");
   }
 
   /** The reference has no reuse, no limit, and a range predicate that prevents a cached table. */

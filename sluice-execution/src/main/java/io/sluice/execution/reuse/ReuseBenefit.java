@@ -17,9 +17,13 @@ final class ReuseBenefit {
    */
   private static final int MAX_BREAK_EVEN_COUNT = 64;
 
+  /** Creating the operators of a computation, and caching its state, costs this many such spans. */
+  private static final int SPANS_PER_SETUP = 4;
+
   private static final float SAMPLE_WEIGHT = 0.5f;
 
   private final long deficitPerRequest;
+  private final long setupCost;
 
   // By the logarithm of the source's row count, for each of those rows. They are 0 without a
   // sample.
@@ -31,6 +35,12 @@ final class ReuseBenefit {
 
   ReuseBenefit(int minSpanRowCount) {
     this.deficitPerRequest = (long) SPANS_PER_REQUEST * minSpanRowCount;
+    this.setupCost = (long) SPANS_PER_SETUP * minSpanRowCount;
+  }
+
+  /** Returns what computing a state of {@code size} adds to the aggregation of its input. */
+  long estimateComputationCost(StateSize size, long inputCost) {
+    return setupCost + size.estimateComputationCost(inputCost);
   }
 
   StateSize predictSize(long sourceRowCount) {

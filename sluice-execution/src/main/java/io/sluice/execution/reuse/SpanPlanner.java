@@ -50,7 +50,7 @@ final class SpanPlanner {
   private static final int SMALL_SEGMENT_SHARE_DIVISOR = 4;
 
   /** Finding a state and starting to merge it costs about this fraction of the smallest span. */
-  private static final int LOOKUP_COST_DIVISOR = 8;
+  private static final int LOOKUP_COST_DIVISOR = 4;
 
   /** The ways to the states of some spans. Each span is in one of them. */
   static final class Plan {
@@ -187,8 +187,7 @@ final class SpanPlanner {
   /** After the reads, plans some rows of the runs, and gives the rest back to {@code scan}. */
   Plan planTasks(OperatorContext context, TableScan scan) {
     if (window == null) {
-      (runs.isEmpty() ? ReuseOutcome.ROWS_NOT_CACHED : ReuseOutcome.TOO_FEW_ROWS)
-          .recordOutcome(context);
+      ReuseOutcome.TOO_FEW_ROWS.recordOutcome(context);
     }
     Plan plan = window == null ? new Plan() : planLookup(window, true, context);
     returnOtherRows(plan, scan);
@@ -341,15 +340,15 @@ final class SpanPlanner {
   private @Nullable ReuseOutcome findObstacle(
       Level level, StateKey key, List<Span> selected, boolean isStorable) {
     StateSize size = level.benefit().predictSize(Span.countRows(selected));
-    long cost = size.estimateComputationCost(size.sourceRowCount());
-    int minRequestCount = level.benefit().computeMinRequestCount(cost, size.estimateSaving());
+    long cost = level.benefit().estimateComputationCost(size, size.sourceRowCount());
+    long saving = size.estimateSaving() - getLookupCost();
+    int minRequestCount = level.benefit().computeMinRequestCount(cost, saving);
     boolean needsMemory = !isStorable || !size.isSmall();
     if (needsMemory && cache.isMemoryShort()) {
       return ReuseOutcome.MEMORY_SHORTAGE;
     } else if (cache.countRequest(key.hashCode()) < minRequestCount) {
       return ReuseOutcome.TOO_FEW_REQUESTS;
-    } else if (needsMemory
-        && !cache.admitsResult(key, size.estimateSaving(), size.byteCount(), cost)) {
+    } else if (needsMemory && !cache.admitsResult(key, saving, size.byteCount(), cost)) {
       return ReuseOutcome.MEMORY_SHORTAGE;
     }
     return cache.getBudget().hasCredit() ? null : ReuseOutcome.BUDGET_EXHAUSTED;
@@ -367,7 +366,7 @@ final class SpanPlanner {
         || parts.rejectedRowCount > rowCount / REJECTED_SHARE_DIVISOR) {
       return false;
     }
-    long lookupCost = cache.getMinSpanRowCount() / LOOKUP_COST_DIVISOR;
+    long lookupCost = getLookupCost();
     long inputCost =
         StateTask.estimateInputCost(parts.scannedSpans, parts.factStates.values())
             + lookupCost * parts.factStates.size();
@@ -377,12 +376,16 @@ final class SpanPlanner {
       remainingCost = Math.max(remainingCost, lookupCost + state.getSize().estimateMergeCost());
     }
     StateSize size = factLevel.benefit().predictSize(rowCount);
-    long cost = size.estimateComputationCost(inputCost);
+    long cost = factLevel.benefit().estimateComputationCost(size, inputCost);
     long saving = 2 * (inputCost - remainingCost);
     return requestCount > factLevel.benefit().computeMinRequestCount(cost, saving)
         && cache.admitsResult(
             key, Math.min(saving, size.estimateBaseSaving()), size.byteCount(), cost)
         && cache.getBudget().hasCredit();
+  }
+
+  private long getLookupCost() {
+    return cache.getMinSpanRowCount() / LOOKUP_COST_DIVISOR;
   }
 
   private static Plan planTask(StateTask task) {

@@ -19,6 +19,11 @@ record StateSize(long sourceRowCount, long rowCount, long byteCount) {
   private static final int MIN_SMALL_ROWS_PER_BYTE = 4;
   private static final int ALWAYS_SMALL_BYTES = 4 << 10;
 
+  /** Returns the size that stands for a state with too many rows or bytes for its source. */
+  static StateSize createUnreduced(long sourceRowCount) {
+    return new StateSize(sourceRowCount, sourceRowCount, sourceRowCount);
+  }
+
   /** Returns whether such states for all levels of spans take far less space than their rows. */
   boolean isSmall() {
     return byteCount <= Math.max(ALWAYS_SMALL_BYTES, sourceRowCount / MIN_SMALL_ROWS_PER_BYTE);
@@ -40,7 +45,7 @@ record StateSize(long sourceRowCount, long rowCount, long byteCount) {
 
   /**
    * Returns what computing the state adds to a query that would otherwise aggregate the same input:
-   * operators of its own, packing and merging the groups, and retaining their bytes.
+   * a separate table, packing and merging the groups, and retaining their bytes.
    */
   long estimateComputationCost(long inputCost) {
     return inputCost

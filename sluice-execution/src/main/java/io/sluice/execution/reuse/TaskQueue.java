@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The tasks of one execution of a fragment, which its instances on a worker share. */
 final class TaskQueue {
-  /** A shorter window is read from the disk tier faster than it is located and divided. */
-  private static final int MIN_LOCATED_SPAN_COUNT = 4;
+  /** A shorter window is scanned about as fast as it is located, divided and looked up. */
+  private static final int MIN_SPAN_COUNT = 4;
 
   private record Planning(SpanPlanner planner, List<RowRun> runs, CompletableFuture<?> reads) {}
 
@@ -112,6 +112,7 @@ final class TaskQueue {
       MorselCursor cursor,
       List<Runnable> unpinActions) {
     QueryContext query = context.getQuery();
+    long minRowCount = (long) MIN_SPAN_COUNT * cache.getMinSpanRowCount();
     if (!isLocating) {
       boolean lacksSpace =
           cache.isMemoryShort() && !query.getService(ScanInputs.class).getCache().hasDiskTier();
@@ -123,8 +124,7 @@ final class TaskQueue {
         domains = Map.of();
         return null;
       }
-      isLocating =
-          scan.getEstimatedRowCount() >= (long) MIN_LOCATED_SPAN_COUNT * cache.getMinSpanRowCount();
+      isLocating = scan.getEstimatedRowCount() >= minRowCount;
     }
     List<RowRun> runs =
         isLocating
@@ -132,6 +132,19 @@ final class TaskQueue {
                 cursor, cache.getMinSpanRowCount(), cache.getCoverage().coversMostRows(keyHashCode))
             : scan.takeCachedRuns();
     if (runs == null) {
+      return null;
+    }
+    long rowCount = 0;
+    for (RowRun run : runs) {
+      rowCount += run.getRowCount();
+    }
+    if (rowCount < minRowCount) {
+      (runs.isEmpty() ? ReuseOutcome.ROWS_NOT_CACHED : ReuseOutcome.TOO_FEW_ROWS)
+          .recordOutcome(context);
+      cache.getCoverage().recordCoverage(keyHashCode, 0, rowCount);
+      runs.forEach(run -> scan.returnRows(run, run.getStartRow(), run.getEndRow()));
+      scan.releaseTakenRuns();
+      domains = Map.of();
       return null;
     }
     int timePosition =

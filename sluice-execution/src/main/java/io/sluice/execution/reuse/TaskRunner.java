@@ -312,10 +312,13 @@ final class TaskRunner {
   private void recordComputation(StateTask task, PartialState state) {
     ReuseBenefit benefit = task.fragment().getBenefit(cache);
     long inputCost = task.estimateInputCost();
-    long cost = state.getSize().estimateComputationCost(inputCost);
+    long cost = benefit.estimateComputationCost(state.getSize(), inputCost);
     if (state.isRejected()) {
       // The query aggregates the input again.
       cost += inputCost;
+      if (!StateComputation.isLimitedByPool(state.getSourceRowCount(), cache)) {
+        benefit.recordSize(StateSize.createUnreduced(state.getSourceRowCount()));
+      }
     } else {
       benefit.recordSize(state.getSize());
     }
