@@ -7,9 +7,7 @@ import io.sluice.columnar.Dictionary;
 import io.sluice.columnar.DictionaryVector;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.LittleEndian;
-import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.VectorRows;
-import io.sluice.columnar.decimal.Numerics;
 import io.sluice.execution.aggregate.grouping.GroupAssignment;
 import io.sluice.execution.state.GroupWords;
 import io.sluice.execution.state.PagedObjects;
@@ -23,8 +21,7 @@ import org.jspecify.annotations.Nullable;
  * {@code min} and {@code max} of byte strings.
  *
  * <p>Each group has a prefix word: the first seven bytes, big-endian, and then the length capped at
- * eight. Prefixes order like their strings, and a string of up to seven bytes needs nothing else. A
- * {@code numeric} is always a long string, whose prefix has the high bytes of its order word.
+ * eight. Prefixes order like their strings, and a string of up to seven bytes needs nothing else.
  */
 public final class BytesExtremumAccumulator extends ResultStateAccumulator {
   private static final int LONG_STRING = Long.BYTES;
@@ -130,16 +127,11 @@ public final class BytesExtremumAccumulator extends ResultStateAccumulator {
     int[] offsets = strings.getOffsets();
     // Arrays and jsonb do not order like their bytes, so they all get the same prefix.
     boolean hasPrefixes = !type.hasStructuralOrder();
-    boolean isNumeric = type.kind() == TypeKind.NUMERIC;
     long prefixBits = 0;
     for (int index = 0; index < count; index++) {
       int start = offsets[indexes[index]];
       long prefix =
           hasPrefixes ? readPrefix(data, start, offsets[indexes[index] + 1] - start) : LONG_STRING;
-      int end = offsets[indexes[index] + 1];
-      if (isNumeric && end > start) {
-        prefix |= (Numerics.computeOrderWord(data, start, end) ^ Long.MIN_VALUE) & ~0xFFL;
-      }
       target[index] = (prefix + 1) ^ keyMask;
       prefixBits |= prefix;
     }
