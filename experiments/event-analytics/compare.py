@@ -50,6 +50,7 @@ def translate_for_clickhouse(name: str) -> str:
     """quantileBFloat16 is the same histogram as approx_percentile. ClickHouse's ASOF JOIN needs a key."""
     sql = QUERIES[name].replace("window_funnel('1 day', event_time", "windowFunnel(86400000000)(toUInt64(toUnixTimestamp64Micro(event_time))")
     sql = re.sub(r"approx_percentile\(duration, (\S+)\)", r"quantileBFloat16(\1)(duration)", sql)
+    sql = sql.replace("lag(event_time)", "lag(toNullable(event_time))")
     return sql.replace("ON event_time", "ON e.tenant_id = p.tenant_id AND event_time").replace("interval '30 minutes'", "1800")
 
 
