@@ -9,8 +9,8 @@ package io.sluice.runtime.scheduler;
  * capacity never gives up a turn.
  */
 final class StarvationFloor {
-  /** The lowest level gets 0.16 / 1.16 = 14% of the CPU. */
-  private static final double LOWEST_LEVEL_RATIO = 0.16;
+  /** The lowest level gets a seventh of the threads' time while it has work. */
+  private static final double LOWEST_LEVEL_RATIO = 1.0 / 6;
 
   /**
    * A query passes through any other level in bounded CPU time, so this ratio decides its latency

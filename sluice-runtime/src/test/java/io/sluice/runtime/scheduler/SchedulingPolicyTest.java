@@ -35,7 +35,7 @@ class SchedulingPolicyTest {
       startClient("light" + index, 1 + 3 * index, new AtomicInteger());
     }
     runTurns(10_000);
-    assertThat(heavy.getCpuNanos() / TURN_NANOS).isBetween(1_200L, 1_600L);
+    assertThat(heavy.getCpuNanos() / TURN_NANOS).isBetween(1_380L, 1_480L);
   }
 
   @Test
