@@ -54,7 +54,10 @@ final class FillBatch {
      * that no query reads worth opening many small files, again after each of their merges.
      */
     boolean isWorthStoring(FileGroup group, CachedColumn column) {
-      return isHot || (SourceChunk.needsIndex(group.getParts()) && !group.hasOnlyNulls(column));
+      return isHot
+          || (SourceChunk.needsIndex(group.getParts())
+              && !group.predatesColumn(column)
+              && !group.hasOnlyNulls(column));
     }
 
     /** Copies and merges of stored segments need their time column, even if no query does. */

@@ -51,6 +51,7 @@ public final class CachedTable {
   private static final long CHURN_NANOS = TimeUnit.MINUTES.toNanos(1);
 
   private final TableDefinition definition;
+  private final Set<String> columnNames;
   private final CacheResources resources;
   private final List<CachedColumn> columns = new ArrayList<>();
   private final Map<Integer, CachedColumn> derivedColumns = new ConcurrentHashMap<>();
@@ -85,6 +86,8 @@ public final class CachedTable {
       Function<Column, DictionarySet> dictionarySets,
       CachedTables tables) {
     this.definition = definition;
+    this.columnNames =
+        definition.getLayout().columns().stream().map(Column::name).collect(Collectors.toSet());
     this.resources = resources;
     this.partDeletes = new PartDeletes(definition);
     this.dictionarySets = dictionarySets;
@@ -293,6 +296,10 @@ public final class CachedTable {
         .filter(column -> layout.columns().contains(column.findBaseColumn()))
         .map(column -> getColumn(layout.getColumnIndex(column)))
         .filter(column -> column.getId() == other.getId());
+  }
+
+  Set<String> getColumnNames() {
+    return columnNames;
   }
 
   public TableDefinition getDefinition() {

@@ -126,6 +126,10 @@ public final class FileGroup extends CacheItem {
   private volatile @Nullable FooterReservation footerReservation;
 
   private volatile @Nullable BitSet nullColumnIndexes;
+
+  /** The column names of the first schema with which the worker has known the parts. */
+  private volatile Set<String> originalColumnNames;
+
   private volatile boolean isRetired;
 
   // What loads have covered. Eviction does not reduce these.
@@ -159,6 +163,7 @@ public final class FileGroup extends CacheItem {
                 ? Math.min(MAX_SELF_CONTAINED_ROW_COUNT, poolBytes / POOL_BYTES_PER_MERGED_ROW)
                 : Math.min(SourceChunk.MAX_ROW_COUNT, poolBytes / POOL_BYTES_PER_SMALL_ROW));
     this.table = table;
+    this.originalColumnNames = table.getColumnNames();
     this.parts = parts;
     this.creationNanos = table.getResources().clock().getNanos();
     this.vanishedEndNanos = new AtomicLong(creationNanos);
@@ -302,6 +307,16 @@ public final class FileGroup extends CacheItem {
       reservation.releaseReference();
       releasePin();
     };
+  }
+
+  /** Records that {@code source} has the same parts in an earlier schema. */
+  public void inheritSchemaHistory(FileGroup source) {
+    originalColumnNames = source.originalColumnNames;
+  }
+
+  /** Returns whether the table has got {@code column} after the parts, which then lack it. */
+  public boolean predatesColumn(CachedColumn column) {
+    return !originalColumnNames.contains(column.getColumn().findBaseColumn().name());
   }
 
   /** Returns whether the files' statistics show no value of {@code column}. Blocks. */

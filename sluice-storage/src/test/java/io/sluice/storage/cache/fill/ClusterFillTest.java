@@ -152,6 +152,34 @@ class ClusterFillTest {
     assertThat(fillShares).containsOnly(1.0);
   }
 
+  @Test
+  void addedColumnCausesNoReadOfOlderFiles() throws Exception {
+    startCluster("tenant_id, event_time");
+    TestWorker worker = workers.getFirst();
+    OwnedRows.Units units = new OwnedRows.Units(TenantBuckets.selectAllBuckets());
+    loadUnits(worker, units, NO_UNITS);
+    workers.forEach(TestWorker::runOperations);
+    worker.getPool().createQueryMemory().createAccount().reserve(POOL_BYTES / 8 * 7);
+    try (DuckDbFiles files = new DuckDbFiles(directory)) {
+      files.writeFile("data/events/day=2026-02-01/b.parquet", "SELECT 1::BIGINT AS tenant_id");
+    }
+    TableSnapshot extended = openTable();
+    List<Manifest> olderManifests =
+        TestWorker.listManifests(extended).stream()
+            .filter(manifest -> manifest.parts().stream().allMatch(part -> part.rowCount() > 1))
+            .toList();
+    assertThat(olderManifests).isNotEmpty();
+    long sourceBytes = sumSourceBytes();
+
+    worker
+        .getCache()
+        .getPreloader()
+        .addTargets(olderManifests, BitSet.valueOf(new long[] {0b1111}));
+    worker.runOperationsWithoutTimers();
+
+    assertThat(sumSourceBytes()).isEqualTo(sourceBytes);
+  }
+
   /** The second owner has other codes for the same values, from another table. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -499,12 +527,7 @@ class ClusterFillTest {
                   + sortOrder,
               "ROW_GROUP_SIZE 40960");
       fileBytes = Files.size(path);
-      table =
-          new TestWorker(dataDirectory, POOL_BYTES)
-              .getStorage()
-              .openCatalog("tenant_id")
-              .getSnapshot()
-              .findTable("events");
+      table = openTable();
       expectedRows = files.readRows("'" + path + "'", table.getColumns());
     }
     while (workers.size() < WORKER_COUNT) {
@@ -520,6 +543,14 @@ class ClusterFillTest {
       worker.getCache().startWarmUp(() -> 0);
       workers.add(worker);
     }
+  }
+
+  private TableSnapshot openTable() {
+    return new TestWorker(directory.resolve("data").toString(), POOL_BYTES)
+        .getStorage()
+        .openCatalog("tenant_id")
+        .getSnapshot()
+        .findTable("events");
   }
 
   private CompletableFuture<Optional<byte[]>> sendRequest(TestWorker sender, PeerRequest request) {
