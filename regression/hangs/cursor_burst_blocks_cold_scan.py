@@ -55,6 +55,8 @@ def find_violations() -> list[str]:
                 pending_count = len(wait(fetches, OPEN_TIMEOUT_SECONDS).not_done)
                 if pending_count > 0:
                     return [f"pending_count={pending_count} cursors have no rows after timeout_seconds={OPEN_TIMEOUT_SECONDS}"]
+                if failures := [f"a first fetch failed: {error}" for fetch in fetches if (error := fetch.exception())]:
+                    return failures
                 print(f"pool_percent={cluster.run_query(POOL_SQL)}")
                 return run_light_queries(cluster)
             finally:
