@@ -75,7 +75,7 @@ The figures include all changes since 0d8e8795. DuckDB 1.5 ran earlier on one th
 Plans with several partitions are therefore the next step. `product_margins` takes 9.4 ms in them instead of 3.3, and `deduplicated_usage`, 45% of `billing`, 10.9 instead of about 4.5.
 
 `period_comparison` took 1.1 to 1.4 ms against 0.3 to 0.4 in 0d8e8795, and 0.42 in a build that already had all but the last changes above. A fresh node repeated it. Growing the heap was 19% of its profile, and the rest is unexplained.
-`bought_together` is 17% slower than in 0d8e8795.
+`bought_together` was 17% slower than in 0d8e8795. Neither [recurred](fleet.md#mistakes) without the pre-touch thread's time.
 
 ## Coverage
 
