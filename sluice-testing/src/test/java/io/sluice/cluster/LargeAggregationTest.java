@@ -49,6 +49,25 @@ class LargeAggregationTest {
     assertThat(FastPath.TOP_N_SKIPPED_TIES.getUseCount()).isGreaterThan(initialCount);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"c DESC, k", "c, k NULLS FIRST", "c, a DESC NULLS LAST", "m DESC"})
+  void skipsTiedGroupsOfADenseTable(String order) {
+    SimulatedCluster cluster = new SimulatedCluster(1).startNodes(1, 0);
+    long tieCount = FastPath.TOP_N_SKIPPED_TIES.getUseCount();
+    long resultCount = FastPath.DENSE_RESULTS.getUseCount();
+    String sql =
+        """
+        SELECT nullif(n * 7919 %% 9973, 7) k, count(*) c, avg(nullif(n %% 997, 0)) a, max(n / 39990) m
+        FROM generate_series(1, 39880) n GROUP BY 1 ORDER BY %s, k
+        """
+            .formatted(order);
+
+    assertThat(cluster.runQuery(sql + " LIMIT 30", 0).getRows())
+        .isEqualTo(cluster.runQuery(sql, 0).getRows().subList(0, 30));
+    assertThat(FastPath.TOP_N_SKIPPED_TIES.getUseCount()).isGreaterThan(tieCount);
+    assertThat(FastPath.DENSE_RESULTS.getUseCount()).isGreaterThan(resultCount);
+  }
+
   @Test
   void rewritesLargeJoinsAndRollups() {
     Random random = new Random(1);

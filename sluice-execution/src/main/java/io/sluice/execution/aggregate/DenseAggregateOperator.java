@@ -242,8 +242,7 @@ final class DenseAggregateOperator implements MergingAggregation {
         groups.listGroups(
             filter == null ? Batch.MAX_ROW_COUNT : filter.limitGroupCount(Batch.MAX_ROW_COUNT));
     if (filter != null && groupCount > 0) {
-      int selectedCount =
-          filter.selectRows(groups.readResultColumn(filter.getColumnIndex()), groupCount);
+      int selectedCount = filter.selectRows(groups::readResultColumn, groupCount);
       groups.retainGroups(filter.getRows(), selectedCount);
     }
     output = groups.readResults();
