@@ -110,3 +110,19 @@ I had guessed that interleaving a slot's words would cure `funnel`. One array of
 `DenseAggregationTest` reaches every new counter of dense tables, with NULLs, values at the ends of 32 bits, steps back in time and small pools.
 `bench fuzz --large` ran 830 aggregations over codes and 240 other queries, on one node and on two workers with 48 MB for a query, without a mismatch. Two `count(DISTINCT)` by several keys failed with 53200; one was repeated before these changes, and failed there too.
 It reached each new counter but `dense_widened_words`: no packed column of its table outgrows 32 bits. The largest tenant's times do after 46 days, and those answers equalled 0d8e8795's.
+
+## Larger batches and a floor for extrema
+
+Two nodes ran alternately, as above. [A divided tenant's top-N](top-n-candidates.md) has the changes to exchanges.
+
+**Batches of 8,192 rows** over blocks of 2,048 took 0.660 ms (0.607 to 0.692) for the mix, against 0.680 (0.658 to 0.731), in five runs. I had expected a tenth.
+`daily_active_users`, `country_by_device`, `session_depth` and `top_pages` gained 14 to 23%, and `funnel`, `company_value` and `recent_errors` lost 9 to 32%, in three runs each.
+The first attempt also never ended, because a page of a hash table has room for only one batch beyond its limit. With four times the buffers for each query and overflow proofs to redo, 3% was not kept.
+
+**A floor for extrema.** In groups of thousands of rows, hardly any row raises a maximum, but each was compared with its slot for about 1 ns. The sums of a batch are now added first, so every slot of the batch has a weight.
+The least extremum among the slots with a weight is then a floor, below which a vector pass drops rows. A new group lowers it to the empty word for one batch, so no case is special.
+`country_by_device` took 13.5 ms (12.6 to 15.5) instead of 17.2 (13.7 to 18.0) for the largest tenant, and 0.665 (0.56 to 0.71) instead of 0.690 (0.61 to 0.79) for all tenants, in seven runs.
+The rarest group sets the floor, so by calculation it drops half of the rows only after some 100,000.
+
+**The failure with 53200 did not recur.** Over 2,000 executions of the fuzzer's `count(DISTINCT)` by several keys all ended, with limits of 20 to 48 MB, one and two workers of 1 to 6 GB, two and four threads, and up to 64 partitions.
+Its seeds had not been recorded, and nothing was changed for it.
