@@ -57,7 +57,7 @@ public record ClusterUpgrade(
     // The queries of draining coordinators still need workers of their own version.
     restart.restartGroup("second half", second.coordinators);
     restart.restartGroup("second half", second.workers);
-    restart.waitUntilReady(nodes);
+    restart.waitUntilRestarted(nodes);
     cluster.deleteUpgradeFiles();
     restart.printProgress("all nodes run this build and are ready");
   }

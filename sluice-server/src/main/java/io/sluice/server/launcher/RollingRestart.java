@@ -65,7 +65,7 @@ public final class RollingRestart {
       waitUntilReady(nodes);
       restartGroup("step %d of %d".formatted(index + 1, groups.size()), groups.get(index));
     }
-    waitUntilReady(nodes);
+    waitUntilRestarted(nodes);
     printProgress("all nodes have restarted and are ready");
   }
 
@@ -100,8 +100,18 @@ public final class RollingRestart {
 
   /** Waits until {@code nodes} are ready, and their coordinators use all of their workers. */
   void waitUntilReady(List<NodeDefinition> nodes) throws InterruptedException {
+    waitUntilReady(nodes, maxDegradedPercent);
+  }
+
+  /** Also accepts slow queries, because no step is left that they could hold back. */
+  void waitUntilRestarted(List<NodeDefinition> nodes) throws InterruptedException {
+    waitUntilReady(nodes, 100);
+  }
+
+  private void waitUntilReady(List<NodeDefinition> nodes, int maxPercent)
+      throws InterruptedException {
     long workerCount = nodes.stream().filter(node -> node.role().isWorker()).count();
-    waitForNodes(nodes, node -> describeUnreadiness(node, workerCount));
+    waitForNodes(nodes, node -> describeUnreadiness(node, workerCount, maxPercent));
   }
 
   /**
@@ -148,7 +158,8 @@ public final class RollingRestart {
     }
   }
 
-  private @Nullable String describeUnreadiness(NodeDefinition node, long workerCount) {
+  private static @Nullable String describeUnreadiness(
+      NodeDefinition node, long workerCount, int maxDegradedPercent) {
     NodeHealth health = NodeHealth.fetchHealth(node).orElse(null);
     if (health == null) {
       return node.nodeId() + " does not answer";
