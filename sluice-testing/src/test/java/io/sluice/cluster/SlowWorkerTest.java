@@ -142,6 +142,31 @@ class SlowWorkerTest {
     cluster.assertReleasedWithin(Duration.ofMinutes(2));
   }
 
+  @Test
+  void replacesAHeavyAttemptThatHasScannedItsRowsOnceItIsOverdue() {
+    simulation.runFor(Duration.ofSeconds(2));
+    WORKER_IDS.forEach(workerId -> setCpuSlowdown(workerId, 50));
+    RecordedQuery query =
+        cluster.startQuery(
+            """
+            SELECT count(*)
+            FROM (SELECT event_id, min(amount) AS amount FROM events GROUP BY event_id) AS e,
+              generate_series(1, 3000 + amount * 0) AS s (n)
+            WHERE n + amount > 0
+            """,
+            0);
+    cluster.runUntil(
+        () -> query.getHandle().takeSnapshot().scannedRowCount() == SimulatedCluster.ROW_COUNT);
+    setCpuSlowdown("w1", 2_000);
+    setLinkDelay("w1", Duration.ofMillis(30));
+    cluster.runUntil(() -> listEjectedIds().contains("w1"));
+    simulation.runFor(Duration.ofMillis(200));
+    assertThat(query.getHandle().takeSnapshot().attemptCount()).isOne();
+
+    cluster.runUntil(() -> query.getHandle().takeSnapshot().attemptCount() == 2);
+    assertThat(query.getHandle().takeSnapshot().workerIds()).doesNotContain("w1");
+  }
+
   /**
    * Queries each tenant ten times a second, and returns the ids of the workers of their first
    * attempts.

@@ -305,6 +305,11 @@ final class Attempt {
         / (double) Math.max(1, placement.shares().get(index).estimatedRowCount());
   }
 
+  /** Returns whether the attempt runs on {@code worker}, or is queued for it. */
+  boolean waitsForWorker(Member worker) {
+    return findRunningWorker(worker) >= 0 || estimateProgress(worker) == 0;
+  }
+
   /** Cancels the attempt wherever it still runs or waits, and drops its result. Idempotent. */
   void stopAttempt() {
     if (!isLive()) {

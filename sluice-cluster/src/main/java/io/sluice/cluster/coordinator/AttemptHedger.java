@@ -6,6 +6,8 @@ import io.sluice.cluster.membership.Membership;
 import io.sluice.cluster.placement.QueryPlacer;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Adds attempts beside those that wait for a suspected, slow or cold worker. Confined to the
@@ -16,7 +18,11 @@ final class AttemptHedger {
   private final AttemptSupervisor supervisor;
   private final ResultDelivery delivery;
   private final HedgePolicy policy;
+  private final QueryExecution execution;
   private final MailboxTimer slowerWorkerTimer;
+
+  /** Created when first needed, which few queries do. */
+  private @Nullable MailboxTimer replacementTimer;
 
   AttemptHedger(
       Membership membership,
@@ -26,6 +32,7 @@ final class AttemptHedger {
     this.membership = membership;
     this.supervisor = supervisor;
     this.delivery = delivery;
+    this.execution = execution;
     this.policy = execution.getHedgePolicy();
     this.slowerWorkerTimer = execution.createTimer(this::hedgeSlowerAttempt);
   }
@@ -38,6 +45,9 @@ final class AttemptHedger {
 
   void cancelTimer() {
     slowerWorkerTimer.cancelTimer();
+    if (replacementTimer != null) {
+      replacementTimer.cancelTimer();
+    }
   }
 
   /** Begins a further attempt on other workers if every live one waits for a suspected worker. */
@@ -53,7 +63,8 @@ final class AttemptHedger {
 
   /**
    * Hedges an interactive attempt on a slow worker. Any other is replaced, if that pays: two heavy
-   * attempts would compete for memory and threads.
+   * attempts would compete for memory and threads. Scanned rows do not tell how long the exchanges
+   * will take, so an attempt that is kept gets only as much time again as the query has had.
    */
   void handleSlowWorkers() {
     List<Attempt> attempts = supervisor.getLiveAttempts();
@@ -63,12 +74,33 @@ final class AttemptHedger {
     Attempt attempt = attempts.getFirst();
     if (attempt.getPlacement().isInteractive()) {
       hedgeSlowerAttempt();
-    } else if (membership.getView().ejections().workers().stream()
-            .anyMatch(
-                worker -> attempt.estimateProgress(worker) < HedgePolicy.MAX_ABANDONED_PROGRESS)
+    } else if (!tryReplaceAttempt(
+        worker -> attempt.estimateProgress(worker) < HedgePolicy.MAX_ABANDONED_PROGRESS)) {
+      if (replacementTimer == null) {
+        replacementTimer = execution.createTimer(this::replaceOverdueAttempt);
+      }
+      if (!replacementTimer.isRunning()) {
+        replacementTimer.startTimer(execution.getAgeNanos());
+      }
+    }
+  }
+
+  private void replaceOverdueAttempt() {
+    List<Attempt> attempts = supervisor.getLiveAttempts();
+    if (attempts.size() == 1 && !delivery.isCommitted()) {
+      tryReplaceAttempt(attempts.getFirst()::waitsForWorker);
+    }
+  }
+
+  /** Replaces the only attempt if an ejected worker {@code delaysAttempt}. */
+  private boolean tryReplaceAttempt(Predicate<Member> delaysAttempt) {
+    Attempt attempt = supervisor.getLiveAttempts().getFirst();
+    if (membership.getView().ejections().workers().stream().anyMatch(delaysAttempt)
         && policy.tryChargeHedge(attempt)) {
       supervisor.replaceAttempt(attempt);
+      return true;
     }
+    return false;
   }
 
   private void hedgeSlowerAttempt() {

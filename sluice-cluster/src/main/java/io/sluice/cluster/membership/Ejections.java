@@ -1,10 +1,9 @@
 package io.sluice.cluster.membership;
 
+import io.sluice.cluster.protocol.PlacementMap;
 import java.util.List;
-import java.util.Set;
-import java.util.function.IntPredicate;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -22,13 +21,10 @@ public record Ejections(List<Member> workers, WorkerRing ring) {
    */
   static Ejections selectWorkers(WorkerRing ring) {
     Stream<Member> slowWorkers =
-        selectReplaceable(
-                ring,
-                worker -> worker.speed.isEjectable(),
-                worker -> !worker.getCacheProgress().isFillingCache())
+        selectReplaceable(ring, worker -> worker.speed.isEjectable(), Ejections::hasLoadedUnit)
             .limit(Math.max(1, ring.getWorkerCount() / WORKERS_PER_EJECTION));
     Stream<Member> coldWorkers =
-        selectReplaceable(ring, Ejections::isCold, worker -> !worker.hasLastingBacklog());
+        selectReplaceable(ring, Ejections::isCold, (worker, _) -> !worker.hasLastingBacklog());
     return new Ejections(Stream.concat(slowWorkers, coldWorkers).distinct().toList(), ring);
   }
 
@@ -37,33 +33,44 @@ public record Ejections(List<Member> workers, WorkerRing ring) {
     return !selectWorkers(ring).workers.equals(workers);
   }
 
+  /** Returns whether a slow worker is ejected that {@code previous} had not ejected. */
+  boolean hasNewSlowWorker(Ejections previous) {
+    return workers.stream().anyMatch(worker -> worker.isSlow() && !previous.workers.contains(worker));
+  }
+
   private static boolean isCold(Member worker) {
     return worker.isCompiling && !worker.hasServed;
   }
 
-  /** Any owner answers sooner than a substitute, which has yet to load the unit. */
-  private static Stream<Member> selectReplaceable(
-      WorkerRing ring, Predicate<Member> isCandidate, Predicate<Member> canReplace) {
-    Set<Long> fastHashes =
-        ring.listWorkers().stream()
-            .filter(worker -> !worker.isSlow() && !isCold(worker))
-            .filter(canReplace)
-            .map(Member::getPlacementHash)
-            .collect(Collectors.toSet());
-    return ring.listWorkers().stream()
-        .filter(isCandidate)
-        .filter(worker -> !fastHashes.isEmpty() && hasFastOwners(worker, fastHashes, ring));
+  /** A worker that holds a unit can serve it, whatever else it is still loading. */
+  private static boolean hasLoadedUnit(Member worker, long key) {
+    CacheProgress progress = worker.getCacheProgress();
+    return progress.holdsUnit(key) || !progress.isFillingCache();
   }
 
-  private static boolean hasFastOwners(Member worker, Set<Long> fastHashes, WorkerRing ring) {
-    IntPredicate isFast = index -> fastHashes.contains(ring.getWorker(index).getPlacementHash());
-    return ring.getMap().getEntries().stream()
-        .map(entry -> ring.findOwners(entry.unit().getKey()))
-        .filter(owners ->
-            ring.getWorker(owners.firstIndex()) == worker
-                || (owners.hasStandby() && ring.getWorker(owners.secondIndex()) == worker))
-        .allMatch(owners ->
-            isFast.test(owners.firstIndex())
-                || (owners.hasStandby() && isFast.test(owners.secondIndex())));
+  /** Any owner answers sooner than a substitute, which has yet to load the unit. */
+  private static Stream<Member> selectReplaceable(
+      WorkerRing ring, Predicate<Member> isCandidate, BiPredicate<Member, Long> canServeUnit) {
+    Predicate<Member> isFast = worker -> !worker.isSlow() && !isCold(worker);
+    boolean hasFastWorker = ring.listWorkers().stream().anyMatch(isFast);
+    return ring.listWorkers().stream()
+        .filter(isCandidate)
+        .filter(worker ->
+            hasFastWorker
+                && hasOtherOwners(worker, ring, canServeUnit.and((other, _) -> isFast.test(other))));
+  }
+
+  private static boolean hasOtherOwners(
+      Member worker, WorkerRing ring, BiPredicate<Member, Long> canReplace) {
+    for (PlacementMap.Entry entry : ring.getMap().getEntries()) {
+      WorkerRing.Owners owners = ring.findOwners(entry.unit().getKey());
+      Member first = ring.getWorker(owners.firstIndex());
+      Member second = owners.hasStandby() ? ring.getWorker(owners.secondIndex()) : first;
+      if ((first == worker || second == worker)
+          && !canReplace.test(first == worker ? second : first, owners.key())) {
+        return false;
+      }
+    }
+    return true;
   }
 }

@@ -55,6 +55,10 @@ public final class Membership {
 
   private volatile ClusterView view =
       ClusterView.createView(List.of(), failedLinks, PlacementMap.EMPTY, PlacementMap.EMPTY);
+
+  /** Those of the last tick. A slow worker is ejected late if its units lacked another owner. */
+  private Ejections previousEjections = view.ejections();
+
   private volatile boolean hasData;
   private volatile boolean isClosed;
 
@@ -221,9 +225,11 @@ public final class Membership {
     }
     linkReportCount = 0;
     newSuspects.forEach(member -> listener.handleMemberFailure(member, "a probe is overdue"));
-    if (rejudgedWorkers.stream().anyMatch(Member::isSlow)) {
+    if (rejudgedWorkers.stream().anyMatch(Member::isSlow)
+        || view.ejections().hasNewSlowWorker(previousEjections)) {
       listener.handleSlowWorkers();
     }
+    previousEjections = view.ejections();
   }
 
   /** A new view hastens only the probes of the members whose rows it changes. */

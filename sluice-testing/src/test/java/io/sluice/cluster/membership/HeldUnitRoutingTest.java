@@ -98,6 +98,24 @@ class HeldUnitRoutingTest {
   }
 
   @Test
+  void ejectsASlowOwnerOnceTheOtherHoldsItsUnitAlthoughThatStillLoads() {
+    Member slow = workers.get(0);
+    for (int index = 0; index < 11; index++) {
+      slow.speed.getSamples(SlowResource.ROUND_TRIP).addSample(2, 1, 0);
+    }
+    slow.speed.updateVerdict(0, true);
+    setHolders(0);
+    TestMembers.setLoadingBuckets(workers.get(1), new BitSet());
+    Ejections initial = TestMembers.createView(workers, map).ejections();
+    assertThat(initial.workers()).isEmpty();
+
+    TestMembers.setLoadingBuckets(workers.get(1), BitSet.valueOf(new long[] {1 << BUCKET}));
+    Ejections ejections = TestMembers.createView(workers, map).ejections();
+    assertThat(ejections.workers()).containsExactly(slow);
+    assertThat(ejections.hasNewSlowWorker(initial)).isTrue();
+  }
+
+  @Test
   void keepsReplicasWhereTheyAreWhileAnyWorkersAreAbsent() {
     List<Member> allWorkers = TestMembers.createWorkers(7, 1);
     var hotMap = createMap(allWorkers, 1, 0, 1, 2);

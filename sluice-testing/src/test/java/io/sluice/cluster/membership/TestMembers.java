@@ -58,8 +58,13 @@ public final class TestMembers {
 
   /** Reports that {@code worker} holds no unit, and is loading its own. */
   public static void startLoading(Member worker) {
+    setLoadingBuckets(worker, new BitSet());
+  }
+
+  /** Reports a worker that holds {@code buckets}, and is in its first loads. */
+  static void setLoadingBuckets(Member worker, BitSet buckets) {
     recordStatus(
-        worker, Long.MAX_VALUE / 2, OwnedRows.Units.createEmpty(), PreloadState.LOADING_FIRST);
+        worker, Long.MAX_VALUE / 2, new OwnedRows.Units(buckets), PreloadState.LOADING_FIRST);
   }
 
   private static void recordStatus(Member worker, long uptimeMillis, OwnedRows.Units heldUnits) {
