@@ -54,9 +54,34 @@ The 43 s are probably the hold time, which earlier verdicts had doubled. The wor
 - **A second coordinator kept the old map.** `maintenance_fails_no_query.py` passed twice on busy cores, and stopped at `halved_percent=99` three times on idle ones. A coordinator waited until workers held the units of both maps, but they drop those of the old one once another coordinator has activated the new. It now waits only for those of the new map.
 - **A roll could wait for ever,** because it took each change of a fill percentage for progress, and arrivals change it all the time.
 
+## Source reads during the loss of a domain
+
+The earlier guess was that `WorkerRangeChooser` sent busy units to workers that did not hold them. That was half of it. Replicas were ranked among the workers that were present, so each absence shifted the ranks:
+the substitute for a second owner dropped its replica, and others loaded one, just when the survivors had half as much load again. Each step of a roll did the same. Replicas are now ranked among the map's workers.
+
+On six workers, three cores and 10 million rows, a cut then read 0.9% of the data beyond arrivals, and a kill 0.0%. The 13% and 10% above are from another setting, so this is no paired comparison.
+
+## Nine workers on idle cores
+
+Commit 1712b8f6, 265 million rows, workers of 256 MB, data of 3.02 times their memory. Two clusters had 16 cores each, for two runs of at most 665 s. [The manual](../docs/performance.md#faults-and-maintenance) has the figures.
+Only the run of `DOMAIN,SLOW` ended. It had no failed query, and no wrong answer among 20. Only a summary of the logs was kept, so the causes below come from reading the code.
+
+| Observation | Reading |
+|---|---|
+| The first peak was 620 queries a second with 3.4 MB/s of source reads, the second 1,009 with 0.18 | `--warmup 10` was too short. The domain checks thus ran at 31% of the warm peak, and their "0%" of source reads subtracts 1.9% of the data as arrivals. |
+| With a delayed link, p99 rose from 2.2 to 12.7 s, and no heavy query ended in 70 s | The worker was ejected at the end, but probably not throughout. Its partners had restarted in the previous check, and a partner that was still loading any unit prevented the ejection. The throttled worker, of the restarted domain itself, had no such partner. Now only the unit in question counts. |
+| Heavy queries took 2.3 and 2.5 times as long | The second figure probably includes those that the delayed link had held. An attempt that had scanned 70% was kept for ever, although its exchanges had yet to cross the link. It now gets only as much time again. |
+| An upgrade restarted its last workers after 225 s, and at 477 s still waited for `degraded_percent` | Five cold workers had served everything meanwhile, so the open loop probably had a backlog. That last wait held back no step, only the deletion of the halves. It now ignores latencies. |
+| Steps of a roll took 107 to 139 s; in the other cluster 38 to 58 s, after 168 s for the step that waited for the long query | Eight steps did not fit in the run, and the latencies are printed only at the end. |
+| A restarted worker had 33% of its warm rate; on shared cores, 51% | The measure divides by all CPU time of the process, including compilers and loads into memory. Shadow attempts compile no exchange. Clients saw a p99 of at most 165 ms. |
+
+The three fixes have tests of their rules, but were not measured at this size.
+
+A slow disk is now a fault of this benchmark. strace delays `pread64` on the threads that read the disk tier. Tracing the whole process would also have slowed every wake-up.
+With three workers the verdict was `disk`, and the two ratios were 1.45 and 1.02.
+
 ## Open
 
-- No whole roll, upgrade or rollback has ended on nine workers, and neither the three-minute query nor the rate after a restart was measured. A step took over 2 minutes there.
-- The source reads during the loss of a domain have no proven cause. `WorkerRangeChooser` may send a busy unit to replicas that do not hold it, and does so sooner while a copy is absent.
-- A slow disk is no kind of fault.
+- No whole roll, upgrade or rollback has ended on nine workers. Allow 20 minutes for each of `ROLL` and `UPGRADE`, and keep the default warm-up.
+- A restarted worker's rate. Shadow attempts with exchanges, and a readiness that waits for the loads into memory, are the next things to try; both delay readiness beyond 30 s.
 - `SLOW` counts cycles, so on a busy machine it lasts longer than requested, and is milder.

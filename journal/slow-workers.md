@@ -49,8 +49,28 @@ Three workers of 256 MB with 0.7 GB each in their disk tiers, 40 million rows, 5
 | Paused for 40 of every 50 ms | 2 s | 143 ms | 16 to 22 ms | 4 s |
 | Killed; no source bytes were read | | 145 ms | 16 to 104 ms | |
 
+## Overload
+
+On nine workers that shared three cores, the peak ejected one worker in two of three runs. Its delays were real, but the others could not take its work.
+A slow worker is now ejected only once the others' foreground threads are under 70% busy. Until then it gets light queries only while it has a free thread.
+
+| Signal | Verdict |
+|---|---|
+| The coordinator's attempts on each worker | Not built. Queries that wait for the slow worker also count on all others that they use, so a real fault would look like an overload. |
+| Deciding anew at each tick | Not built. An ejection makes the others busier, which would end it. |
+| Time in foreground runs, until the first ejection | Chosen |
+
+It helps less than I expected in a closed loop, whose clients gather on the slowest worker and leave the others idle. With three workers of 128 MB beside a build, one was still ejected while the others were 25% busy.
+No other peak that was observed ejected a worker. On idle cores all verdicts came at busy shares under 70%, so the rule has changed no measured outcome; a simulation shows that it applies.
+
+## Very slow links
+
+Probes are sent one at a time. With a round trip of 0.8 s, 11 samples took 9 s, and the hold time of 5 s ended before the next majority: light p99 was 9.9 times the usual.
+A round trip now counts as one sample for each 200 ms, up to five, and a verdict lasts until a round trip is normal. Simulated delays of 0.1 to 1 s eject within 8 s, without interruption.
+
 ## Open
 
 - A core that runs slowly but is not taken away, as under thermal throttling, changes none of the three delays.
 - With only heavy queries, healthy workers run nothing in the foreground, so a worker that lacks CPU time has no median to differ from.
-- Nine workers with arrivals and heavy clients were measured [only on a busy machine](resilience-benchmark.md).
+- Nine workers with arrivals and heavy clients [miss the aims](resilience-benchmark.md#nine-workers-on-idle-cores) for heavy queries.
+- Unstarted splits still do not move.

@@ -106,3 +106,4 @@ With it off, the same seed still reported one drain of 30.2 s: a stalled `COPY` 
 
 The same rule ends the drain of a worker whose client has stalled after the coordinator's spool became full.
 A node cannot both exit within 25 s and finish a longer query, so a query that faults have delayed for that long still prolongs a drain.
+On three cores, the history check with seed 95 shows that: its first queries took up to 71 s on cold code, and the drain waited for them. `stalled_client_delays_drain.py` checks the rule itself on real processes.

@@ -35,7 +35,8 @@ public record Ejections(List<Member> workers, WorkerRing ring) {
 
   /** Returns whether a slow worker is ejected that {@code previous} had not ejected. */
   boolean hasNewSlowWorker(Ejections previous) {
-    return workers.stream().anyMatch(worker -> worker.isSlow() && !previous.workers.contains(worker));
+    return workers.stream()
+        .anyMatch(worker -> worker.isSlow() && !previous.workers.contains(worker));
   }
 
   private static boolean isCold(Member worker) {
@@ -57,7 +58,8 @@ public record Ejections(List<Member> workers, WorkerRing ring) {
         .filter(isCandidate)
         .filter(worker ->
             hasFastWorker
-                && hasOtherOwners(worker, ring, canServeUnit.and((other, _) -> isFast.test(other))));
+                && hasOtherOwners(
+                    worker, ring, canServeUnit.and((other, _) -> isFast.test(other))));
   }
 
   private static boolean hasOtherOwners(
