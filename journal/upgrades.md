@@ -104,6 +104,7 @@ With it off, the same seed still reported one drain of 30.2 s: a stalled `COPY` 
 | Beyond 25 s, never wait for a result that has to wait for its client | Not built. Nearly every long export is slower at its client than at the server. |
 | Beyond 25 s, exit once everything waits for clients and none has read for 2 s | Chosen |
 
+A client that read a steady 20 kB/s was cut off after 25 s, as in the previous release, and one at 50 kB/s was not. Waiting longer than 2 s would help it, but a client that stalls late in the 25 s would then hold the node for that much longer.
 The same rule ends the drain of a worker whose client has stalled after the coordinator's spool became full.
 A node cannot both exit within 25 s and finish a longer query, so a query that faults have delayed for that long still prolongs a drain.
 On three cores, the history check with seed 95 shows that: its first queries took up to 71 s on cold code, and the drain waited for them. `stalled_client_delays_drain.py` checks the rule itself on real processes.
