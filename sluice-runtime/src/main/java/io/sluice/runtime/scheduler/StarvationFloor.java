@@ -9,8 +9,11 @@ package io.sluice.runtime.scheduler;
  * capacity never gives up a turn.
  */
 final class StarvationFloor {
-  /** The lowest level gets a seventh of the threads' time while it has work. */
-  private static final double LOWEST_LEVEL_RATIO = 1.0 / 6;
+  /**
+   * The lowest level gets a sixth of the threads' time while it has work. Its queries are to keep a
+   * seventh of their rate, and they spill more beside light ones.
+   */
+  private static final double LOWEST_LEVEL_RATIO = 0.2;
 
   /**
    * A query passes through any other level in bounded CPU time, so this ratio decides its latency

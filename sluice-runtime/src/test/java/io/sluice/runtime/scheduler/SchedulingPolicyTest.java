@@ -35,7 +35,7 @@ class SchedulingPolicyTest {
       startClient("light" + index, 1 + 3 * index, new AtomicInteger());
     }
     runTurns(10_000);
-    assertThat(heavy.getCpuNanos() / TURN_NANOS).isBetween(1_380L, 1_480L);
+    assertThat(heavy.getCpuNanos() / TURN_NANOS).isBetween(1_620L, 1_720L);
   }
 
   @Test
@@ -49,7 +49,7 @@ class SchedulingPolicyTest {
       light.createTask(_ -> TaskStatus.YIELDED).wake();
     }
     runTurns(5_000);
-    assertThat(heavy.getCpuNanos() / TURN_NANOS).isBetween(600L, 800L);
+    assertThat(heavy.getCpuNanos() / TURN_NANOS).isBetween(750L, 900L);
   }
 
   @Test
