@@ -62,7 +62,7 @@ coordinators may disagree for a while, during which workers cache both orders. `
 
 ## Nested values on an idle machine
 
-Three runs of `experiments/nested/run` on 5a65a026, with 4 cores; [performance.md](../docs/performance.md#nested-values) has the medians. Cached, every source takes 0.7 to 1.3 times a flat column's time.
+Three runs of `experiments/nested/run` on 5a65a026, with 4 cores; [earlier-measurements.md](earlier-measurements.md#nested-values) has the medians. Cached, every source takes 0.7 to 1.3 times a flat column's time.
 Cold, maps take half of DuckDB's time and JSON paths two thirds. Struct fields take 1.4, 1.8 and 2.1 times for the filter, the group-by and the range, and so miss 1.5 twice.
 Their roofline is the unpacking of 6 million codes, about 3 ms on 4 cores. In each run, a few cold queries took 0.5 to 2.5 s. The earlier tables were still loading then, but I did not trace them.
 

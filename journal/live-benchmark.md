@@ -81,7 +81,7 @@ A fixed rate must therefore be judged against the capacity at the end of the run
 Only the reuse of partial results avoids that, and these runs turn it off.
 
 That does not explain everything. Six later runs of 30 minutes beside heavy clients, at 34% to 67% of the first ten minutes' closed-loop rate, all had intervals with a p99 over 1 s
-([figures](../docs/performance.md#arriving-files)). The profiles above have no heavy clients, so their part in this is not measured.
+([figures](earlier-measurements.md#arriving-files)). The profiles above have no heavy clients, so their part in this is not measured.
 
 The gap between 4 and 16 cores had another cause: [schema-changes.md](schema-changes.md).
 
