@@ -79,6 +79,22 @@ Fixed intervals of 10 s made a worker ready 8 to 18 s after its compilers became
 On a third of a core and with about 15 queries a second, a restarted worker used 17 s for compilation in its first 80 s, and its compilers were still active. After 12 minutes, its predecessor had used 40 s in C2 alone.
 The JVM reports the wall-clock time of compilations, so on such busy cores three of four warm-ups reached the timeout of 90 s.
 
+## Fault runs
+
+`bench faults` with six workers in three domains and two coordinators, all on three cores, at 40 light queries a second.
+
+| Kinds | Seed | Commit | Violations |
+|---|---|---|---|
+| `SLOW`, `DELAY`, `CUT_DOMAIN` | 11 | Before 7b5fdfbe | 0 |
+| `UPGRADE` | 12 | Before 7b5fdfbe | 0; the longest light query took 59 s |
+| `SLOW`, `DELAY`, `CUT_DOMAIN`, `KILL_DOMAIN` | 13 | 715d1320 | 0 |
+| `UPGRADE` | 12 | 715d1320 | **3** |
+
+The three were queries of a table with about four file changes a second. They failed with 58P01 after 35 to 61 s, while the second half's workers were loading on the same cores.
+The soak on saturated cores has the same symptom, but no run on enough cores has shown that saturation is the cause here. No answer was wrong.
+
+The logs show another gap: the first half's workers were ready 4 s after their coordinator had started, without a phase of compilation. That coordinator has no hot columns to announce, and no queries to copy.
+
 ## From commit 0d8e8795
 
 This build's `cluster upgrade` moved two workers and two coordinators of that release in 87 s. One client had 466 right answers, and two errors 57P03 from an old coordinator's drain. The disk tiers are rebuilt.
