@@ -1,6 +1,6 @@
 # Cold scans under overload, and fills of many workers
 
-Continues [disk-fill.md](disk-fill.md). All figures are single runs on 4 cores of a busy virtual machine, clients included.
+Continues [disk-fill.md](disk-fill.md), and is continued in [cold-rate.md](cold-rate.md). All figures are single runs on 4 cores of a busy virtual machine, clients included.
 
 ## The first 40 s
 
