@@ -20,7 +20,7 @@ each query was weighted by its statement and its scanned rows. The standard erro
 | Fill, merges and extracts | 0.1 | 0.5 |
 | Compilers, 1 to 3 minutes after the start | 0.6 | 0.5 |
 
-Heavy queries use 5.9 cores alone, and a third more CPU time beside light ones, so their seventh costs 1.1 cores. Arrivals need about 0.2. A light query takes 2.7 ms in the compute threads and 0.8 ms in messages.
+Heavy queries use 5.9 cores alone, and a third more CPU time beside light ones, so a seventh of their rate costs 1.1 cores. Arrivals need about 0.2. A light query takes 2.7 ms in the compute threads and 0.8 ms in messages.
 Without any read, collection, compilation or idle core, that allows 1,900 a second. **So the goal also needs cheaper operators.** The three divided tenants take 62% of their time.
 
 ## Changes
@@ -34,7 +34,31 @@ Without any read, collection, compilation or idle core, that allows 1,900 a seco
 | The survivor spaces overflowed at nearly every collection, so running queries were promoted | A young generation of a quarter of the heap instead of 3/16, survivor spaces of a fifth of that, promotion at the second collection | With 260 MB, pauses of 5.9% of the time instead of 7.2% |
 | A full collection left up to 5% of the old generation as filler | `MarkSweepDeadRatio=0` | 515 MB afterwards instead of 538 to 555, together with a change of the state cache |
 | Every 32 s, merged arrivals left their self-contained form, which restores all tenants' dictionaries | They stay up to a 1,024th of the pool in rows, instead of a 2,048th | Measured for a 512th: merges 19 ms a second on a worker instead of 34, translations 25 instead of 21, the collector 63 instead of 74. That could fill a pool with wide rows, so I took the step between, which was not timed |
-| The floor of heavy queries was 13.8% | A seventh | Not timed |
+| The floor of heavy queries was 13.8% of the threads' time, and they need more CPU time beside light ones | A sixth | See below. By calculation it costs light queries 3 to 4%, which was not timed |
+
+## Result
+
+**The goal is missed.** These are single runs of one cluster with warm JVMs, on filled disk tiers that earlier runs had used. The builds also have a top-N that exchanges only candidates, and a new admission of states, which gives most of the gain with reuse on.
+The passes that [erase deleted values](dictionary-erasure.md) were disabled in them, because each run deletes its arrivals and would have slowed the next.
+
+| With arrivals and two heavy clients | Light queries a second | p99 | Heavy queries ended | A minute | Of their rate alone |
+|---|---|---|---|---|---|
+| Reuse on, 270 s; other programs took about 1.5 of the cores at first | 1,835; about 1,970 after the first minute | 0.25 s | 10 | 2.2 | 16% by the count, 15% by their durations |
+| Reuse off, 90 s | 1,663 | 0.35 s | 4 | 2.7 | 20% |
+| Two heavy clients alone, 120 s | | | 27 | 13.5 | |
+| A floor of a seventh, reuse off, 390 s; other programs took about 2 cores, also from the heavy queries alone | 1,033 | 0.49 s | 10 | 1.5 | 14.7% by the count, 14.3% by their durations |
+
+The last run had no wrong answer among 25 sampled ones; the others checked none. The floor bounds the threads' time, not the rate. It suffices because two heavy queries alone use only about half of those threads.
+
+| Reuse on, without arrivals | Light queries a second, with the time to finish the backlog |
+|---|---|
+| 32 clients, right after the arrivals were deleted | 1,995 |
+| 512 clients | 2,144; p99 2.4 s |
+| 4,000 clients | 2,225, and at least 2,404 in each 5 s; p99 15 s |
+| Open loop of 12,000 a second for 10 s | 2,425 |
+| 32 clients right afterwards | 2,477; p99 0.21 s in the first 5 s |
+
+So 512 and 4,000 clients kept 87 and 90% of the highest rate, and the first run with 32 clients had 81% of it. A test suite shared the clients' two cores at the start of that series.
 
 ## Wrong guesses and rejected options
 
