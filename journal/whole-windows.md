@@ -56,6 +56,8 @@ Four workers on `rolling-windows`, and rows of ten times the memory, were not me
 
 ## Remaining distance
 
+[Later work](state-admission.md) replaced the share of memory, the admission and the repayment above.
+
 - The first 20 s of a new workload are slower than without reuse. A state is built in the general table, not the dense one, and its code has yet to be compiled.
 - The log of stored states drops its oldest file, so large states of sessions displace small ones that save far more. It filled its 437 MB in a minute.
 - A window that does not recur merges about 15 states. With a group for each user they reduce the rows only 3 to 9 times, and a merged group costs several rows, so that gains at most a factor of two.
