@@ -65,12 +65,12 @@ each pair is a run of its own, and the machine's speed varied by a third between
 
 | Statement | Before | Change | After |
 |---|---|---|---|
-| `percentile` | 69 : 49 (`quantileDD`) | A long list's first half is a direct-mapped table, and a run of one group has its own loop. The table alone gave 56 ms | 23 : 21, 29 : 33, 17 : 23, 16 : 23 (`quantileBFloat16`) |
+| `percentile` | 69 : 49 (`quantileDD`) | A long list's first half is a direct-mapped table, and a run of one group has its own loop. The table alone gave 56 ms | 23 : 21, 29 : 33, 17 : 23, 16 : 23, 21 : 20, 24 : 30 (`quantileBFloat16`) |
 | `asof_no_key` | 454 : 377 | The radix pass moves ascending words a bucket at a time, and the merge gathers NULL flags without calls: 351 : 348. Then NULL flags are stored a word at a time | 304 : 376, 290 : 312 |
 | `funnel` | 573 : 652, 658 : 729, 553 : 582, 535 : 489 | Loops without branches load the lists' ends and the sort prefixes first, so that the cache misses overlap | 475 : 680, 466 : 651, 555 : 728 |
-| `asof_left` | 1,089 : 984, 758 : 535 | The same NULL flags | 987 : 998, 932 : 862 |
+| `asof_left` | 1,089 : 984, 758 : 535 | The same NULL flags | 987 : 998, 932 : 862, 902 : 528, 968 : 1,133 |
 
-`asof_left` remains a tie or a small loss. Half of its CPU time is cache misses that sorting the left input causes: 30% gathers six columns, and 20% is `max(url)` on a large dictionary, now in random order. ClickHouse probes a hash table
+`asof_left` remains a tie or a loss, by up to 1.7 times. Half of its CPU time is cache misses that sorting the left input causes: 30% gathers six columns, and 20% is `max(url)` on a large dictionary, now in random order. ClickHouse probes a hash table
 in the left input's order. Only the sorted chains above would remove that.
 
 **Failed.** 8 and 32 partitions, for sorts that fit in a cache, took 932 and 1,315 ms instead of 739 to 910. Reading the dictionary's offsets in a pass of their own moved `max(url)` from 22% to 18% of the profile, and was not kept.
