@@ -56,3 +56,21 @@ At 600 queries a second, with the added workers on all four cores and before the
 - A hedge still goes to a worker without the unit if no other holder answers, and so does a sudden peak beyond the planned replicas.
 - A tenant that exceeds a load within one file is still streamed. Cutting such files into parts of 512,000 rows of a tenant would cure that, but gives a coordinator up to 32 times the parts for workers that never need them.
   Cutting them on the worker needs part ids that deletions can map to their file.
+
+## A hot unit on a new cluster
+
+With ample memory, one worker was saturated for a while after the first loads: a hot key uses a worker that lacks it only once that worker has copied all its own units.
+I let any worker that had loaded its first units take a key whose load would fill over half of its holders. **That evened the load and lowered the rate, so it was not kept.**
+
+112 million rows, four workers of 6 GB and two threads on 12 cores, empty disk tiers, 32 clients and reuse off, on a busy machine:
+
+| Seconds after the start | Queries a second, in two runs | With the change, in three |
+|---|---|---|
+| 60 to 70 | 2,901 and 3,200 | 3,036 to 4,352 |
+| 80 to 90 | 8,058 and 9,468 | 4,563 to 5,827 |
+| 100 to 110 | 11,858 and 12,384 | 7,121 to 7,711 |
+
+From 80 to 90 s, the compute threads of the least and the most loaded worker took 9 and 19 CPU seconds, and 10 to 13 with the change. Without it, the imbalance ended at about 105 s, when further workers had stored their copies.
+With it, every worker's fill stayed at 42 to 50% until the end, and a query took a third more CPU time. Neither was profiled.
+
+In three of seven starts the first map was planned before the fourth worker had joined, and the next moved about 150 of the 256 units. Two of the three runs with the change began so; the third did not, and was no faster.

@@ -126,3 +126,14 @@ The rarest group sets the floor, so by calculation it drops half of the rows onl
 
 **The failure with 53200 did not recur.** Over 2,000 executions of the fuzzer's `count(DISTINCT)` by several keys all ended, with limits of 20 to 48 MB, one and two workers of 1 to 6 GB, two and four threads, and up to 64 partitions.
 Its seeds had not been recorded, and nothing was changed for it.
+
+With these changes and those of the exchanges, at a load average of 60 to 100. Medians of seven alternating runs, or five for the largest tenant:
+
+| Milliseconds for a query | Compared with | Before | After |
+|---|---|---|---|
+| The mix on one node | 0d8e8795 | 0.92 (0.67 to 0.94) | 0.61 (0.49 to 0.66) |
+| The largest tenant over 60 to 90 days | 0d8e8795 | 21.3 (19.5 to 22.0) | 11.6 (9.9 to 13.0) |
+| The mix on four workers of 1,900 MB | The build without them | 0.93 (0.72 to 1.01) | 0.89 (0.72 to 1.05) |
+
+**One node is still at 1.5 and 1.8 times that commit.** An earlier series gave 1.44 and 1.72, and three earlier runs on four workers 1.19 against 1.06. DuckDB and 64 partitions were not compared again.
+The largest tenant takes about 1.4 ns for a row, against the kernels' 1.0. Unpacking has a sixth of that profile, and no other method over 7%.
