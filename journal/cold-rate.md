@@ -46,6 +46,29 @@ Files in arrival order gained nothing. On 40 million events and workers of 300 M
 
 **Wrong guesses.** I expected streams to win by far for small tenants, and `SCHED_IDLE` to be what starves the largest tenant. I also expected interning to be wasted on extracts, but it saves 20 bytes of each page path, which are then written, read and sent.
 
+## Ample memory
+
+With memory for all columns, the cluster reached its full rate a minute later than release 0d8e8795. Queries scanned extracts until the disk fill had stored their bucket, the fill evicted what it stored, and loads into memory waited for it.
+112 million events, four workers of 4 GB on 8 cores, 32 clients on other cores, single runs:
+
+| Build | Queries/s in the first 40 s | From 30 to 35 s | Slowest | Source reads by then, times the data |
+|---|---|---|---|---|
+| 0d8e8795 | 947 | 1,691 | 14 s | 3.9 |
+| Before; in the first run other programs probably shared the cores | 146, 273 | 284, 489 | 9, 7 s | 0.8, 0.9 |
+| Scans wait for loads from extracts; the same caveat | 56 | 91 | 31 s | 0.9 |
+| The same, and loads into memory precede the fill | 233 | 488 | 21 s | 1.0 |
+| Only that order | 228 | 375 | 6 s | 0.9 |
+| That order, and each scan requests a load of its tenant | 210 | 415 | 7 s | 0.8 |
+| That order, and loads ahead decode the files themselves; 35 s | 122 | 386 | 8 s | 3.3 |
+| The loads of queries do so too | 725 | 2,194 | 22 s | 3.1 |
+| The same, with loads ahead at nice 10 | **862** | 1,888 | **19 s** | 3.0 |
+
+I expected the order to suffice. But a load from extracts waits for round trips on one of two threads, and competes with the scans that it would end. Decoding the files three times is faster than decoding them once and exchanging the rows.
+So this **trades source reads and the slowest query for the rate**, and only for up to four workers, sorted local files and pools that hold all columns. Larger clusters, S3 and files in arrival order keep the slow start.
+In the run of 725, 30 sampled answers equalled DuckDB's, and the fill ended after 62 s. The case at the top of this entry then gave 25.8 queries a second beside a test suite, and still scanned extracts.
+
+`RetainedDictionaries` summed the sizes of all its dictionaries after each load, which was 3% of such a worker's profile. It now keeps a total; that was not measured by itself.
+
 ## Cost of a row
 
 One thread decodes and spools the 14 columns of a file, one request for each column, in ns for each row. Decompression, the roofline, is about 75 of those of the sorted file.

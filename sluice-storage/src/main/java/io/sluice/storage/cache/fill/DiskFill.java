@@ -183,6 +183,12 @@ public final class DiskFill {
    */
   void startFill(long manifestKey, BitSet newBuckets) {
     synchronized (this) {
+      // The hot columns alone would not show that loads into memory last, since they are few at
+      // first.
+      steps.setPrefersMemory(
+          !targets.isEmpty()
+              && estimateOwnedBytes(FillStage.FIRST_HOT) + estimateOwnedBytes(FillStage.FIRST_COLD)
+                  <= resources.queue().getCapacityBytes());
       if (targets.get(manifestKey) instanceof Target target
           && !target.hotColumns.isEmpty()
           && resources.hasFreeDiskSpace()) {
@@ -216,13 +222,18 @@ public final class DiskFill {
 
   /** Returns whether the hot columns of the units whose queries the worker gets exceed its pool. */
   synchronized boolean exceedsMemory() {
+    return estimateOwnedBytes(FillStage.FIRST_HOT) > resources.queue().getCapacityBytes();
+  }
+
+  @GuardedBy("this")
+  private long estimateOwnedBytes(FillStage stage) {
     long byteCount = 0;
     for (Target target : targets.values()) {
       byteCount +=
-          estimateBytes(target, FillStage.FIRST_HOT)
+          estimateBytes(target, stage)
               * ownership.listUnitBuckets(target.manifest.table(), false).cardinality();
     }
-    return byteCount / TenantBuckets.COUNT > resources.queue().getCapacityBytes();
+    return byteCount / TenantBuckets.COUNT;
   }
 
   private int getRunnerLimit() {

@@ -6,8 +6,9 @@ import io.sluice.storage.cache.dictionary.SharedDictionary;
 import io.sluice.storage.cache.resource.EvictionQueue;
 import java.time.Duration;
 import java.util.Collection;
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,9 +23,12 @@ public final class RetainedDictionaries {
   private final long maxBytes;
   private final Runnable shortageListener = this::handleShortage;
 
-  /** The least recently used first. */
+  /** With the size of each at its last use, the least recently used first. */
   @GuardedBy("this")
-  private final SequencedSet<SharedDictionary> dictionaries = new LinkedHashSet<>();
+  private final SequencedMap<SharedDictionary, Long> dictionaries = new LinkedHashMap<>();
+
+  @GuardedBy("this")
+  private long byteCount;
 
   @GuardedBy("this")
   private Timer.@Nullable Timeout idleTimeout;
@@ -41,17 +45,19 @@ public final class RetainedDictionaries {
   public synchronized void retainDictionaries(Collection<Segment> segments) {
     for (Segment segment : segments) {
       for (SharedDictionary dictionary : segment.listDictionaries()) {
-        if (!dictionaries.contains(dictionary)) {
+        long reservedBytes = dictionary.getReservedBytes();
+        Long previousBytes = dictionaries.putLast(dictionary, reservedBytes);
+        if (previousBytes == null) {
           dictionary.addPin();
           dictionary.retainIndex();
         }
-        dictionaries.addLast(dictionary);
+        byteCount += reservedBytes - (previousBytes == null ? 0 : previousBytes);
       }
     }
-    long byteCount = dictionaries.stream().mapToLong(SharedDictionary::getReservedBytes).sum();
     while (byteCount > maxBytes && !dictionaries.isEmpty()) {
-      byteCount -= dictionaries.getFirst().getReservedBytes();
-      releaseDictionary(dictionaries.removeFirst());
+      Map.Entry<SharedDictionary, Long> oldest = dictionaries.pollFirstEntry();
+      byteCount -= oldest.getValue();
+      releaseDictionary(oldest.getKey());
     }
     queue.getShortageListeners().add(shortageListener);
     if (idleTimeout != null) {
@@ -69,8 +75,9 @@ public final class RetainedDictionaries {
 
   public synchronized void releaseAll() {
     queue.getShortageListeners().remove(shortageListener);
-    dictionaries.forEach(this::releaseDictionary);
+    dictionaries.keySet().forEach(this::releaseDictionary);
     dictionaries.clear();
+    byteCount = 0;
   }
 
   private void releaseDictionary(SharedDictionary dictionary) {

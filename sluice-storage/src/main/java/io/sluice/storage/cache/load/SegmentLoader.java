@@ -52,6 +52,9 @@ public final class SegmentLoader {
   /** Opening more files costs more than asking other workers, however few rows they have. */
   private static final int MAX_CHEAP_PART_COUNT = 32;
 
+  /** Up to this many workers may each decode the row groups that they share. */
+  private static final int MAX_INDEPENDENT_PEER_COUNT = 4;
+
   /** An outstanding extract of a scan reserves up to an eighth of this. */
   private static final int POOL_BYTES_PER_EXTRACT = 8 << 20;
 
@@ -149,7 +152,22 @@ public final class SegmentLoader {
     return peerCount > 1
         && group.hasTenants()
         && !group.hasOversizedChunk
-        && (!isCheap || cause == LoadCause.ARRIVAL);
+        && (!isCheap || cause == LoadCause.ARRIVAL)
+        && !prefersOwnFiles(group, cause);
+  }
+
+  /**
+   * A few workers fill their memory from sorted local files sooner if each decodes the row groups
+   * of its tenants than if they exchange extracts (journal/cold-rate.md).
+   */
+  private boolean prefersOwnFiles(FileGroup group, LoadCause cause) {
+    return peerCount <= MAX_INDEPENDENT_PEER_COUNT
+        && cause != LoadCause.ARRIVAL
+        && !cause.isTransient()
+        && group.hasLargeParts()
+        && steps.isFillingMemory()
+        && !isRemote(group)
+        && group.openData().getIndex().isClustered();
   }
 
   static boolean isRemote(FileGroup group) {

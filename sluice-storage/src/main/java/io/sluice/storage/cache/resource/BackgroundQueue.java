@@ -95,6 +95,7 @@ public final class BackgroundQueue {
   private volatile Executor preloadExecutor;
   private volatile Executor urgentFillExecutor;
   private volatile boolean hasPeers;
+  private volatile boolean prefersMemory;
   private volatile BooleanSupplier isBusyWithQueries = () -> false;
   private final Timer timer;
   private final Clock clock;
@@ -160,6 +161,11 @@ public final class BackgroundQueue {
   public void setPreloadExecutors(Executor executor, Executor urgentExecutor) {
     urgentFillExecutor = urgentExecutor;
     preloadExecutor = executor;
+  }
+
+  /** Sets whether the owned tenants are loaded into memory first while scans are cold. */
+  public void setPrefersMemory(boolean prefersMemory) {
+    this.prefersMemory = prefersMemory;
   }
 
   /**
@@ -280,9 +286,19 @@ public final class BackgroundQueue {
     return isUrgent(LoadPriority.OVERFLOW) && isBusy(LoadPriority.OVERFLOW);
   }
 
+  /** Returns whether queries are missing the cache before their units are stored, and those fit. */
+  public synchronized boolean isFillingMemory() {
+    return prefersMemory && isFillUrgent();
+  }
+
   /** Cold scans can take all cores for as long as the fill that would end them gives way. */
   private synchronized boolean isUrgent(LoadPriority priority) {
     return priority == LoadPriority.OVERFLOW && burstTimeout != null;
+  }
+
+  @GuardedBy("this")
+  private boolean loadsMemoryFirst() {
+    return prefersMemory && burstTimeout != null;
   }
 
   private synchronized @Nullable Step pollStep() {
@@ -312,8 +328,12 @@ public final class BackgroundQueue {
       case WRITE ->
           getLane(priority).runningCount == 0
               && !(isBusy(LoadPriority.OWNED) && hasAmpleMemory.getAsBoolean());
-      case REQUESTED, OVERFLOW -> countRunningLoads() < loadLimit;
-      case OWNED -> countRunningLoads() < loadLimit && !(hasPeers && isBusy(LoadPriority.OVERFLOW));
+      case REQUESTED -> countRunningLoads() < loadLimit;
+      case OVERFLOW ->
+          countRunningLoads() < loadLimit && !(loadsMemoryFirst() && isBusy(LoadPriority.OWNED));
+      case OWNED ->
+          countRunningLoads() < loadLimit
+              && (loadsMemoryFirst() || !(hasPeers && isBusy(LoadPriority.OVERFLOW)));
       case STANDBY, STANDBY_OVERFLOW ->
           countRunningLoads()
                   < (isUnrestricted || !isBusyWithQueries.getAsBoolean()
