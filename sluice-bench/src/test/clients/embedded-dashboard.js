@@ -48,7 +48,7 @@ async function openConnection(password) {
 await publishKey(firstKey);
 const token = createToken({ sub: "alice" });
 const invalidClaims = [
-  { exp: Math.floor(Date.now() / 1000) - 1 }, { exp: undefined }, { exp: null }, { nbf: 2 ** 32 },
+  { exp: Math.floor(Date.now() / 1000) - 1 }, { exp: undefined }, { exp: null }, { nbf: 2 ** 32 }, { exp: -1.8e16 }, { nbf: 1.8e16 },
   { iss: "other" }, { iss: undefined }, { aud: "other" }, { aud: undefined },
   { tenant: undefined }, { tenant: null }, { tenant: "" }, { tenant: ["1", "2"] }, { tenant: 1.5 }, { tenant: 1e20 },
 ];

@@ -156,11 +156,21 @@ public final class TokenVerifier implements AutoCloseable {
       if (claims.getExpirationTime() == null) {
         throw createRefusal("claim exp is null");
       }
+      checkTimeRange(token, "exp");
+      checkTimeRange(token, "nbf");
       return claims;
     } catch (BadJWTException e) {
       throw createRefusal(String.valueOf(e.getMessage()));
     } catch (BadJOSEException | JOSEException _) {
       return null;
+    }
+  }
+
+  /** The library converts seconds to milliseconds without a check for overflow. */
+  private static void checkTimeRange(SignedJWT token, String name) {
+    if (token.getPayload().toJSONObject().get(name) instanceof Number seconds
+        && Math.abs(seconds.doubleValue()) >= Long.MAX_VALUE / 1000.0) {
+      throw createRefusal("claim %s is out of range".formatted(name));
     }
   }
 
