@@ -130,6 +130,36 @@ class ClusterFillTest {
     assertThat(sumSourceBytes()).isEqualTo(sourceBytes);
   }
 
+  @ParameterizedTest
+  @CsvSource({"'tenant_id, event_time', true", "event_time, false"})
+  void decodesOnlySortedFilesItselfWhileItFillsAmpleMemory(
+      String sortOrder, boolean expectsOwnDecoding) throws Exception {
+    startCluster(sortOrder);
+    TestWorker worker = workers.getFirst();
+    worker.getCache().setOwnership(new OwnedRows(TenantBuckets.selectAllBuckets(), new BitSet()));
+    worker.getCache().openColdScan();
+    worker.getCache().closeColdScan();
+    worker
+        .getCache()
+        .getPreloader()
+        .addTargets(TestWorker.listManifests(table), BitSet.valueOf(new long[] {0b1111}));
+    List<Value> tenants = List.of(DIVIDED_TENANT, Value.fromLong(7), Value.fromLong(300));
+    List<ColumnConstraint> constraints =
+        List.of(
+            new ColumnConstraint(
+                table.getColumns().getFirst(), ScanPredicate.Comparison.IN, tenants));
+
+    TestWorker.assertSameRows(
+        worker.readRows(table.selectSplits(constraints), table.getColumns(), constraints),
+        expectedRows.stream().filter(row -> tenants.contains(row.getFirst())).toList());
+    assertThat(worker.getCache().getLoader().getScannedExtractCount() == 0)
+        .isEqualTo(expectsOwnDecoding);
+
+    worker.runOperationsWithoutTimers();
+    assertThat(worker.getCache().getPreloader().computeFillShare()).isEqualTo(1);
+    TestWorker.assertSameRows(worker.readTable(table), expectedRows);
+  }
+
   @Test
   void diskHitOfHotColumnsDoesNotRestartTheFill() throws Exception {
     startCluster("tenant_id, event_time");
