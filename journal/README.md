@@ -6,7 +6,10 @@ Each file records one decision: its problem, the options with their figures, and
 - [A cache that new files do not invalidate](file-groups.md)
 - [A cache that survives a new column and a new coordinator](schema-changes.md)
 - [A catalog of a million files](catalog-scale.md)
+- [A divided tenant's top-N](top-n-candidates.md)
+- [A seventh schema: telemetry and trips](fleet.md)
 - [A sixth schema: paged lists and money](storefront.md)
+- [A slow start with ample memory, found late](ample-memory-regression.md)
 - [Admission and cancellation](admission.md)
 - [Admission and reads of ranges](range-reads.md)
 - [Aggregates of overlapping periods](rolling-aggregates.md)
@@ -53,6 +56,7 @@ Each file records one decision: its problem, the options with their figures, and
 - [JSON extraction: templates, matched a column at a time](json-extraction.md)
 - [JVM options](jvm-options.md)
 - [Joins on OR, and evicting an outer join](join-alternatives.md)
+- [Joins on a key and a time range](keyed-range-joins.md)
 - [Keeping light queries on codes](aggregation-on-codes.md)
 - [Keys and sums that follow from others](redundant-aggregation.md)
 - [Large tenants on a saturated worker](saturated-workers.md)
@@ -64,6 +68,7 @@ Each file records one decision: its problem, the options with their figures, and
 - [Listings that are exact](exact-listings.md)
 - [Lists of row values](row-lists.md)
 - [Load, then publish](arrivals.md)
+- [Measurements before the redesign of memory and storage](earlier-measurements.md)
 - [Measurements of release 0.1.0](first-release-measurements.md)
 - [Memory under ten times the load, and a soak](memory-under-load.md)
 - [Nested fields, join keys and the time column](derived-columns.md)
@@ -101,6 +106,7 @@ Each file records one decision: its problem, the options with their figures, and
 - [State machines, tenant slots and queries that kill workers](query-state-machines.md)
 - [Statements of tools](tool-statements.md)
 - [States of whole windows, joins and outer aggregations](whole-windows.md)
+- [States that pay for their CPU time and memory](state-admission.md)
 - [Stored and precomputed states](stored-states.md)
 - [Streaming or loading on a cold node](cold-start.md)
 - [Suspected storage bugs that did not show](storage-leads.md)
@@ -115,11 +121,13 @@ Each file records one decision: its problem, the options with their figures, and
 - [The nearest row of each key](as-of-joins.md)
 - [The production benchmark](production-benchmark.md)
 - [The production benchmark's profile at full scale](production-profile.md)
+- [The rate of cold queries, and source reads when workers change](cold-rate.md)
 - [The recorded stalls, on 8 cores](stalls.md)
 - [The simulator](simulator.md)
 - [The slowest functions and operators](slow-functions.md)
 - [The speed of loads, and the first 20 seconds](load-speed.md)
 - [Three more schemas](other-workloads.md)
+- [Throughput of the production benchmark](production-throughput.md)
 - [Time to warm up](cold-loads.md)
 - [Trailing zeros of decimals](decimal-scales.md)
 - [Two intermittent storage tests](intermittent-tests.md)
