@@ -15,9 +15,12 @@ final class FileCopyWriter implements CopyOutput {
   private final MessageWriter writer;
   private final ResultStream stream;
   private final ResultFormat format;
+  private final PortalContext context;
   private @Nullable FileFramer framer;
 
-  FileCopyWriter(MessageWriter writer, ResultStream stream, ResultFormat format) {
+  FileCopyWriter(
+      MessageWriter writer, ResultStream stream, ResultFormat format, PortalContext context) {
+    this.context = context;
     this.writer = writer;
     this.stream = stream;
     this.format = format;
@@ -36,7 +39,9 @@ final class FileCopyWriter implements CopyOutput {
 
   @Override
   public void endCopy() {
-    writer.socket().appendRetained(wrapPiece(Objects.requireNonNull(framer).frameEnd(null)));
+    writer
+        .socket()
+        .appendRetained(wrapPiece(Objects.requireNonNull(framer).frameEnd(context.getWarning())));
     writer.writeEmptyMessage('c');
   }
 

@@ -65,6 +65,11 @@ final class PortalContext implements StatementContext {
     return message;
   }
 
+  /** Returns the result of {@link #takeWarning} without clearing it. */
+  synchronized @Nullable String getWarning() {
+    return warning;
+  }
+
   @Override
   public List<OpenCursor> listCursors() {
     return cursorLister.get();

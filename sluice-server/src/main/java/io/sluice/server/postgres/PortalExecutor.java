@@ -119,9 +119,9 @@ final class PortalExecutor {
   }
 
   private CopyOutput createCopyOutput(
-      CopyOptions options, ResultStream stream, ResultFormat format) {
+      CopyOptions options, ResultStream stream, ResultFormat format, PortalContext context) {
     return format.protocol().isFile()
-        ? new FileCopyWriter(writer, stream, format)
+        ? new FileCopyWriter(writer, stream, format, context)
         : new CopyWriter(writer, options, stream);
   }
 
@@ -228,7 +228,7 @@ final class PortalExecutor {
             query,
             findColumns(portal.getPrepared()),
             statement instanceof Statement.CopyOut copy
-                ? createCopyOutput(copy.options(), stream, format)
+                ? createCopyOutput(copy.options(), stream, format, portal.getContext())
                 : null);
     portal.setRows(rows);
     return rows;
