@@ -1,4 +1,4 @@
-"""A timedelta column of fastparquet is an interval in every unit. A categorical one records no unit, and is refused.
+"""A timedelta column of fastparquet is an interval. One whose stored unit may not be microseconds is refused.
 
 CONTROL=1 writes only columns of microseconds and nanoseconds without categories.
 """
@@ -24,7 +24,7 @@ def find_violations() -> list[str]:
         fastparquet.write(str(data / "events/1.parquet"), frame)
         with Cluster(data, "--workers", "1", "--memory", "512MB") as cluster:
             for column in frame.columns:
-                expected = [("interval", text) for text in EXPECTED_TEXTS] if column in UNITS else "0A000"
+                expected = [("interval", text) for text in EXPECTED_TEXTS] if column in ("us", "ns") else "0A000"
                 sql = f"SELECT pg_typeof({column})::text, {column}::text AS formatted FROM events ORDER BY {column}"
                 try:
                     actual = [tuple(row) for row in cluster.run_query(sql)]

@@ -90,6 +90,15 @@ public sealed interface ParquetField {
       PrimitiveType type,
       @Nullable String unsupportedFeature)
       implements ParquetField {
+    Primitive withType(PrimitiveType newType) {
+      return new Primitive(
+          leafIndex, definitionLevel, repetitionLevel, newType, unsupportedFeature);
+    }
+
+    Primitive withUnsupportedFeature(String feature) {
+      return new Primitive(leafIndex, definitionLevel, repetitionLevel, type, feature);
+    }
+
     /** Returns whether the column has Parquet's null type, which has no values. */
     public boolean isNullType() {
       return type.conversion() == PrimitiveType.Conversion.ALWAYS_NULL;

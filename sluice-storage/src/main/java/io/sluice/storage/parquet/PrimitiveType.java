@@ -62,6 +62,10 @@ public record PrimitiveType(
     return new PrimitiveType(physicalType, byteLength, dataType, conversion, value);
   }
 
+  PrimitiveType toInterval(Conversion intervalConversion) {
+    return new PrimitiveType(physicalType, byteLength, DataType.INTERVAL, intervalConversion);
+  }
+
   /** Returns whether the values are ordered like their physical values as signed integers. */
   boolean hasSignedOrder() {
     return (physicalType == Type.INT32 || physicalType == Type.INT64)

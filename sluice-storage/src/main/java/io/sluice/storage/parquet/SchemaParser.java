@@ -29,7 +29,18 @@ final class SchemaParser {
 
   static ParquetField.Struct parseSchema(FileMetaData metadata) {
     SchemaParser parser = new SchemaParser(metadata);
-    return parser.parseStruct(parser.markUnsupported(parser.readNode(0), null), 0, 0, false);
+    ParquetField.Struct root =
+        parser.parseStruct(parser.markUnsupported(parser.readNode(0), null), 0, 0, false);
+    PandasColumns pandas = new PandasColumns(parser.conventions.getEntry("pandas"));
+    List<ParquetField.Member> columns = new ArrayList<>();
+    for (ParquetField.Member column : root.members()) {
+      columns.add(
+          column.field() instanceof ParquetField.Primitive leaf
+              ? new ParquetField.Member(
+                  column.name(), column.fieldId(), pandas.refineColumn(column.name(), leaf))
+              : column);
+    }
+    return new ParquetField.Struct(0, List.copyOf(columns), false);
   }
 
   private record Node(
@@ -107,7 +118,6 @@ final class SchemaParser {
         throw new MalformedParquetException("group \"" + element.getName() + "\" has no fields");
       }
       return durations.refineLeaf(
-          element.getName(),
           new ParquetField.Primitive(
               leafCount++,
               definitionLevel,

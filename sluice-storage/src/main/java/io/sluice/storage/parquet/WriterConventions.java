@@ -79,7 +79,8 @@ final class WriterConventions {
         || getEntry("writer.date.proleptic").equals("false");
   }
 
-  private String getEntry(String key) {
+  /** Returns the footer's value of {@code key}, or an empty string. */
+  String getEntry(String key) {
     return entries.getOrDefault(key, "");
   }
 }

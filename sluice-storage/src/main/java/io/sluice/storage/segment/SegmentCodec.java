@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * decoding only copies arrays. A column keeps the codes of its shared dictionary.
  */
 public final class SegmentCodec {
-  /** Changes with these encodings, {@link BatchCodec}, and the division and order of rows. */
-  public static final int FORMAT_VERSION = 17;
+  /** Changes with these encodings, {@link BatchCodec}, decoded values, and the layout of rows. */
+  public static final int FORMAT_VERSION = 18;
 
   private static final int HEADER_BYTES = 64;
   private static final byte PACKED_KIND = 0;

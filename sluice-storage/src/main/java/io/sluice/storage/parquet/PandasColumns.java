@@ -1,0 +1,90 @@
+package io.sluice.storage.parquet;
+
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.TypeKind;
+import io.sluice.storage.parquet.PrimitiveType.Conversion;
+import java.lang.module.ModuleDescriptor.Version;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * What the pandas metadata of one file says about its top-level columns. fastparquet declares a
+ * duration as a time of day, and some releases store other units than they declare.
+ */
+final class PandasColumns {
+  /** These releases divide a timestamp in seconds by 1,000, and declare milliseconds. */
+  private static final Version FIRST_DIVIDED_TIMESTAMPS = Version.parse("2024.11.1");
+
+  private static final Version FIRST_REPAIRED_TIMESTAMPS = Version.parse("2026.12.0");
+
+  private static final String CATEGORICAL = "categorical";
+
+  /** Has {@link #CATEGORICAL} for fastparquet's categories, whose type the metadata omits. */
+  private final Map<String, String> numpyTypesByName = new HashMap<>();
+
+  /** Null for another library. */
+  private @Nullable Version fastparquetRelease;
+
+  PandasColumns(String json) {
+    if (json.contains("timedelta64") || json.contains("fastparquet")) {
+      try {
+        parseMetadata(JsonMapper.shared().readTree(json));
+      } catch (RuntimeException _) {
+        // The entry is optional, and a file is valid Parquet whatever it contains.
+      }
+    }
+  }
+
+  private void parseMetadata(JsonNode root) {
+    if (root.path("creator").path("library").asString("").equals("fastparquet")) {
+      String version = root.path("creator").path("version").asString("");
+      fastparquetRelease = Version.parse(version.matches("\\d[\\w.+]*\\w") ? version : "0");
+    }
+    for (JsonNode column : root.path("columns")) {
+      boolean isCategorical =
+          fastparquetRelease != null && column.path("pandas_type").asString("").equals(CATEGORICAL);
+      numpyTypesByName.put(
+          column.path("name").asString(""),
+          isCategorical ? CATEGORICAL : column.path("numpy_type").asString(""));
+    }
+  }
+
+  /** Returns the top-level column for which the Parquet schema alone gives {@code leaf}. */
+  ParquetField.Primitive refineColumn(String name, ParquetField.Primitive leaf) {
+    String numpyType = numpyTypesByName.getOrDefault(name, "");
+    if (leaf.getDataType().equals(DataType.TIME)
+        && leaf.type().conversion() == Conversion.NONE
+        && (numpyType.startsWith("timedelta64") || numpyType.equals(CATEGORICAL))) {
+      ParquetField.Primitive interval =
+          leaf.withType(leaf.type().toInterval(Conversion.MICROS_TO_INTERVAL));
+      return fastparquetRelease != null
+              && FastparquetDurations.findOtherUnit(fastparquetRelease, numpyType)
+                  instanceof String otherUnit
+          ? interval.withUnsupportedFeature(describeAmbiguity(name, otherUnit, "microseconds"))
+          : interval;
+    }
+    return mayBeDividedTimestamp(leaf, numpyType)
+        ? leaf.withUnsupportedFeature(
+            describeAmbiguity(name, "thousands of seconds", "milliseconds"))
+        : leaf;
+  }
+
+  private boolean mayBeDividedTimestamp(ParquetField.Primitive leaf, String numpyType) {
+    TypeKind kind = leaf.getDataType().kind();
+    return (kind == TypeKind.TIMESTAMP || kind == TypeKind.TIMESTAMPTZ)
+        && leaf.type().conversion() == Conversion.MILLIS_TO_MICROS
+        && (numpyType.startsWith("datetime64[s") || numpyType.equals(CATEGORICAL))
+        && fastparquetRelease != null
+        && fastparquetRelease.compareTo(FIRST_DIVIDED_TIMESTAMPS) >= 0
+        && fastparquetRelease.compareTo(FIRST_REPAIRED_TIMESTAMPS) < 0;
+  }
+
+  private static String describeAmbiguity(String name, String storedUnit, String declaredUnit) {
+    return ("column \"%s\", whose values fastparquet may have stored in %s or in %s"
+            + " (write it again with the unit \"ns\"),")
+        .formatted(name, storedUnit, declaredUnit);
+  }
+}
