@@ -6,5 +6,5 @@
 - **Fix.** A new version of a file of the first pass is a replacement, which starts the confirmation again.
 - **Failed attempt.** Comparing file ids made every growing file a removal, because the id includes the modification time.
 - **Cost.** A further pass at the start.
-- **Open.** In later refreshes, a file that is replaced in this way just after its arrival is deferred by one refresh. That needs the inode in the listing, and has no test.
+- **Later refreshes** had [the same bug](replaced-arrival-leaves-gap.md), whose fix replaces this one.
 - **Test.** `LargeDirectoryListingTest.keepsFileThatLargerOneReplacesBeforeItIsRead`.

@@ -5,6 +5,7 @@ import io.sluice.runtime.error.SqlState;
 import io.sluice.storage.catalog.ListedFiles.ListedFile;
 import io.sluice.storage.catalog.ListedFiles.Parent;
 import io.sluice.storage.catalog.ListedFiles.ReadOutcome;
+import io.sluice.storage.parquet.ParquetFile;
 import io.sluice.storage.store.DirectoryWatch;
 import io.sluice.storage.store.ListingPass;
 import io.sluice.storage.store.ListingPass.Change;
@@ -319,7 +320,7 @@ final class DirectoryListing<S extends ReadOutcome> {
   private boolean verifySkippedFiles() {
     store.visitObjects(
         context.location(),
-        (location, _, fingerprint, _, _, _) -> {
+        (location, _, fingerprint, _, _) -> {
           ListedFile<S> file = files.findFile(location);
           if (file != null
               && file.parent.skipPassNumber == files.getPassNumber()
@@ -406,7 +407,6 @@ final class DirectoryListing<S extends ReadOutcome> {
         Supplier<StoredObject> object,
         long fingerprint,
         long fileId,
-        long inode,
         long arrivalNanos) {
       ListedFile<S> file = files.findFile(location);
       boolean isNewVersion = file == null;
@@ -419,14 +419,17 @@ final class DirectoryListing<S extends ReadOutcome> {
         StoredObject listed = object.get();
         isNewVersion = !file.object.equals(listed);
         if (isNewVersion) {
-          replaceVersion(file, listed, inode);
+          replaceVersion(file, listed);
         }
       }
-      files.recordVisit(file, fingerprint, fileId, inode);
+      files.recordVisit(file, fingerprint, fileId);
       maxListedNanos = Math.max(maxListedNanos, arrivalNanos);
       boolean hasRows = file.state != null && file.state.hasRows();
       if ((isNewVersion || file.isDeferred) && !hasRows) {
         file.isDeferred = cutoffNanos != null && arrivalNanos > cutoffNanos;
+        // The first pass finds most new files, and chooses no cutoff that a removal could void.
+        file.isUnfinished =
+            updatePassCount > 1 && !file.isDeferred && ParquetFile.isUnfinished(store, location);
         if (isNewVersion && isBackdated(arrivalNanos) && !isTemporary(location)) {
           hasBackdatedArrival = true;
           breaksCutoff |= cutoffNanos != null && !file.isDeferred;
@@ -480,24 +483,21 @@ final class DirectoryListing<S extends ReadOutcome> {
     }
 
     /**
-     * A file that grows and keeps its inode is being written, and arrives with its last write. A
-     * new hard link changes the version of a file without a {@code fileId}, so there the {@link
-     * FileReader} decides. A file of the first pass may have been complete for long, so a larger
-     * version replaces it.
+     * A version that changed before it was read may have had rows, unless it was seen unfinished.
+     * Its size and inode prove nothing: inodes are reused, and files are rewritten in place. A new
+     * hard link changes the version of a file without a {@code fileId}, so there the {@link
+     * FileReader} decides.
      */
-    private void replaceVersion(ListedFile<S> file, StoredObject listed, long inode) {
+    private void replaceVersion(ListedFile<S> file, StoredObject listed) {
       if (file.state instanceof ReadOutcome state
           && (state.hasRows()
               ? file.fileId != 0
-              : state.hasVanished()
-                  && (file.fileId == 0
-                      || inode != file.inode
-                      || files.getPassNumber() == 2
-                      || listed.size() <= state.listed().size()))) {
+              : state.hasVanished() && !file.isUnfinished && !file.isDeferred)) {
         recordRemoval(file);
       }
       recordChange(file);
       file.object = listed;
+      file.isUnfinished = false;
     }
 
     private void recordChange(ListedFile<S> file) {

@@ -71,7 +71,6 @@ final class ListedFiles<S extends ListedFiles.ReadOutcome> {
     StoredObject object;
     long fingerprint;
     long fileId;
-    long inode;
     int passNumber;
 
     /** The update that added the location. */
@@ -79,6 +78,9 @@ final class ListedFiles<S extends ListedFiles.ReadOutcome> {
 
     /** Whether {@link #object} arrived after the cutoff, so that {@link #state} stays as it is. */
     boolean isDeferred;
+
+    /** Whether the pass that found {@link #object} saw that it had no trailer. */
+    boolean isUnfinished;
 
     private ListedFile(StoredObject object, Parent parent) {
       this.parent = parent;
@@ -147,16 +149,17 @@ final class ListedFiles<S extends ListedFiles.ReadOutcome> {
 
   /** Records the current version at {@code location}. */
   ListedFile<S> markPresent(
-      String location, Supplier<StoredObject> object, long fingerprint, long fileId, long inode) {
+      String location, Supplier<StoredObject> object, long fingerprint, long fileId) {
     ListedFile<S> file = filesByLocation.get(location);
     if (file == null) {
       file = addFile(location, object.get());
     } else if (fingerprint != file.fingerprint) {
       file.object = object.get();
+      file.isUnfinished = false;
       changeUpdateNumber = updateNumber;
     }
     file.isDeferred = false;
-    recordVisit(file, fingerprint, fileId, inode);
+    recordVisit(file, fingerprint, fileId);
     return file;
   }
 
@@ -221,13 +224,12 @@ final class ListedFiles<S extends ListedFiles.ReadOutcome> {
         location.substring(0, location.lastIndexOf('/')), _ -> new Parent());
   }
 
-  void recordVisit(ListedFile<S> file, long fingerprint, long fileId, long inode) {
+  void recordVisit(ListedFile<S> file, long fingerprint, long fileId) {
     if (file.parent.isAbsent) {
       file.parent = getParent(file.object.location());
     }
     file.fingerprint = fingerprint;
     file.fileId = fileId;
-    file.inode = inode;
     file.passNumber = passNumber;
   }
 

@@ -88,12 +88,11 @@ final class WatchedUpdate<S extends ReadOutcome> implements DirectoryWatch.Visit
       Supplier<StoredObject> object,
       long fingerprint,
       long fileId,
-      long inode,
       long arrivalNanos) {
     if (defersArrivals && !files.hasFile(location)) {
       deferredLocations.add(location);
     }
-    ListedFile<S> file = files.markPresent(location, object, fingerprint, fileId, inode);
+    ListedFile<S> file = files.markPresent(location, object, fingerprint, fileId);
     if (hasReadAllFiles) {
       unreadFiles.add(file);
     }

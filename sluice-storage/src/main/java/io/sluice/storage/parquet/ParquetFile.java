@@ -5,6 +5,7 @@ import io.sluice.columnar.LittleEndian;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.storage.store.MemoryBudget;
+import io.sluice.storage.store.ObjectStore;
 import io.sluice.storage.store.ReadableObject;
 import io.sluice.storage.store.StoredObject;
 import io.sluice.storage.store.TransientMemory;
@@ -74,7 +75,17 @@ public final class ParquetFile implements AutoCloseable {
       return false;
     }
     input.readFully(object.size() - magic.length, magic, 0, magic.length);
-    return Arrays.equals(magic, MAGIC) || Arrays.equals(magic, ENCRYPTED_MAGIC);
+    return isMagicNumber(magic);
+  }
+
+  /** Returns whether the file that is at {@code location} now is known to have no trailer. */
+  public static boolean isUnfinished(ObjectStore store, String location) {
+    return store.readCurrentTail(location, MAGIC.length) instanceof byte[] tail
+        && !isMagicNumber(tail);
+  }
+
+  private static boolean isMagicNumber(byte[] bytes) {
+    return Arrays.equals(bytes, MAGIC) || Arrays.equals(bytes, ENCRYPTED_MAGIC);
   }
 
   /** Creates a reader of a {@code field} that lies in no list. */

@@ -11,7 +11,6 @@ public interface ListingVisitor {
    * @param fingerprint a hash of the object's size and version, or 0 if it is unknown
    * @param fileId identifies the version under all names that it is moved to, or 0 if several
    *     objects may share it or the store cannot move objects
-   * @param inode stays the same while a file is written in place, or is 0 in a store without inodes
    * @param arrivalNanos when the version appeared at {@code location} by the store's clock, or
    *     {@link ListingPass#UNKNOWN_TIME}
    */
@@ -20,7 +19,6 @@ public interface ListingVisitor {
       Supplier<StoredObject> object,
       long fingerprint,
       long fileId,
-      long inode,
       long arrivalNanos);
 
   /** Receives a hidden file or directory, at least once. Its content is not listed. */

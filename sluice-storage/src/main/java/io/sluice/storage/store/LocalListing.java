@@ -218,7 +218,6 @@ final class LocalListing {
         () -> volume.describeStatus(status).describeObject(location, status.size()),
         status.computeFingerprint(),
         status.computeFileId(),
-        status.inode(),
         arrivalNanos);
   }
 

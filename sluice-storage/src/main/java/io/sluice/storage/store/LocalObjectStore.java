@@ -5,6 +5,8 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import io.sluice.runtime.error.QueryException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -138,6 +140,18 @@ final class LocalObjectStore implements ObjectStore {
       throw ObjectStore.createVanishedError(location);
     }
     return status.size();
+  }
+
+  @Override
+  public byte @Nullable [] readCurrentTail(String location, int maxByteCount) {
+    try (PathDescriptor descriptor = new PathDescriptor(toPath(location), true);
+        FileChannel channel = FileChannel.open(descriptor.getStablePath())) {
+      long size = channel.size();
+      ByteBuffer tail = ByteBuffer.allocate((int) Math.min(size, maxByteCount));
+      return channel.read(tail, size - tail.capacity()) == tail.capacity() ? tail.array() : null;
+    } catch (IOException _) {
+      return null;
+    }
   }
 
   @Override

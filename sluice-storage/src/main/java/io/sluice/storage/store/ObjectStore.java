@@ -62,11 +62,20 @@ public interface ObjectStore {
 
   default List<StoredObject> listObjects(String location) {
     List<StoredObject> objects = new ArrayList<>();
-    visitObjects(location, (_, object, _, _, _, _) -> objects.add(object.get()));
+    visitObjects(location, (_, object, _, _, _) -> objects.add(object.get()));
     return objects;
   }
 
   long readSize(String location);
+
+  /**
+   * Returns up to {@code maxByteCount} last bytes of whichever file is at {@code location} now,
+   * even if it is growing. Returns null if they cannot be read at once, or if no object of the
+   * store is visible before it is complete.
+   */
+  default byte @Nullable [] readCurrentTail(String location, int maxByteCount) {
+    return null;
+  }
 
   /** Returns whether reads of {@code location} have a latency that is worth hiding. */
   boolean isRemote(String location);

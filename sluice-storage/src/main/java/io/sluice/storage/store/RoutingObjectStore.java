@@ -93,6 +93,11 @@ public final class RoutingObjectStore implements ObjectStore, AutoCloseable {
     return chooseStore(location).readSize(location);
   }
 
+  @Override
+  public byte @Nullable [] readCurrentTail(String location, int maxByteCount) {
+    return isLocal(location) ? local.readCurrentTail(location, maxByteCount) : null;
+  }
+
   /** The location of a REST catalog's table is only its name, and counts as remote. */
   @Override
   public boolean isRemote(String location) {

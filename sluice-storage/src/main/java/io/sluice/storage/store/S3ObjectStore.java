@@ -320,7 +320,7 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
     }
     if (!key.endsWith("/")) {
       StoredObject listed = new StoredObject(directory.root() + key, object.size(), object.eTag());
-      visitor.visitObject(listed.location(), () -> listed, 0, 0, 0, getArrivalNanos(object));
+      visitor.visitObject(listed.location(), () -> listed, 0, 0, getArrivalNanos(object));
     }
   }
 

@@ -202,7 +202,7 @@ class DirectoryListingTest extends CatalogFixture implements ObjectStore {
             case COARSE -> arrivalTimes.get(key) / (3 * FILE_COUNT);
             case NONE -> ListingPass.UNKNOWN_TIME;
           };
-      visitor.visitObject(key, () -> object, 0, 0, 0, listedTimes.getOrDefault(key, arrivalNanos));
+      visitor.visitObject(key, () -> object, 0, 0, listedTimes.getOrDefault(key, arrivalNanos));
       nowNanos++;
       writer.run();
     }

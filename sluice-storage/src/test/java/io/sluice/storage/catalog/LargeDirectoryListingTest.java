@@ -144,6 +144,48 @@ class LargeDirectoryListingTest extends CatalogFixture {
         .isEqualTo(FILE_COUNT + 1);
   }
 
+  /**
+   * The first three passes find arrivals, and the third chooses the cutoff. A rewrite in place
+   * keeps the inode, as two renames do on a file system that reuses inodes.
+   */
+  @ParameterizedTest
+  @CsvSource({"PAR1, true", "PAR, false"})
+  void defersGrowingArrivalOnlyIfItHadNoTrailer(String content, boolean isKept) throws Exception {
+    Path path = table.resolve("0/replaced");
+    writeText("t/1/first", "x");
+    changesAfterPasses.add(() -> writeText("t/1/second", "x"));
+    changesAfterPasses.add(() -> {
+      Files.writeString(path, content);
+      writeText("t/1/successor", "x");
+    });
+    changesAfterPasses.add(() -> {
+      sleepForTick();
+      Files.writeString(path, "larger PAR1");
+    });
+    listing.updateFiles(
+        listedFiles -> {
+          listedFiles.forEach(file -> {
+            boolean hasVanished = file.getObject().size() == content.length();
+            file.state = new Outcome(file.getObject(), !hasVanished, hasVanished);
+          });
+          applyNextChange();
+          return false;
+        },
+        () -> {});
+    assertThat(listing.getFiles().findFile(table + "/1/successor").state.hasRows()).isTrue();
+    assertThat(listing.getFiles().findFile(path.toString()).state.hasRows()).isEqualTo(isKept);
+  }
+
+  private void applyNextChange() {
+    try {
+      if (!changesAfterPasses.isEmpty()) {
+        changesAfterPasses.remove().applyChange();
+      }
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
   private static void replaceFile(Path path, Path replacement, boolean keepsInode) {
     try {
       if (keepsInode) {
@@ -160,7 +202,7 @@ class LargeDirectoryListingTest extends CatalogFixture {
   @Test
   void skipsUnchangedDirectoriesWhileFilesAreRemoved() throws Exception {
     Files.delete(table.resolve("0/0"));
-    ListingPass first = store.visitObjects(table.toString(), (_, _, _, _, _, _) -> {});
+    ListingPass first = store.visitObjects(table.toString(), (_, _, _, _, _) -> {});
     List<String> visited = new ArrayList<>();
     store.visitObjectsAgain(
         table.toString(),
@@ -172,7 +214,6 @@ class LargeDirectoryListingTest extends CatalogFixture {
               Supplier<StoredObject> object,
               long fingerprint,
               long fileId,
-              long inode,
               long arrivalNanos) {
             visited.add(location);
           }
@@ -190,7 +231,7 @@ class LargeDirectoryListingTest extends CatalogFixture {
     ListingPass pass =
         store.visitObjects(
             table.toString(),
-            (location, _, _, _, _, _) ->
+            (location, _, _, _, _) ->
                 assertThat(new File(location).getParentFile().setLastModified(1000)).isTrue());
     assertThat(pass.change()).isEqualTo(ListingPass.Change.ENTRY_CHANGED);
   }
@@ -203,13 +244,7 @@ class LargeDirectoryListingTest extends CatalogFixture {
     listing.updateFiles(
         listedFiles -> {
           listedFiles.forEach(file -> file.state = new Outcome(file.getObject(), true, false));
-          try {
-            if (!changesAfterPasses.isEmpty()) {
-              changesAfterPasses.remove().applyChange();
-            }
-          } catch (IOException failure) {
-            throw new UncheckedIOException(failure);
-          }
+          applyNextChange();
           return false;
         },
         () -> {});

@@ -76,7 +76,7 @@ class S3FaultTest {
             .formatted(entry.formatted("a", hash), entry.formatted("b", hash + "-2"));
     handler = exchange -> sendReply(exchange, 200, body);
     List<Long> arrivalTimes = new ArrayList<>();
-    store.visitObjects("s3://bucket/t", (_, _, _, _, _, nanos) -> arrivalTimes.add(nanos));
+    store.visitObjects("s3://bucket/t", (_, _, _, _, nanos) -> arrivalTimes.add(nanos));
     assertThat(arrivalTimes).containsExactly(1_000_000_000L, ListingPass.BACKDATED_TIME);
   }
 
