@@ -20,28 +20,58 @@ public final class PercentileSketch {
   /** The scalar function that returns percentiles of a sketch. */
   public static final String READER_NAME = "sketch.percentile";
 
-  /** The bits of a double that the rounding drops. */
-  public static final int COUNT_BITS = 45;
+  /** The low bits of an entry, which hold its count. */
+  public static final int COUNT_BITS = 44;
 
   public static final long COUNT_MASK = (1L << COUNT_BITS) - 1;
 
+  /** The bits of a normal double that the rounding drops. */
+  private static final int DROPPED_BITS = 45;
+
+  private static final int MANTISSA_BITS = 52;
+
+  /** The buckets below those of normal doubles: 128 for each power of two of a subnormal. */
+  private static final long SUBNORMAL_BUCKET_COUNT =
+      (long) MANTISSA_BITS << (MANTISSA_BITS - DROPPED_BITS);
+
+  private static final long MIN_NORMAL_BITS = Double.doubleToLongBits(Double.MIN_NORMAL);
   private static final long INFINITY_BITS = Double.doubleToLongBits(Double.POSITIVE_INFINITY);
   private static final long NAN_BITS = Double.doubleToLongBits(Double.NaN);
-  private static final long MAX_FINITE_BUCKET = INFINITY_BITS - (1L << COUNT_BITS);
+  private static final long MAX_FINITE_BITS = INFINITY_BITS - (1L << DROPPED_BITS);
 
   private PercentileSketch() {}
 
   /** Returns the entry, with a count of 0, of the double with {@code bits}. NaN is the greatest. */
   public static long findBucket(long bits) {
     long magnitude = bits & Long.MAX_VALUE;
-    if (magnitude > INFINITY_BITS) {
-      return NAN_BITS;
+    long index;
+    if (magnitude < MIN_NORMAL_BITS) {
+      double normalized = Math.scalb(Double.longBitsToDouble(magnitude), MANTISSA_BITS);
+      index = roundBits(Double.doubleToRawLongBits(normalized));
+    } else if (magnitude > INFINITY_BITS) {
+      return (SUBNORMAL_BUCKET_COUNT + roundBits(NAN_BITS)) << COUNT_BITS;
+    } else {
+      index =
+          SUBNORMAL_BUCKET_COUNT
+              + roundBits(
+                  magnitude == INFINITY_BITS ? magnitude : Math.min(magnitude, MAX_FINITE_BITS));
     }
-    long rounded =
-        magnitude == INFINITY_BITS
-            ? magnitude
-            : Math.min((magnitude + (1L << (COUNT_BITS - 1))) & ~COUNT_MASK, MAX_FINITE_BUCKET);
-    return bits < 0 ? -rounded : rounded;
+    return (bits < 0 ? -index : index) << COUNT_BITS;
+  }
+
+  private static long roundBits(long magnitude) {
+    return (magnitude + (1L << (DROPPED_BITS - 1))) >>> DROPPED_BITS;
+  }
+
+  /** Returns the rounded double that the bucket of {@code entry} stands for. */
+  private static double decodeBucket(long entry) {
+    long index = Math.abs(entry >> COUNT_BITS);
+    long normalBits = (index - SUBNORMAL_BUCKET_COUNT) << DROPPED_BITS;
+    double magnitude =
+        normalBits >= MIN_NORMAL_BITS
+            ? Double.longBitsToDouble(normalBits)
+            : Math.scalb(Double.longBitsToDouble(index << DROPPED_BITS), -MANTISSA_BITS);
+    return entry < 0 ? -magnitude : magnitude;
   }
 
   public static void registerFunctions(Registry registry) {
@@ -88,8 +118,7 @@ public final class PercentileSketch {
       long entry = LittleEndian.readLong(data, offset);
       remainingCount -= entry & COUNT_MASK;
       if (remainingCount <= 0) {
-        long bucket = entry & ~COUNT_MASK;
-        return Math.copySign(Double.longBitsToDouble(Math.abs(bucket)), (double) bucket);
+        return decodeBucket(entry);
       }
     }
     return Double.NaN;

@@ -65,7 +65,7 @@ public final class QuotingFunctions {
     registry.addNonStrictFunction("format(text, any...) text", FormatTemplate::formatText);
   }
 
-  static String quoteIdentifier(String name) {
+  public static String quoteIdentifier(String name) {
     return PLAIN_IDENTIFIER.matcher(name).matches() && !KEYWORDS.contains(name)
         ? name
         : '"' + name.replace("\"", "\"\"") + '"';

@@ -52,6 +52,7 @@ public enum SqlState {
   SYNTAX_ERROR("42601", false),
   DUPLICATE_COLUMN("42701", false),
   AMBIGUOUS_COLUMN("42702", false),
+  AMBIGUOUS_ALIAS("42P09", false),
   UNDEFINED_COLUMN("42703", false),
   UNDEFINED_OBJECT("42704", false),
   DUPLICATE_ALIAS("42712", false),

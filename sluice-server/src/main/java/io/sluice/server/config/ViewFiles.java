@@ -8,6 +8,7 @@ import java.util.stream.Collectors;
 /** Parses the files that define views. */
 public final class ViewFiles {
   private static final String EXTENSION = ".sql";
+  private static final String BYTE_ORDER_MARK = "\uFEFF";
 
   private ViewFiles() {}
 
@@ -23,7 +24,8 @@ public final class ViewFiles {
         .collect(Collectors.toUnmodifiableMap(View::name, view -> view));
   }
 
-  private static View parseView(String file, String sql) {
+  private static View parseView(String file, String content) {
+    String sql = content.startsWith(BYTE_ORDER_MARK) ? content.substring(1) : content;
     String fileName = file.substring(file.lastIndexOf('/') + 1);
     try {
       return View.parseView(fileName.substring(0, fileName.length() - EXTENSION.length()), sql);

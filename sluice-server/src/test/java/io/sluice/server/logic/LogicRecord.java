@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 
 /**
  * One statement of a SQL logic test file with its expected outcome. Blank lines separate records,
@@ -24,6 +25,9 @@ import java.util.Optional;
  *       names) or {@code unordered}. After the SQL come {@code ----} and one line for each row,
  *       with {@code |} between values, {@code NULL} for null and {@code (empty)} for an empty line.
  * </ul>
+ *
+ * <p>{@code stored_names} after {@code query} marks a result that depends on how the files spell
+ * their tables and columns.
  */
 record LogicRecord(
     String location, List<String> directive, String sql, List<String> expectedLines) {
@@ -55,6 +59,11 @@ record LogicRecord(
 
   /** Runs the statement and returns how its outcome differs from the expected one, if it does. */
   Optional<String> findMismatch(Connection connection) {
+    return findMismatch(connection, UnaryOperator.identity());
+  }
+
+  /** Applies {@code normalizer} to the expected and to the actual lines before it compares them. */
+  Optional<String> findMismatch(Connection connection, UnaryOperator<List<String>> normalizer) {
     List<String> expected =
         directive.contains("error")
             ? List.of("error " + directive.getLast())
@@ -67,7 +76,7 @@ record LogicRecord(
       actual = List.of("error " + e.getSQLState());
       detail = " " + e.getMessage();
     }
-    return actual.equals(expected)
+    return normalizer.apply(actual).equals(normalizer.apply(expected))
         ? Optional.empty()
         : Optional.of(
             "%s%n%s%nexpected: %s%nactual:   %s%s%n"
@@ -103,7 +112,7 @@ record LogicRecord(
     return directive.getFirst().equals("query") ? sortIfUnordered(lines) : List.of();
   }
 
-  private List<String> sortIfUnordered(List<String> lines) {
+  List<String> sortIfUnordered(List<String> lines) {
     return directive.contains("unordered") ? lines.stream().sorted().toList() : lines;
   }
 }

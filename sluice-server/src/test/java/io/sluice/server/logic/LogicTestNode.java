@@ -14,6 +14,8 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import picocli.CommandLine;
 
 /** A node in this process that serves the tables of {@code logic/tables.sql}. */
@@ -36,8 +38,19 @@ final class LogicTestNode implements AutoCloseable {
   LogicTestNode(
       Path temporaryDirectory, long rowsPerPartition, String addedTablesSql, String... flags)
       throws IOException, SQLException {
+    this(temporaryDirectory, rowsPerPartition, addedTablesSql, UnaryOperator.identity(), flags);
+  }
+
+  /** {@code renamer} gives the stored name of each table and column. */
+  LogicTestNode(
+      Path temporaryDirectory,
+      long rowsPerPartition,
+      String addedTablesSql,
+      UnaryOperator<String> renamer,
+      String... flags)
+      throws IOException, SQLException {
     Path dataDirectory = temporaryDirectory.resolve("data");
-    writeTables(dataDirectory, addedTablesSql);
+    writeTables(dataDirectory, addedTablesSql, renamer);
     NodeOptions options = new NodeOptions();
     new CommandLine(options)
         .registerConverter(ByteSize.class, ByteSize::parseSize)
@@ -45,7 +58,8 @@ final class LogicTestNode implements AutoCloseable {
     options.common.dataLocation = dataDirectory.toString();
     options.stateDirectory = temporaryDirectory.resolve("state");
     options.common.rowsPerPartition = rowsPerPartition;
-    options.common.sharedTables = List.of("cities");
+    options.common.sharedTables = List.of(renamer.apply("cities"));
+    options.common.tenantColumn = renamer.apply(options.common.tenantColumn);
     options.pgPort = 0;
     options.httpPort = 0;
     options.internalPort = 0;
@@ -66,23 +80,23 @@ final class LogicTestNode implements AutoCloseable {
     node.close();
   }
 
-  private static void writeTables(Path dataDirectory, String addedTablesSql)
+  private static void writeTables(
+      Path dataDirectory, String addedTablesSql, UnaryOperator<String> renamer)
       throws IOException, SQLException {
     try (Connection duckDb = DriverManager.getConnection("jdbc:duckdb:");
         Statement statement = duckDb.createStatement()) {
       statement.execute(Files.readString(FILE_DIRECTORY.resolve("tables.sql")) + addedTablesSql);
-      List<String> tableNames = new ArrayList<>();
-      try (ResultSet rows = statement.executeQuery("SHOW TABLES")) {
-        while (rows.next()) {
-          tableNames.add(rows.getString(1));
-        }
-      }
-      for (String tableName : tableNames) {
-        Path directory = Files.createDirectories(dataDirectory.resolve(tableName));
+      for (String tableName : readNames(statement, "SHOW TABLES")) {
+        Path directory = Files.createDirectories(dataDirectory.resolve(renamer.apply(tableName)));
+        String items =
+            readNames(statement, "DESCRIBE \"%s\"".formatted(tableName)).stream()
+                .map(name -> "\"%s\" AS \"%s\"".formatted(name, renamer.apply(name)))
+                .collect(Collectors.joining(", "));
         for (int index = 0; index < FILES_PER_TABLE; index++) {
           statement.execute(
-              "COPY (FROM \"%s\" WHERE rowid %% %d = %d) TO '%s'"
+              "COPY (SELECT %s FROM \"%s\" WHERE rowid %% %d = %d) TO '%s'"
                   .formatted(
+                      items,
                       tableName,
                       FILES_PER_TABLE,
                       index,
@@ -90,5 +104,15 @@ final class LogicTestNode implements AutoCloseable {
         }
       }
     }
+  }
+
+  private static List<String> readNames(Statement statement, String sql) throws SQLException {
+    List<String> names = new ArrayList<>();
+    try (ResultSet rows = statement.executeQuery(sql)) {
+      while (rows.next()) {
+        names.add(rows.getString(1));
+      }
+    }
+    return names;
   }
 }

@@ -113,8 +113,9 @@ final class CastBinder {
       types.declareAliasCast("varchar", DataType.TEXT);
       types.getPaddedText().declareVarchar();
     }
+    // In a branch, the precision applies when the branch is evaluated, and not with the parsing.
     if (baseType == PostgresType.NUMERIC
-        && name.modifiers().isEmpty()
+        && (name.modifiers().isEmpty() || binder.hasGuard())
         && !name.array()
         && TypeResolver.isUntyped(operand)) {
       operand = types.assignDecimalType(operand);

@@ -20,8 +20,9 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Resolves column names, and the fields of structs, which are JSON objects. A name that matches no
- * column exactly may match one whose name folds to it, as Parquet files often use mixed case.
+ * Resolves column names, and the fields of structs, which are JSON objects. Each query level is
+ * searched as {@link Scope#listMatches} does before the enclosing one. A name denotes a whole row
+ * only if no level has such a column.
  */
 final class ColumnResolver {
   private record WholeRow(Scope.Table table, List<Scope.Field> fields, int position) {}
@@ -35,9 +36,7 @@ final class ColumnResolver {
   }
 
   Expression resolveName(ColumnName name) {
-    return block.itemAliases().findItem(binder, name) instanceof Expression item
-        ? item
-        : resolvePath(name, true);
+    return resolvePath(name, true);
   }
 
   Expression resolveField(FieldAccess access) {
@@ -124,12 +123,12 @@ final class ColumnResolver {
         switch (node) {
           case Star star when star.qualifier().size() == 1 -> star.qualifier().getFirst();
           case ColumnName(List<String> parts, _)
-              when parts.size() == 1 && findColumn(null, parts.getFirst(), false) == null ->
+              when parts.size() == 1 && !isColumnName(parts.getFirst()) ->
               parts.getFirst();
           default -> null;
         };
     Scope scope = tableName == null ? null : findScope(tableName);
-    Scope.Table table = scope == null ? null : scope.tables().get(tableName);
+    Scope.Table table = scope == null || tableName == null ? null : scope.findTable(tableName);
     return scope == null || table == null || table.kind() == Scope.RowKind.SCALAR
         ? null
         : new WholeRow(table, scope.listFields(tableName), node.position());
@@ -185,16 +184,8 @@ final class ColumnResolver {
       if (columnIndex == 2 && findScope(parts.get(1)) instanceof Scope scope) {
         scope.checkSchema(parts.getFirst(), parts.get(1));
       }
-      ColumnReference column = findColumn(tableName, parts.get(columnIndex), false);
-      column = column != null ? column : findColumn(tableName, parts.get(columnIndex), true);
-      if (column != null) {
-        if (binder.getClause().followsGrouping()) {
-          block.grouping().recordUse(column, name);
-        }
-        return selectFields(
-            binder.getContext().getStoredDocuments().convertColumn(column),
-            parts.subList(columnIndex + 1, parts.size()),
-            asText);
+      if (findColumn(tableName, parts.get(columnIndex), name) instanceof Expression column) {
+        return selectFields(column, parts.subList(columnIndex + 1, parts.size()), asText);
       }
       Scope tableScope = tableName == null ? null : findScope(tableName);
       if (tableScope != null
@@ -220,8 +211,7 @@ final class ColumnResolver {
       throw new QueryException(
           SqlState.UNDEFINED_COLUMN, "column \"" + parts.getFirst() + "\" does not exist");
     }
-    if (Objects.requireNonNull(scope.tables().get(parts.getFirst())).kind()
-        != Scope.RowKind.SCALAR) {
+    if (Objects.requireNonNull(scope.findTable(parts.getFirst())).kind() != Scope.RowKind.SCALAR) {
       throw QueryException.createUnsupported("a whole-row reference");
     }
     return resolveColumn(scope.listFields(parts.getFirst()).getFirst(), name.position());
@@ -232,19 +222,36 @@ final class ColumnResolver {
         SqlState.UNDEFINED_TABLE, "missing FROM-clause entry for table \"" + tableName + "\"");
   }
 
-  private @Nullable ColumnReference findColumn(
-      @Nullable String tableName, String name, boolean ignoreCase) {
-    Scope.Field field = block.scope().findField(tableName, name, ignoreCase);
-    if (field != null) {
-      return field.column();
-    }
-    OuterScope outerScope = block.environment().outerScope();
-    return outerScope == null || (tableName != null && block.scope().containsTable(tableName))
-        ? null
-        : outerScope.findColumn(tableName, name, ignoreCase);
+  /** Returns whether the unqualified {@code name} is a column or a select item at any level. */
+  private boolean isColumnName(String name) {
+    return !block.scope().listMatches(null, name).isEmpty()
+        || block.itemAliases().hasItem(name)
+        || findOuterOwner(null, name) != null;
   }
 
-  private @Nullable Scope findScope(String tableName) {
+  /** Resolves {@code [tableName.]name}, which is a part of {@code path}, or returns null. */
+  private @Nullable Expression findColumn(
+      @Nullable String tableName, String name, ColumnName path) {
+    if (block.scope().findField(tableName, name) instanceof Scope.Field field) {
+      return readColumn(field.column(), path);
+    }
+    if (tableName == null && block.itemAliases().hasItem(name)) {
+      return block.itemAliases().bindItem(binder, name, path.position());
+    }
+    return (tableName == null || !block.scope().containsTable(tableName))
+            && findOuterOwner(tableName, name) instanceof OuterScope owner
+            && owner.captureName(tableName, name, path.position()) instanceof ColumnReference column
+        ? readColumn(column, path)
+        : null;
+  }
+
+  private @Nullable OuterScope findOuterOwner(@Nullable String tableName, String name) {
+    OuterScope outerScope = block.environment().outerScope();
+    return outerScope == null ? null : outerScope.findOwner(tableName, name);
+  }
+
+  /** Returns the innermost scope that has {@code tableName}, or null. */
+  @Nullable Scope findScope(String tableName) {
     OuterScope outerScope = block.environment().outerScope();
     return block.scope().containsTable(tableName)
         ? block.scope()
@@ -252,16 +259,19 @@ final class ColumnResolver {
   }
 
   /** Resolves {@code field} without its name, which its table may have more than once. */
-  private Expression resolveColumn(Scope.Field field, int position) {
+  Expression resolveColumn(Scope.Field field, int position) {
     String tableName = Objects.requireNonNull(field.tableName());
     ColumnReference column =
-        block.scope().containsTable(tableName)
+        block.scope().fields().contains(field)
             ? field.column()
             : Objects.requireNonNull(block.environment().outerScope()).captureField(field);
+    return readColumn(column, new ColumnName(List.of(tableName, field.name()), position));
+  }
+
+  /** Returns the value of {@code column}, which the statement writes as {@code name}. */
+  Expression readColumn(ColumnReference column, ColumnName name) {
     if (binder.getClause().followsGrouping()) {
-      block
-          .grouping()
-          .recordUse(column, new ColumnName(List.of(tableName, field.name()), position));
+      block.grouping().recordUse(column, name);
     }
     return binder.getContext().getStoredDocuments().convertColumn(column);
   }

@@ -63,9 +63,7 @@ final class FunctionBinder {
     }
     if (name.equals(AggregateCatalog.WINDOW_FUNNEL)) {
       return types.resolveCall(
-          FunctionNames.COALESCE,
-          bindAggregate(EventAggregates.lowerFunnel(call), false),
-          TypeResolver.createInteger(0));
+          FunctionNames.COALESCE, bindAggregate(call, false), TypeResolver.createInteger(0));
     }
     if (call.modifiers().window() != null) {
       requireClause(
@@ -205,7 +203,11 @@ final class FunctionBinder {
   }
 
   /** With {@code selectsFirstElement}, the result of a collection may be its first element. */
-  private Expression bindAggregate(FunctionCall call, boolean selectsFirstElement) {
+  private Expression bindAggregate(FunctionCall writtenCall, boolean selectsFirstElement) {
+    FunctionCall call =
+        writtenCall.name().equals(AggregateCatalog.WINDOW_FUNNEL)
+            ? EventAggregates.lowerFunnel(writtenCall)
+            : writtenCall;
     ExpressionBinder operandBinder = block.createBinder(Clause.AGGREGATE);
     CallModifiers modifiers = call.modifiers();
     OuterScope outerScope = block.environment().outerScope();
@@ -222,7 +224,7 @@ final class FunctionBinder {
     if (checkpoint != null
         && checkpoint.hasNewCaptures()
         && !readsLocalColumns(arguments, order, filter)) {
-      return checkpoint.rebindInOuterQuery(call);
+      return checkpoint.rebindInOuterQuery(writtenCall);
     }
     requireClause(
         binder.getClause().followsGrouping(), SqlState.GROUPING_ERROR, "aggregate functions");

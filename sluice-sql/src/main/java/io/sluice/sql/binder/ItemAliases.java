@@ -5,6 +5,8 @@ import io.sluice.plan.Expressions;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.sql.ast.ExpressionNode;
 import io.sluice.sql.ast.ExpressionNode.ColumnName;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The names of the select list, which a QUALIFY clause may use where no input column has them. */
@@ -29,15 +31,15 @@ final class ItemAliases {
     return result;
   }
 
-  /** Returns the item that {@code name} denotes, or null if it denotes none here. */
-  @Nullable Expression findItem(ExpressionBinder binder, ColumnName name) {
-    SelectList list = visibleList;
-    if (list == null
-        || name.parts().size() > 1
-        || binder.getBlock().scope().findField(null, name.parts().getFirst(), false) != null
-        || !list.getNames().contains(name.parts().getFirst())) {
-      return null;
-    }
+  /** Returns whether an item has {@code name} and the current clause may use it. */
+  boolean hasItem(String name) {
+    return visibleList != null && visibleList.hasItem(name);
+  }
+
+  /** Binds a name that {@link #hasItem} accepts. */
+  Expression bindItem(ExpressionBinder binder, String itemName, int position) {
+    SelectList list = Objects.requireNonNull(visibleList);
+    ColumnName name = new ColumnName(List.of(itemName), position);
     Expression item = list.bindKey(name, Clause.SELECT, "QUALIFY");
     if (Expressions.isVolatile(item)) {
       throw BindErrors.createUnsupported(

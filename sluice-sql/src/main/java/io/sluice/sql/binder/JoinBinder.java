@@ -16,12 +16,14 @@ import io.sluice.sql.ast.TableNode.Join;
 import io.sluice.sql.ast.TableNode.JoinKind;
 import io.sluice.sql.logical.LogicalPlan;
 import io.sluice.sql.optimizer.Predicates;
+import io.sluice.sql.parser.Identifiers;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Joins two bound FROM items. */
@@ -245,11 +247,31 @@ final class JoinBinder {
         null);
   }
 
+  /** Two spellings of one name are common too, unless one of them has an exact counterpart. */
   private List<String> listCommonNames() {
-    return left.scope().listFields(null).stream()
-        .map(Scope.Field::name)
-        .filter(name -> right.scope().findField(null, name, false) != null)
-        .toList();
+    List<String> leftNames = listNames(left.scope());
+    Set<String> rightNames = Set.copyOf(listNames(right.scope()));
+    Set<String> unpairedNames = new HashSet<>(rightNames);
+    leftNames.forEach(unpairedNames::remove);
+    Set<String> foldedNames =
+        unpairedNames.stream().map(Identifiers::foldCase).collect(Collectors.toSet());
+    List<String> names = new ArrayList<>();
+    for (String name : leftNames) {
+      String folded = Identifiers.foldCase(name);
+      if (!rightNames.contains(name) && !foldedNames.contains(folded)) {
+        continue;
+      }
+      String commonName = rightNames.contains(name) ? name : folded;
+      if (!findUsingField(left.scope(), commonName, "left").name().equals(name)) {
+        throw Scope.createAmbiguityError(commonName);
+      }
+      names.add(commonName);
+    }
+    return names;
+  }
+
+  private static List<String> listNames(Scope scope) {
+    return scope.listFields(null).stream().map(Scope.Field::name).toList();
   }
 
   static void checkUsingNames(List<String> names) {
@@ -260,8 +282,7 @@ final class JoinBinder {
   }
 
   static Scope.Field findUsingField(Scope scope, String name, String side) {
-    Scope.Field field = scope.findField(null, name, false);
-    field = field != null ? field : scope.findField(null, name, true);
+    Scope.Field field = scope.findField(null, name);
     if (field == null) {
       throw new QueryException(
           SqlState.UNDEFINED_COLUMN,

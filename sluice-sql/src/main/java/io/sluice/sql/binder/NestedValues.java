@@ -15,13 +15,13 @@ import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.sql.parser.Identifiers;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -175,13 +175,7 @@ final class NestedValues {
     Set<String> allNames = new TreeSet<>();
     for (NestedType struct : structs) {
       allNames.addAll(struct.fields().keySet());
-      struct.fields().keySet().stream()
-          .filter(field ->
-              struct.fields().containsKey(name)
-                  ? field.equals(name)
-                  : Identifiers.foldCase(field).equals(name))
-          .min(Comparator.naturalOrder())
-          .ifPresent(matches::add);
+      matches.addAll(Identifiers.listMatches(name, struct.fields().keySet(), Function.identity()));
     }
     if (matches.isEmpty()) {
       throw new QueryException(
@@ -191,8 +185,7 @@ final class NestedValues {
     if (matches.size() > 1) {
       throw new QueryException(
           SqlState.AMBIGUOUS_COLUMN,
-          "field \"%s\" has the names %s in the structs that are combined"
-              .formatted(name, matches));
+          "field \"%s\" is ambiguous: it matches the names %s".formatted(name, matches));
     }
     return matches.iterator().next();
   }

@@ -25,18 +25,28 @@ final class OuterScope {
     this.binder = binder;
   }
 
-  /**
-   * Resolves a name in the innermost scope that has {@code tableName} or, without one, the name.
-   */
-  @Nullable ColumnReference findColumn(
-      @Nullable String tableName, String name, boolean ignoreCase) {
-    Scope.Field field = scope.findField(tableName, name, ignoreCase);
-    if (field != null) {
+  /** Returns the innermost scope that has {@code tableName} or, without one, {@code name}. */
+  @Nullable OuterScope findOwner(@Nullable String tableName, String name) {
+    boolean isOwner =
+        tableName != null
+            ? scope.containsTable(tableName)
+            : !scope.listMatches(null, name).isEmpty()
+                || (binder != null && binder.getBlock().itemAliases().hasItem(name));
+    return isOwner ? this : parent == null ? null : parent.findOwner(tableName, name);
+  }
+
+  /** Resolves a name that this scope owns. Returns null if its table has no such column. */
+  @Nullable ColumnReference captureName(@Nullable String tableName, String name, int position) {
+    if (scope.findField(tableName, name) instanceof Scope.Field field) {
       return captureField(field);
     }
-    return parent == null || (tableName != null && scope.containsTable(tableName))
-        ? null
-        : parent.findColumn(tableName, name, ignoreCase);
+    if (tableName != null || binder == null) {
+      return null;
+    }
+    ColumnReference column =
+        binder.deferExpression(binder.getBlock().itemAliases().bindItem(binder, name, position));
+    capturedColumns.add(column);
+    return column;
   }
 
   /** Returns the column of {@code field}, which belongs to this scope or to a parent. */

@@ -4,6 +4,7 @@ import io.sluice.columnar.ArrayCodec;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.Value;
+import io.sluice.columnar.decimal.DecimalTypes;
 import io.sluice.columnar.text.FormatSettings;
 import io.sluice.columnar.text.ParsingMemory;
 import io.sluice.columnar.text.TextParser;
@@ -196,7 +197,7 @@ final class ParameterTable {
   /**
    * Returns the literal {@code expression} parsed as {@code type}. Returns null for anything else,
    * and for a literal whose current type may have rounded it, or has given it another scale than
-   * {@code type} would.
+   * {@code type} would, or that may overflow {@code type}: only an evaluation may raise that error.
    */
   @Nullable Expression reparseLiteral(Expression expression, DataType type) {
     if (!(findSource(expression) instanceof LiteralToken(int index, DataType currentType))) {
@@ -206,8 +207,32 @@ final class ParameterTable {
     boolean exact =
         literal.numeric()
             ? keepsDigits(NumericLiterals.inferType(literal.text()), currentType, type)
+                && isInRange(literal, type)
             : currentType.kind() == TypeKind.UNKNOWN;
     return exact ? addParameter(new LiteralToken(index, type), type) : null;
+  }
+
+  /**
+   * Returns whether {@code type} holds the number {@code literal} in all executions of the plan.
+   */
+  private boolean isInRange(Literal literal, DataType type) {
+    DataType literalType = NumericLiterals.inferType(literal.text());
+    if (literalType.kind() == TypeKind.NUMERIC) {
+      // That type bounds no value, so the answer is for this one.
+      try {
+        parseConstant(readLiteral(literal), type);
+        return true;
+      } catch (QueryException e) {
+        if (e.getSqlState() != SqlState.NUMERIC_VALUE_OUT_OF_RANGE) {
+          throw e;
+        }
+        return false;
+      }
+    }
+    DataType source = DecimalTypes.convertToDecimal(literalType);
+    int carryDigitCount = source.scale() > type.scale() ? 1 : 0;
+    return type.kind() != TypeKind.DECIMAL
+        || source.precision() - source.scale() + carryDigitCount <= type.precision() - type.scale();
   }
 
   private static boolean keepsDigits(DataType literalType, DataType currentType, DataType type) {

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -54,8 +55,33 @@ record Scope(List<Field> fields, Map<String, Table> tables) {
         tableName == null ? Map.of() : Map.of(tableName, new Table(RowKind.ROW, null, null)));
   }
 
-  boolean containsTable(String tableName) {
-    return tables.containsKey(tableName);
+  /**
+   * Returns the key in {@link #tables} of the table that {@code name} denotes, or null. Only the
+   * name of a stored table or a view may differ in case: the statement itself spells an alias.
+   */
+  @Nullable String findTableName(String name) {
+    if (tables.containsKey(name)) {
+      return name;
+    }
+    List<String> storedNames =
+        tables.entrySet().stream()
+            .filter(table -> table.getValue().schemaName != null)
+            .map(Map.Entry::getKey)
+            .toList();
+    List<String> matches = Identifiers.listMatches(name, storedNames, Function.identity());
+    if (matches.size() > 1) {
+      throw new QueryException(
+          SqlState.AMBIGUOUS_ALIAS, "table reference \"" + name + "\" is ambiguous");
+    }
+    return matches.isEmpty() ? null : matches.getFirst();
+  }
+
+  @Nullable Table findTable(String name) {
+    return findTableName(name) instanceof String key ? tables.get(key) : null;
+  }
+
+  boolean containsTable(String name) {
+    return findTableName(name) != null;
   }
 
   /** Returns this scope with its tables of kind ROW changed to {@code kind}. */
@@ -74,7 +100,7 @@ record Scope(List<Field> fields, Map<String, Table> tables) {
 
   /** Throws if {@code tableName} is a table of another schema than {@code schemaName}. */
   void checkSchema(String schemaName, String tableName) {
-    if (tables.get(tableName) instanceof Table table
+    if (findTable(tableName) instanceof Table table
         && table.schemaName != null
         && !table.schemaName.equals(schemaName)) {
       throw new QueryException(
@@ -97,26 +123,30 @@ record Scope(List<Field> fields, Map<String, Table> tables) {
 
   /** Returns the fields of {@code tableName.*}, or of {@code *} if {@code tableName} is null. */
   List<Field> listFields(@Nullable String tableName) {
-    return fields.stream().filter(field -> isVisible(field, tableName)).toList();
-  }
-
-  /** Returns the only field with the given names, or null if there is none. */
-  @Nullable Field findField(@Nullable String tableName, String name, boolean ignoreCase) {
-    Field match = null;
-    for (Field field : fields) {
-      boolean nameMatches = name.equals(ignoreCase ? Identifiers.foldCase(field.name) : field.name);
-      if (nameMatches && isVisible(field, tableName)) {
-        if (match != null) {
-          throw new QueryException(
-              SqlState.AMBIGUOUS_COLUMN, "column reference \"" + name + "\" is ambiguous");
-        }
-        match = field;
-      }
+    if (tableName == null) {
+      return fields.stream().filter(field -> !field.qualifiedOnly).toList();
     }
-    return match;
+    return findTableName(tableName) instanceof String key
+        ? fields.stream().filter(field -> key.equals(field.tableName)).toList()
+        : List.of();
   }
 
-  private static boolean isVisible(Field field, @Nullable String tableName) {
-    return tableName == null ? !field.qualifiedOnly : tableName.equals(field.tableName);
+  /** Returns the fields that {@code [tableName.]name} denotes; several make it ambiguous. */
+  List<Field> listMatches(@Nullable String tableName, String name) {
+    return Identifiers.listMatches(name, listFields(tableName), Field::name);
+  }
+
+  /** Returns the only field that {@code [tableName.]name} denotes, or null if there is none. */
+  @Nullable Field findField(@Nullable String tableName, String name) {
+    List<Field> matches = listMatches(tableName, name);
+    if (matches.size() > 1) {
+      throw createAmbiguityError(name);
+    }
+    return matches.isEmpty() ? null : matches.getFirst();
+  }
+
+  static QueryException createAmbiguityError(String name) {
+    return new QueryException(
+        SqlState.AMBIGUOUS_COLUMN, "column reference \"" + name + "\" is ambiguous");
   }
 }

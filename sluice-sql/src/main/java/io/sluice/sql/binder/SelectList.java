@@ -15,10 +15,13 @@ import io.sluice.sql.ast.ExpressionNode.Literal;
 import io.sluice.sql.ast.ExpressionNode.Star;
 import io.sluice.sql.ast.QueryBody.SelectItem;
 import io.sluice.sql.ast.SyntaxEquality;
+import io.sluice.sql.parser.Identifiers;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +34,7 @@ final class SelectList {
 
   private final QueryBlock block;
   private final List<String> names = new ArrayList<>();
+  private final BitSet aliasedItems = new BitSet();
   private final List<ExpressionNode> nodes = new ArrayList<>();
   private final Map<Integer, Expression> expressions = new HashMap<>();
   private final List<Map.Entry<ExpressionNode, Expression>> subqueryKeys = new ArrayList<>();
@@ -48,6 +52,7 @@ final class SelectList {
       if (item.expression() instanceof Star star) {
         expandStar(star);
       } else {
+        aliasedItems.set(names.size(), item.alias() != null);
         names.add(ColumnNames.deriveName(item));
         nodes.add(item.expression());
       }
@@ -87,11 +92,9 @@ final class SelectList {
 
   /** Returns the item whose alias is the GROUP BY key {@code node}, or else {@code node}. */
   ExpressionNode resolveAlias(ExpressionNode node) {
-    int index =
-        node instanceof ColumnName name && !isInputName(name)
-            ? names.indexOf(name.parts().getFirst())
-            : -1;
-    return index < 0 ? node : nodes.get(index);
+    return node instanceof ColumnName name && isItemName(name)
+        ? nodes.get(listNamedItems(name.parts().getFirst()).getFirst())
+        : node;
   }
 
   /** Like {@link #resolveAlias}, and also resolves an ordinal. */
@@ -104,7 +107,41 @@ final class SelectList {
   private boolean isInputName(ExpressionNode node) {
     return node instanceof ColumnName name
         && (name.parts().size() > 1
-            || block.scope().findField(null, name.parts().getFirst(), false) != null);
+            || !block.scope().listMatches(null, name.parts().getFirst()).isEmpty());
+  }
+
+  /** Returns whether {@code name} denotes an item in a clause that prefers input columns. */
+  private boolean isItemName(ColumnName name) {
+    return !isInputName(name) && hasItem(name.parts().getFirst());
+  }
+
+  boolean hasItem(String name) {
+    return !listNamedItems(name).isEmpty();
+  }
+
+  /**
+   * Returns the indexes of the items that {@code name} denotes in a clause that prefers items. An
+   * item whose name differs in case precedes an input column only if it inherits that name.
+   */
+  private List<Integer> listNamedItems(String name) {
+    List<Scope.Field> inputs = block.scope().listMatches(null, name);
+    return Identifiers.listMatches(
+            name, IntStream.range(0, names.size()).boxed().toList(), names::get)
+        .stream()
+        .filter(index ->
+            names.get(index).equals(name)
+                || inputs.isEmpty()
+                || (!aliasedItems.get(index) && !hasSibling(inputs, names.get(index))))
+        .toList();
+  }
+
+  /** Returns whether the table of one of {@code fields} has another column {@code spelling}. */
+  private boolean hasSibling(List<Scope.Field> fields, String spelling) {
+    return block.scope().fields().stream()
+        .filter(other -> other.name().equals(spelling) && !fields.contains(other))
+        .anyMatch(other ->
+            fields.stream()
+                .anyMatch(field -> Objects.equals(field.tableName(), other.tableName())));
   }
 
   /**
@@ -150,8 +187,8 @@ final class SelectList {
   int findKeyItem(ExpressionNode node, Expression key) {
     return switch (node) {
       case Literal literal -> readOrdinal(literal, "GROUP BY") - 1;
-      case ColumnName name when !isInputName(name) && names.contains(name.parts().getFirst()) ->
-          names.indexOf(name.parts().getFirst());
+      case ColumnName name when isItemName(name) ->
+          listNamedItems(name.parts().getFirst()).getFirst();
       case ColumnName _ ->
           IntStream.range(0, nodes.size())
               .filter(index ->
@@ -211,23 +248,30 @@ final class SelectList {
 
   private void expandStar(Star star) {
     String tableName = star.qualifier().isEmpty() ? null : star.qualifier().getLast();
+    ColumnResolver resolver = new ColumnResolver(block.createBinder(Clause.SELECT));
+    Scope scope = tableName == null ? block.scope() : resolver.findScope(tableName);
+    if (scope == null) {
+      throw ColumnResolver.createMissingTableError(star.qualifier().getLast())
+          .withPosition(star.position());
+    }
     if (tableName != null && star.qualifier().size() > 1) {
-      block.scope().checkSchema(star.qualifier().get(star.qualifier().size() - 2), tableName);
+      scope.checkSchema(star.qualifier().get(star.qualifier().size() - 2), tableName);
     }
-    if (tableName != null && !block.scope().containsTable(tableName)) {
-      throw ColumnResolver.createMissingTableError(tableName).withPosition(star.position());
-    }
-    if (block.scope() == Scope.EMPTY) {
+    if (scope == Scope.EMPTY) {
       throw createError(
           SqlState.SYNTAX_ERROR, star.position(), "SELECT * with no tables specified is not valid");
     }
-    for (Scope.Field field : block.scope().listFields(tableName)) {
-      ColumnName name = new ColumnName(List.of(field.name()), star.position());
+    for (Scope.Field field : scope.listFields(tableName)) {
+      ColumnName name =
+          new ColumnName(
+              tableName == null ? List.of(field.name()) : List.of(tableName, field.name()),
+              star.position());
       block.environment().context().countExpression();
-      block.grouping().recordUse(field.column(), name);
       expressions.put(
           names.size(),
-          block.environment().context().getStoredDocuments().convertColumn(field.column()));
+          tableName == null
+              ? resolver.readColumn(field.column(), name)
+              : resolver.resolveColumn(field, star.position()));
       names.add(field.name());
       nodes.add(name);
     }
@@ -241,18 +285,16 @@ final class SelectList {
 
   private @Nullable Expression findItem(ColumnName name, Clause clause, String construct) {
     Expression match = null;
-    for (int index = 0; index < names.size(); index++) {
-      if (names.get(index).equals(name.parts().getFirst())) {
-        if (match != null && !match.equals(bindItem(index, clause))) {
-          throw createError(
-              SqlState.AMBIGUOUS_COLUMN,
-              name.position(),
-              "%s \"%s\" is ambiguous",
-              construct,
-              names.get(index));
-        }
-        match = bindItem(index, clause);
+    for (int index : listNamedItems(name.parts().getFirst())) {
+      if (match != null && !match.equals(bindItem(index, clause))) {
+        throw createError(
+            SqlState.AMBIGUOUS_COLUMN,
+            name.position(),
+            "%s \"%s\" is ambiguous",
+            construct,
+            name.parts().getFirst());
       }
+      match = bindItem(index, clause);
     }
     return match;
   }

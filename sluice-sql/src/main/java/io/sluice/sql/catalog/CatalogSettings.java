@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,10 @@ public record CatalogSettings(
 
   private static final List<String> DEFAULT_SEARCH_PATH = List.of(VisibleCatalog.DATA_SCHEMA);
   private static final Pattern SCHEMA_NAME = Pattern.compile("(?!pg_)[a-z_][a-z0-9_]{0,62}");
+
+  /** An item of a list of names. Group 1 is the content of a quoted one. */
+  private static final Pattern SEARCH_PATH_ITEM =
+      Pattern.compile("\\s*+\"((?:[^\"]++|\"\")*+)\"|[^,]++");
 
   /** Creates settings with only the default schema. */
   public CatalogSettings(Set<String> sharedTables, Map<String, View> views) {
@@ -44,9 +49,11 @@ public record CatalogSettings(
       return DEFAULT_SEARCH_PATH;
     }
     List<String> searchPath = new ArrayList<>();
-    for (String item : setting.split(",", -1)) {
-      String text = item.strip();
-      String name = text.startsWith("\"") ? text.replace("\"", "") : Identifiers.foldCase(text);
+    for (Matcher item = SEARCH_PATH_ITEM.matcher(setting); item.find(); ) {
+      String name =
+          item.group(1) != null
+              ? item.group(1).replace("\"\"", "\"")
+              : Identifiers.foldCase(item.group().strip());
       String schema = name.equals("$user") ? session.user() : name;
       if (hasSchema(schema) && !searchPath.contains(schema)) {
         searchPath.add(schema);

@@ -8,14 +8,15 @@ import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.sql.parser.Identifiers;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -138,8 +139,14 @@ public final class VisibleCatalog {
   public @Nullable View findView(List<String> parts) {
     for (String schema : listSchemas(parts)) {
       String storedName = settings.findStoredName(schema, parts.getLast());
-      View view = storedName == null ? null : views.get(storedName);
-      boolean hasTable = findTableInSchema(schema, parts.getLast()) != null;
+      CatalogTable table = findTableInSchema(schema, parts.getLast());
+      boolean hasTable = table != null;
+      View view =
+          storedName == null
+              ? null
+              : table != null && table.getStoredName().equals(storedName)
+                  ? views.get(storedName)
+                  : views.get(findSpelling(schema, storedName, views.keySet()));
       if (view != null && hasTable) {
         throw new QueryException(
             SqlState.CONFIG_FILE_ERROR, "\"" + view.name() + "\" names both a table and a view");
@@ -191,16 +198,30 @@ public final class VisibleCatalog {
 
   /** Returns the OIDs of the tables whose names need no schema. */
   public List<Long> listOidsOnSearchPath() {
-    Map<Long, CatalogTable> tables = assignOids();
-    Map<String, Long> oidsByName = new LinkedHashMap<>();
+    Map<String, Long> oids = mapRelationNamesToOids();
+    return assignOids().entrySet().stream()
+        .filter(table -> table.getKey().equals(oids.get(table.getValue().name())))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  /** Returns the OID for each name that denotes a table or view in FROM, exact spellings first. */
+  private Map<String, Long> mapRelationNamesToOids() {
+    Map<String, Map<String, Long>> oidsBySchema = new LinkedHashMap<>();
+    assignOids()
+        .forEach((oid, table) ->
+            oidsBySchema
+                .computeIfAbsent(table.schemaName(), _ -> new LinkedHashMap<>())
+                .put(table.name(), oid));
+    Map<String, Long> oids = new LinkedHashMap<>();
     for (String schema : addSystemSchema(sessionSearchPath)) {
-      tables.forEach((oid, table) -> {
-        if (table.schemaName().equals(schema)) {
-          oidsByName.putIfAbsent(table.name(), oid);
-        }
-      });
+      Identifiers.addFoldedNames(oidsBySchema.getOrDefault(schema, Map.of()))
+          .forEach(oids::putIfAbsent);
     }
-    return List.copyOf(oidsByName.values());
+    oidsBySchema.forEach((schema, tables) ->
+        Identifiers.addFoldedNames(tables)
+            .forEach((name, oid) -> oids.put(schema + "." + name, oid)));
+    return oids;
   }
 
   /** Returns the display name of each object of an identifier type such as {@code regclass}. */
@@ -214,16 +235,7 @@ public final class VisibleCatalog {
   public Map<String, Long> mapNamesToOids(String identifierType) {
     Map<String, Long> oids = new LinkedHashMap<>();
     switch (identifierType) {
-      case "regclass" -> {
-        Set<Long> unqualifiedOids = Set.copyOf(listOidsOnSearchPath());
-        assignOids()
-            .forEach((oid, table) -> {
-              if (unqualifiedOids.contains(oid)) {
-                oids.putIfAbsent(table.name(), oid);
-              }
-              oids.put(table.getQualifiedName(), oid);
-            });
-      }
+      case "regclass" -> oids.putAll(mapRelationNamesToOids());
       case "regtype" -> {
         for (PostgresType type : PostgresType.values()) {
           for (String name :
@@ -293,10 +305,7 @@ public final class VisibleCatalog {
   private List<String> listViewSchemas(String schema, String name) {
     String storedName = settings.findStoredName(schema, name);
     boolean hasTable =
-        snapshot.listTables().stream()
-            .map(TableMetadata::getName)
-            .anyMatch(other ->
-                other.equals(storedName) || Identifiers.foldCase(other).equals(storedName));
+        storedName != null && !listSpellings(schema, storedName, listTableNames()).isEmpty();
     return hasTable ? List.of(schema) : List.of(schema, DATA_SCHEMA);
   }
 
@@ -307,26 +316,47 @@ public final class VisibleCatalog {
         : findDataTable(schema, storedName);
   }
 
-  /** A name that matches no table exactly may match the only one whose name folds to it. */
   private @Nullable CatalogTable findDataTable(String schema, String name) {
-    CatalogTable table = dataTables.get(name);
+    // A session that may learn of the tables that it cannot read resolves names as any other.
+    String storedName =
+        findSpelling(
+            schema,
+            name,
+            restriction == TenantRestriction.ROWS ? listTableNames() : dataTables.keySet());
+    CatalogTable table = dataTables.get(storedName);
     if (table != null) {
       // Fails with the cause if none of the table's files gives it a schema.
-      snapshot.findTable(name);
+      snapshot.findTable(storedName);
       return table;
     }
-    if (restriction == TenantRestriction.ROWS && snapshot.findTable(name) != null) {
+    if (restriction == TenantRestriction.ROWS && snapshot.findTable(storedName) != null) {
       throw new QueryException(
           SqlState.INSUFFICIENT_PRIVILEGE,
           "sluice.tenant is set, but table \"%s\" has no tenant column and is not in --shared-tables"
-              .formatted(name));
+              .formatted(storedName));
     }
-    List<CatalogTable> matches =
-        dataTables.values().stream()
-            .filter(other ->
-                other.schemaName().equals(schema)
-                    && Identifiers.foldCase(other.getStoredName()).equals(name))
-            .toList();
-    return matches.size() == 1 ? matches.getFirst() : null;
+    return null;
+  }
+
+  private List<String> listTableNames() {
+    return snapshot.listTables().stream().map(TableMetadata::getName).toList();
+  }
+
+  /** Returns the one of {@code storedNames} that {@code name} denotes, or else {@code name}. */
+  private String findSpelling(String schema, String name, Collection<String> storedNames) {
+    List<String> matches = listSpellings(schema, name, storedNames);
+    if (matches.size() > 1) {
+      throw new QueryException(
+          SqlState.AMBIGUOUS_ALIAS,
+          "relation \"%s\" is ambiguous: it matches the names %s"
+              .formatted(name, new TreeSet<>(matches)));
+    }
+    return matches.isEmpty() ? name : matches.getFirst();
+  }
+
+  private List<String> listSpellings(String schema, String name, Collection<String> storedNames) {
+    return Identifiers.listMatches(name, storedNames, Function.identity()).stream()
+        .filter(storedName -> settings.findSchema(storedName).equals(schema))
+        .toList();
   }
 }

@@ -73,19 +73,18 @@ public final class AsOfMerge {
     divideCondition(condition);
     Inequality bound = bounds.getFirst();
     List<ColumnReference> partitionKeys =
-        keys.stream().map(key -> addComparedColumn(key.left(), key.right())).toList();
+        keys.stream()
+            .map(key ->
+                addComparedColumn(
+                    Predicates.needsGuard(key.left()) ? guardByLeftTests(key.left()) : key.left(),
+                    key.right()))
+            .toList();
     // A left row whose bound is NULL precedes all right rows.
-    Expression leftBound =
-        leftTests.isEmpty()
-            ? bound.bound()
-            : Expressions.createCall(
-                FunctionNames.CASE,
-                bound.bound().type(),
-                combineConjuncts(leftTests),
-                bound.bound(),
-                createNull(bound.bound().type()));
     SortKey order =
-        new SortKey(addComparedColumn(leftBound, bound.value()), !bound.isUpperBound(), true);
+        new SortKey(
+            addComparedColumn(guardByLeftTests(bound.bound()), bound.value()),
+            !bound.isUpperBound(),
+            true);
     ColumnReference isRight = addColumn(Expressions.FALSE, Expressions.TRUE);
 
     Map<ColumnReference, ColumnReference> outputs = new HashMap<>();
@@ -168,18 +167,19 @@ public final class AsOfMerge {
   private void divideCondition(Expression condition) {
     Set<ColumnReference> leftColumns = Plans.getOutputSet(left);
     Set<ColumnReference> rightColumns = Plans.getOutputSet(right);
+    List<Expression> nullTests = new ArrayList<>();
     for (Expression conjunct : PredicatePushdown.simplifyConjuncts(condition)) {
       if (Equality.matchSides(conjunct, leftColumns, rightColumns) instanceof Equality key
           && ComparedValues.haveCommonType(List.of(key.left(), key.right()))) {
         keys.add(key);
         if (!key.nullsMatch()) {
-          rightTests.add(createPredicate(FunctionNames.IS_NOT_NULL, key.right()));
+          nullTests.add(createPredicate(FunctionNames.IS_NOT_NULL, key.right()));
         }
       } else if (!Expressions.isVolatile(conjunct)
           && Inequality.matchSides(conjunct, rightColumns, leftColumns)
               instanceof Inequality bound) {
         bounds.add(bound);
-        rightTests.add(createPredicate(FunctionNames.IS_NOT_NULL, bound.value()));
+        nullTests.add(createPredicate(FunctionNames.IS_NOT_NULL, bound.value()));
       } else if (!Plans.readsAny(conjunct, leftColumns)) {
         rightTests.add(conjunct);
       } else if (!Plans.readsAny(conjunct, rightColumns)) {
@@ -189,12 +189,26 @@ public final class AsOfMerge {
             "an ASOF JOIN condition on both inputs that is no equality or inequality between them");
       }
     }
+    // As in any join, the conditions on one input guard its keys.
+    rightTests.addAll(nullTests);
     if (bounds.size() != 1) {
       throw new QueryException(
           SqlState.SYNTAX_ERROR,
           "ASOF JOIN needs one inequality between its inputs, but has inequality_count="
               + bounds.size());
     }
+  }
+
+  /** Returns {@code value}, or NULL for the left rows that can have no match. */
+  private Expression guardByLeftTests(Expression value) {
+    return leftTests.isEmpty()
+        ? value
+        : Expressions.createCall(
+            FunctionNames.CASE,
+            value.type(),
+            combineConjuncts(leftTests),
+            value,
+            createNull(value.type()));
   }
 
   private ColumnReference addComparedColumn(Expression leftValue, Expression rightValue) {
@@ -209,7 +223,8 @@ public final class AsOfMerge {
     return unionColumns.getLast();
   }
 
-  private static Assignment<WindowCall> carryColumn(
+  /** Assigns to {@code output} the value that {@code source} has in the matching right row. */
+  static Assignment<WindowCall> carryColumn(
       ColumnReference source, ColumnReference isRight, ColumnReference output) {
     return new Assignment<>(
         output,

@@ -8,6 +8,7 @@ import io.sluice.plan.Expressions;
 import io.sluice.plan.FunctionNames;
 import io.sluice.plan.JoinType;
 import io.sluice.plan.SortKey;
+import io.sluice.plan.WindowCall;
 import io.sluice.sql.budget.PlanningBudget;
 import io.sluice.sql.logical.Assignment;
 import io.sluice.sql.logical.ColumnAllocator;
@@ -75,6 +76,7 @@ final class OrderDerivation {
       case TableFunction function -> numberFunction(function);
       case DependentJoin join -> deriveSubqueryOrder(join);
       case Join join -> deriveJoinOrder(join);
+      case Window window when AsOfMerge.isMergeWindow(window) -> deriveAsOfOrder(window);
       case Union union -> numberBranches(union);
       case Recursion recursion -> numberIterations(recursion);
       case Aggregate distinct when isInRecursion && distinct.calls().isEmpty() ->
@@ -128,6 +130,62 @@ final class OrderDerivation {
         nested.keys(),
         nested.isUnique() && join.type() != JoinType.FULL,
         nested.isGuaranteed() && (left.keys().isEmpty() || right.keys().isEmpty()));
+  }
+
+  /**
+   * Returns the order of a nested loop for the window of an ASOF JOIN, whose own order is internal.
+   * Its tie-breakers are the order of the right input.
+   */
+  private InputOrder deriveAsOfOrder(Window window) {
+    InputOrder left = deriveBranchOrder((Union) window.input(), 0);
+    List<SortKey> keys = new ArrayList<>(left.keys());
+    List<Assignment<WindowCall>> calls = new ArrayList<>(window.calls());
+    for (SortKey key : left.isUnique() ? List.<SortKey>of() : window.tieBreakers()) {
+      ColumnReference column = allocator.allocateColumn(key.column().type());
+      calls.add(AsOfMerge.carryColumn(key.column(), window.orderKeys().getLast().column(), column));
+      keys.add(new SortKey(column, key.descending(), key.nullsFirst()));
+    }
+    return new InputOrder(
+        new Window(
+            left.plan(), window.partitionKeys(), window.orderKeys(), window.tieBreakers(), calls),
+        keys,
+        left.isUnique(),
+        left.isGuaranteed());
+  }
+
+  /** Returns the order of the rows of one input of {@code union}; the others get NULL keys. */
+  InputOrder deriveBranchOrder(Union union, int branchIndex) {
+    InputOrder branch = deriveOrder(union.inputs().get(branchIndex));
+    List<LogicalPlan> inputs = new ArrayList<>();
+    List<List<ColumnReference>> inputColumns = new ArrayList<>();
+    for (int index = 0; index < union.inputs().size(); index++) {
+      List<Assignment<Expression>> values = new ArrayList<>();
+      for (SortKey key : branch.keys()) {
+        DataType type = key.column().type();
+        values.add(
+            new Assignment<>(
+                allocator.allocateColumn(type),
+                index == branchIndex ? key.column() : Expressions.createNull(type)));
+      }
+      inputs.add(
+          Plans.addProject(
+              index == branchIndex ? branch.plan() : union.inputs().get(index), values));
+      inputColumns.add(
+          Plans.concatenateLists(
+              union.inputColumns().get(index), values.stream().map(Assignment::column).toList()));
+    }
+    List<SortKey> keys =
+        branch.keys().stream()
+            .map(key ->
+                new SortKey(
+                    allocator.allocateColumn(key.column().type()),
+                    key.descending(),
+                    key.nullsFirst()))
+            .toList();
+    List<ColumnReference> outputs =
+        Plans.concatenateLists(union.outputs(), keys.stream().map(SortKey::column).toList());
+    return new InputOrder(
+        new Union(inputs, inputColumns, outputs), keys, branch.isUnique(), branch.isGuaranteed());
   }
 
   /** Orders by branch, and then by each branch's keys, which are NULL in the other branches. */

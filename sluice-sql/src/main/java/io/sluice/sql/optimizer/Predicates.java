@@ -176,6 +176,10 @@ public final class Predicates {
           case Join join -> Plans.getSidesWithoutNullExtension(join);
           default -> List.of();
         };
+    if (plan instanceof LogicalPlan.Aggregate aggregate && aggregate.keys().isEmpty()) {
+      // Its row exists even if a test of an enclosing query's column rejects all input rows.
+      return;
+    }
     sources.forEach(source -> collectKnownTests(source, maxOperandCount, tests));
     if (plan instanceof Filter filter) {
       splitConjuncts(filter.predicate()).stream()

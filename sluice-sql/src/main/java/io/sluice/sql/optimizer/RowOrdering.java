@@ -149,8 +149,14 @@ final class RowOrdering {
   }
 
   private LogicalPlan orderWindow(Window window) {
+    // An ASOF JOIN observes only the order of its right input, and passes on that of its left one.
+    boolean isAsOfJoin = AsOfMerge.isMergeWindow(window);
     InputOrder input =
-        deriveOrder(window.input(), window.orderKeys().isEmpty() ? window.partitionKeys() : null);
+        isAsOfJoin
+            ? new OrderDerivation(allocator, fixedOrders::get, null)
+                .deriveBranchOrder((Union) window.input(), 1)
+            : deriveOrder(
+                window.input(), window.orderKeys().isEmpty() ? window.partitionKeys() : null);
     Window ordered =
         new Window(
             input.plan(),
@@ -158,7 +164,7 @@ final class RowOrdering {
             window.orderKeys(),
             Plans.concatenateLists(window.tieBreakers(), input.keys()),
             window.calls());
-    if (!input.keys().isEmpty()) {
+    if (!isAsOfJoin && !input.keys().isEmpty()) {
       List<SortKey> keys =
           Plans.concatenateLists(
               Plans.appendAscending(List.of(), window.partitionKeys()), window.orderKeys());

@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.function.Supplier;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.Token;
+import org.antlr.v4.runtime.tree.ParseTree;
 import org.jspecify.annotations.Nullable;
 
 /** Converts the parse tree of a query, and limits the depth of the resulting syntax tree. */
@@ -163,6 +164,7 @@ final class QueryBuilder {
     if (context.INTO() != null) {
       throw createUnsupported("SELECT INTO", context.INTO().getSymbol());
     }
+    rejectAmbiguousQualify(context);
     Map<String, WindowNode> windows = new LinkedHashMap<>();
     for (NamedWindowContext named : context.namedWindow()) {
       String name = named.identifier().getText();
@@ -184,6 +186,25 @@ final class QueryBuilder {
         windows,
         expressions.buildOptional(context.qualify),
         findPosition(context));
+  }
+
+  /** The grammar takes a final {@code QUALIFY (name)} for an alias with a list of one column. */
+  private static void rejectAmbiguousQualify(SelectContext context) {
+    ParseTree node = context;
+    while (node instanceof SelectContext
+        || node instanceof TableContext
+        || node instanceof TablePrimaryContext) {
+      node = node.getChild(node.getChildCount() - 1);
+    }
+    if (node instanceof TableAliasContext alias
+        && alias.getStart().getType() == SqlParser.QUALIFY
+        && Identifiers.listNames(alias.identifierList()).size() == 1) {
+      throw new QueryException(
+              SqlState.SYNTAX_ERROR,
+              "\"qualify (%s)\" may be a QUALIFY clause or a table alias with a column name; omit the parentheses, or write AS qualify"
+                  .formatted(alias.identifierList().identifier(0).getText()))
+          .withPosition(findPosition(alias));
+    }
   }
 
   private SelectItem buildSelectItem(SelectItemContext context) {

@@ -2,6 +2,7 @@ package io.sluice.sql.parser;
 
 import static java.util.stream.Collectors.joining;
 
+import io.sluice.function.string.QuotingFunctions;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.sql.ast.ExplainOptions;
@@ -80,15 +81,23 @@ final class StatementBuilder extends SqlBaseVisitor<Statement> {
   @Override
   public Statement visitSetSetting(SetSettingContext context) {
     String name = context.qualifiedName().getText().toLowerCase(Locale.ROOT);
-    return new Statement.SetSetting(
+    String setting =
         switch (name) {
           case "names" -> "client_encoding";
           case "authorization" -> "session_authorization";
           case "schema" -> "search_path";
           default -> name;
-        },
-        context.DEFAULT() == null ? joinTexts(context.settingValue(), ", ") : null,
-        context.LOCAL() != null);
+        };
+    // Each item of a search path is one exact name, whether it is a string or an identifier.
+    String value =
+        context.settingValue().stream()
+            .map(item ->
+                setting.equals("search_path") && item.NUMBER() == null
+                    ? QuotingFunctions.quoteIdentifier(item.getText())
+                    : item.getText())
+            .collect(joining(", "));
+    return new Statement.SetSetting(
+        setting, context.DEFAULT() == null ? value : null, context.LOCAL() != null);
   }
 
   @Override

@@ -68,7 +68,7 @@ class SqlParsingTest {
             new Statement.SetSetting("timezone", "UTC", false),
             new Statement.SetSetting("timezone", null, false),
             new Statement.SetSetting("sluice.tenant", "7", true),
-            new Statement.SetSetting("search_path", "a, B", false),
+            new Statement.SetSetting("search_path", "a, \"B\"", false),
             new Statement.ShowSetting("transaction_isolation"),
             new Statement.ResetSetting(null),
             new Statement.Begin(new TransactionModes("read committed", true), false),

@@ -1,0 +1,7 @@
+# An alias hid an input column in mixed case
+
+- **Found by.** A model that tested the SQL layer independently.
+- **Symptom.** With a column `Region`, `SELECT lower(region) AS region ... GROUP BY region` had 2 groups instead of 4. `QUALIFY` had the same fault.
+- **Cause.** Both clauses looked for an input column only by its exact name. `ORDER BY` and `DISTINCT ON` had the reverse fault: they missed the output `Id` of a star.
+- **Fix.** All use `Scope.listMatches` and `SelectList.listNamedItems`. An alias such as `"Day"` still does not hide the input `day` in `ORDER BY`, as in PostgreSQL.
+- **Test.** `names.test`, which `MixedCaseNamesTest` also runs on stored names in mixed case.

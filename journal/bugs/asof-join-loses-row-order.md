@@ -1,0 +1,7 @@
+# ASOF JOIN lost the order of its left input
+
+- **Found by.** A model that tested the SQL layer independently.
+- **Symptom.** `array_agg` above the join was reversed, and `DISTINCT ON` kept the oldest row of an input that was sorted newest first.
+- **Cause.** The join is a window over a union, and its result got that window's order.
+- **Fix.** `OrderDerivation` gives it the order of a nested loop: the left input's, and then that of the matching right row.
+- **Test.** `event_analytics.test`.

@@ -1,0 +1,7 @@
+# A table's name hid its column in mixed case
+
+- **Found by.** A model that tested the SQL layer independently.
+- **Symptom.** In a table `country` with a column `Country`, `count(country)` counted NULL, and `country::text` was the whole row.
+- **Cause.** The test for a whole row looked for a column only by its exact name, and ignored the select list in `QUALIFY`.
+- **Fix.** It makes the same search as any other name.
+- **Test.** `names.test`, which `MixedCaseNamesTest` also runs on stored names in mixed case.
