@@ -1,11 +1,12 @@
 package io.sluice.execution.join;
 
-import io.sluice.plan.Expression;
+import io.sluice.plan.InputColumn;
 import io.sluice.plan.JoinKey;
 import io.sluice.plan.JoinType;
 import io.sluice.plan.PlanNode;
 import io.sluice.plan.PlanNode.AggregateStep;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Recognizes the join of totals with a dimension, below an aggregation by the join key and the
@@ -42,15 +43,12 @@ final class UniqueGroups {
                       .filter(index -> index < aggregate.keyIndexes().size())
                       .count()
                   == aggregate.keyIndexes().size();
-      case PlanNode.Filter filter ->
-          isUniqueOn(filter.input(), indexes.stream().map(filter.outputIndexes()::get).toList());
-      case PlanNode.Project project ->
+      case PlanNode.Filter _, PlanNode.Project _ ->
           isUniqueOn(
-              project.input(),
+              node.getInputs().getFirst(),
               indexes.stream()
-                  .map(project.expressions()::get)
-                  .filter(Expression.ColumnReference.class::isInstance)
-                  .map(column -> ((Expression.ColumnReference) column).index())
+                  .flatMap(index -> Stream.ofNullable(InputColumn.findSource(node, index)))
+                  .map(InputColumn::columnIndex)
                   .toList());
       default -> false;
     };

@@ -14,12 +14,19 @@ import org.jspecify.annotations.Nullable;
  */
 final class Digests {
   /**
+   * Raised when the states of a release are wrong, so that they cannot serve even where the files
+   * of two builds have equal sizes and times.
+   */
+  private static final int STATE_FORMAT_VERSION = 2;
+
+  /**
    * Identifies the code and the JDK, with its time zone rules. Another build may compute other
    * states, so it uses none of this one's.
    */
   static final byte[] BUILD_DIGEST =
       computeDigest(
           List.of(
+              STATE_FORMAT_VERSION,
               Runtime.version(),
               Arrays.stream(System.getProperty("java.class.path", "").split(File.pathSeparator))
                   .sorted()

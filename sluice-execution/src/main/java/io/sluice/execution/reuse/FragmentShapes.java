@@ -70,7 +70,7 @@ public final class FragmentShapes {
         || isRowWise(node);
   }
 
-  private static boolean isRowWise(PlanNode node) {
+  static boolean isRowWise(PlanNode node) {
     return node instanceof PlanNode.Filter
         || node instanceof PlanNode.Project
         || node instanceof PlanNode.Expand

@@ -2,6 +2,7 @@ package io.sluice.execution.reuse;
 
 import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.Value;
+import io.sluice.execution.operator.OperatorTree;
 import io.sluice.execution.operator.QueryContext;
 import io.sluice.expression.CompiledExpression;
 import io.sluice.expression.ConstantContext;
@@ -9,6 +10,7 @@ import io.sluice.expression.ExpressionCompiler;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expressions;
 import io.sluice.plan.FunctionNames;
+import io.sluice.plan.InputColumn;
 import io.sluice.plan.PlanNode;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.storage.source.Int64Range;
@@ -55,17 +57,17 @@ final class TimeConditions {
       Expression operand, CompiledExpression compiledOperand, int offsetSign) {}
 
   private final List<Condition> conditions = new ArrayList<>();
-  private final PlanNode.Scan scan;
-  private final int timePosition;
 
   /**
    * Finds the conditions in {@code input} on the column of {@code scan} at {@code timePosition}.
+   * There are none if an unknown operator lies between both, so that all parameters stay in the
+   * key.
    */
   TimeConditions(PlanNode input, PlanNode.Scan scan, int timePosition) {
-    this.scan = scan;
-    this.timePosition = timePosition;
-    if (timePosition >= 0) {
-      var _ = collectConditions(input);
+    List<PlanNode> path =
+        OperatorTree.listNodes(input).stream().filter(node -> readsScan(node, scan)).toList();
+    if (timePosition >= 0 && path.stream().allMatch(TimeConditions::isKnownOperator)) {
+      var _ = collectConditions(input, scan, timePosition);
     }
   }
 
@@ -117,38 +119,43 @@ final class TimeConditions {
         time + (shifts.getMax() + 1) * MICROS_PER_SECOND);
   }
 
-  /** Returns the outputs of {@code node} that are the time column. */
-  private BitSet collectConditions(PlanNode node) {
+  private static boolean readsScan(PlanNode node, PlanNode.Scan scan) {
+    return node instanceof PlanNode.Scan source
+        ? source.scanId() == scan.scanId()
+        : node.getInputs().stream().anyMatch(input -> readsScan(input, scan));
+  }
+
+  /** Returns whether each output row of {@code node} derives from at most one row of an input. */
+  private static boolean isKnownOperator(PlanNode node) {
+    return node instanceof PlanNode.Scan
+        || node instanceof PlanNode.Join
+        || FragmentShapes.isRowWise(node);
+  }
+
+  /** Returns the outputs that are the time column, for a {@code node} that reads {@code scan}. */
+  private BitSet collectConditions(PlanNode node, PlanNode.Scan scan, int timePosition) {
     BitSet outputs = new BitSet();
-    switch (node) {
-      case PlanNode.Scan source when source.scanId() == scan.scanId() -> {
-        outputs.set(timePosition);
-        if (source.filter() instanceof Expression filter) {
-          collectConditions(filter, outputs);
-        }
-        outputs.set(timePosition, timePosition < source.outputColumnCount());
+    if (node instanceof PlanNode.Scan source) {
+      outputs.set(timePosition);
+      if (source.filter() instanceof Expression filter) {
+        collectConditions(filter, outputs);
       }
-      case PlanNode.Filter filter -> {
-        outputs.or(collectConditions(filter.input()));
-        collectConditions(filter.predicate(), outputs);
-      }
-      case PlanNode.Project project -> {
-        BitSet inputs = collectConditions(project.input());
-        for (int index = 0; index < project.expressions().size(); index++) {
-          collectConditions(project.expressions().get(index), inputs);
-          outputs.set(index, isTimeColumn(project.expressions().get(index), inputs));
-        }
-      }
-      case PlanNode.Join join -> {
-        BitSet inputs = collectConditions(join.left());
-        int leftCount = join.left().getOutputTypes().size();
-        BitSet rightInputs = collectConditions(join.right());
-        rightInputs.stream().forEach(index -> inputs.set(leftCount + index));
-        for (int index = 0; index < join.outputIndexes().size(); index++) {
-          outputs.set(index, inputs.get(join.outputIndexes().get(index)));
-        }
-      }
-      default -> node.getInputs().forEach(this::collectConditions);
+      return outputs.get(0, source.outputColumnCount());
+    }
+    int inputIndex = readsScan(node.getInputs().getFirst(), scan) ? 0 : 1;
+    BitSet inputs = collectConditions(node.getInputs().get(inputIndex), scan, timePosition);
+    if (node instanceof PlanNode.Filter filter) {
+      collectConditions(filter.predicate(), inputs);
+    } else if (node instanceof PlanNode.Project project) {
+      project.expressions().forEach(expression -> collectConditions(expression, inputs));
+    }
+    int outputCount = node.getOutputTypes().size();
+    for (int index = 0; index < outputCount; index++) {
+      outputs.set(
+          index,
+          InputColumn.findSource(node, index) instanceof InputColumn source
+              && source.inputIndex() == inputIndex
+              && inputs.get(source.columnIndex()));
     }
     return outputs;
   }

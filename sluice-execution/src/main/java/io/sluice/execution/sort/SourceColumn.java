@@ -2,6 +2,7 @@ package io.sluice.execution.sort;
 
 import io.sluice.plan.Expression;
 import io.sluice.plan.FunctionNames;
+import io.sluice.plan.InputColumn;
 import io.sluice.plan.JoinType;
 import io.sluice.plan.PlanNode;
 import org.jspecify.annotations.Nullable;
@@ -13,18 +14,15 @@ record SourceColumn(PlanNode node, int columnIndex) {
    * dropping a row there removes only output rows with that row's value.
    */
   static SourceColumn findSource(PlanNode node, int index) {
-    return switch (node) {
-      case PlanNode.Filter filter -> findSource(filter.input(), filter.outputIndexes().get(index));
-      case PlanNode.Project project
-          when project.expressions().get(index) instanceof Expression.ColumnReference column ->
-          findSource(project.input(), column.index());
-      case PlanNode.Join join
-          when !join.type().tracksRightMatches()
-              && join.type() != JoinType.SINGLE
-              && join.outputIndexes().get(index) < join.left().getOutputTypes().size() ->
-          findSource(join.left(), join.outputIndexes().get(index));
-      default -> new SourceColumn(node, index);
-    };
+    boolean keepsRowsIndependent =
+        node instanceof PlanNode.Join join
+            ? !join.type().tracksRightMatches() && join.type() != JoinType.SINGLE
+            : node instanceof PlanNode.Filter || node instanceof PlanNode.Project;
+    return keepsRowsIndependent
+            && InputColumn.findSource(node, index) instanceof InputColumn source
+            && source.inputIndex() == 0
+        ? findSource(node.getInputs().getFirst(), source.columnIndex())
+        : new SourceColumn(node, index);
   }
 
   /** Returns the literal or parameter with which this column replaces NULLs of another, or null. */

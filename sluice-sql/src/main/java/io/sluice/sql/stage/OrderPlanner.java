@@ -5,6 +5,7 @@ import io.sluice.function.aggregate.AggregateCatalog;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.ColumnReference;
 import io.sluice.plan.Expressions;
+import io.sluice.plan.InputColumn;
 import io.sluice.plan.PlanNode;
 import io.sluice.plan.ScanPredicate.Comparison;
 import io.sluice.plan.SortKey;
@@ -205,36 +206,22 @@ final class OrderPlanner {
 
   /** Returns whether the sort of a lower window has already arranged the rows of {@code node}. */
   private static boolean hasOrder(PlanNode node, List<SortKey> keys, int partitionKeyCount) {
-    List<? extends Expression> sources;
-    switch (node) {
-      case PlanNode.Sort(_, var sortKeys, _, _, int groupedKeyCount) -> {
-        return groupedKeyCount == partitionKeyCount
-            && sortKeys.size() >= keys.size()
-            && sortKeys.subList(0, keys.size()).equals(keys);
-      }
-      case PlanNode.Project project -> sources = project.expressions();
-      case PlanNode.Filter filter -> {
-        List<DataType> types = filter.input().getOutputTypes();
-        sources =
-            filter.outputIndexes().stream()
-                .map(index -> new ColumnReference(index, types.get(index)))
-                .toList();
-      }
-      case PlanNode.Window window -> {
-        return keys.stream()
-                .allMatch(key -> key.column().index() < window.input().getOutputTypes().size())
-            && hasOrder(window.input(), keys, partitionKeyCount);
-      }
-      default -> {
-        return false;
-      }
+    if (node instanceof PlanNode.Sort(_, var sortKeys, _, _, int groupedKeyCount)) {
+      return groupedKeyCount == partitionKeyCount
+          && sortKeys.size() >= keys.size()
+          && sortKeys.subList(0, keys.size()).equals(keys);
+    }
+    if (!(node instanceof PlanNode.Project
+        || node instanceof PlanNode.Filter
+        || node instanceof PlanNode.Window)) {
+      return false;
     }
     List<SortKey> inputKeys = new ArrayList<>();
     for (SortKey key : keys) {
-      if (!(sources.get(key.column().index()) instanceof ColumnReference column)) {
+      if (!(InputColumn.findSource(node, key.column().index()) instanceof InputColumn source)) {
         return false;
       }
-      inputKeys.add(key.withColumn(column));
+      inputKeys.add(key.withColumn(new ColumnReference(source.columnIndex(), key.column().type())));
     }
     return hasOrder(node.getInputs().getFirst(), inputKeys, partitionKeyCount);
   }

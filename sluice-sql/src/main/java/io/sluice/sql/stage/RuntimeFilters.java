@@ -1,6 +1,6 @@
 package io.sluice.sql.stage;
 
-import io.sluice.plan.Expression.ColumnReference;
+import io.sluice.plan.InputColumn;
 import io.sluice.plan.JoinType;
 import io.sluice.plan.PlanNode;
 import io.sluice.plan.RuntimeFilter;
@@ -17,26 +17,24 @@ final class RuntimeFilters {
    * {@code index}, or null if dropping rows at a scan would change the other rows of {@code node}.
    */
   static @Nullable PlanNode attachFilter(PlanNode node, int index, int filterId) {
+    if (node instanceof PlanNode.Scan scan) {
+      return scan.withFilters(
+          scan.filter(),
+          Plans.concatenateLists(
+              scan.runtimeFilters(), List.of(new RuntimeFilter(filterId, index))));
+    }
+    if (!(InputColumn.findSource(node, index) instanceof InputColumn source
+        && attachFilter(node.getInputs().get(source.inputIndex()), source.columnIndex(), filterId)
+            instanceof PlanNode filtered)) {
+      return null;
+    }
     return switch (node) {
-      case PlanNode.Scan scan ->
-          scan.withFilters(
-              scan.filter(),
-              Plans.concatenateLists(
-                  scan.runtimeFilters(), List.of(new RuntimeFilter(filterId, index))));
-      case PlanNode.Filter(var input, var predicate, var outputIndexes)
-          when attachFilter(input, outputIndexes.get(index), filterId)
-              instanceof PlanNode filtered ->
+      case PlanNode.Filter(_, var predicate, var outputIndexes) ->
           new PlanNode.Filter(filtered, predicate, outputIndexes);
-      case PlanNode.Project(var input, var expressions)
-          when expressions.get(index) instanceof ColumnReference column
-              && attachFilter(input, column.index(), filterId) instanceof PlanNode filtered ->
-          new PlanNode.Project(filtered, expressions);
-      case PlanNode.Aggregate(var input, var step, var keyIndexes, var calls, var types)
-          when index < keyIndexes.size()
-              && attachFilter(input, keyIndexes.get(index), filterId)
-                  instanceof PlanNode filtered ->
+      case PlanNode.Project(_, var expressions) -> new PlanNode.Project(filtered, expressions);
+      case PlanNode.Aggregate(_, var step, var keyIndexes, var calls, var types) ->
           new PlanNode.Aggregate(filtered, step, keyIndexes, calls, types);
-      case PlanNode.Join join -> attachBelowJoin(join, join.outputIndexes().get(index), filterId);
+      case PlanNode.Join join -> replaceJoinInput(join, source.inputIndex() == 0, filtered);
       default -> null;
     };
   }
@@ -59,26 +57,16 @@ final class RuntimeFilters {
         : null;
   }
 
-  private static @Nullable PlanNode attachBelowJoin(PlanNode.Join join, int index, int filterId) {
+  private static @Nullable PlanNode replaceJoinInput(
+      PlanNode.Join join, boolean isLeft, PlanNode filtered) {
     JoinType type = join.type();
-    int leftColumnCount = join.left().getOutputTypes().size();
-    PlanNode left = join.left();
-    PlanNode right = join.right();
-    if (index < leftColumnCount) {
-      left = type.keepsUnmatchedRightRows() ? null : attachFilter(left, index, filterId);
-    } else {
-      right =
-          type.keepsUnmatchedLeftRows()
-              ? null
-              : attachFilter(right, index - leftColumnCount, filterId);
-    }
-    if (left == null || right == null) {
+    if (isLeft ? type.keepsUnmatchedRightRows() : type.keepsUnmatchedLeftRows()) {
       return null;
     }
     return new PlanNode.Join(
         type,
-        left,
-        right,
+        isLeft ? filtered : join.left(),
+        isLeft ? join.right() : filtered,
         join.keys(),
         join.condition(),
         join.outputIndexes(),
