@@ -22,5 +22,5 @@ Milliseconds on a million documents of 100 bytes, 2 busy cores, the best of 5 ru
 The last row was the price: the text of `jsonb` is the canonical one. The scan now first searches the stored text for a part of the pattern that lies within one key or string, and converts only those documents and any with a backslash.
 [That takes](fleet.md#what-each-change-gained) about half of the time that `json` took. A pattern of only digits and punctuation still converts every document, because numbers are rewritten.
 
-Derived tables, views and `WITH` queries pass the stored column on.
+The binder at first placed the conversions, which [changed results](bugs/json-ties-follow-stored-text.md). The optimizer does so now.
 Structs and maps stay `json`, which keeps the order of their fields.

@@ -17,6 +17,17 @@ public record NestedType(
     Map<String, NestedType> fields,
     @Nullable NestedType element,
     @Nullable DataType keyType) {
+  /**
+   * In the JSON of a struct or map, a part of type JSON or VARIANT whose value is JSON's null. The
+   * space tells it from a part that is NULL, since that JSON has none before its other nulls.
+   */
+  public static final String NULL_DOCUMENT = " null";
+
+  /** Returns whether the part at {@code data[start]} in the JSON of a struct or map is NULL. */
+  public static boolean isNullPart(byte[] data, int start) {
+    return data[start] == 'n' && data[start - 1] != ' ';
+  }
+
   public static NestedType createScalar(DataType type) {
     return new NestedType(type, Map.of(), null, null);
   }
@@ -45,6 +56,13 @@ public record NestedType(
     return type.kind() == TypeKind.ARRAY
         ? element != null && element.containsObjects()
         : element != null || !fields.isEmpty();
+  }
+
+  /** Returns the type in SQL. JSON documents are stored as written, and are {@code jsonb}. */
+  public DataType getSqlType() {
+    return type.getScalarType().kind() == TypeKind.JSON && !containsObjects()
+        ? type.withScalarType(DataType.JSONB)
+        : type;
   }
 
   @Override

@@ -4,6 +4,7 @@ import io.sluice.columnar.ArrayCodec;
 import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.NestedType;
 import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.text.JsonScanner;
@@ -32,10 +33,17 @@ public final class JsonExtraction implements Kernel, RowFunction {
   /** Selects a string of a struct or a map. Unlike {@code ->>}, it accepts U+0000. */
   public static final String STORED_TEXT = "json.stored_text";
 
+  /**
+   * Selects a part of a struct or a map that has type JSON or VARIANT. Unlike {@code ->}, it tells
+   * NULL from JSON's null. The call has the stored type of the part.
+   */
+  public static final String STORED_DOCUMENT = "json.stored_document";
+
   /** How the arguments after the document identify the part. */
   private enum PathKind {
     KEY,
     STORED_KEY,
+    DOCUMENT_KEY,
     INDEX,
     ARRAY,
     ARGUMENTS
@@ -87,6 +95,7 @@ public final class JsonExtraction implements Kernel, RowFunction {
           PathKind.ARGUMENTS);
     }
     addFunction(registry, STORED_TEXT + "(json, text) text", PathKind.STORED_KEY);
+    addFunction(registry, STORED_DOCUMENT + "(json, text) json", PathKind.DOCUMENT_KEY);
     addFunction(registry, "subscript(jsonb, text) jsonb", PathKind.ARGUMENTS);
     registry.addKernel(
         JSONB_PATH_IN_TEXT + "(text, text[]) json",
@@ -140,7 +149,7 @@ public final class JsonExtraction implements Kernel, RowFunction {
     start = row.getStart(0);
     end = row.getEnd(0);
     switch (pathKind) {
-      case KEY, STORED_KEY -> selectMember(data, row.getValue(1).toBytes());
+      case KEY, STORED_KEY, DOCUMENT_KEY -> selectMember(data, row.getValue(1).toBytes());
       case INDEX -> {
         // A jsonb scalar counts as an array of itself.
         boolean selectsScalar =
@@ -164,7 +173,7 @@ public final class JsonExtraction implements Kernel, RowFunction {
                   copyStep(
                       row, (BytesVector) row.getVector(index + 1), row.getPosition(index + 1)));
     }
-    if (start < 0) {
+    if (start < 0 || (pathKind == PathKind.DOCUMENT_KEY && NestedType.isNullPart(data, start))) {
       row.returnNull();
     } else {
       appendValue(
@@ -179,7 +188,7 @@ public final class JsonExtraction implements Kernel, RowFunction {
 
   /** Returns the path if it is the same in all rows and cannot index an array, or else nothing. */
   private List<byte[]> listScalarKeys(Row row) {
-    if (pathKind == PathKind.INDEX || !row.areScalarsFrom(1)) {
+    if (pathKind == PathKind.INDEX || pathKind == PathKind.DOCUMENT_KEY || !row.areScalarsFrom(1)) {
       return List.of();
     }
     List<Value> steps =

@@ -2,6 +2,7 @@ package io.sluice.function.json;
 
 import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.DataType;
+import io.sluice.columnar.NestedType;
 import io.sluice.columnar.text.JsonScanner;
 import io.sluice.columnar.text.JsonTree;
 import io.sluice.columnar.text.JsonbWriter;
@@ -197,7 +198,7 @@ public final class JsonFunctions {
                 (BytesVector) target));
   }
 
-  /** Converts a list within a struct to an array of text or json; JSON's null is NULL. */
+  /** Converts a list within a struct to an array of text, json or jsonb. */
   private static void collectElements(Row row) {
     if (row.getData(0)[row.getStart(0)] == 'n') {
       row.returnNull();
@@ -205,7 +206,7 @@ public final class JsonFunctions {
     }
     BytesVector elements = (BytesVector) row.startElements();
     for (JsonScanner scanner = openContainer(row, '['); scanner.advanceItem(); ) {
-      boolean isNull = row.getData(0)[scanner.getValueStart()] == 'n';
+      boolean isNull = NestedType.isNullPart(row.getData(0), scanner.getValueStart());
       JsonExtraction.appendValue(
           row.getData(0),
           scanner.getValueStart(),

@@ -152,12 +152,12 @@ class RewriteEquivalenceTest {
   }
 
   @Test
-  void convertsStoredDocumentsAfterLimit() throws SQLException {
+  void convertsOnlyDocumentsOfFirstRanks() throws SQLException {
     assertThat(
             explainQuery(
                 "WITH w AS (TABLE documents) SELECT * FROM (TABLE w) d WHERE body IS NOT NULL ORDER BY id LIMIT 1"))
         .containsOnlyOnce("::jsonb")
-        .containsSubsequence("::jsonb", "Limit");
+        .containsSubsequence("::jsonb", "RankFilter");
     assertRewrite(
         "body->'plan'", "SELECT copy ->> 'plan' FROM (SELECT body, body AS copy FROM documents) d");
   }

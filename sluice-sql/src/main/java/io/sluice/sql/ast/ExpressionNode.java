@@ -98,6 +98,13 @@ public sealed interface ExpressionNode {
   record FunctionCall(
       String name, List<ExpressionNode> arguments, CallModifiers modifiers, int position)
       implements ExpressionNode {
+    /**
+     * The names of the SQL/JSON constructors without RETURNING, whose arguments decide their type.
+     */
+    public static final String JSON_OBJECT = "sql.json_object";
+
+    public static final String JSON_ARRAY = "sql.json_array";
+
     public FunctionCall(String name, List<ExpressionNode> arguments, int position) {
       this(name, arguments, CallModifiers.NONE, position);
     }

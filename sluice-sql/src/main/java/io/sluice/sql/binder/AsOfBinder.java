@@ -32,11 +32,6 @@ record AsOfBinder(Environment environment, FromItem left, FromItem right) {
     AsOfMerge.Result result =
         new AsOfMerge(left.plan(), right.plan(), environment.context()::allocateColumn)
             .planJoin(condition, join.kind() == JoinKind.LEFT);
-    StoredDocuments documents = environment.context().getStoredDocuments();
-    result
-        .outputs()
-        .forEach((input, output) ->
-            documents.declareColumn(output, documents.convertColumn(input).type()));
     Scope rightScope =
         join.kind() == JoinKind.LEFT
             ? right.scope().withRowKind(Scope.RowKind.NULLABLE_ROW, findWitness(condition))
@@ -62,7 +57,6 @@ record AsOfBinder(Environment environment, FromItem left, FromItem right) {
   /** The last column of USING is the inequality, and the others are equalities. */
   private Expression compareColumns(List<String> names) {
     JoinBinder.checkUsingNames(names);
-    StoredDocuments documents = environment.context().getStoredDocuments();
     List<Expression> comparisons = new ArrayList<>();
     for (String name : names) {
       comparisons.add(
@@ -73,10 +67,8 @@ record AsOfBinder(Environment environment, FromItem left, FromItem right) {
                   name.equals(names.getLast())
                       ? FunctionNames.GREATER_OR_EQUAL
                       : FunctionNames.EQUAL,
-                  documents.convertColumn(
-                      JoinBinder.findUsingField(left.scope(), name, "left").column()),
-                  documents.convertColumn(
-                      JoinBinder.findUsingField(right.scope(), name, "right").column())));
+                  JoinBinder.findUsingField(left.scope(), name, "left").column(),
+                  JoinBinder.findUsingField(right.scope(), name, "right").column()));
     }
     return Expressions.combineConjuncts(comparisons);
   }

@@ -31,7 +31,6 @@ final class BindContext {
   private final TypeResolver types;
   private final NestedValues nestedValues;
 
-  private final StoredDocuments storedDocuments = new StoredDocuments();
   private final ViewBinder views = new ViewBinder(this);
   private final ColumnAllocator allocator = new ColumnAllocator();
   private final IdentityHashMap<NamedQuery, Integer> withQueryIds = new IdentityHashMap<>();
@@ -67,10 +66,6 @@ final class BindContext {
 
   NestedValues getNestedValues() {
     return nestedValues;
-  }
-
-  StoredDocuments getStoredDocuments() {
-    return storedDocuments;
   }
 
   ColumnAllocator getAllocator() {
@@ -120,7 +115,7 @@ final class BindContext {
       throw QueryException.createUnsupported("mutual recursion between WITH queries")
           .withPosition(definition.position());
     }
-    Relation relation = storedDocuments.restoreColumns(binder.get());
+    Relation relation = binder.get();
     activeWithQueries.remove(definition);
 
     int queryId = withQueryIds.computeIfAbsent(definition, _ -> withQueryIds.size());

@@ -45,7 +45,12 @@ final class ColumnNames {
     return switch (node) {
       case ColumnName name -> name.parts().getLast();
       case FieldAccess access -> access.name();
-      case FunctionCall call -> call.name();
+      case FunctionCall call ->
+          switch (call.name()) {
+            case FunctionCall.JSON_OBJECT -> "json_object";
+            case FunctionCall.JSON_ARRAY -> "json_array";
+            default -> call.name();
+          };
       case Cast cast -> findInheritedName(cast.operand());
       case Subscript subscript -> findInheritedName(subscript.operand());
       case Slice slice -> findInheritedName(slice.operand());

@@ -273,7 +273,7 @@ final class ColumnResolver {
     if (binder.getClause().followsGrouping()) {
       block.grouping().recordUse(column, name);
     }
-    return binder.getContext().getStoredDocuments().convertColumn(column);
+    return column;
   }
 
   private Expression selectFields(Expression struct, List<String> fieldNames, boolean asText) {

@@ -30,6 +30,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -66,11 +67,8 @@ final class FromBinder {
         case NamedTable named -> bindNamedTable(named);
         case DerivedTable derived ->
             applyAlias(
-                context
-                    .getStoredDocuments()
-                    .restoreColumns(
-                        new QueryBinder(derived.lateral() ? lateralEnvironment : environment)
-                            .bindQuery(derived.query())),
+                new QueryBinder(derived.lateral() ? lateralEnvironment : environment)
+                    .bindQuery(derived.query()),
                 null,
                 derived.alias());
         case TableNode.TableFunction function when !function.columnTypes().isEmpty() ->
@@ -112,9 +110,7 @@ final class FromBinder {
     View view = context.getCatalog().findView(named.parts());
     if (view != null) {
       return nameRelation(
-          context.getStoredDocuments().restoreColumns(context.getViews().bindView(view)),
-          context.getCatalog().findSchema(view),
-          named);
+          context.getViews().bindView(view), context.getCatalog().findSchema(view), named);
     }
     CatalogTable table = context.getCatalog().findTable(named.parts());
     if (table == null) {
@@ -123,14 +119,15 @@ final class FromBinder {
           "relation \"" + String.join(".", named.parts()) + "\" does not exist");
     }
     List<ColumnReference> columns =
-        table.columns().stream().map(column -> context.allocateColumn(column.type())).toList();
+        IntStream.range(0, table.columns().size())
+            .mapToObj(index -> context.allocateColumn(table.getSqlType(index)))
+            .toList();
     for (int index = 0; index < columns.size(); index++) {
       context
           .getNestedValues()
           .declareTableColumn(columns.get(index), table.columns().get(index).nestedType());
       context.getTypes().getPrecisions().declarePrecision(columns.get(index));
       context.getTypes().getPaddedText().declareTableColumn(columns.get(index));
-      context.getStoredDocuments().declareColumn(columns.get(index), table.getSqlType(index));
     }
     LogicalPlan plan =
         table.isVirtual()

@@ -116,6 +116,8 @@ final class FunctionBinder {
       case FunctionNames.COALESCE -> bindScalar(name, binder.bindAlternatives(call.arguments()));
       case "nullif" -> bindScalar(name, call.arguments().stream().map(binder::bindShared).toList());
       case "position" -> bindScalar("strpos", binder.bindAll(call.arguments()));
+      case FunctionCall.JSON_OBJECT -> bindJsonConstructor("_build_object", call);
+      case FunctionCall.JSON_ARRAY -> bindJsonConstructor("_build_array", call);
       case "row_to_json" -> bindScalar("to_json", bindJsonArguments(binder, call));
       case "to_json",
           "to_jsonb",
@@ -128,6 +130,13 @@ final class FunctionBinder {
       default ->
           bindScalar(name, binder.bindAll(CastBinder.removePathCast(name, call.arguments())));
     };
+  }
+
+  /** As in PostgreSQL, the result is {@code jsonb} if any argument is. */
+  private Expression bindJsonConstructor(String nameSuffix, FunctionCall call) {
+    List<Expression> arguments = bindJsonArguments(binder, call);
+    boolean hasJsonb = arguments.stream().anyMatch(value -> value.type().equals(DataType.JSONB));
+    return bindScalar((hasJsonb ? "jsonb" : "json") + nameSuffix, arguments);
   }
 
   /** Returns the arguments of an aggregate or window call: none for {@code count(*)}. */
@@ -314,7 +323,6 @@ final class FunctionBinder {
     if (call.name().equals("count") && !call.modifiers().distinct()) {
       return listArguments(call).stream()
           .map(new ColumnResolver(operandBinder)::resolveCountArgument)
-          .map(operandBinder.getContext().getStoredDocuments()::removeConversion)
           .toList();
     }
     return call.name().startsWith("json")

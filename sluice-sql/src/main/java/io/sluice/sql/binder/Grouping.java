@@ -167,7 +167,7 @@ final class Grouping {
 
   /** Returns the column that has the value of the input {@code column} after grouping. */
   ColumnReference findKeyColumn(ColumnReference column) {
-    return keyColumns.getOrDefault(context.getStoredDocuments().convertColumn(column), column);
+    return keyColumns.getOrDefault(column, column);
   }
 
   /** Binds GROUPING: a bit for each argument, which is set if the row's set omits that key. */

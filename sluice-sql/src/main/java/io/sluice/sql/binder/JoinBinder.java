@@ -24,7 +24,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** Joins two bound FROM items. */
 final class JoinBinder {
@@ -146,10 +145,7 @@ final class JoinBinder {
       Scope.Field leftField = findUsingField(left.scope(), name, "left");
       Scope.Field rightField = findUsingField(right.scope(), name, "right");
       hiddenFields.addAll(List.of(leftField, rightField));
-      List<Expression> pair =
-          Stream.of(leftField, rightField)
-              .map(field -> context.getStoredDocuments().convertColumn(field.column()))
-              .toList();
+      List<Expression> pair = List.of(leftField.column(), rightField.column());
       List<Expression> unified = context.getTypes().unifyTypes("JOIN/USING", pair);
       unifiedPairs.add(unified);
       equalities.add(context.getTypes().resolveCall(FunctionNames.EQUAL, pair));

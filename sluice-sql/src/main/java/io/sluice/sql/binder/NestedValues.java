@@ -30,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  * ObjectTypes} tracks the types of their parts. A part of any other JSON value is text.
  */
 final class NestedValues {
+  private static final DataType DOCUMENT_LIST = DataType.createArray(DataType.JSONB);
+
   private final TypeResolver types;
   private final ObjectTypes objectTypes;
 
@@ -239,12 +241,25 @@ final class NestedValues {
   }
 
   private Expression selectPart(Expression object, Set<NestedType> candidates, Expression key) {
-    List<DataType> partTypes =
+    List<NestedType> parts =
         candidates.stream()
             .flatMap(candidate -> Stream.ofNullable(ObjectTypes.findPartType(candidate, key)))
-            .map(NestedType::type)
-            .distinct()
             .toList();
+    List<DataType> partTypes = parts.stream().map(NestedType::type).distinct().toList();
+    if (parts.stream().allMatch(part -> part.getSqlType().equals(DataType.JSONB))) {
+      DataType storedType = partTypes.size() == 1 ? partTypes.getFirst() : DataType.JSON;
+      return Expressions.convertType(
+          Expressions.createCall(JsonExtraction.STORED_DOCUMENT, storedType, object, key),
+          DataType.JSONB);
+    }
+    if (parts.stream().allMatch(part -> part.getSqlType().equals(DOCUMENT_LIST))) {
+      DataType storedType =
+          partTypes.size() == 1 ? partTypes.getFirst() : DataType.createArray(DataType.JSON);
+      return Expressions.convertType(
+          Expressions.createCall(
+              ObjectTypes.LIST_ELEMENTS, storedType, types.resolveCall("->", object, key)),
+          DOCUMENT_LIST);
+    }
     DataType type = partTypes.getFirst();
     for (DataType partType : partTypes) {
       type = findExactCommonType(type, partType);

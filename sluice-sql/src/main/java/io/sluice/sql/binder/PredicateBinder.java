@@ -89,12 +89,7 @@ final class PredicateBinder {
     List<Expression> tests = new ArrayList<>();
     List<Expression> columns = new ColumnResolver(binder).resolveRowColumns(test.operand());
     for (Expression field : columns != null ? columns : bindFields(test.operand())) {
-      // After grouping, only the converted value exists.
-      Expression value =
-          binder.getClause().followsGrouping()
-              ? field
-              : context.getStoredDocuments().removeConversion(field);
-      tests.add(Expressions.createPredicate(name, types.resolveUntyped(value)));
+      tests.add(Expressions.createPredicate(name, types.resolveUntyped(field)));
     }
     return Expressions.combineConjuncts(tests);
   }
@@ -354,7 +349,14 @@ final class PredicateBinder {
     if (symbol.startsWith("!~~")) {
       return negatePredicate(applyOperator(symbol.substring(1), operands));
     }
-    return types.resolveCall(PATTERN_FUNCTIONS.getOrDefault(symbol, symbol), operands);
+    Call call = types.resolveCall(PATTERN_FUNCTIONS.getOrDefault(symbol, symbol), operands);
+    // As a constant, the key equals that of value.field, so GROUP BY matches either form.
+    return (symbol.equals("->") || symbol.equals("->>"))
+            && call.getArgument(1).type().equals(DataType.TEXT)
+            && types.readLiteral(call.getArgument(1)) instanceof String key
+        ? Expressions.createCall(
+            symbol, call.type(), call.getArgument(0), TypeResolver.createText(key))
+        : call;
   }
 
   /** The elements of an untyped array must not be rounded to the scale of the operand. */

@@ -120,10 +120,6 @@ final class SelectBinder {
     if (qualify != null) {
       builder.addFilter(qualify);
     }
-    StoredDocuments documents = context.getStoredDocuments();
-    if (!grouped && !select.distinct()) {
-      outputs.replaceAll(output -> documents.postponeConversion(output, builder));
-    }
     SetReturningCalls functions = block.setReturningCalls();
     boolean sortsBeforeFunctions =
         !order.isEmpty()
@@ -157,7 +153,6 @@ final class SelectBinder {
               .toList();
     }
     addSortAndLimit(sortKeys, columns, sortsBeforeFunctions);
-    columns = columns.stream().map(column -> documents.projectColumn(column, builder)).toList();
     columns = selectList.applyCastPrecisions(columns);
     LogicalPlan plan = builder.buildPlan();
     if (combinesRows && sortKeys.isEmpty() && Plans.isVolatile(plan) && Plans.isCorrelated(plan)) {

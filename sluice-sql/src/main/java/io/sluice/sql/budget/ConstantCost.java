@@ -38,6 +38,7 @@ public final class ConstantCost {
           "->",
           "->>",
           JsonExtraction.STORED_TEXT,
+          JsonExtraction.STORED_DOCUMENT,
           "array",
           "subscript",
           "array_position",

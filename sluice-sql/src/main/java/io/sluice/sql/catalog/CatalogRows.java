@@ -163,7 +163,8 @@ public final class CatalogRows {
 
   private Map<String, Object> describeColumn(long tableOid, CatalogTable table, int index) {
     Map<String, Object> row = describeTable(tableOid, table);
-    DataType type = table.getSqlType(index);
+    DataType type =
+        catalog.isView(table) ? table.columns().get(index).type() : table.getSqlType(index);
     PostgresType scalarType = PostgresType.findBaseType(type);
     boolean array = type.kind() == TypeKind.ARRAY;
     putAll(row, table.columns().get(index).name(), "attname", "column_name");

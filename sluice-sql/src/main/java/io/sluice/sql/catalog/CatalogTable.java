@@ -2,7 +2,9 @@ package io.sluice.sql.catalog;
 
 import io.sluice.columnar.Column;
 import io.sluice.columnar.DataType;
+import io.sluice.columnar.NestedType;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * A table as one session sees it.
@@ -17,15 +19,12 @@ public record CatalogTable(
         && VisibleCatalog.BUILT_IN_SCHEMA_OIDS.containsKey(schemaName);
   }
 
-  /**
-   * Returns the type that SQL gives the column at {@code index}. A column of JSON documents is
-   * stored as written, and is {@code jsonb}, the only type that ORMs map.
-   */
+  /** Returns the type that SQL gives the column at {@code index} of a table, not of a view. */
   public DataType getSqlType(int index) {
     Column column = columns.get(index);
-    return column.type().equals(DataType.JSON) && column.nestedType() == null
-        ? DataType.JSONB
-        : column.type();
+    return Objects.requireNonNullElseGet(
+            column.nestedType(), () -> NestedType.createPlain(column.type()))
+        .getSqlType();
   }
 
   public String getQualifiedName() {

@@ -62,7 +62,8 @@ public sealed interface LogicalPlan {
 
   /**
    * A table of the catalog, with all its columns and then any derived ones. {@code outputs} has one
-   * entry for each of {@code columns}.
+   * entry for each of {@code columns}. In a bound plan, the output of a column of JSON documents is
+   * {@code jsonb}; the optimizer adds the conversion.
    */
   record Scan(String tableName, List<Column> columns, List<ColumnReference> outputs)
       implements Leaf {}

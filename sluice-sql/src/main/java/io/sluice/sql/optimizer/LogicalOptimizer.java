@@ -32,6 +32,7 @@ public final class LogicalOptimizer {
     plan = OuterValues.correlateVolatileCalls(plan, allocator);
     plan = RowOrdering.makeOrdersExplicit(plan, query.outputs(), allocator);
     plan = TieBreaking.chooseTieBreakers(plan, query.outputs());
+    plan = DocumentConversion.addConversions(plan, query.outputs(), allocator, estimator);
     plan = ExactCountSubstitution.substituteCounts(plan, estimator);
     plan = DistinctRepresentatives.filterRepresentatives(plan, allocator);
     plan = NondeterministicSharing.shareSubplans(plan, allocator, this::decorrelatePlan);

@@ -36,7 +36,7 @@ final class PathPushdown {
   private static final int MAX_PATH_LENGTH = 256;
   private static final int MAX_KEY_COUNT = 8;
   private static final Set<String> MEMBER_OPERATORS =
-      Set.of("->", "->>", JsonExtraction.STORED_TEXT);
+      Set.of("->", "->>", JsonExtraction.STORED_TEXT, JsonExtraction.STORED_DOCUMENT);
 
   /** The extractions whose keys may also be the indexes of arrays. */
   private static final Set<String> PATH_FUNCTIONS =
@@ -105,7 +105,9 @@ final class PathPushdown {
         plan,
         node -> {
           if (node instanceof LogicalPlan.Project project) {
-            project.assignments().forEach(this::recordJsonbOrigin);
+            project
+                .assignments()
+                .forEach(assignment -> recordJsonbOrigin(assignment, project.input()));
           }
         });
     // A derived column would not pass an aggregation of which its base is a key.
@@ -119,11 +121,16 @@ final class PathPushdown {
         });
   }
 
-  private void recordJsonbOrigin(Assignment<Expression> assignment) {
+  /**
+   * The origin must be a column of {@code input}. An outer join can replace the cast of an outer
+   * reference with NULL and keep its origin.
+   */
+  private void recordJsonbOrigin(Assignment<Expression> assignment, LogicalPlan input) {
     if (assignment.value() instanceof Call cast
         && cast.name().equals(FunctionNames.CAST)
         && cast.type().equals(DataType.JSONB)
-        && cast.getArgument(0) instanceof ColumnReference origin) {
+        && cast.getArgument(0) instanceof ColumnReference origin
+        && input.getOutputs().contains(origin)) {
       jsonbOrigins.put(assignment.column(), origin);
     }
   }
@@ -209,10 +216,12 @@ final class PathPushdown {
     if (part == null) {
       return null;
     }
+    if (Expressions.isCall(extraction, JsonExtraction.STORED_DOCUMENT)) {
+      return isCast ? null : deriveColumn(part, call.type(), true);
+    }
     boolean isText = extraction.type().equals(DataType.TEXT);
-    // A jsonb number has no negative zero.
-    boolean losesSign = call.type().isFloatingPoint() && readsJsonb(extraction);
-    if (isText && !losesSign && call.type().equals(part.findScalarType())) {
+    // A typed column skips the cast to jsonb, which rewrites numbers, arrays and objects.
+    if (isText && !readsJsonb(extraction) && call.type().equals(part.findScalarType())) {
       return deriveColumn(part, call.type(), true);
     }
     Expression json = isCast ? null : deriveColumn(part, DataType.TEXT, false);
@@ -252,7 +261,7 @@ final class PathPushdown {
   private Call pushKeyFunction(Call call) {
     // Unlike an extraction, these functions tell JSON's null from NULL.
     if (!readsOnlyKeys(call)
-        || Expressions.isCall(call.getArgument(0), "nullif")
+        || selectsNullablePart(call.getArgument(0))
         || !(matchDocument(call.getArgument(0)) instanceof Part document
             && deriveColumn(
                     document.appendKeys(List.of(ColumnPath.ONLY_KEYS)), DataType.TEXT, false)
@@ -262,6 +271,16 @@ final class PathPushdown {
     List<Expression> arguments = new ArrayList<>(call.arguments());
     arguments.set(0, Expressions.convertType(keys, call.getArgument(0).type()));
     return new Call(call.name(), arguments, call.type());
+  }
+
+  /**
+   * Returns whether {@code document} is a part of a struct, whose NULL is stored as JSON's null.
+   */
+  private static boolean selectsNullablePart(Expression document) {
+    return document instanceof Call call
+        && (call.name().equals(FunctionNames.CAST)
+            ? selectsNullablePart(call.getArgument(0))
+            : call.name().equals("nullif") || call.name().equals(JsonExtraction.STORED_DOCUMENT));
   }
 
   private static boolean readsJsonb(Expression extraction) {
@@ -294,6 +313,11 @@ final class PathPushdown {
           new Part(column, source, List.of());
       case ColumnReference column when jsonbOrigins.get(column) instanceof ColumnReference origin ->
           matchDocument(origin);
+      case Call cast
+          when cast.name().equals(FunctionNames.CAST)
+              && cast.type().equals(DataType.JSONB)
+              && Expressions.isCall(cast.getArgument(0), JsonExtraction.STORED_DOCUMENT) ->
+          matchExtraction(cast.getArgument(0));
       // A derived column has the stored text, which a cast from jsonb does not restore.
       case Call cast when cast.name().equals(FunctionNames.CAST) ->
           isJson(cast.type())

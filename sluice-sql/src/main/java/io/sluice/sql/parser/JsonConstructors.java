@@ -32,16 +32,12 @@ final class JsonConstructors {
               SqlState.SYNTAX_ERROR, "function %s does not take SQL/JSON clauses".formatted(name))
           .withPosition(position);
     }
-    TypeName type =
-        call.dataType() == null
-            ? new TypeName("json", List.of(), false, position)
-            : TypeBuilder.buildType(call.dataType());
+    TypeName type = call.dataType() == null ? null : TypeBuilder.buildType(call.dataType());
     // JSON_ARRAY omits NULLs unless it has NULL ON NULL.
     boolean keepsNulls =
         isObject || (name.equals("json_array") && (call.ON() != null || arguments.isEmpty()));
     if (!keepsNulls
-        || type.array()
-        || !type.name().matches("jsonb?")
+        || (type != null && (type.array() || !type.name().matches("jsonb?")))
         || hasModifier(call)
         || arguments.stream()
             .anyMatch(argument ->
@@ -51,7 +47,11 @@ final class JsonConstructors {
       throw createUnsupported("this SQL/JSON syntax in " + name, call.getStart());
     }
     return new ExpressionNode.FunctionCall(
-        type.name() + (isObject ? "_build_object" : "_build_array"),
+        type == null
+            ? (isObject
+                ? ExpressionNode.FunctionCall.JSON_OBJECT
+                : ExpressionNode.FunctionCall.JSON_ARRAY)
+            : type.name() + (isObject ? "_build_object" : "_build_array"),
         arguments.stream()
             .flatMap(argument -> argument.expression().stream())
             .map(builder::visit)

@@ -2,6 +2,7 @@ package io.sluice.storage.parquet;
 
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Value;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.Set;
@@ -70,18 +71,16 @@ public sealed interface FieldProjection {
 
     @Override
     public List<ParquetField.Primitive> listLeaves() {
-      List<ParquetField.Primitive> leaves =
-          members.values().stream().flatMap(member -> member.listLeaves().stream()).toList();
+      List<ParquetField.Primitive> leaves = new ArrayList<>();
+      for (FieldProjection member : members.values()) {
+        leaves.addAll(member.listLeaves());
+      }
       return leaves.isEmpty() ? field.listLeaves().subList(0, 1) : leaves;
     }
   }
 
   /** A variant, which is assembled from all fields of its {@code group}. */
-  record Variant(Struct group) implements FieldProjection {
-    @Override
-    public DataType type() {
-      return DataType.JSONB;
-    }
+  record Variant(DataType type, Struct group) implements FieldProjection {
 
     @Override
     public List<ParquetField.Primitive> listLeaves() {

@@ -3,6 +3,7 @@ package io.sluice.storage.parquet;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.DataType;
+import io.sluice.columnar.NestedType;
 import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.text.JsonScanner;
@@ -87,7 +88,8 @@ final class JsonValueWriter {
       generator.writeBoolean(value.toLong() != 0);
     } else if (type.kind() == TypeKind.JSON || type.kind() == TypeKind.JSONB) {
       checkJson(value.toBytes());
-      generator.writeRawValue(value.toText());
+      boolean isJsonNull = value.toBytes()[scanner.getValueStart()] == 'n';
+      generator.writeRawValue(isJsonNull ? NestedType.NULL_DOCUMENT : value.toText());
     } else if (type.isNumeric() && (!type.isFloatingPoint() || Double.isFinite(value.toDouble()))) {
       generator.writeNumber(TextFormatter.formatStoredValue(type, value));
     } else {

@@ -233,10 +233,10 @@ final class NestedReader implements ColumnReader {
         if (untyped instanceof Map<?, ?> remainder) {
           remainder.forEach((name, value) -> members.put((String) name, value));
         }
-        object
-            .members()
-            .forEach((name, member) ->
-                members.compute(variants.reserveText(name), (_, _) -> readShredded(member)));
+        for (Map.Entry<String, FieldProjection> member : object.members().entrySet()) {
+          Object value = readShredded(member.getValue());
+          members.compute(variants.reserveText(member.getKey()), (_, _) -> value);
+        }
         yield members;
       }
       default -> throw new MalformedParquetException("value and typed_value of a VARIANT conflict");

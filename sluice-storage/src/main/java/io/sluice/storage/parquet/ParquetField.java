@@ -3,13 +3,17 @@ package io.sluice.storage.parquet;
 import io.netty.buffer.ByteBufUtil;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.NestedType;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** A node of a file's schema, with Parquet's list and map conventions resolved. */
+/**
+ * A node of a file's schema, with Parquet's list and map conventions resolved. A shredded variant
+ * has up to 1,200 levels, so recursive methods use loops: a stream takes many stack frames.
+ */
 public sealed interface ParquetField {
   int BYTES_PER_FIELD = 256;
 
@@ -34,15 +38,13 @@ public sealed interface ParquetField {
           NestedType.createScalar(
               primitive.isNullType() ? DataType.UNKNOWN : primitive.getDataType());
       case Struct variant when variant.isVariant() -> NestedType.createScalar(DataType.JSONB);
-      case Struct struct ->
-          NestedType.createStruct(
-              struct.members().stream()
-                  .collect(
-                      Collectors.toMap(
-                          Member::name,
-                          member -> member.field().buildNestedType(isUntyped),
-                          (first, _) -> first,
-                          LinkedHashMap::new)));
+      case Struct struct -> {
+        Map<String, NestedType> fields = new LinkedHashMap<>();
+        for (Member member : struct.members()) {
+          fields.putIfAbsent(member.name(), member.field().buildNestedType(isUntyped));
+        }
+        yield NestedType.createStruct(fields);
+      }
       case Repeated map when map.isMap() ->
           NestedType.createMap(
               isUntyped.test(map.getKey()) ? DataType.UNKNOWN : map.getKey().getDataType(),
@@ -60,8 +62,13 @@ public sealed interface ParquetField {
         + switch (this) {
           case Primitive leaf ->
               leaf.unsupportedFeature() == null ? 0 : leaf.unsupportedFeature().length();
-          case Struct struct ->
-              struct.members().stream().mapToLong(Member::estimateRetainedBytes).sum();
+          case Struct struct -> {
+            long byteCount = 0;
+            for (Member member : struct.members()) {
+              byteCount += member.estimateRetainedBytes();
+            }
+            yield byteCount;
+          }
           case Repeated repeated -> repeated.element().estimateRetainedBytes();
         };
   }
@@ -125,7 +132,11 @@ public sealed interface ParquetField {
 
     @Override
     public List<Primitive> listLeaves() {
-      return members.stream().flatMap(member -> member.field().listLeaves().stream()).toList();
+      List<Primitive> leaves = new ArrayList<>();
+      for (Member member : members) {
+        leaves.addAll(member.field().listLeaves());
+      }
+      return leaves;
     }
   }
 

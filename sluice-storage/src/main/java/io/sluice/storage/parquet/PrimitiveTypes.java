@@ -53,6 +53,19 @@ final class PrimitiveTypes {
     };
   }
 
+  /** Returns whether the specification of shredded variants has a scalar for the leaf's values. */
+  static boolean isVariantType(SchemaElement element) {
+    LogicalType logical = getLogicalType(element);
+    return switch (element.getType()) {
+      case INT96 -> false;
+      case FIXED_LEN_BYTE_ARRAY -> logical.isSetDECIMAL() || logical.isSetUUID();
+      default ->
+          !logical.isSetJSON()
+              && element.getConverted_type() != ConvertedType.JSON
+              && !(logical.isSetINTEGER() && !logical.getINTEGER().isIsSigned());
+    };
+  }
+
   private static PrimitiveType resolveInteger(SchemaElement element, LogicalType logical) {
     boolean isWide = element.getType() == Type.INT64;
     if (logical.isSetDATE() || element.getConverted_type() == ConvertedType.DATE) {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.apache.parquet.format.ConvertedType;
@@ -15,6 +16,11 @@ import org.jspecify.annotations.Nullable;
 /** Builds the field tree from the depth-first list of schema elements in a footer. */
 final class SchemaParser {
   private static final int MAX_DEPTH = 100;
+
+  /** A shredded array takes three levels of the schema. */
+  private static final int MAX_VARIANT_DEPTH = 3 * VariantDecoder.MAX_DEPTH + 1;
+
+  private static final Set<String> VARIANT_FIELD_NAMES = Set.of("metadata", "value", "typed_value");
 
   private final Iterator<SchemaElement> elements;
   private final DurationColumns durations;
@@ -30,7 +36,7 @@ final class SchemaParser {
   static ParquetField.Struct parseSchema(FileMetaData metadata) {
     SchemaParser parser = new SchemaParser(metadata);
     ParquetField.Struct root =
-        parser.parseStruct(parser.markUnsupported(parser.readNode(0), null), 0, 0, false);
+        parser.parseStruct(parser.markUnsupported(parser.readRoot(), null), 0, 0, false);
     PandasColumns pandas = new PandasColumns(parser.conventions.getEntry("pandas"));
     List<ParquetField.Member> columns = new ArrayList<>();
     for (ParquetField.Member column : root.members()) {
@@ -44,7 +50,10 @@ final class SchemaParser {
   }
 
   private record Node(
-      SchemaElement element, List<Node> children, @Nullable String unsupportedFeature) {
+      SchemaElement element,
+      List<Node> children,
+      boolean isVariant,
+      @Nullable String unsupportedFeature) {
     String getName() {
       return element.getName();
     }
@@ -58,20 +67,97 @@ final class SchemaParser {
     }
 
     boolean hasLeaves() {
-      return children.isEmpty() ? element.isSetType() : children.stream().anyMatch(Node::hasLeaves);
+      for (Node child : children) {
+        if (child.hasLeaves()) {
+          return true;
+        }
+      }
+      return children.isEmpty() && element.isSetType();
+    }
+
+    Node withChildren(List<Node> newChildren) {
+      return new Node(element, newChildren, isVariant, unsupportedFeature);
     }
   }
 
+  private Node readRoot() {
+    return markVariants(readNode(0), conventions.parseSparkSchema(), 0);
+  }
+
   private Node readNode(int depth) {
-    if (depth > MAX_DEPTH || !elements.hasNext()) {
-      throw new MalformedParquetException("schema is incomplete or deeper than " + MAX_DEPTH);
+    if (depth > MAX_DEPTH + MAX_VARIANT_DEPTH || !elements.hasNext()) {
+      throw new MalformedParquetException(
+          "schema is incomplete or deeper than " + (MAX_DEPTH + MAX_VARIANT_DEPTH));
     }
     SchemaElement element = elements.next();
     List<Node> children = new ArrayList<>();
     for (int index = 0; index < element.getNum_children(); index++) {
       children.add(readNode(depth + 1));
     }
-    return new Node(element, children, null);
+    return new Node(element, children, false, null);
+  }
+
+  /** Marks the outermost variants. The fields of a shredded object may have any names. */
+  private static Node markVariants(Node node, SparkType sparkType, int depth) {
+    if (depth > MAX_DEPTH) {
+      throw new MalformedParquetException("schema is deeper than " + MAX_DEPTH);
+    }
+    if (node.children().isEmpty()) {
+      return node;
+    }
+    SchemaElement element = node.element();
+    List<String> names = node.listChildNames();
+    if ((element.isSetLogicalType() && element.getLogicalType().isSetVARIANT())
+        || (sparkType.isVariant()
+            && names.contains("metadata")
+            && VARIANT_FIELD_NAMES.containsAll(names))) {
+      return new Node(element, markShreddedTypes(node, 0).children(), true, null);
+    }
+    if (hasEntries(node)) {
+      Node entries = node.children().getFirst();
+      SparkType entryType = sparkType.getElementType();
+      return node.withChildren(
+          List.of(
+              isElementWrapper(node, entries)
+                  ? entries.withChildren(
+                      List.of(markVariants(entries.children().getFirst(), entryType, depth + 2)))
+                  : markVariants(entries, entryType, depth + 1)));
+    }
+    Map<String, SparkType> fieldTypes = sparkType.indexFields();
+    List<Node> children = new ArrayList<>();
+    for (Node child : node.children()) {
+      children.add(
+          markVariants(
+              child, fieldTypes.getOrDefault(child.getName(), SparkType.UNKNOWN), depth + 1));
+    }
+    return node.withChildren(children);
+  }
+
+  /**
+   * Marks the leaves in a variant whose type is unsupported. {@code depth} counts two groups for
+   * each shredded object or array.
+   */
+  private static Node markShreddedTypes(Node node, int depth) {
+    if (depth > 2 * VariantDecoder.MAX_DEPTH + 1) {
+      throw new MalformedParquetException(
+          "a shredded VARIANT exceeds max_depth=" + VariantDecoder.MAX_DEPTH);
+    }
+    SchemaElement element = node.element();
+    if (node.children().isEmpty()) {
+      return !element.isSetType() || PrimitiveTypes.isVariantType(element)
+          ? node
+          : new Node(
+              element,
+              List.of(),
+              false,
+              "a VARIANT that is shredded into an unsigned integer or another type that no VARIANT has");
+    }
+    boolean hasWrapper = hasEntries(node) && isElementWrapper(node, node.children().getFirst());
+    List<Node> children = new ArrayList<>();
+    for (Node child : node.children()) {
+      children.add(markShreddedTypes(child, hasWrapper ? depth : depth + 1));
+    }
+    return node.withChildren(children);
   }
 
   /**
@@ -79,7 +165,7 @@ final class SchemaParser {
    */
   private Node markUnsupported(Node node, @Nullable String feature) {
     if (node.children().isEmpty()) {
-      return new Node(node.element(), List.of(), feature);
+      return feature == null ? node : new Node(node.element(), List.of(), false, feature);
     }
     List<String> names = node.listChildNames();
     Set<String> seenNames = new HashSet<>();
@@ -94,7 +180,7 @@ final class SchemaParser {
                   ? "more than one column with the name \"%s\"".formatted(child.getName())
                   : feature));
     }
-    return new Node(node.element(), children, feature);
+    return new Node(node.element(), children, node.isVariant(), feature);
   }
 
   /** Parses {@code node}, including its repetition, below a parent with the given levels. */
@@ -125,13 +211,10 @@ final class SchemaParser {
               conventions.restrictCalendar(PrimitiveTypes.resolveType(element)),
               node.unsupportedFeature()));
     }
-    Node entries = node.children().getFirst();
-    if (node.children().size() > 1 || !entries.isRepeated() || !isCollection(element)) {
-      boolean isVariant =
-          (element.isSetLogicalType() && element.getLogicalType().isSetVARIANT())
-              || conventions.isUnannotatedVariant(node.listChildNames());
-      return parseStruct(node, definitionLevel, repetitionLevel, isVariant);
+    if (!hasEntries(node)) {
+      return parseStruct(node, definitionLevel, repetitionLevel, node.isVariant());
     }
+    Node entries = node.children().getFirst();
     ParquetField entry =
         isElementWrapper(node, entries)
             ? parseField(entries.children().getFirst(), definitionLevel + 1, repetitionLevel + 1)
@@ -159,6 +242,13 @@ final class SchemaParser {
               parseField(child, definitionLevel, repetitionLevel)));
     }
     return new ParquetField.Struct(definitionLevel, List.copyOf(members), isVariant);
+  }
+
+  /** Returns whether the group {@code node} is a list or a map, whose only child is repeated. */
+  private static boolean hasEntries(Node node) {
+    return node.children().size() == 1
+        && node.children().getFirst().isRepeated()
+        && isCollection(node.element());
   }
 
   /** Applies the format's backward-compatibility rules for two-level and three-level lists. */

@@ -22,7 +22,7 @@ import org.apache.parquet.variant.Variant;
  * same node whether it is shredded or not.
  */
 final class VariantDecoder {
-  private static final int MAX_DEPTH = 400;
+  static final int MAX_DEPTH = 400;
   private static final int NODE_BYTES = 128;
 
   /** A character is in its node, and as an escape in the document and a copy of that. */

@@ -56,10 +56,8 @@ final class WriterConventions {
         (isUtc ? FIRST_GREGORIAN_DAY : FIRST_STANDARD_TIME_DAY) * Intervals.MICROS_PER_DAY);
   }
 
-  /** Spark 4.0 stores a variant as a group of two binary fields, without an annotation. */
-  boolean isUnannotatedVariant(List<String> fieldNames) {
-    return fieldNames.equals(List.of("value", "metadata"))
-        && getEntry("org.apache.spark.sql.parquet.row.metadata").contains(":\"variant\"");
+  SparkType parseSparkSchema() {
+    return SparkType.parseSchema(getEntry("org.apache.spark.sql.parquet.row.metadata"));
   }
 
   /** In a required column, fastparquet stores NaT as the least int64, below its lower bound. */

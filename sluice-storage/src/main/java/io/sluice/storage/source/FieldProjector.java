@@ -47,7 +47,9 @@ record FieldProjector(String columnName, BitSet nullLeaves, Predicate<ParquetFie
     return switch (field) {
       case ParquetField.Primitive leaf -> projectLeaf(leaf, target);
       case ParquetField.Struct variant when variant.isVariant() ->
-          target.type().equals(DataType.JSONB) ? projectVariant(variant) : null;
+          TypeWidening.isDocument(target.type()) && !target.containsObjects()
+              ? projectVariant(variant, target.type())
+              : null;
       case ParquetField.Struct struct ->
           target.fields().isEmpty() ? null : projectStruct(struct, target, identity);
       case ParquetField.Repeated repeated ->
@@ -76,12 +78,12 @@ record FieldProjector(String columnName, BitSet nullLeaves, Predicate<ParquetFie
     return new FieldProjection.OnlyNull(columnName, target.type(), field);
   }
 
-  private @Nullable FieldProjection projectVariant(ParquetField.Struct variant) {
+  private @Nullable FieldProjection projectVariant(ParquetField.Struct variant, DataType type) {
     ParquetField.Struct group =
         new ParquetField.Struct(variant.definitionLevel(), variant.members(), false);
     return projectStruct(group, group.buildNestedType(), null)
             instanceof FieldProjection.Struct projection
-        ? new FieldProjection.Variant(projection)
+        ? new FieldProjection.Variant(type, projection)
         : null;
   }
 

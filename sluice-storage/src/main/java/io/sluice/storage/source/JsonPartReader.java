@@ -7,6 +7,8 @@ import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.DictionaryVector;
 import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.NestedType;
+import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.text.JsonMemberFinder;
 import io.sluice.columnar.text.JsonScanner;
@@ -127,9 +129,11 @@ final class JsonPartReader implements ColumnReader {
   }
 
   private void appendPart(byte[] data, int start, int length) {
-    if (start < 0 || (isTyped && data[start] == 'n')) {
+    boolean isDocument = type.kind() == TypeKind.JSON || type.kind() == TypeKind.JSONB;
+    if (start < 0
+        || (isTyped && (isDocument ? NestedType.isNullPart(data, start) : data[start] == 'n'))) {
       parts.appendNull();
-    } else if (isTyped) {
+    } else if (isTyped && !isDocument) {
       String text =
           data[start] == '"'
               ? JsonTree.parseStoredString(data, start, length)

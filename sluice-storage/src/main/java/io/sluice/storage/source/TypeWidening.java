@@ -34,6 +34,9 @@ public final class TypeWidening {
       return wider.isInteger() ? wider : findCommonDecimal(left, right);
     } else if (left.isDateOrTimestamp() && right.isDateOrTimestamp()) {
       return wider;
+    } else if (isDocument(left) && isDocument(right)) {
+      // Both are jsonb in SQL, and the text of a VARIANT is a JSON document.
+      return DataType.JSON;
     } else if (isString(left) && isString(right)) {
       return left.kind() == TypeKind.BYTEA || right.kind() == TypeKind.BYTEA
           ? DataType.BYTEA
@@ -83,6 +86,10 @@ public final class TypeWidening {
     return type.kind() == TypeKind.DECIMAL
         ? type.precision() - type.scale()
         : Objects.requireNonNull(DIGITS_BY_INTEGER_TYPE.get(type));
+  }
+
+  static boolean isDocument(DataType type) {
+    return type.kind() == TypeKind.JSON || type.kind() == TypeKind.JSONB;
   }
 
   static boolean isString(DataType type) {

@@ -321,7 +321,7 @@ class FooterParserTest extends CatalogFixture {
     files.writeFile(
         "t/a.parquet",
         "SELECT {'value': '\\x0C\\x07'::BLOB, 'metadata': '\\x01\\x00\\x00'::BLOB} AS payload",
-        "KV_METADATA {'org.apache.spark.sql.parquet.row.metadata': '{\"type\":\"variant\"}'}");
+        "KV_METADATA {'org.apache.spark.sql.parquet.row.metadata': '{\"fields\":[{\"name\":\"payload\",\"type\":\"variant\"}]}'}");
     assertThat(refreshAndScan(openCatalog(), "payload")).containsExactly("7");
   }
 
