@@ -7,7 +7,7 @@ import io.sluice.cluster.api.ConfigStatus;
 import io.sluice.cluster.api.CoordinatorReport;
 import io.sluice.cluster.api.Inspection;
 import io.sluice.execution.reuse.FragmentUsage;
-import io.sluice.storage.store.VendedCredential;
+import io.sluice.storage.store.CredentialSet;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import tools.jackson.databind.json.JsonMapper;
@@ -49,12 +49,10 @@ public record Procedure<A, R>(String name, Codec<A> argumentCodec, Codec<R> resu
   public static final Procedure<Boolean, ConfigStatus[]> LIST_CONFIG_STATUSES =
       new Procedure<>("list_config_statuses", BOOLEAN_CODEC, createJsonCodec(ConfigStatus[].class));
 
-  /** Returns a coordinator's vended credential for a location, or no element. */
-  public static final Procedure<String, VendedCredential[]> FIND_CREDENTIAL =
+  /** Returns a coordinator's vended credentials for a scope, or no element. */
+  public static final Procedure<String, CredentialSet[]> FIND_CREDENTIAL =
       new Procedure<>(
-          "find_credential",
-          createJsonCodec(String.class),
-          createJsonCodec(VendedCredential[].class));
+          "find_credential", createJsonCodec(String.class), createJsonCodec(CredentialSet[].class));
 
   /** The wire form of an argument or a result. */
   public record Codec<T>(BiConsumer<T, ByteBuf> writer, Function<ByteBuf, T> reader) {

@@ -3,10 +3,11 @@ package io.sluice.cluster.worker;
 import io.sluice.cluster.protocol.Procedure;
 import io.sluice.cluster.protocol.RemoteCalls;
 import io.sluice.storage.store.CredentialRegistry;
-import io.sluice.storage.store.VendedCredential;
+import io.sluice.storage.store.CredentialSet;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /** Passes the credentials that a catalog vends from the coordinators to the workers. */
 public record CredentialExchange(
@@ -18,19 +19,22 @@ public record CredentialExchange(
     calls.registerProcedure(
         Procedure.FIND_CREDENTIAL,
         Runnable::run,
-        (_, location) ->
+        (_, scope) ->
             CompletableFuture.completedFuture(
-                registry.findLocalCredential(location).stream().toArray(VendedCredential[]::new)));
+                registry.findLocalCredentials(scope).stream().toArray(CredentialSet[]::new)));
   }
 
   /** Makes a worker ask its coordinators. */
   public void connectRegistry() {
-    registry.setRemoteSource(this::requestCredential);
+    registry.setRemoteSource(this::requestCredentials);
   }
 
-  /** Blocks until one coordinator has a credential, or all calls have ended. */
-  private Optional<VendedCredential> requestCredential(String location) {
-    CompletableFuture<Optional<VendedCredential>> result = new CompletableFuture<>();
+  /**
+   * Blocks until one coordinator has credentials that pass {@code filter}, or all calls have ended.
+   */
+  private Optional<CredentialSet> requestCredentials(
+      String scope, Predicate<CredentialSet> filter) {
+    CompletableFuture<Optional<CredentialSet>> result = new CompletableFuture<>();
     var _ =
         CompletableFuture.allOf(
                 sessions.getCoordinators().stream()
@@ -39,12 +43,12 @@ public record CredentialExchange(
                             .callProcedure(
                                 coordinator,
                                 Procedure.FIND_CREDENTIAL,
-                                location,
+                                scope,
                                 CALL_TIMEOUT,
                                 Runnable::run)
                             .thenAccept(reply ->
                                 reply
-                                    .filter(found -> found.length > 0)
+                                    .filter(found -> found.length > 0 && filter.test(found[0]))
                                     .ifPresent(found -> result.complete(Optional.of(found[0])))))
                     .toArray(CompletableFuture<?>[]::new))
             .whenComplete((_, _) -> result.complete(Optional.empty()));

@@ -50,7 +50,7 @@ final class DirectoryNamespace implements TableNamespace {
             context.footers().getParseMemory(),
             context.reservation()::setMetadataBytes);
     DirectoryTable directoryTable = new DirectoryTable(context);
-    IcebergTable icebergTable = new IcebergTable(context, true);
+    IcebergTable icebergTable = new IcebergTable(context, true, null);
     return () -> {
       MetadataDirectory.Selection current = metadataDirectory.findCurrentMetadata();
       if (current == null) {

@@ -36,13 +36,14 @@ final class IcebergTable {
   private @Nullable IcebergVersion builtVersion;
 
   /** For {@code hasRecentSnapshots}, see {@link CompactionDelay}. */
-  IcebergTable(TableContext context, boolean hasRecentSnapshots) {
+  IcebergTable(TableContext context, boolean hasRecentSnapshots, @Nullable String credentialScope) {
     this.compactionDelay = new CompactionDelay(hasRecentSnapshots);
     this.context = context;
     this.deleteFileChecker = new DeleteFileChecker(context.footers());
     this.lister =
         new IcebergFileLister(
             context.footers().getStore(),
+            credentialScope,
             context.footers().getParseMemory(),
             context.tenantColumn());
   }

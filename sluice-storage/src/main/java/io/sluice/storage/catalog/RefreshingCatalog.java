@@ -96,7 +96,7 @@ public final class RefreshingCatalog implements Catalog, AutoCloseable {
         namespaces.put(
             prefix,
             location.startsWith(RestCatalogClient.SCHEME_PREFIX)
-                ? new RestNamespace(prefix, new RestCatalogClient(location, store))
+                ? new RestNamespace(prefix, new RestCatalogClient(location, prefix, store))
                 : new DirectoryNamespace(store, location, guessesIcebergVersion)));
     this.tenantColumn = tenantColumn;
     this.design = design;

@@ -19,7 +19,7 @@ record RestNamespace(String namePrefix, RestCatalogClient client) implements Tab
 
   @Override
   public Supplier<TableState> createReader(String name, TableContext context) {
-    IcebergTable table = new IcebergTable(context, false);
+    IcebergTable table = new IcebergTable(context, false, client.computeCredentialScope(name));
     Supplier<TableMetadata> loader =
         client.createLoader(
             name, context.footers().getParseMemory(), context.reservation()::setMetadataBytes);

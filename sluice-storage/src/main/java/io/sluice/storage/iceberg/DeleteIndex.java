@@ -60,8 +60,12 @@ final class DeleteIndex {
     }
   }
 
-  static Delete describeDelete(DeleteFile file, TableMetadata metadata, IcebergSchema schema) {
-    StoredObject object = IcebergFile.describeObject(file, metadata, 0);
+  static Delete describeDelete(
+      DeleteFile file,
+      TableMetadata metadata,
+      @Nullable String credentialScope,
+      IcebergSchema schema) {
+    StoredObject object = IcebergFile.describeObject(file, metadata, credentialScope, 0);
     PartitionTuple partition = PartitionTuple.describeFile(file);
     String unsupportedFeature = IcebergFile.findUnsupportedFeature(file);
     if (file.content() == FileContent.POSITION_DELETES) {

@@ -29,13 +29,17 @@ public record IcebergFile(
    * @param addingSnapshotId used only for a file of format version 1, which has no sequence number
    */
   static StoredObject describeObject(
-      ContentFile<?> file, TableMetadata metadata, long addingSnapshotId) {
+      ContentFile<?> file,
+      TableMetadata metadata,
+      @Nullable String credentialScope,
+      long addingSnapshotId) {
     long sequenceNumber = Objects.requireNonNullElse(file.fileSequenceNumber(), 0L);
     long generation =
         VectorHasher.hashWords(
             Objects.hashCode(metadata.uuid()),
             sequenceNumber == 0 ? addingSnapshotId : sequenceNumber);
-    return StoredObject.createImmutable(file.location(), file.fileSizeInBytes(), generation);
+    return StoredObject.createImmutable(file.location(), file.fileSizeInBytes(), generation)
+        .withCredentialScope(credentialScope);
   }
 
   static @Nullable String findUnsupportedFeature(ContentFile<?> file) {

@@ -59,6 +59,7 @@ public final class IcebergFileLister {
   private static final Schema SNAPSHOT_ID_SCHEMA =
       new Schema(Types.NestedField.optional(1, "snapshot_id", Types.LongType.get()));
 
+  private final @Nullable String credentialScope;
   private final StoreFileIo io;
   private final StoreFileIo deleteManifestIo;
   private final TransientMemory readMemory;
@@ -94,10 +95,15 @@ public final class IcebergFileLister {
     }
   }
 
-  public IcebergFileLister(ObjectStore store, TransientMemory readMemory, String tenantColumn) {
+  public IcebergFileLister(
+      ObjectStore store,
+      @Nullable String credentialScope,
+      TransientMemory readMemory,
+      String tenantColumn) {
     this.readMemory = readMemory;
-    this.io = new StoreFileIo(store);
-    this.deleteManifestIo = new StoreFileIo(store, true);
+    this.credentialScope = credentialScope;
+    this.io = new StoreFileIo(store, credentialScope, false);
+    this.deleteManifestIo = new StoreFileIo(store, credentialScope, true);
     this.tenantColumn = tenantColumn;
   }
 
@@ -144,7 +150,7 @@ public final class IcebergFileLister {
                         deleteManifestIo.withPartitionSpec(
                             metadata.spec(manifest.partitionSpecId())),
                         metadata.specsById()),
-                    file -> DeleteIndex.describeDelete(file, metadata, schema)));
+                    file -> DeleteIndex.describeDelete(file, metadata, credentialScope, schema)));
     updateDeleteIndex(deletes);
     int tenantIndex = TableLayout.findTenantColumn(schema.columns(), tenantColumn);
     if (tenantIndex >= 0) {
@@ -304,6 +310,7 @@ public final class IcebergFileLister {
                   IcebergFile.describeObject(
                       file,
                       metadata,
+                      credentialScope,
                       snapshotIds == null ? 0 : snapshotIds.get(Math.toIntExact(file.pos()))),
                   shared.getValue(),
                   schema.getRanges(file, boundedColumns),

@@ -2,11 +2,11 @@ package io.sluice.storage.iceberg;
 
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
+import io.sluice.storage.store.CredentialRegistry;
 import io.sluice.storage.store.NodeCredentials;
 import io.sluice.storage.store.ObjectStore;
 import io.sluice.storage.store.RoutingObjectStore;
 import io.sluice.storage.store.TransientMemory;
-import io.sluice.storage.store.VendedCredential;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -64,13 +64,14 @@ public final class RestCatalogClient implements AutoCloseable {
   private final String uri;
   private final Namespace namespace;
   private final RoutingObjectStore store;
-  private final String location;
+  private final String namePrefix;
   private final Map<String, Instant> renewalTimesByTable = new ConcurrentHashMap<>();
   private final Map<String, String> properties = new HashMap<>();
   private final SessionCatalog.SessionContext session = SessionCatalog.SessionContext.createEmpty();
   private volatile RESTSessionCatalog catalog;
 
-  public RestCatalogClient(String location, RoutingObjectStore store) {
+  /** Creates a client whose tables have {@code namePrefix} before their names in SQL. */
+  public RestCatalogClient(String location, String namePrefix, RoutingObjectStore store) {
     String[] parts = location.substring(SCHEME_PREFIX.length()).split("\\?", 2);
     properties.put("rest.client.connection-timeout-ms", TIMEOUT_MILLIS);
     properties.put("rest.client.socket-timeout-ms", TIMEOUT_MILLIS);
@@ -91,7 +92,7 @@ public final class RestCatalogClient implements AutoCloseable {
     this.uri = parts[0];
     this.namespace = Namespace.of(properties.getOrDefault("namespace", "default").split("\\."));
     this.store = store;
-    this.location = location;
+    this.namePrefix = namePrefix;
     try {
       this.catalog = sendRequest(this::openCatalog);
     } catch (RuntimeException failure) {
@@ -108,7 +109,7 @@ public final class RestCatalogClient implements AutoCloseable {
       for (String name : Set.copyOf(renewalTimesByTable.keySet())) {
         if (!names.contains(name)) {
           renewalTimesByTable.remove(name);
-          registerCredentials(name, Map.of());
+          store.getCredentials().removeCredentials(computeCredentialScope(name));
         }
       }
       return names;
@@ -170,16 +171,18 @@ public final class RestCatalogClient implements AutoCloseable {
                   return parsed.metadata();
                 }),
             credentials -> {
-              registerCredentials(tableName, credentials.credentialsByPrefix());
+              store
+                  .getCredentials()
+                  .setCredentials(computeCredentialScope(tableName), credentials.credentials());
               renewalTimesByTable.put(tableName, credentials.renewalTime());
             },
             () -> callCatalog(current -> current.loadTable(session, identifier)));
     return ((HasTableOperations) table).operations().current();
   }
 
-  private void registerCredentials(
-      String tableName, Map<String, VendedCredential> credentialsByPrefix) {
-    store.getCredentials().setCredentials(location + "/" + tableName, credentialsByPrefix);
+  /** Returns the scope that the files of {@code tableName} need to be read with its credentials. */
+  public String computeCredentialScope(String tableName) {
+    return CredentialRegistry.computeScope(namePrefix + tableName);
   }
 
   private <T> T callCatalog(Function<RESTSessionCatalog, T> call) {

@@ -23,6 +23,7 @@ import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.InputFile;
 import org.apache.iceberg.io.OutputFile;
 import org.apache.iceberg.io.SeekableInputStream;
+import org.jspecify.annotations.Nullable;
 
 /** Lets iceberg-core read metadata files from an {@link ObjectStore}. It cannot write. */
 final class StoreFileIo implements FileIO {
@@ -33,6 +34,7 @@ final class StoreFileIo implements FileIO {
       Pattern.compile("\\{[^{}]{0,100}\"element-id\"\\s*:\\s*136\\b[^{}]{0,100}}");
 
   private final transient ObjectStore store;
+  private final @Nullable String credentialScope;
   private final boolean readsDeleteManifests;
   private final boolean readsFixedPartitions;
 
@@ -41,15 +43,19 @@ final class StoreFileIo implements FileIO {
   }
 
   StoreFileIo(ObjectStore store) {
-    this(store, false);
+    this(store, null, false);
   }
 
-  StoreFileIo(ObjectStore store, boolean readsDeleteManifests) {
-    this(store, readsDeleteManifests, false);
+  StoreFileIo(ObjectStore store, @Nullable String credentialScope, boolean readsDeleteManifests) {
+    this(store, credentialScope, readsDeleteManifests, false);
   }
 
   private StoreFileIo(
-      ObjectStore store, boolean readsDeleteManifests, boolean readsFixedPartitions) {
+      ObjectStore store,
+      @Nullable String credentialScope,
+      boolean readsDeleteManifests,
+      boolean readsFixedPartitions) {
+    this.credentialScope = credentialScope;
     this.store = store;
     this.readsDeleteManifests = readsDeleteManifests;
     this.readsFixedPartitions = readsFixedPartitions;
@@ -57,7 +63,8 @@ final class StoreFileIo implements FileIO {
 
   /** Returns an instance for the manifests of {@code spec}. */
   StoreFileIo withPartitionSpec(PartitionSpec spec) {
-    return new StoreFileIo(store, readsDeleteManifests, FixedPartitions.mayHaveFixedField(spec));
+    return new StoreFileIo(
+        store, credentialScope, readsDeleteManifests, FixedPartitions.mayHaveFixedField(spec));
   }
 
   @Override
@@ -73,7 +80,7 @@ final class StoreFileIo implements FileIO {
 
   @Override
   public InputFile newInputFile(String location) {
-    return newInputFile(location, store.readSize(location));
+    return newInputFile(location, store.readSize(location, credentialScope));
   }
 
   @Override
@@ -123,7 +130,7 @@ final class StoreFileIo implements FileIO {
   /** Manifests are a few megabytes and are read to their end, so one request fetches each. */
   byte[] readContent(StoredObject object) {
     byte[] content = new byte[Math.toIntExact(object.size())];
-    try (ReadableObject input = store.openObject(object)) {
+    try (ReadableObject input = store.openObject(object.withCredentialScope(credentialScope))) {
       input.readFully(0, content, 0, content.length);
     }
     return content;

@@ -77,6 +77,11 @@ public interface ObjectStore {
     return null;
   }
 
+  /** The same, with the vended credentials of {@code credentialScope} if that is not null. */
+  default long readSize(String location, @Nullable String credentialScope) {
+    return readSize(location);
+  }
+
   /** Returns whether reads of {@code location} have a latency that is worth hiding. */
   boolean isRemote(String location);
 

@@ -24,7 +24,7 @@ public final class RoutingObjectStore implements ObjectStore, AutoCloseable {
   public RoutingObjectStore(Collection<String> dataLocations, S3Config s3Config) {
     this.local = new LocalObjectStore(LocalVolume.combineVolumes(dataLocations));
     this.s3Config = s3Config;
-    this.credentials = new CredentialRegistry(dataLocations);
+    this.credentials = new CredentialRegistry();
   }
 
   public S3Config getS3Config() {
@@ -90,7 +90,12 @@ public final class RoutingObjectStore implements ObjectStore, AutoCloseable {
 
   @Override
   public long readSize(String location) {
-    return chooseStore(location).readSize(location);
+    return readSize(location, null);
+  }
+
+  @Override
+  public long readSize(String location, @Nullable String credentialScope) {
+    return chooseStore(location).readSize(location, credentialScope);
   }
 
   @Override

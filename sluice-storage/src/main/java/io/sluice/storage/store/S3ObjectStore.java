@@ -12,10 +12,12 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AnonymousCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
@@ -48,6 +50,10 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
   private static final int PREFERRED_READ_BYTES = 2 << 20;
   private static final int MAX_CONNECTION_COUNT = 256;
   private static final int MAX_ATTEMPT_COUNT = 4;
+
+  /** Ends the attempts on a denied object while a catalog keeps issuing credentials. */
+  private static final int MAX_REJECTION_COUNT = 16;
+
   private static final Duration CONNECTION_TIMEOUT = Duration.ofMillis(3100);
   private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(25);
@@ -156,10 +162,16 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
 
   @Override
   public long readSize(String location) {
+    return readSize(location, null);
+  }
+
+  @Override
+  public long readSize(String location, @Nullable String credentialScope) {
     Address address = Address.parseLocation(location);
     try {
       return sendRequest(
               location,
+              credentialScope,
               identity ->
                   client.headObject(request ->
                       request
@@ -230,6 +242,7 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
       ListObjectsV2Response page =
           sendRequest(
               location + "/",
+              null,
               identity ->
                   client.listObjectsV2(
                       request.toBuilder().overrideConfiguration(identity).build()));
@@ -280,6 +293,7 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
     try {
       sendRequest(
           object.location(),
+          object.findCredentialScope(),
           identity ->
               client.getObject(
                   request.overrideConfiguration(identity).build(),
@@ -349,31 +363,47 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
   }
 
   /**
-   * Sends {@code request} with the identity for {@code location}, and again if a rejected one has
-   * been renewed.
+   * Sends {@code request} with the credential that {@code credentialScope} has for {@code
+   * location}, or else with the node's identity. After a rejection it tries each other credential
+   * that a coordinator has for them.
    */
-  private <T> T sendRequest(String location, Function<AwsRequestOverrideConfiguration, T> request) {
+  private <T> T sendRequest(
+      String location,
+      @Nullable String credentialScope,
+      Function<AwsRequestOverrideConfiguration, T> request) {
     if (publicBuckets.contains(Address.parseLocation(location).bucket())) {
       return request.apply(
           AwsRequestOverrideConfiguration.builder()
               .credentialsProvider(AnonymousCredentialsProvider.create())
               .build());
     }
-    Optional<VendedCredential> credential = credentials.findCredential(location);
-    try {
-      return request.apply(createIdentity(credential));
-    } catch (SdkException failure) {
-      // S3 reports an expired token with status 400, and a node without credentials sends nothing.
-      if (failure instanceof S3Exception response
-          ? !isAccessDenied(response) && response.statusCode() != HttpStatusCode.BAD_REQUEST
-          : credential.isPresent()) {
-        throw failure;
+    if (credentialScope == null) {
+      return request.apply(createIdentity(Optional.empty()));
+    }
+    // The replies of coordinators are tested on network threads.
+    Set<Optional<VendedCredential>> rejected = ConcurrentHashMap.newKeySet();
+    CredentialSet current = credentials.findCredentials(credentialScope);
+    while (true) {
+      Optional<VendedCredential> credential = current.findCredential(location);
+      try {
+        return request.apply(createIdentity(credential));
+      } catch (SdkException failure) {
+        // S3 reports an expired token with status 400, and a node without credentials sends
+        // nothing.
+        boolean isRejected =
+            failure instanceof S3Exception response
+                ? isAccessDenied(response) || response.statusCode() == HttpStatusCode.BAD_REQUEST
+                : credential.isEmpty();
+        rejected.add(credential);
+        if (!isRejected || rejected.size() == MAX_REJECTION_COUNT) {
+          throw failure;
+        }
+        current =
+            credentials
+                .findCredentials(
+                    credentialScope, other -> !rejected.contains(other.findCredential(location)))
+                .orElseThrow(() -> failure);
       }
-      Optional<VendedCredential> renewed = credentials.reloadCredential(location);
-      if (renewed.isEmpty() || renewed.equals(credential)) {
-        throw failure;
-      }
-      return request.apply(createIdentity(renewed));
     }
   }
 

@@ -113,6 +113,6 @@ class RestCatalogClientTest {
         "iceberg+http://127.0.0.1:%d?credential=client:secret"
             .formatted(server.getAddress().getPort());
     return new RestCatalogClient(
-        location, new RoutingObjectStore(location, new S3Config(null, null, false, null)));
+        location, "", new RoutingObjectStore(location, new S3Config(null, null, false, null)));
   }
 }

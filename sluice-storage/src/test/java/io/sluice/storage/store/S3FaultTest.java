@@ -45,7 +45,7 @@ class S3FaultTest {
     store =
         new S3ObjectStore(
             new S3Config(endpoint, null, false, () -> AwsBasicCredentials.create("a", "b")),
-            new CredentialRegistry(List.of()));
+            new CredentialRegistry());
   }
 
   @AfterEach

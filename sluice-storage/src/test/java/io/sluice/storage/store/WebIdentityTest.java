@@ -58,8 +58,7 @@ class WebIdentityTest {
                 Files.writeString(directory.resolve("token"), "pod-token").toString());
     properties.forEach(System::setProperty);
     try (S3ObjectStore store =
-        new S3ObjectStore(
-            new S3Config(endpoint, null, false, null), new CredentialRegistry(List.of()))) {
+        new S3ObjectStore(new S3Config(endpoint, null, false, null), new CredentialRegistry())) {
       return store.listDirectories("s3://tables");
     } finally {
       properties.keySet().forEach(System::clearProperty);
