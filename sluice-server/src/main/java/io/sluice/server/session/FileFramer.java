@@ -13,16 +13,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * Frames the chunks of a stream as the pieces of an Arrow or Parquet file.
  *
- * <p>Arrow's stream readers accept an end of input between two messages. The last byte of each
- * piece therefore leaves only with the next one: wherever the result stops, a message is
- * incomplete.
+ * <p>Arrow's stream readers accept an end of input between two messages, and some accept one within
+ * a message's prefix or body. Each piece of such a stream therefore ends within the metadata of a
+ * message, whose remainder leaves only with the next piece.
  */
 public final class FileFramer {
+  /** An Arrow message's continuation marker and metadata length, and one byte of its metadata. */
+  private static final int ARROW_LEADING_BYTES = 2 * Integer.BYTES + 1;
+
   private final ResultStream stream;
   private final ResultFile file;
-
-  /** The header, or the withheld byte. */
-  private byte[] pendingBytes;
+  private final boolean hasFooter;
+  private boolean isHeaderSent;
 
   /** Creates the framer of a stream whose columns are known, or throws and cancels the query. */
   public FileFramer(ResultStream stream, ResultFormat format) {
@@ -33,7 +35,7 @@ public final class FileFramer {
       stream.cancelQuery(e);
       throw e;
     }
-    this.pendingBytes = file.getHeader();
+    this.hasFooter = format.protocol() != ResultFormat.Protocol.ARROW;
   }
 
   /** Returns the next piece, which retains {@code chunk}. The caller releases both. */
@@ -41,10 +43,11 @@ public final class FileFramer {
     long previousBytes = file.estimateRetainedBytes();
     int length = file.addChunk(chunk.array(), chunk.readableBytes());
     stream.reserveBytes(file.estimateRetainedBytes() - previousBytes);
-    ByteBuf piece =
-        Unpooled.wrappedBuffer(
-            Unpooled.wrappedBuffer(pendingBytes), chunk.retainedSlice(0, length - 1));
-    pendingBytes = new byte[] {chunk.getByte(length - 1)};
+    int sentLength = hasFooter ? length : ARROW_LEADING_BYTES;
+    ByteBuf piece = Unpooled.wrappedBuffer(takePendingBytes(), chunk.retainedSlice(0, sentLength));
+    if (sentLength < length) {
+      stream.withholdBytes(chunk.retainedSlice(sentLength, length - sentLength));
+    }
     return piece;
   }
 
@@ -57,9 +60,22 @@ public final class FileFramer {
       marker.put(ResultFile.WARNING_KEY, warning);
     }
     byte[] trailer = file.createTrailer(marker);
-    return stream
-        .allocateBuffer(pendingBytes.length + trailer.length)
-        .writeBytes(pendingBytes)
-        .writeBytes(trailer);
+    ByteBuf pendingBytes = takePendingBytes();
+    try {
+      return Unpooled.wrappedBuffer(
+          pendingBytes, stream.allocateBuffer(trailer.length).writeBytes(trailer));
+    } catch (QueryException e) {
+      pendingBytes.release();
+      throw e;
+    }
+  }
+
+  /** Returns the header, or the remainder of the previous chunk. */
+  private ByteBuf takePendingBytes() {
+    if (isHeaderSent) {
+      return stream.takeWithheldBytes();
+    }
+    isHeaderSent = true;
+    return Unpooled.wrappedBuffer(file.getHeader());
   }
 }

@@ -2,6 +2,7 @@ package io.sluice.server.session;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.util.concurrent.EventExecutor;
 import io.sluice.cluster.api.ClientMemory;
 import io.sluice.cluster.api.QueryHandle;
@@ -77,6 +78,7 @@ public final class ResultStream implements QueryListener {
   private boolean isComplete;
   private boolean isClosed;
   private long reservedBytes;
+  private ByteBuf withheldBytes = Unpooled.EMPTY_BUFFER;
 
   ResultStream(
       EventExecutor eventLoop,
@@ -168,6 +170,17 @@ public final class ResultStream implements QueryListener {
     reservedBytes += byteCount;
   }
 
+  /** Owns {@code bytes} until {@link #takeWithheldBytes}, and releases them if the query fails. */
+  void withholdBytes(ByteBuf bytes) {
+    withheldBytes = bytes;
+  }
+
+  ByteBuf takeWithheldBytes() {
+    ByteBuf bytes = withheldBytes;
+    withheldBytes = Unpooled.EMPTY_BUFFER;
+    return bytes;
+  }
+
   /** Returns whether a poll has reached the verified end of the result. */
   public boolean isComplete() {
     return isComplete;
@@ -200,6 +213,7 @@ public final class ResultStream implements QueryListener {
 
   /** Stops the query and drops its unread rows. Later polls throw {@code reason}. */
   public void cancelQuery(QueryException reason) {
+    takeWithheldBytes().release();
     if (isClosed) {
       return;
     }
