@@ -85,7 +85,22 @@ public record SessionState(
 
   /** Returns {@code failure} as this session may see it. */
   public QueryException redactFailure(QueryException failure) {
-    return tenant == null ? failure : LocationRedactor.redactFailure(failure);
+    if (tenant == null) {
+      return failure;
+    }
+    QueryException redacted = LocationRedactor.redactFailure(failure);
+    String genericMessage =
+        switch (failure.getSqlState()) {
+          // These can name any node, address or state directory.
+          case CONNECTION_FAILURE -> "a node of the cluster, or a link between nodes, has failed";
+          case INTERNAL_ERROR -> "internal error";
+          case DISK_FULL -> "spill space is full";
+          case IO_ERROR -> redacted.equals(failure) ? "I/O error on a node of the cluster" : null;
+          default -> null;
+        };
+    return tenantBound && genericMessage != null
+        ? new QueryException(failure.getSqlState(), genericMessage, failure)
+        : redacted;
   }
 
   public AccessScope getScope() {
