@@ -1,11 +1,17 @@
-"""The keys of a JWKS URL rotate without a restart, outlast an outage of the URL, and never include a symmetric one."""
+"""The keys of a JWKS URL rotate without a restart, outlast an outage of the URL, and never include a symmetric one.
+
+A session whose key was removed during a pause of its coordinator runs no further statement, although the URL answers slowly.
+"""
 
 import base64
 import hmac
 import json
+import os
+import signal
 import subprocess
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
 
@@ -33,6 +39,7 @@ class KeyHandler(BaseHTTPRequestHandler):
         pass
 
     def do_GET(self) -> None:
+        time.sleep(0.5)
         keys = self.server.keys
         self.send_response(503 if keys is None else 200)
         self.end_headers()
@@ -72,6 +79,17 @@ def list_accepted_tokens(cluster: SecureCluster, tokens: dict[str, str]) -> list
     return names
 
 
+def is_accepted_after_pause(cluster: SecureCluster, server: KeyServer, token: str) -> bool:
+    process_id = cluster.list_nodes("coordinator")[0]["pid"]
+    with cluster.connect(user="token", password=token) as connection, ThreadPoolExecutor(1) as executor:
+        os.kill(process_id, signal.SIGSTOP)
+        server.keys = []
+        result = executor.submit(connection.execute, "SELECT 1")
+        time.sleep(2)
+        os.kill(process_id, signal.SIGCONT)
+        return "the token is refused" not in str(result.exception(TIMEOUT_SECONDS))
+
+
 def find_violations() -> list[str]:
     with create_temp_directory() as directory, KeyServer(("127.0.0.1", KEY_PORT), KeyHandler) as server:
         threading.Thread(target=server.serve_forever, daemon=True).start()
@@ -90,6 +108,8 @@ def find_violations() -> list[str]:
             server.keys = [keys["second"]]
             wait_until(lambda: "second" in list_accepted_tokens(cluster, tokens), TIMEOUT_SECONDS)
             actual.append(list_accepted_tokens(cluster, tokens))
+            if is_accepted_after_pause(cluster, server, tokens["second"]):
+                return ["a session ran a statement after its key was removed during a pause"]
     expected = [["first"], ["first"], ["second"]]
     return [] if actual == expected else [f"accepted tokens at the start, in an outage and after a rotation: {expected=} {actual=}"]
 

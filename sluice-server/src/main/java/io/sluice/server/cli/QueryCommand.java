@@ -2,6 +2,7 @@ package io.sluice.server.cli;
 
 import io.sluice.execution.result.ResultFormat;
 import io.sluice.server.config.ConfigurationException;
+import io.sluice.server.config.DurableFiles;
 import io.sluice.server.config.NodeOptions;
 import io.sluice.server.launcher.NodeDefinition;
 import io.sluice.server.launcher.NodeProcess;
@@ -17,11 +18,13 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermission;
 import java.security.GeneralSecurityException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -130,19 +133,33 @@ final class QueryCommand implements Callable<Integer> {
         file.resolveSibling(
             ".%s.%d.partial".formatted(file.getFileName(), ProcessHandle.current().pid()));
     try {
-      Files.createFile(partialFile);
-    } catch (IOException e) {
-      throw new ConfigurationException("cannot write --output=" + file, e);
-    }
-    try {
+      Set<PosixFilePermission> permissions = createPartialFile(file, partialFile);
       QueryClient.EndMarker marker =
           client.downloadResult(
               sql, settings, ResultFormat.Protocol.valueOf(format.name()), partialFile);
+      if (permissions != null) {
+        Files.setPosixFilePermissions(partialFile, permissions);
+      }
       Files.move(partialFile, file, StandardCopyOption.ATOMIC_MOVE);
       output.println(marker.formatSummary());
       return marker;
     } finally {
       Files.deleteIfExists(partialFile);
+    }
+  }
+
+  /**
+   * Returns the permissions of {@code file}, or null if it is new. No further user gains access.
+   */
+  private static @Nullable Set<PosixFilePermission> createPartialFile(Path file, Path partialFile) {
+    try {
+      if (Files.exists(file)) {
+        return DurableFiles.createReplacement(file, partialFile);
+      }
+      Files.createFile(partialFile);
+      return null;
+    } catch (IOException e) {
+      throw new ConfigurationException("cannot write --output=" + file, e);
     }
   }
 

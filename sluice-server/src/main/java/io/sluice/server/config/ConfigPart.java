@@ -58,8 +58,8 @@ public final class ConfigPart {
         applyAction.accept(files);
         status = new ConfigStatus(name, getLocation(), version, Instant.now(), null);
       }
-    } catch (RuntimeException e) {
-      status = previous.withError(String.valueOf(e.getMessage()));
+    } catch (RuntimeException | Error e) {
+      status = previous.withError(ConfigurationException.describeFailure(e));
       throw e;
     }
   }

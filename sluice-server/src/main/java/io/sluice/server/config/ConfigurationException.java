@@ -1,5 +1,7 @@
 package io.sluice.server.config;
 
+import io.sluice.runtime.error.QueryException;
+
 /** An invalid option or environment. The command line prints its message without a stack trace. */
 public final class ConfigurationException extends RuntimeException {
   private static final long serialVersionUID = 1;
@@ -18,5 +20,12 @@ public final class ConfigurationException extends RuntimeException {
       throw new ConfigurationException(
           "%s=%d is outside the range %d to %d".formatted(optionName, value, minimum, maximum));
     }
+  }
+
+  /** Returns the reason to report for {@code failure}, with its class if that is unexpected. */
+  static String describeFailure(Throwable failure) {
+    return failure instanceof ConfigurationException || failure instanceof QueryException
+        ? String.valueOf(failure.getMessage())
+        : failure.toString();
   }
 }

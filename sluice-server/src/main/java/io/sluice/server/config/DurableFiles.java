@@ -1,6 +1,5 @@
 package io.sluice.server.config;
 
-import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
@@ -66,15 +65,11 @@ public final class DurableFiles {
     try {
       Set<PosixFilePermission> permissions = newPermissions;
       if (Files.exists(target)) {
-        PosixFileAttributes attributes = Files.readAttributes(target, PosixFileAttributes.class);
-        permissions = attributes.permissions();
-        Files.copy(target, temporaryFile, StandardCopyOption.COPY_ATTRIBUTES);
-        // The copy ignores a failure to set the owner.
-        copyOwnership(attributes, temporaryFile);
+        permissions = createReplacement(target, temporaryFile);
       } else {
         Files.createFile(temporaryFile, PosixFilePermissions.asFileAttribute(SECRET_PERMISSIONS));
       }
-      try (FileChannel channel = FileChannel.open(temporaryFile, WRITE, TRUNCATE_EXISTING)) {
+      try (FileChannel channel = FileChannel.open(temporaryFile, WRITE)) {
         Files.writeString(temporaryFile, content);
         Files.setPosixFilePermissions(temporaryFile, permissions);
         channel.force(true);
@@ -84,6 +79,21 @@ public final class DurableFiles {
       Files.deleteIfExists(temporaryFile);
     }
     syncDirectory(target.resolveSibling("."));
+  }
+
+  /**
+   * Creates the empty and writable {@code replacement} with the owner, group and access control
+   * list of {@code file}. Returns the permissions to set once it is written.
+   */
+  public static Set<PosixFilePermission> createReplacement(Path file, Path replacement)
+      throws IOException {
+    PosixFileAttributes attributes = Files.readAttributes(file, PosixFileAttributes.class);
+    // The JDK has no other way to copy an access control list.
+    Files.copy(file, replacement, StandardCopyOption.COPY_ATTRIBUTES);
+    // The copy ignores a failure to set the owner.
+    copyOwnership(attributes, replacement);
+    Files.write(replacement, new byte[0]);
+    return attributes.permissions();
   }
 
   /** Creates {@code directory} and its missing ancestors, and syncs their entries to disk. */

@@ -2,13 +2,12 @@ package io.sluice.server.config;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -24,32 +23,21 @@ public final class FileReloader {
 
   private static final long POLL_INTERVAL_MILLIS = 500;
 
-  private static final long MAX_POLL_AGE_NANOS = TimeUnit.SECONDS.toNanos(1);
-  private static final long OVERDUE_POLL_TIMEOUT_MILLIS = 250;
-
   private final String description;
   private final Supplier<String> versionReader;
-  private final Executor executor;
+
   private final Runnable loadAction;
 
-  /** Null after a failure, so that a return to the loaded version is noticed too. */
+  /** Null if it is not known, as after a failure, so that the next poll loads any version. */
   private @Nullable String loadedVersion;
 
   private @Nullable String failedVersion;
 
-  /** The start of the latest poll that has ended. */
-  private volatile long polledNanos = System.nanoTime();
+  private FileReloader(String description, Supplier<String> versionReader, Runnable loadAction) {
 
-  private final AtomicReference<@Nullable CompletableFuture<Boolean>> overduePoll =
-      new AtomicReference<>();
-
-  private FileReloader(
-      String description, Supplier<String> versionReader, Executor executor, Runnable loadAction) {
-    this.executor = executor;
     this.description = description;
     this.versionReader = versionReader;
     this.loadAction = loadAction;
-    this.loadedVersion = versionReader.get();
   }
 
   /**
@@ -77,51 +65,27 @@ public final class FileReloader {
       Supplier<String> versionReader,
       ScheduledExecutorService executor,
       Runnable loadAction) {
-    FileReloader reloader = new FileReloader(description, versionReader, executor, loadAction);
-    loadAction.run();
+    FileReloader reloader = new FileReloader(description, versionReader, loadAction);
+    reloader.loadVersion(versionReader.get());
     executor.scheduleWithFixedDelay(
-        reloader::pollFile, POLL_INTERVAL_MILLIS, POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        reloader::reloadIfChanged,
+        POLL_INTERVAL_MILLIS,
+        POLL_INTERVAL_MILLIS,
+        TimeUnit.MILLISECONDS);
     return reloader;
   }
 
-  /**
-   * Waits for a poll if none has begun for a second, as after a pause of the process. If the file
-   * system does not answer, only the first callers wait, and briefly. Any thread may call this.
-   */
-  public void awaitOverduePoll() {
-    if (System.nanoTime() - polledNanos <= MAX_POLL_AGE_NANOS) {
-      return;
-    }
-    CompletableFuture<Boolean> newPoll = new CompletableFuture<>();
-    CompletableFuture<Boolean> poll = overduePoll.compareAndExchange(null, newPoll);
-    if (poll == null) {
-      poll = newPoll.completeOnTimeout(false, OVERDUE_POLL_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
-      executor.execute(() -> {
-        pollFile();
-        newPoll.complete(true);
-        overduePoll.set(null);
-      });
-    }
-    poll.join();
-  }
-
-  private void pollFile() {
-    long startNanos = System.nanoTime();
-    reloadIfChanged();
-    polledNanos = startNanos;
-  }
-
-  private void reloadIfChanged() {
-    String version = versionReader.get();
-    if (version.equals(loadedVersion)) {
-      return;
-    }
+  /** Polls once, and must run on the executor. Never throws, which would end the periodic polls. */
+  public void reloadIfChanged() {
+    String version = "";
     try {
-      loadAction.run();
-      loadedVersion = version;
-      failedVersion = null;
-      LOGGER.atInfo().addKeyValue("file", description).log("reloaded file");
-    } catch (RuntimeException e) {
+      version = versionReader.get();
+      if (!version.equals(loadedVersion)) {
+        loadVersion(version);
+        failedVersion = null;
+        LOGGER.atInfo().addKeyValue("file", description).log("reloaded file");
+      }
+    } catch (RuntimeException | Error e) {
       loadedVersion = null;
       if (version.equals(failedVersion)) {
         return;
@@ -130,21 +94,44 @@ public final class FileReloader {
       LOGGER
           .atError()
           .addKeyValue("file", description)
-          .addKeyValue("reason", e.getMessage())
+          .addKeyValue("reason", ConfigurationException.describeFailure(e))
           .log("keeping the previous version of the file");
     }
   }
 
-  static String readFileVersions(List<Path> files) {
-    return files.stream()
-        .map(file -> file + readFileVersion(file))
+  /** The action may have read another version, if one came and went while it ran. */
+  private void loadVersion(String version) {
+    loadAction.run();
+    loadedVersion = version.equals(versionReader.get()) ? version : null;
+  }
+
+  /** Includes the links that lead to {@code files}, which reveal a swap that has been undone. */
+  private static String readFileVersions(List<Path> files) {
+    LinkResolver resolver = new LinkResolver();
+    List<Path> targets = new ArrayList<>();
+    try {
+      for (Path file : files) {
+        targets.add(resolver.resolvePath(file));
+      }
+    } catch (IOException e) {
+      return e.toString();
+    }
+    return readEntryVersions(targets) + readEntryVersions(resolver.getLinks());
+  }
+
+  static String readEntryVersions(List<Path> entries) {
+    return entries.stream()
+        .map(entry -> entry + readEntryVersion(entry))
         .collect(Collectors.joining(","));
   }
 
-  private static String readFileVersion(Path file) {
+  /** Returns the version of a file or of a symbolic link itself, or "" if there is none. */
+  static String readEntryVersion(Path entry) {
     try {
       // The change time also reveals a copy that preserves the modification time.
-      return Files.readAttributes(file, "unix:fileKey,lastModifiedTime,ctime,size").toString();
+      return Files.readAttributes(
+              entry, "unix:fileKey,lastModifiedTime,ctime,size", LinkOption.NOFOLLOW_LINKS)
+          .toString();
     } catch (IOException _) {
       return "";
     }

@@ -1,7 +1,6 @@
 package io.sluice.server.config;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import io.sluice.runtime.error.QueryException;
 import io.sluice.storage.store.ReadableObject;
 import io.sluice.storage.store.RoutingObjectStore;
 import io.sluice.storage.store.StoredObject;
@@ -9,7 +8,6 @@ import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.FileSystems;
-import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.nio.file.PathMatcher;
 import java.time.Duration;
@@ -81,6 +79,8 @@ final class S3Source implements ConfigSource {
     if (System.nanoTime() - nextListingNanos < 0) {
       return;
     }
+    // A listing that a pause of the process has interrupted is as old as its start.
+    nextListingNanos = System.nanoTime() + listingInterval.toNanos();
     try {
       objects =
           store.listS3Siblings(prefix).stream()
@@ -88,10 +88,14 @@ final class S3Source implements ConfigSource {
               .toList();
       listingError = null;
       contents.keySet().retainAll(Set.copyOf(objects));
-    } catch (QueryException | InvalidPathException e) {
-      listingError = String.valueOf(e.getMessage());
+    } catch (RuntimeException e) {
+      listingError = ConfigurationException.describeFailure(e);
     }
-    nextListingNanos = System.nanoTime() + listingInterval.toNanos();
+  }
+
+  /** Makes the next call list the objects again. */
+  synchronized void expireListing() {
+    nextListingNanos = System.nanoTime();
   }
 
   private String fetchText(StoredObject object) {
@@ -106,8 +110,8 @@ final class S3Source implements ConfigSource {
       return StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
     } catch (CharacterCodingException _) {
       throw createError(object.location() + " is not UTF-8");
-    } catch (QueryException e) {
-      throw createError(String.valueOf(e.getMessage()));
+    } catch (RuntimeException e) {
+      throw createError(ConfigurationException.describeFailure(e));
     }
   }
 

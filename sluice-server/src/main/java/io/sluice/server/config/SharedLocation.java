@@ -1,12 +1,9 @@
 package io.sluice.server.config;
 
-import io.sluice.runtime.error.QueryException;
 import io.sluice.storage.Storage;
-import io.sluice.storage.store.ObjectStore;
 import io.sluice.storage.store.RoutingObjectStore;
 import io.sluice.storage.store.S3Config;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
@@ -63,15 +60,19 @@ final class SharedLocation implements AutoCloseable {
     return store.isRemote(location);
   }
 
-  /** An unmounted volume or a wrong prefix must not remove the views and limits. */
-  private void checkNotEmpty() {
+  /**
+   * Returns the names in the location, and throws if it is empty: an unmounted or new volume, or a
+   * wrong prefix, must not remove the views and limits.
+   */
+  private List<String> requireNames() {
     String reason;
     try {
-      if (!listNames().stream().allMatch(ObjectStore::isHiddenName)) {
-        return;
+      List<String> names = listNames();
+      if (!names.stream().allMatch(Volumes::isSystemEntry)) {
+        return names;
       }
       reason = "the location has no file";
-    } catch (IOException | UncheckedIOException | QueryException e) {
+    } catch (IOException | RuntimeException e) {
       reason = e.toString();
     }
     throw new ConfigurationException(
@@ -114,14 +115,22 @@ final class SharedLocation implements AutoCloseable {
 
     @Override
     public SortedMap<String, String> readFiles() {
-      SortedMap<String, String> files =
-          !isRemote() && Files.notExists(Path.of(path), LinkOption.NOFOLLOW_LINKS)
-              ? new TreeMap<>()
-              : source.readFiles();
-      if (files.isEmpty()) {
-        checkNotEmpty();
+      if (source instanceof S3Source objects) {
+        SortedMap<String, String> files = objects.readFiles();
+        if (!files.isEmpty()) {
+          return files;
+        }
+        // The listing may date from a time at which the whole location was empty.
+        requireNames();
+        objects.expireListing();
+        return objects.readFiles();
       }
-      return files;
+      // One listing shows both that the entry is absent and that the location is not empty.
+      Path entry = Path.of(path);
+      return Files.notExists(entry, LinkOption.NOFOLLOW_LINKS)
+              && !requireNames().contains(entry.getFileName().toString())
+          ? new TreeMap<>()
+          : source.readFiles();
     }
   }
 }

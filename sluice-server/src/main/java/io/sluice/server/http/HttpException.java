@@ -41,7 +41,11 @@ final class HttpException extends RuntimeException {
               HttpResponseStatus.UNAUTHORIZED;
           case INSUFFICIENT_PRIVILEGE -> HttpResponseStatus.FORBIDDEN;
           case PROGRAM_LIMIT_EXCEEDED -> HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE;
-          case CONNECTION_FAILURE, TOO_MANY_CONNECTIONS, INSUFFICIENT_RESOURCES, OUT_OF_MEMORY ->
+          case CONNECTION_FAILURE,
+              CANNOT_CONNECT_NOW,
+              TOO_MANY_CONNECTIONS,
+              INSUFFICIENT_RESOURCES,
+              OUT_OF_MEMORY ->
               HttpResponseStatus.SERVICE_UNAVAILABLE;
           case INTERNAL_ERROR -> HttpResponseStatus.INTERNAL_SERVER_ERROR;
           default -> HttpResponseStatus.BAD_REQUEST;

@@ -1,6 +1,6 @@
 package io.sluice.server.node;
 
-import io.sluice.storage.store.ObjectStore;
+import io.sluice.server.config.Volumes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -25,8 +25,8 @@ final class DataVolumeCheck {
   private static boolean hasTable(Path directory) {
     try (Stream<Path> entries = Files.list(directory)) {
       return entries
-          .filter(entry -> !ObjectStore.isHiddenName(entry.getFileName().toString()))
-          .anyMatch(entry -> Files.isDirectory(entry) && !entry.endsWith("lost+found"));
+          .filter(entry -> !Volumes.isSystemEntry(entry.getFileName().toString()))
+          .anyMatch(Files::isDirectory);
     } catch (IOException | UncheckedIOException _) {
       return false;
     }

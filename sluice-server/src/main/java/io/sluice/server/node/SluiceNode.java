@@ -18,6 +18,7 @@ import io.sluice.server.monitoring.LogConfigurator;
 import io.sluice.server.security.ClusterSecurity;
 import io.sluice.server.security.NodeCertificates;
 import io.sluice.server.security.SecurityDirectory;
+import io.sluice.server.security.TokenVerifier;
 import io.sluice.sql.catalog.CatalogSettings;
 import io.sluice.storage.catalog.PhysicalDesign;
 import io.sluice.storage.catalog.RefreshSchedule;
@@ -133,13 +134,18 @@ public final class SluiceNode implements AutoCloseable {
         NodeCertificates certificates =
             NodeCertificates.loadCertificates(
                 new SecurityDirectory(options.common.securityDirectory));
-        ClusterSecurity.loadSecurity(
+        try (ClusterSecurity security =
+            ClusterSecurity.loadSecurity(
                 Objects.requireNonNull(liveConfig.users),
                 options.getTokenOptions(),
                 () -> certificates,
                 1,
-                1)
-            .close();
+                1)) {
+          // The running node has keys, and its successor would refuse every token.
+          if (security.tokens() instanceof TokenVerifier tokens) {
+            tokens.checkKeysLoaded();
+          }
+        }
       }
     }
   }
@@ -244,18 +250,22 @@ public final class SluiceNode implements AutoCloseable {
         });
   }
 
-  /** Has its own thread, so that a slow location delays no certificate. */
+  /**
+   * Each part has its own thread, so that a slow read delays neither another part nor a
+   * certificate.
+   */
   private void followConfig(LiveConfig config) {
-    ScheduledExecutorService executor = startScheduler("sluice-config");
+
     cluster.reportConfigStatuses(config::listStatuses);
     if (config.tenantLimits != null) {
       config.tenantLimits.loadAndWatch(
-          executor,
+          startScheduler("sluice-tenant-limits"),
           files -> cluster.setTenantPolicy(options.common.limits.createTenantPolicy(files)));
     }
     if (config.views != null) {
       config.views.loadAndWatch(
-          executor, files -> cluster.replaceViews(ViewFiles.parseViews(files)));
+          startScheduler("sluice-views"),
+          files -> cluster.replaceViews(ViewFiles.parseViews(files)));
     }
   }
 

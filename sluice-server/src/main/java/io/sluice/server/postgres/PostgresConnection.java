@@ -12,6 +12,7 @@ import io.sluice.server.net.SocketWriter;
 import io.sluice.server.session.ServerContext;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,6 +25,7 @@ public final class PostgresConnection extends ChannelInboundHandlerAdapter {
   private static final Logger LOGGER = LoggerFactory.getLogger(PostgresConnection.class);
 
   private static final int PROBE_INTERVAL_MILLIS = 500;
+  private static final CompletableFuture<?> NO_RELOAD = CompletableFuture.completedFuture(true);
 
   private final Channel channel;
   private final ClientLimits limits;
@@ -34,6 +36,8 @@ public final class PostgresConnection extends ChannelInboundHandlerAdapter {
   private @Nullable StartupProtocol startup;
   private @Nullable QueryProtocol queries;
   private Operation operation = Operation.COMPLETED;
+  private Supplier<CompletableFuture<?>> credentialReload = () -> NO_RELOAD;
+  private CompletableFuture<?> awaitedReload = NO_RELOAD;
   private boolean isProcessing;
   private boolean isProbing;
 
@@ -134,6 +138,11 @@ public final class PostgresConnection extends ChannelInboundHandlerAdapter {
             });
   }
 
+  /** Makes the connection wait whenever the result of {@code source} is not done. */
+  void setCredentialReload(Supplier<CompletableFuture<?>> source) {
+    credentialReload = source;
+  }
+
   /** Ends the startup phase. */
   void startQueries(QueryProtocol protocol) {
     startup = null;
@@ -168,7 +177,11 @@ public final class PostgresConnection extends ChannelInboundHandlerAdapter {
     }
     isProcessing = true;
     try {
-      while (channel.isActive() && !socket.isClosing() && advanceOperation() && startOperation()) {
+      while (channel.isActive()
+          && !socket.isClosing()
+          && hasCurrentCredentials()
+          && advanceOperation()
+          && startOperation()) {
         // Each iteration completes one message.
       }
       if (channel.isActive() && !socket.isClosing()) {
@@ -218,6 +231,19 @@ public final class PostgresConnection extends ChannelInboundHandlerAdapter {
       }
       scheduleProbe();
     }
+  }
+
+  /** Returns false, and schedules a wake-up, while the credentials are reloaded after a pause. */
+  private boolean hasCurrentCredentials() {
+    CompletableFuture<?> reload = credentialReload.get();
+    if (reload.isDone()) {
+      return true;
+    }
+    if (reload != awaitedReload) {
+      awaitedReload = reload;
+      var _ = reload.thenRun(this::scheduleWakeUp);
+    }
+    return false;
   }
 
   /** Returns whether the current operation is complete. */

@@ -18,6 +18,7 @@ import io.sluice.server.security.UserDirectory;
 import io.sluice.server.security.UserFile.Account;
 import io.sluice.server.session.ServerContext;
 import io.sluice.server.session.SessionSettings;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,7 +39,7 @@ final class StartupProtocol {
   private static final int AUTHENTICATION_SASL_FINAL = 12;
 
   /** A client that has been asked for its password. */
-  private record Login(StartupPacket packet, Account account, ClusterSecurity security) {}
+  private record Login(StartupPacket packet, ClusterSecurity security) {}
 
   private final PostgresConnection connection;
   private final ServerContext server;
@@ -49,6 +50,7 @@ final class StartupProtocol {
   private byte @Nullable [] certificateHash;
   private @Nullable Login login;
   private @Nullable ScramExchange exchange;
+  private @Nullable Account account;
 
   StartupProtocol(PostgresConnection connection, ServerContext server, boolean isOverLimit) {
     this.connection = connection;
@@ -77,7 +79,7 @@ final class StartupProtocol {
     } else if (exchange == null) {
       beginExchange(login, body);
     } else {
-      finishExchange(login, exchange, body);
+      finishExchange(login, Objects.requireNonNull(account), exchange, body);
     }
     connection.getWriter().socket().flushOutput();
     return true;
@@ -141,7 +143,11 @@ final class StartupProtocol {
           SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
           "this server requires TLS; connect with sslmode=verify-full");
     }
-    login = new Login(packet, security.users().findAccount(packet.user()), security);
+    login = new Login(packet, security);
+    connection.setCredentialReload(
+        findTokenVerifier(login) instanceof TokenVerifier tokens
+            ? tokens::getReload
+            : security.users()::getReload);
     if (findTokenVerifier(login) != null) {
       connection.getWriter().writeAuthentication(AUTHENTICATION_CLEARTEXT_PASSWORD, "");
       return;
@@ -161,15 +167,17 @@ final class StartupProtocol {
     if (response == null) {
       throw createProtocolError("SASL initial response is missing");
     }
+    account = login.security().users().findAccount(login.packet().user());
     exchange =
         new ScramExchange(
-            login.account().verifier(), mechanism, response.readRemainingText(), certificateHash);
+            account.verifier(), mechanism, response.readRemainingText(), certificateHash);
     connection
         .getWriter()
         .writeAuthentication(AUTHENTICATION_SASL_CONTINUE, exchange.createServerFirst());
   }
 
-  private void finishExchange(Login login, ScramExchange exchange, MessageBody body) {
+  private void finishExchange(
+      Login login, Account account, ScramExchange exchange, MessageBody body) {
     String serverFinal = exchange.verifyClientFinal(body.readRemainingText());
     if (serverFinal == null) {
       LOGGER
@@ -181,7 +189,7 @@ final class StartupProtocol {
     }
     connection.getWriter().writeAuthentication(AUTHENTICATION_SASL_FINAL, serverFinal);
     UserDirectory users = login.security().users();
-    Account account = login.account();
+
     startSession(login.packet(), account.user(), () -> users.checkStillValid(account));
   }
 

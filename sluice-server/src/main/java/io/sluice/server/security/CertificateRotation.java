@@ -49,39 +49,57 @@ public record CertificateRotation(SecurityDirectory files) {
     DurableFiles.applyExclusively(
         files.getUserFile(),
         () -> {
-          if (!Files.exists(getNextFile(authority))) {
-            DurableFiles.writeFile(
-                getNextFile(files.getNodeKey()), next.nodeKey(), SECRET_PERMISSIONS);
-            DurableFiles.writeFile(
-                getNextFile(files.getNodeCertificate()),
-                next.nodeCertificate(),
-                PUBLIC_PERMISSIONS);
-            DurableFiles.writeFile(
-                getNextFile(authority), next.authorityCertificate(), PUBLIC_PERMISSIONS);
-          }
-          if (!hasNextContent(authority)) {
-            String content =
-                Files.readString(authority).strip()
-                    + "\n"
-                    + Files.readString(getNextFile(authority));
-            DurableFiles.writeFile(authority, content, PUBLIC_PERMISSIONS);
-          }
+          // Existing .next files may be active, retired or exposed, so none is ever kept. The
+          // authority, which is written last, makes the new ones count.
+          Files.deleteIfExists(getNextFile(authority));
+          DurableFiles.writeFile(
+              getNextFile(files.getNodeKey()), next.nodeKey(), SECRET_PERMISSIONS);
+          DurableFiles.writeFile(
+              getNextFile(files.getNodeCertificate()), next.nodeCertificate(), PUBLIC_PERMISSIONS);
+          DurableFiles.writeFile(
+              getNextFile(authority), next.authorityCertificate(), PUBLIC_PERMISSIONS);
+          DurableFiles.writeFile(
+              authority,
+              Files.readString(authority).strip() + "\n" + next.authorityCertificate(),
+              PUBLIC_PERMISSIONS);
         });
   }
 
   private void activateCertificates() throws IOException {
-    requireStep("prepare", files.getAuthorityCertificate());
+    Path authority = files.getAuthorityCertificate();
+    // If the next authority is the only one, its rotation has finished.
+    requireStep("prepare", authority, isNextAuthorityLatest() && !hasNextContent(authority));
     replaceFile(files.getNodeKey());
     replaceFile(files.getNodeCertificate());
   }
 
   private void finishRotation() throws IOException {
-    requireStep("prepare", files.getAuthorityCertificate());
-    requireStep("activate", files.getNodeCertificate());
+    requireStep("prepare", files.getAuthorityCertificate(), isNextAuthorityLatest());
+    for (Path file : List.of(files.getNodeCertificate(), files.getNodeKey())) {
+      requireStep("activate", file, hasNextContent(file));
+    }
     replaceFile(files.getAuthorityCertificate());
     for (Path file :
         List.of(files.getAuthorityCertificate(), files.getNodeCertificate(), files.getNodeKey())) {
       Files.delete(getNextFile(file));
+    }
+  }
+
+  /** Returns whether the .next files are those of the latest {@code prepare}. */
+  private boolean isNextAuthorityLatest() throws IOException {
+    Path authority = files.getAuthorityCertificate();
+    if (!Files.exists(getNextFile(authority))
+        || !Files.readString(authority)
+            .strip()
+            .endsWith(Files.readString(getNextFile(authority)).strip())) {
+      return false;
+    }
+    try {
+      SecurityDirectory.readCertificate(getNextFile(files.getNodeCertificate()))
+          .verify(SecurityDirectory.readCertificate(getNextFile(authority)).getPublicKey());
+      return true;
+    } catch (GeneralSecurityException _) {
+      return false;
     }
   }
 
@@ -95,8 +113,8 @@ public record CertificateRotation(SecurityDirectory files) {
         .toList();
   }
 
-  private static void requireStep(String stepName, Path changedFile) throws IOException {
-    if (!hasNextContent(changedFile)) {
+  private static void requireStep(String stepName, Path changedFile, boolean isApplied) {
+    if (!isApplied) {
       throw new ConfigurationException(
           "%s lacks the next certificate; run 'sluice security rotate %s' first"
               .formatted(changedFile, stepName));
@@ -105,7 +123,7 @@ public record CertificateRotation(SecurityDirectory files) {
 
   private static boolean hasNextContent(Path file) throws IOException {
     return Files.exists(getNextFile(file))
-        && Files.readString(file).contains(Files.readString(getNextFile(file)));
+        && Files.readString(file).strip().equals(Files.readString(getNextFile(file)).strip());
   }
 
   private static void replaceFile(Path file) throws IOException {

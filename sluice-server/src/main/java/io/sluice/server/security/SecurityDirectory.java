@@ -93,7 +93,7 @@ public record SecurityDirectory(Path directory) {
                 .protocols("TLSv1.3", "TLSv1.2"));
     if (!certificate.equals(getNodeCertificate())) {
       try {
-        runHandshake(context, createAcceptingContext());
+        runHandshake(context, createAcceptingContext(), ByteBufAllocator.DEFAULT);
       } catch (SSLException | DecoderException e) {
         throw new ConfigurationException("%s is not the key of %s".formatted(key, certificate), e);
       }
@@ -128,7 +128,7 @@ public record SecurityDirectory(Path directory) {
   /** Throws unless a node with these contexts of its internal port accepts itself. */
   void checkInternalHandshake(SslContext serverContext, SslContext clientContext) {
     try {
-      runHandshake(serverContext, clientContext);
+      runHandshake(serverContext, clientContext, ByteBufAllocator.DEFAULT);
     } catch (SSLException | DecoderException e) {
       throw new ConfigurationException(
           "%s needs its key in %s, and its authority in %s"
@@ -148,15 +148,28 @@ public record SecurityDirectory(Path directory) {
   /**
    * Runs a handshake in memory, in which each certificate's holder must prove that it has the key.
    */
-  private static void runHandshake(SslContext serverContext, SslContext clientContext)
+  static void runHandshake(
+      SslContext serverContext, SslContext clientContext, ByteBufAllocator allocator)
       throws SSLException {
-    EmbeddedChannel server =
-        new EmbeddedChannel(serverContext.newHandler(ByteBufAllocator.DEFAULT));
-    EmbeddedChannel client =
-        new EmbeddedChannel(clientContext.newHandler(ByteBufAllocator.DEFAULT));
-    while (!client.outboundMessages().isEmpty() || !server.outboundMessages().isEmpty()) {
-      EmbeddedChannel sender = client.outboundMessages().isEmpty() ? server : client;
-      (sender == client ? server : client).writeInbound(sender.<Object>readOutbound());
+    EmbeddedChannel server = new EmbeddedChannel(serverContext.newHandler(allocator));
+    EmbeddedChannel client = new EmbeddedChannel(clientContext.newHandler(allocator));
+    try {
+      while (!client.outboundMessages().isEmpty() || !server.outboundMessages().isEmpty()) {
+        EmbeddedChannel sender = client.outboundMessages().isEmpty() ? server : client;
+        (sender == client ? server : client).writeInbound(sender.<Object>readOutbound());
+      }
+    } finally {
+      releaseChannel(server);
+      releaseChannel(client);
+    }
+  }
+
+  /** Frees the buffers and the TLS engine of {@code channel}, which no collection would. */
+  private static void releaseChannel(EmbeddedChannel channel) {
+    try {
+      channel.finishAndReleaseAll();
+    } catch (Exception _) {
+      // The channel reports a failed handshake again, and releases its buffers regardless.
     }
   }
 

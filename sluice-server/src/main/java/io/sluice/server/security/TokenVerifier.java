@@ -8,7 +8,6 @@ import com.nimbusds.jose.jwk.JWK;
 import com.nimbusds.jose.jwk.JWKSet;
 import com.nimbusds.jose.jwk.source.ImmutableJWKSet;
 import com.nimbusds.jose.proc.BadJOSEException;
-import com.nimbusds.jose.proc.DefaultJOSEObjectTypeVerifier;
 import com.nimbusds.jose.proc.JWSVerificationKeySelector;
 import com.nimbusds.jose.proc.SecurityContext;
 import com.nimbusds.jwt.JWTClaimsSet;
@@ -18,6 +17,7 @@ import com.nimbusds.jwt.proc.DefaultJWTClaimsVerifier;
 import com.nimbusds.jwt.proc.DefaultJWTProcessor;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
+import io.sluice.server.config.ConfigurationException;
 import io.sluice.server.config.TokenOptions;
 import java.text.ParseException;
 import java.util.Set;
@@ -37,6 +37,10 @@ public final class TokenVerifier implements AutoCloseable {
   private static final int MAX_CACHE_BYTES = 4 << 20;
   private static final int ENTRY_BYTES = 256;
   private static final Pattern CLAIM_TEXT = Pattern.compile("\\P{Cntrl}{1,256}");
+
+  /** RFC 7515 lets a media type omit "application/". */
+  private static final Pattern TOKEN_TYPE =
+      Pattern.compile("(?i)(application/)?(jwt|jose|at\\+jwt)");
 
   /** What a verified token permits, until it expires or {@code key} is withdrawn. */
   public record Grant(User user, long expirationMillis, JWK key) {}
@@ -67,6 +71,25 @@ public final class TokenVerifier implements AutoCloseable {
 
   /** Verifies {@code token} in the background, or at once if it is known. A refusal is 28000. */
   public CompletableFuture<Grant> authenticateToken(String token) {
+    return keys.pauses.runAfterReload(() -> checkToken(token));
+  }
+
+  /**
+   * Returns what must be done before {@link #verifyToken} and {@link #checkStillValid} are current.
+   */
+  public CompletableFuture<?> getReload() {
+    return keys.pauses.getReload();
+  }
+
+  public void checkKeysLoaded() {
+    try {
+      keys.getKeySet();
+    } catch (QueryException e) {
+      throw new ConfigurationException(e.getMessage());
+    }
+  }
+
+  private CompletableFuture<Grant> checkToken(String token) {
     if (grants.getIfPresent(token) instanceof Grant grant && isValid(grant)) {
       return CompletableFuture.completedFuture(grant);
     }
@@ -140,9 +163,7 @@ public final class TokenVerifier implements AutoCloseable {
    */
   private @Nullable JWTClaimsSet verifyClaims(SignedJWT token, JWK key) {
     DefaultJWTProcessor<SecurityContext> processor = new DefaultJWTProcessor<>();
-    processor.setJWSTypeVerifier(
-        new DefaultJOSEObjectTypeVerifier<>(
-            JOSEObjectType.JWT, new JOSEObjectType("at+jwt"), null));
+    processor.setJWSTypeVerifier((type, _) -> checkType(type));
     processor.setJWSKeySelector(
         new JWSVerificationKeySelector<>(
             token.getHeader().getAlgorithm(), new ImmutableJWKSet<>(new JWKSet(key))));
@@ -163,6 +184,13 @@ public final class TokenVerifier implements AutoCloseable {
       throw createRefusal(String.valueOf(e.getMessage()));
     } catch (BadJOSEException | JOSEException _) {
       return null;
+    }
+  }
+
+  /** Refuses tokens for other purposes, such as {@code logout+jwt}. */
+  private static void checkType(@Nullable JOSEObjectType type) {
+    if (type != null && !TOKEN_TYPE.matcher(type.getType()).matches()) {
+      throw createRefusal("header typ must be absent, JWT, JOSE or at+jwt");
     }
   }
 

@@ -34,7 +34,7 @@ public final class UserDirectory implements AutoCloseable {
   private record CheckedPassword(Account account, byte[] digest) {}
 
   private final Supplier<byte[]> secret;
-  private final FileReloader reloader;
+  private final PauseMonitor pauses;
   private final Map<String, CheckedPassword> checkedPasswords = new ConcurrentHashMap<>();
   private final Semaphore checkPermits = new Semaphore(MAX_PENDING_CHECK_COUNT);
   private final ScheduledExecutorService reloadExecutor =
@@ -56,8 +56,9 @@ public final class UserDirectory implements AutoCloseable {
 
     this.secret = secret;
 
-    this.reloader =
+    FileReloader reloader =
         users.loadAndWatch(reloadExecutor, files -> loadAccounts(users.getLocation(), files));
+    this.pauses = new PauseMonitor(reloader::reloadIfChanged, reloadExecutor, System::nanoTime);
     // All threads start with the node.
     checkExecutor.execute(() -> {});
   }
@@ -85,7 +86,6 @@ public final class UserDirectory implements AutoCloseable {
    * password matches, so that authentication does not reveal which users exist.
    */
   public Account findAccount(String name) {
-    reloader.awaitOverduePoll();
     Account account = accounts.get(name);
     if (account != null) {
       return account;
@@ -102,6 +102,17 @@ public final class UserDirectory implements AutoCloseable {
    * colons. Credentials that matched before are recognized at once.
    */
   public CompletableFuture<User> authenticateUser(String credentials) {
+    return pauses.runAfterReload(() -> checkPassword(credentials));
+  }
+
+  /**
+   * Returns what must be done before {@link #findAccount} and {@link #checkStillValid} are current.
+   */
+  public CompletableFuture<?> getReload() {
+    return pauses.getReload();
+  }
+
+  private CompletableFuture<User> checkPassword(String credentials) {
     String shortestName = credentials.substring(0, credentials.indexOf(':'));
     List<Account> candidates =
         Stream.concat(
@@ -142,7 +153,6 @@ public final class UserDirectory implements AutoCloseable {
 
   /** Throws 28000 if {@code account} has been removed, or given another password or tenant. */
   public void checkStillValid(Account account) {
-    reloader.awaitOverduePoll();
     User user = account.user();
     if (accounts.get(user.name()) != account) {
       throw new QueryException(
@@ -158,6 +168,7 @@ public final class UserDirectory implements AutoCloseable {
 
   @Override
   public void close() {
+    pauses.close();
     reloadExecutor.shutdownNow();
     checkExecutor.shutdownNow();
   }

@@ -1,44 +1,70 @@
 package io.sluice.server.config;
 
 import static io.sluice.server.node.TestServer.waitUntil;
-import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class FileReloaderTest {
   @Test
-  void pollsOnDemandAfterAPauseAndOutlastsABlockedPoll(@TempDir Path directory) throws Exception {
-    Path file = directory.resolve("file");
+  void keepsPollingAfterAnyFailure() throws Exception {
+    AtomicInteger versionCount = new AtomicInteger();
     AtomicInteger loadCount = new AtomicInteger();
-    AtomicInteger demandCount = new AtomicInteger();
-    // It runs no periodic task. The first poll on demand ends, and the second never does.
-    try (ScheduledExecutorService executor =
-        new ScheduledThreadPoolExecutor(0) {
-          @Override
-          public void execute(Runnable task) {
-            if (demandCount.incrementAndGet() == 1) {
-              task.run();
+    try (ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor()) {
+      FileReloader.loadAndWatch(
+          "file",
+          () -> {
+            if (versionCount.incrementAndGet() == 3) {
+              throw new IllegalArgumentException("malformed listing");
             }
-          }
-        }) {
-      FileReloader reloader = FileReloader.loadAndWatch(file, executor, loadCount::incrementAndGet);
-      executor.shutdown();
-      Thread.sleep(1100);
-      Files.createFile(file);
-      reloader.awaitOverduePoll();
-      assertThat(loadCount).hasValue(2);
-      Thread.sleep(1100);
-      reloader.awaitOverduePoll();
-      reloader.awaitOverduePoll();
-      assertThat(demandCount).hasValue(2);
+            return "";
+          },
+          executor,
+          () -> {
+            if (loadCount.incrementAndGet() == 2) {
+              throw new StackOverflowError();
+            }
+          });
+      waitUntil(() -> loadCount.get() >= 3);
+    }
+  }
+
+  @Test
+  void reloadsAfterLinkWasSwappedAwayAndBack(@TempDir Path directory) throws Exception {
+    Path link =
+        Files.createSymbolicLink(
+            directory.resolve("link"), Files.writeString(directory.resolve("a"), "a"));
+    Path other = Files.writeString(directory.resolve("b"), "b");
+    AtomicInteger loadCount = new AtomicInteger();
+    try (ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor()) {
+      FileReloader.loadAndWatch(
+          link,
+          executor,
+          () -> {
+            if (loadCount.incrementAndGet() == 1) {
+              try {
+                // The new link is created first, so that it cannot reuse the inode.
+                Path back = Files.createSymbolicLink(directory.resolve("back"), link.toRealPath());
+                Files.move(
+                    Files.createSymbolicLink(directory.resolve("away"), other),
+                    link,
+                    StandardCopyOption.ATOMIC_MOVE);
+                Files.move(back, link, StandardCopyOption.ATOMIC_MOVE);
+              } catch (IOException e) {
+                throw new UncheckedIOException(e);
+              }
+            }
+          });
+      waitUntil(() -> loadCount.get() >= 2);
     }
   }
 

@@ -105,6 +105,15 @@ class SharedConfigTest {
         .hasMessageContaining("the location has no file");
   }
 
+  @Test
+  void refusesNewVolume() throws IOException {
+    Files.createDirectories(directory.resolve("volume/lost+found"));
+    assertThatThrownBy(() ->
+            new TestNode(
+                directory, options -> options.common.sharedConfigLocation = directory + "/volume"))
+        .hasMessageContaining("the location has no file");
+  }
+
   private TestNode startNode() throws IOException {
     return new TestNode(
         directory, options -> options.common.sharedConfigLocation = directory + "/config");

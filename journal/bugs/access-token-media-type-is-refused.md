@@ -1,0 +1,11 @@
+# A token of type `application/at+jwt` was refused
+
+**Found by.** A model that tested security independently.
+
+**Symptom.** A valid token got "no key of --token-keys has signed it".
+
+**Cause.** Only the short spellings of two types were accepted, and a refused type counted as another key's signature.
+
+**Fix.** `JWT`, `JOSE` and `at+jwt` are accepted in any case, with or without `application/`. The refusal of another type names the header.
+
+**Test.** `TokenVerifierTest.acceptsEachSpellingOfItsMediaTypes`

@@ -1,0 +1,32 @@
+package io.sluice.server.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+
+class PauseMonitorTest {
+  @Test
+  void waitsForReloadThatBeginsAfterLatestPause() {
+    AtomicLong nanos = new AtomicLong();
+    Queue<Runnable> reloads = new ConcurrentLinkedQueue<>();
+    try (PauseMonitor monitor = new PauseMonitor(() -> {}, reloads::add, nanos::get)) {
+      assertThat(monitor.getReload()).isDone();
+
+      nanos.addAndGet(TimeUnit.SECONDS.toNanos(2));
+      CompletableFuture<Integer> result =
+          monitor.runAfterReload(() -> CompletableFuture.completedFuture(1));
+      nanos.addAndGet(TimeUnit.SECONDS.toNanos(2));
+      reloads.remove().run();
+      assertThat(result).isNotDone();
+
+      reloads.remove().run();
+      assertThat(result).isCompletedWithValue(1);
+      assertThat(reloads).isEmpty();
+    }
+  }
+}
