@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import io.sluice.columnar.ArrayCodec;
 import io.sluice.columnar.Column;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Value;
+import io.sluice.columnar.Values;
 import io.sluice.plan.ScanPredicate;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
@@ -21,6 +23,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -84,6 +88,21 @@ class StatementPlannerTest {
     OptimizedQuery first = planStatement(sql.formatted(2), UNRESTRICTED).plan();
     assertThat(planStatement(sql.formatted(3), UNRESTRICTED).plan()).isNotSameAs(first);
     assertThat(planStatement(sql.formatted(2), UNRESTRICTED).plan()).isSameAs(first);
+  }
+
+  @Test
+  void bindsLongListWithNullAsOneArray() {
+    String list =
+        IntStream.range(0, 10_000).mapToObj(Integer::toString).collect(Collectors.joining(", "));
+    List<Value> parameters =
+        planStatement(
+                "SELECT tenant_id IN (NULL, %s, NULL), 'last' FROM events".formatted(list),
+                UNRESTRICTED)
+            .parameters();
+    assertThat(parameters).hasSize(2).contains(Value.fromText("last"));
+    assertThat(ArrayCodec.decodeArray(DataType.BIGINT, (Value.Bytes) parameters.getFirst()))
+        .hasSize(10_001)
+        .endsWith(Value.fromLong(9_999), Values.NULL);
   }
 
   @Test

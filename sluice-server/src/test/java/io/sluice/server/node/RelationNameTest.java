@@ -77,6 +77,8 @@ class RelationNameTest {
           """
           SET search_path = sales, public; TABLE items | is ambiguous
           SET search_path = 'sales, public'; TABLE orders | does not exist
+          SELECT (SELECT sales.orders.origin FROM items orders) FROM sales.orders | need aliases
+          WITH orders AS (TABLE items) SELECT (SELECT public.orders.* FROM orders) FROM public.orders | need aliases
           SET sluice.tenant = 1; TABLE secrets | has no tenant column
           """)
   void refusesNameWithoutOneReadableMatch(String sql, String message) throws SQLException {

@@ -17,6 +17,7 @@ import io.sluice.sql.ast.ExpressionNode.Star;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -181,8 +182,8 @@ final class ColumnResolver {
       if (columnIndex == 2 && !binder.getContext().getCatalog().hasSchema(parts.getFirst())) {
         continue;
       }
-      if (columnIndex == 2 && findScope(parts.get(1)) instanceof Scope scope) {
-        scope.checkSchema(parts.getFirst(), parts.get(1));
+      if (columnIndex == 2) {
+        checkSchema(parts.getFirst(), parts.get(1));
       }
       if (findColumn(tableName, parts.get(columnIndex), name) instanceof Expression column) {
         return selectFields(column, parts.subList(columnIndex + 1, parts.size()), asText);
@@ -215,6 +216,28 @@ final class ColumnResolver {
       throw QueryException.createUnsupported("a whole-row reference");
     }
     return resolveColumn(scope.listFields(parts.getFirst()).getFirst(), name.position());
+  }
+
+  /** Throws if {@code schemaName.tableName} may denote another table than the nearest one. */
+  void checkSchema(String schemaName, String tableName) {
+    List<Scope> scopes = new ArrayList<>(List.of(block.scope()));
+    if (block.environment().outerScope() instanceof OuterScope outerScope) {
+      outerScope.collectScopes(scopes);
+    }
+    List<Scope.Table> tables =
+        scopes.stream().flatMap(scope -> Stream.ofNullable(scope.findTable(tableName))).toList();
+    String nearestSchema = tables.isEmpty() ? schemaName : tables.getFirst().schemaName();
+    if (nearestSchema == null ? tables.size() > 1 : !nearestSchema.equals(schemaName)) {
+      throw new QueryException(
+          SqlState.UNDEFINED_TABLE,
+          "the nearest table \"%s\" is %s, not in schema \"%s\"; tables with the same name need aliases"
+              .formatted(
+                  tableName,
+                  nearestSchema == null
+                      ? "an alias or a WITH query"
+                      : "in schema \"" + nearestSchema + "\"",
+                  schemaName));
+    }
   }
 
   static QueryException createMissingTableError(String tableName) {

@@ -116,6 +116,9 @@ public record ExecutionInputs(
       Value element = parseLiteral(literals.get(array.firstIndex() + index), array.elementType());
       elements.add(array.negatedIndexes().get(index) ? Value.fromLong(-element.toLong()) : element);
     }
+    if (array.hasNull()) {
+      elements.add(Values.NULL);
+    }
     return ArrayCodec.encodeArray(array.elementType(), elements);
   }
 

@@ -5,6 +5,7 @@ import io.sluice.columnar.TypeKind;
 import io.sluice.plan.Expression;
 import io.sluice.sql.ast.ExpressionNode;
 import io.sluice.sql.ast.ExpressionNode.Literal;
+import io.sluice.sql.ast.ExpressionNode.NullLiteral;
 import io.sluice.sql.ast.ExpressionNode.OperatorCall;
 import java.util.BitSet;
 import java.util.List;
@@ -20,14 +21,16 @@ final class LongLists {
   private LongLists() {}
 
   /**
-   * Returns the array of {@code nodes} if they are many literals whose comparison with {@code
+   * Returns the array of {@code elements} if they are many literals whose comparison with {@code
    * operand} needs no rule of its own, such as those of decimals and of padding. Otherwise returns
    * null.
    *
    * @param stringType the type that the context gives a string literal
    */
   static @Nullable Expression bindArray(
-      BindContext context, Expression operand, List<ExpressionNode> nodes, DataType stringType) {
+      BindContext context, Expression operand, List<ExpressionNode> elements, DataType stringType) {
+    List<ExpressionNode> nodes =
+        elements.stream().filter(node -> !(node instanceof NullLiteral)).toList();
     TypeResolver types = context.getTypes();
     if (nodes.size() < MIN_LITERAL_COUNT
         || !isPlain(operand.type())
@@ -58,7 +61,11 @@ final class LongLists {
         .getParameters()
         .bindLiteralArray(
             new ParameterSource.LiteralArray(
-                firstIndex, nodes.size(), negatedIndexes, elementType));
+                firstIndex,
+                nodes.size(),
+                negatedIndexes,
+                nodes.size() < elements.size(),
+                elementType));
   }
 
   private static boolean isPlain(DataType type) {

@@ -69,6 +69,14 @@ final class OuterScope {
         : parent == null ? null : parent.findScope(tableName);
   }
 
+  /** Adds this scope and its parents to {@code target}, the innermost first. */
+  void collectScopes(List<Scope> target) {
+    target.add(scope);
+    if (parent != null) {
+      parent.collectScopes(target);
+    }
+  }
+
   /** Binds an aggregate call that the subquery contains but that belongs to an enclosing query. */
   private Expression bindOuterAggregate(FunctionCall call) {
     if (binder == null) {

@@ -12,7 +12,8 @@ public sealed interface ParameterSource {
   record LiteralToken(int index, DataType type) implements ParameterSource {}
 
   /** The array of {@code count} of the statement's literals, from {@code firstIndex} on. */
-  record LiteralArray(int firstIndex, int count, BitSet negatedIndexes, DataType elementType)
+  record LiteralArray(
+      int firstIndex, int count, BitSet negatedIndexes, boolean hasNull, DataType elementType)
       implements ParameterSource {}
 
   /** A literal in the definition of a view, parsed as {@code type}. */

@@ -48,7 +48,8 @@ final class ParameterTable {
 
   private record LiteralKey(String text, boolean numeric) {}
 
-  private record ArrayKey(List<String> texts, BitSet negatedIndexes, DataType elementType) {}
+  private record ArrayKey(
+      List<String> texts, BitSet negatedIndexes, boolean hasNull, DataType elementType) {}
 
   /** The literals of the statement, and then those of its views. */
   private final List<Literal> literals;
@@ -114,6 +115,7 @@ final class ParameterTable {
         new ArrayKey(
             literals.subList(source.firstIndex(), endIndex).stream().map(Literal::text).toList(),
             source.negatedIndexes(),
+            source.hasNull(),
             source.elementType());
     ParameterSource.LiteralArray first = representativeArrays.computeIfAbsent(key, _ -> source);
     if (!first.equals(source)) {

@@ -98,18 +98,6 @@ record Scope(List<Field> fields, Map<String, Table> tables) {
     return new Scope(fields, changed);
   }
 
-  /** Throws if {@code tableName} is a table of another schema than {@code schemaName}. */
-  void checkSchema(String schemaName, String tableName) {
-    if (findTable(tableName) instanceof Table table
-        && table.schemaName != null
-        && !table.schemaName.equals(schemaName)) {
-      throw new QueryException(
-          SqlState.UNDEFINED_TABLE,
-          "the nearest table \"%s\" is in schema \"%s\", not \"%s\"; tables with the same name need aliases"
-              .formatted(tableName, table.schemaName, schemaName));
-    }
-  }
-
   Scope appendScope(Scope other) {
     Map<String, Table> names = new HashMap<>(tables);
     for (String name : other.tables.keySet()) {

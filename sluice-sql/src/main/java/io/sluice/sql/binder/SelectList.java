@@ -255,7 +255,7 @@ final class SelectList {
           .withPosition(star.position());
     }
     if (tableName != null && star.qualifier().size() > 1) {
-      scope.checkSchema(star.qualifier().get(star.qualifier().size() - 2), tableName);
+      resolver.checkSchema(star.qualifier().get(star.qualifier().size() - 2), tableName);
     }
     if (scope == Scope.EMPTY) {
       throw createError(

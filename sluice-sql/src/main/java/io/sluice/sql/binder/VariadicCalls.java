@@ -59,6 +59,9 @@ final class VariadicCalls {
       throw QueryException.createUnsupported(
           name + " of a VARIADIC array that is nested or whose length is not constant");
     }
+    if (elements.isEmpty() && name.startsWith("num_")) {
+      return TypeResolver.createInteger(0);
+    }
     return types.resolveCall(
         name, Stream.concat(leadingArguments.stream(), elements.stream()).toList());
   }

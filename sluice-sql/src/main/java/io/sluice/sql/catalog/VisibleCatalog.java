@@ -317,25 +317,47 @@ public final class VisibleCatalog {
   }
 
   private @Nullable CatalogTable findDataTable(String schema, String name) {
-    // A session that may learn of the tables that it cannot read resolves names as any other.
-    String storedName =
-        findSpelling(
-            schema,
-            name,
-            restriction == TenantRestriction.ROWS ? listTableNames() : dataTables.keySet());
+    String storedName = findSpelling(schema, name, listResolvableNames());
     CatalogTable table = dataTables.get(storedName);
     if (table != null) {
       // Fails with the cause if none of the table's files gives it a schema.
       snapshot.findTable(storedName);
       return table;
     }
-    if (restriction == TenantRestriction.ROWS && snapshot.findTable(storedName) != null) {
+    if (restriction == TenantRestriction.ROWS_AND_TABLES) {
+      checkColumnsKnown(storedName);
+    } else if (snapshot.findTable(storedName) != null) {
       throw new QueryException(
           SqlState.INSUFFICIENT_PRIVILEGE,
           "sluice.tenant is set, but table \"%s\" has no tenant column and is not in --shared-tables"
               .formatted(storedName));
     }
     return null;
+  }
+
+  /**
+   * Throws if a hidden table has no columns because it is unreadable. It may have the tenant
+   * column, so no table of a later schema may take its place.
+   */
+  private void checkColumnsKnown(String storedName) {
+    try {
+      snapshot.findTable(storedName);
+    } catch (QueryException e) {
+      // The cause names files of a table that the user may not be allowed to see.
+      throw new QueryException(
+          e.getSqlState(), "the columns of table \"" + storedName + "\" cannot be read", e);
+    }
+  }
+
+  /** Returns the tables that end the search for a name, with an error if they are hidden. */
+  private List<String> listResolvableNames() {
+    return snapshot.listTables().stream()
+        .filter(table ->
+            restriction != TenantRestriction.ROWS_AND_TABLES
+                || dataTables.containsKey(table.getName())
+                || table.getColumns().isEmpty())
+        .map(TableMetadata::getName)
+        .toList();
   }
 
   private List<String> listTableNames() {

@@ -6,8 +6,11 @@ import io.sluice.sql.budget.PlanningBudget;
 import io.sluice.sql.parser.grammar.SqlParser;
 import io.sluice.sql.parser.grammar.SqlParser.ColumnNameContext;
 import io.sluice.sql.parser.grammar.SqlParser.ComparisonContext;
+import io.sluice.sql.parser.grammar.SqlParser.IdentifierContext;
 import io.sluice.sql.parser.grammar.SqlParser.JoinContext;
 import io.sluice.sql.parser.grammar.SqlParser.NamedTableContext;
+import io.sluice.sql.parser.grammar.SqlParser.QualifiedNameContext;
+import io.sluice.sql.parser.grammar.SqlParser.SelectContext;
 import io.sluice.sql.parser.grammar.SqlParser.TableAliasContext;
 import io.sluice.sql.parser.grammar.SqlParser.TableContext;
 import io.sluice.sql.parser.grammar.SqlParser.TablePrimaryContext;
@@ -16,6 +19,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.tree.ParseTree;
 import org.antlr.v4.runtime.tree.Trees;
 import org.jspecify.annotations.Nullable;
@@ -48,11 +52,10 @@ final class AsOfKeyword {
     }
     ParseTree root =
         Trees.getAncestors(join).stream().map(ParseTree.class::cast).findFirst().orElse(join);
-    if (isQualifier(root, "asof")) {
+    if (listQualifiedColumns(root, "asof").findAny().isPresent()) {
       return false;
     }
-    if (alias.getParent() instanceof NamedTableContext table
-        && isOnlyTableInUse(root, table.qualifiedName().getStop().getText())) {
+    if (alias.getParent() instanceof NamedTableContext table && hasUnmatchedQualifier(table)) {
       table.children.remove(alias);
       return true;
     }
@@ -75,24 +78,43 @@ final class AsOfKeyword {
         : null;
   }
 
-  /**
-   * Returns whether {@code name} qualifies a column, and no other table of the statement has it.
-   */
-  private static boolean isOnlyTableInUse(ParseTree root, String name) {
-    return isQualifier(root, name)
-        && listNodes(root, TableAliasContext.class)
-            .noneMatch(alias -> alias.identifier().getText().equals(name))
-        && listNodes(root, NamedTableContext.class)
-            .filter(table ->
-                table.getStop() == table.qualifiedName().getStop()
-                    && table.qualifiedName().getStop().getText().equals(name))
-            .findAny()
-            .isEmpty();
+  /** Returns whether the query of {@code table} has a qualifier that can denote no other table. */
+  private static boolean hasUnmatchedQualifier(NamedTableContext table) {
+    String name = table.qualifiedName().getStop().getText();
+    return listQualifiedColumns(listEnclosingSelects(table).getLast(), name)
+        .anyMatch(column ->
+            listEnclosingSelects(column).stream()
+                .flatMap(select -> select.table().stream())
+                .noneMatch(item -> definesName(item, name)));
   }
 
-  private static boolean isQualifier(ParseTree root, String name) {
+  /** Returns whether {@code node}, a part of a FROM clause, has a table called {@code name}. */
+  private static boolean definesName(ParserRuleContext node, String name) {
+    PlanningBudget.checkDeadline();
+    if (node.getRuleContext(TableAliasContext.class, 0) instanceof TableAliasContext alias) {
+      return alias.identifier().getText().equals(name);
+    }
+    if (node.getRuleContext(QualifiedNameContext.class, 0) instanceof QualifiedNameContext table) {
+      return table.getStop().getText().equals(name)
+          || node.getRuleContexts(IdentifierContext.class).stream()
+              .anyMatch(alias -> alias.getText().equals(name));
+    }
+    return node.getRuleContexts(ParserRuleContext.class).stream()
+        .filter(child -> child instanceof TableContext || child instanceof TablePrimaryContext)
+        .anyMatch(child -> definesName(child, name));
+  }
+
+  /** Returns the SELECTs around {@code node}, the outermost first. */
+  private static List<SelectContext> listEnclosingSelects(ParseTree node) {
+    return Trees.getAncestors(node).stream()
+        .filter(SelectContext.class::isInstance)
+        .map(SelectContext.class::cast)
+        .toList();
+  }
+
+  private static Stream<ColumnNameContext> listQualifiedColumns(ParseTree root, String name) {
     return listNodes(root, ColumnNameContext.class)
-        .anyMatch(column ->
+        .filter(column ->
             column.getStart() != column.getStop() && column.getStart().getText().equals(name));
   }
 

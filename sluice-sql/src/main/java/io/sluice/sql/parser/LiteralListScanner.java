@@ -8,7 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Reads a list of strings and signed numbers, which generated filters make very long. */
+/** Reads a list of strings, signed numbers and NULLs, which generated filters make very long. */
 final class LiteralListScanner {
   private LiteralListScanner() {}
 
@@ -21,7 +21,9 @@ final class LiteralListScanner {
   static @Nullable List<ExpressionNode> scanList(SqlScanner scanner, int firstIndex) {
     int listStart = scanner.getEnd();
     List<ExpressionNode> elements = new ArrayList<>();
-    while (scanElement(scanner, firstIndex + elements.size()) instanceof ExpressionNode element) {
+    int literalIndex = firstIndex;
+    while (scanElement(scanner, literalIndex) instanceof ExpressionNode element) {
+      literalIndex += countLiterals(List.of(element));
       elements.add(element);
       int elementEnd = scanner.getEnd();
       scanner.scanSignificantToken();
@@ -37,9 +39,21 @@ final class LiteralListScanner {
     return null;
   }
 
+  /** Returns the number of string and number tokens in {@code elements}. */
+  static int countLiterals(List<ExpressionNode> elements) {
+    return (int)
+        elements.stream()
+            .filter(element -> !(element instanceof ExpressionNode.NullLiteral))
+            .count();
+  }
+
   private static @Nullable ExpressionNode scanElement(SqlScanner scanner, int index) {
     TokenKind kind = scanner.scanSignificantToken();
     int position = scanner.getStart() + 1;
+    if (kind == TokenKind.WORD && Identifiers.foldCase(scanner.getTokenText()).equals("null")) {
+      PlanningBudget.chargeMemory(PlanningBudget.NODE_BYTES);
+      return new ExpressionNode.NullLiteral(position);
+    }
     boolean isNegative = scanner.matchesToken("-");
     if (isNegative) {
       kind = scanner.scanSignificantToken();

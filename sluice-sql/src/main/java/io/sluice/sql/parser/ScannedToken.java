@@ -59,7 +59,7 @@ final class ScannedToken extends CommonToken {
         list.elements = elements;
         list.setStartIndex(elements.getFirst().position() - 1);
         tokens.add(list);
-        literalCount += elements.size();
+        literalCount += LiteralListScanner.countLiterals(elements);
       }
       if (tokens.size() > SqlParsing.MAX_TOKEN_COUNT) {
         throw new QueryException(

@@ -147,7 +147,8 @@ final class JoinPlanner {
       keys.add(new JoinKey(leftIndex, rightIndex, equality.nullsMatch()));
       int filterId = planner.allocateRuntimeFilterId();
       if (isWorthFiltering(join, equality)
-          && RuntimeFilters.attachFilter(probe, leftIndex, filterId) instanceof PlanNode filtered) {
+          && RuntimeFilters.attachFilter(probe, leftIndex, filterId) instanceof PlanNode filtered
+          && !RuntimeFilters.canCauseError(filtered, filterId)) {
         probe = filtered;
         filters.add(new RuntimeFilter(filterId, index));
       }

@@ -1,6 +1,7 @@
 package io.sluice.sql.stage;
 
 import io.sluice.plan.InputColumn;
+import io.sluice.sql.optimizer.Predicates;
 import io.sluice.plan.JoinType;
 import io.sluice.plan.PlanNode;
 import io.sluice.plan.RuntimeFilter;
@@ -51,8 +52,7 @@ final class RuntimeFilters {
         || source instanceof PlanNode.Join) {
       source = source.getInputs().getFirst();
     }
-    return source instanceof PlanNode.Scan scan
-            && scan.runtimeFilters().stream().anyMatch(filter -> filter.filterId() == filterId)
+    return source instanceof PlanNode.Scan scan && hasFilter(scan, filterId)
         ? filtered
         : null;
   }
@@ -72,5 +72,40 @@ final class RuntimeFilters {
         join.outputIndexes(),
         join.scope(),
         join.runtimeFilters());
+  }
+
+  /**
+   * Returns whether filter {@code filterId} below {@code node} could cause an error. A scan applies
+   * it to only some of the rows that it rejects, so an aggregation above the scan returns
+   * incomplete groups. The join drops those, but until then nothing may fail on their results.
+   */
+  static boolean canCauseError(PlanNode node, int filterId) {
+    return canFail(node)
+        ? node.getInputs().stream().anyMatch(input -> hasIncompleteGroups(input, filterId))
+        : node.getInputs().stream().anyMatch(input -> canCauseError(input, filterId));
+  }
+
+  private static boolean canFail(PlanNode node) {
+    return switch (node) {
+      case PlanNode.Filter filter -> Predicates.needsGuard(filter.predicate());
+      case PlanNode.Project project ->
+          project.expressions().stream().anyMatch(Predicates::needsGuard);
+      case PlanNode.Join join ->
+          join.type() == JoinType.SINGLE
+              || (join.condition() != null && Predicates.needsGuard(join.condition()));
+      default -> false;
+    };
+  }
+
+  private static boolean hasIncompleteGroups(PlanNode node, int filterId) {
+    return node instanceof PlanNode.Aggregate aggregate && !aggregate.calls().isEmpty()
+        ? hasFilter(node, filterId)
+        : node.getInputs().stream().anyMatch(input -> hasIncompleteGroups(input, filterId));
+  }
+
+  private static boolean hasFilter(PlanNode node, int filterId) {
+    return node instanceof PlanNode.Scan scan
+        ? scan.runtimeFilters().stream().anyMatch(filter -> filter.filterId() == filterId)
+        : node.getInputs().stream().anyMatch(input -> hasFilter(input, filterId));
   }
 }
