@@ -214,15 +214,22 @@ final class CatalogFunctions {
         createArray(DataType.TEXT, definitions.values(), Value::fromText));
   }
 
+  /** As in PostgreSQL, a text of digits is the OID itself. */
   private Expression findOid(Expression name, String typeName) {
     Map<String, Long> oids = catalog.mapNamesToOids(typeName);
     Expression unquoted =
         types.resolveCall(
             "replace", name, TypeResolver.createText("\""), TypeResolver.createText(""));
-    return types.findEntry(
-        unquoted,
-        createArray(DataType.TEXT, oids.keySet(), Value::fromText),
-        createArray(DataType.BIGINT, oids.values(), Value::fromLong));
+    return Expressions.createCall(
+        FunctionNames.CASE,
+        DataType.BIGINT,
+        types.resolveCall(
+            "~", context.copyExpression(name), TypeResolver.createText("^[0-9]{1,10}$")),
+        types.convertType(context.copyExpression(name), DataType.BIGINT),
+        types.findEntry(
+            unquoted,
+            createArray(DataType.TEXT, oids.keySet(), Value::fromText),
+            createArray(DataType.BIGINT, oids.values(), Value::fromLong)));
   }
 
   /** Only a decimal has a modifier, which packs its precision and scale. */

@@ -17,11 +17,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Functions of the session and of the statement's start time. They become parameters. */
 final class SessionFunctions {
+  private final BindContext context;
   private final ParameterTable parameters;
   private final TypeResolver types;
   private final List<String> searchPath;
 
   SessionFunctions(BindContext context) {
+    this.context = context;
     this.parameters = context.getParameters();
     this.types = context.getTypes();
     this.searchPath = context.getCatalog().getSearchPath();
@@ -141,7 +143,9 @@ final class SessionFunctions {
         includeImplicit,
         CatalogFunctions.createArray(
             DataType.TEXT, VisibleCatalog.addSystemSchema(searchPath), Value::fromText),
-        CatalogFunctions.createArray(DataType.TEXT, searchPath, Value::fromText));
+        PredicateBinder.negatePredicate(context.copyExpression(includeImplicit)),
+        CatalogFunctions.createArray(DataType.TEXT, searchPath, Value::fromText),
+        Expressions.createNull(DataType.createArray(DataType.TEXT)));
   }
 
   private Expression bindSetting(Expression name, boolean optional) {

@@ -1,11 +1,11 @@
 package io.sluice.sql.stage;
 
 import io.sluice.plan.InputColumn;
-import io.sluice.sql.optimizer.Predicates;
 import io.sluice.plan.JoinType;
 import io.sluice.plan.PlanNode;
 import io.sluice.plan.RuntimeFilter;
 import io.sluice.sql.optimizer.Plans;
+import io.sluice.sql.optimizer.Predicates;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -52,9 +52,7 @@ final class RuntimeFilters {
         || source instanceof PlanNode.Join) {
       source = source.getInputs().getFirst();
     }
-    return source instanceof PlanNode.Scan scan && hasFilter(scan, filterId)
-        ? filtered
-        : null;
+    return source instanceof PlanNode.Scan scan && hasFilter(scan, filterId) ? filtered : null;
   }
 
   private static @Nullable PlanNode replaceJoinInput(
@@ -98,7 +96,7 @@ final class RuntimeFilters {
   }
 
   private static boolean hasIncompleteGroups(PlanNode node, int filterId) {
-    return node instanceof PlanNode.Aggregate aggregate && !aggregate.calls().isEmpty()
+    return (node instanceof PlanNode.Aggregate aggregate && !aggregate.calls().isEmpty())
         ? hasFilter(node, filterId)
         : node.getInputs().stream().anyMatch(input -> hasIncompleteGroups(input, filterId));
   }

@@ -108,6 +108,8 @@ public final class MomentAccumulator extends FloatAccumulator {
       Dyadic scale =
           Dyadic.fromLong(counts.getCount(group), 0).multiply(Dyadic.fromLong(divisor, 0));
       double result = checkFinite(computeScaledComoment(group, left, right).divideToDouble(scale));
+      // A product that underflows is inexact, which can leave -0. Adding 0 removes that sign.
+      result += 0.0;
       target.appendDouble(function.isDeviation() ? Math.sqrt(result) : result);
     }
   }
