@@ -19,7 +19,7 @@ In each row, the requirements or one page promised more than another page. The s
 | An ordered result resumes after rows have left | Cannot hold after a file that it needs is gone: the rest would come from another snapshot. |
 | A changed file fails no light query | Open for [several fast compactors](bugs/young-files-compacted-fail-query.md), for overloaded workers, and [after rows have left](bugs/renamed-file-fails-streaming-result.md). |
 | `--tenant-concurrency` holds | Cannot hold across a partition without a quorum, unless one side refuses all of the tenant's queries. |
-| Values are PostgreSQL's | [Audited](bugs/documented-differences.md). Each remaining documented difference is an error, a constant `clock_timestamp()` or a choice among equal values. The [probes](function-probing.md), of which 51 and 23 differed, have no later count. |
+| Values are PostgreSQL's | [Audited](bugs/documented-differences.md). Each remaining documented difference is an error, a constant `clock_timestamp()` or a choice among equal values. The [probes](function-probing.md), of which 51 and 23 differed, have [a later count](bugs/function-probes-differ.md) on a new set. |
 | Deleted rows leave the disk | Holds for rows. Open for values in dictionaries. |
 | Changes of files invalidate no other cached data | Holds for files and ordinary columns. Cached rows are sorted by the tenant and time columns, so another such column needs new segments, and a partial result of compacted files names files that are gone. |
 | `current_time` is a `time with time zone` | Holds for its text and epoch. Uses in which it would differ silently are errors. |
