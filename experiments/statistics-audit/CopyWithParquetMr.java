@@ -12,13 +12,14 @@ import org.apache.parquet.schema.MessageType;
 /** Writes the rows of the files {@code args[1...]} to the directory {@code args[0]}. */
 final class CopyWithParquetMr {
   public static void main(String[] args) throws Exception {
+    Configuration configuration = new Configuration();
     for (int index = 1; index < args.length; index++) {
       Path input = new Path(args[index]);
-      MessageType schema = ParquetFileReader.readFooter(new Configuration(), input).getFileMetaData().getSchema();
-      try (ParquetReader<Group> reader = ParquetReader.builder(new GroupReadSupport(), input).build();
+      MessageType schema = ParquetFileReader.readFooter(configuration, input).getFileMetaData().getSchema();
+      try (ParquetReader<Group> reader = ParquetReader.builder(new GroupReadSupport(), input).withConf(configuration).build();
           ParquetWriter<Group> writer = ExampleParquetWriter.builder(new Path(args[0], input.getName()))
-              .withType(schema).withCompressionCodec(CompressionCodecName.SNAPPY).withRowGroupSize(8 << 20)
-              .withPageSize(8192).withDictionaryPageSize(16384).build()) {
+              .withConf(configuration).withType(schema).withCompressionCodec(CompressionCodecName.SNAPPY)
+              .withRowGroupSize(8192).withPageSize(1024).withDictionaryPageSize(2048).build()) {
         for (Group row = reader.read(); row != null; row = reader.read()) {
           writer.write(row);
         }

@@ -4,9 +4,12 @@ const path = require("node:path");
 const { readParquet, writeParquet, WriterPropertiesBuilder } = require("parquet-wasm/node");
 
 const [outputDirectory, ...inputPaths] = process.argv.slice(2);
-fs.mkdirSync(outputDirectory, { recursive: true });
 for (const inputPath of inputPaths) {
-  const properties = new WriterPropertiesBuilder().setMaxRowGroupSize(20480).setDataPageSizeLimit(8192).build();
-  const content = writeParquet(readParquet(fs.readFileSync(inputPath)), properties);
-  fs.writeFileSync(path.join(outputDirectory, path.basename(inputPath)), content);
+  try {
+    const properties = new WriterPropertiesBuilder().setMaxRowGroupSize(2048).setDataPageSizeLimit(1024).build();
+    const content = writeParquet(readParquet(fs.readFileSync(inputPath)), properties);
+    fs.writeFileSync(path.join(outputDirectory, path.basename(inputPath)), content);
+  } catch (error) {
+    console.log(`skipped ${inputPath}: ${String(error).slice(0, 200)}`);
+  }
 }

@@ -26,7 +26,7 @@ All three releases of Polars also omit empty lists from their NULL counts.
 
 ### Second audit
 
-`experiments/statistics-audit` writes 26 kinds of column in five patterns of NULLs and four distributions, 60,000 rows each. `CheckStatistics` decodes them with all statistics trusted.
+This run preceded the [audit in CI](audit-lacks-shapes.md). It wrote 26 kinds of column in five patterns of NULLs and four distributions, 60,000 rows each. A program decoded them with all statistics trusted.
 It finds a value outside its bounds, and a wrong NULL count of none or all, which are the errors that lose rows. Lists are not covered, because their statistics exclude nothing.
 
 | Writer | Chunks of a release | Wrong statistics |

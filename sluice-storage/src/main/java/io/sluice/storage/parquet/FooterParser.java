@@ -16,7 +16,6 @@ import org.apache.commons.io.input.UnsynchronizedByteArrayInputStream;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.Statistics;
-import org.apache.parquet.format.Type;
 import org.apache.parquet.format.Util;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +41,8 @@ final class FooterParser {
     ParquetField.Struct schema = SchemaParser.parseSchema(metadata);
     List<ParquetField.Primitive> leaves = schema.listLeaves();
     WriterConventions conventions = new WriterConventions(metadata);
-    StatisticsPolicy policy = StatisticsPolicy.selectPolicy(metadata.getCreated_by());
+    StatisticsPolicy policy = StatisticsPolicy.selectPolicy(metadata);
+    List<ColumnShape> shapes = ColumnShape.classifyLeaves(schema);
     List<RowGroup> rowGroups = new ArrayList<>();
     for (var rowGroup : metadata.getRow_groups()) {
       if (rowGroup.getNum_rows() < 0 || rowGroup.getColumnsSize() != leaves.size()) {
@@ -60,7 +60,14 @@ final class FooterParser {
                 && metadata.getColumn_orders().get(index).isSetTYPE_ORDER();
         ColumnMetaData column = rowGroup.getColumns().get(index).getMeta_data();
         chunks[index] =
-            parseChunk(column, leaves.get(index), conventions, policy, hasTypeOrder, dataEnd);
+            parseChunk(
+                column,
+                leaves.get(index),
+                shapes.get(index),
+                conventions,
+                policy,
+                hasTypeOrder,
+                dataEnd);
       }
       rowGroups.add(new RowGroup(Math.toIntExact(rowGroup.getNum_rows()), chunks));
     }
@@ -78,6 +85,7 @@ final class FooterParser {
   private static ColumnChunk parseChunk(
       ColumnMetaData column,
       ParquetField.Primitive leaf,
+      ColumnShape shape,
       WriterConventions conventions,
       StatisticsPolicy policy,
       boolean hasTypeOrder,
@@ -100,7 +108,7 @@ final class FooterParser {
             : new Statistics();
     Value min = Values.NULL;
     Value max = Values.NULL;
-    if (hasOrderedBounds(type)) {
+    if (policy.acceptsBounds(shape)) {
       if (statistics.isSetMin_value() && (hasTypeOrder || type.hasSignedOrder())) {
         min = parseBound(statistics.getMin_value(), type, false);
         max = parseBound(statistics.getMax_value(), type, true);
@@ -110,7 +118,7 @@ final class FooterParser {
       }
     }
     // Statistics that contradict each other come from a faulty writer, and would prune valid rows.
-    if (!policy.acceptsBounds(type, column, min)
+    if (policy.refusesChunkBounds(type, column, min)
         || (!min.isNull() && ValueOrder.compareValues(type.dataType(), min, max) > 0)) {
       min = Values.NULL;
       max = Values.NULL;
@@ -119,7 +127,7 @@ final class FooterParser {
       min = Values.NULL;
     }
     long nullCount =
-        statistics.isSetNull_count() && policy.acceptsNullCounts()
+        statistics.isSetNull_count() && policy.acceptsNullCount(shape.nesting())
             ? statistics.getNull_count()
             : -1;
     // Even a bound that is not used shows that the chunk has a value.
@@ -148,11 +156,6 @@ final class FooterParser {
   private static long estimateDictionarySize(long pageBytes, PrimitiveType type) {
     int entryBytes = type.byteLength() > 0 ? type.byteLength() : TYPICAL_STRING_BYTES;
     return pageBytes <= 0 ? -1 : Math.max(1, pageBytes / entryBytes);
-  }
-
-  /** Floating-point bounds omit NaN, which SQL orders above every number, so they are not used. */
-  private static boolean hasOrderedBounds(PrimitiveType type) {
-    return type.dataType().hasBitwiseEquality() && type.physicalType() != Type.INT96;
   }
 
   private static Value parseBound(byte @Nullable [] bytes, PrimitiveType type, boolean isMax) {

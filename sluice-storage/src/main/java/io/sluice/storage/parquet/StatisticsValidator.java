@@ -21,7 +21,6 @@ final class StatisticsValidator {
 
   private final ParquetField.Primitive leaf;
 
-  /** The statistics of list elements exclude no rows. */
   private final boolean isEnabled;
 
   /** Has a NULL for an unknown bound. */
@@ -36,9 +35,7 @@ final class StatisticsValidator {
 
   StatisticsValidator(ParquetField.Primitive leaf) {
     this.leaf = leaf;
-    this.isEnabled =
-        leaf.repetitionLevel() == 0
-            && leaf.type().conversion() != PrimitiveType.Conversion.UNSCALED_NANOS;
+    this.isEnabled = leaf.type().conversion() != PrimitiveType.Conversion.UNSCALED_NANOS;
     this.bounds = leaf.getDataType().createVector();
   }
 
@@ -48,7 +45,8 @@ final class StatisticsValidator {
       bounds.appendValue(chunk.min());
       bounds.appendValue(chunk.max());
       hasBounds = !chunk.min().isNull() || !chunk.max().isNull();
-      excludesNulls = chunk.nullCount() == 0;
+      // Writers differ in whether an empty list counts, so that count is not used.
+      excludesNulls = chunk.nullCount() == 0 && leaf.repetitionLevel() == 0;
       excludesValues = chunk.nullCount() == chunk.valueCount();
     }
   }

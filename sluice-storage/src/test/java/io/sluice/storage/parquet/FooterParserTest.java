@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.KeyValue;
 import org.apache.parquet.format.Statistics;
 import org.apache.parquet.format.Util;
 import org.jspecify.annotations.Nullable;
@@ -165,7 +166,8 @@ class FooterParserTest extends CatalogFixture {
           Polars                                 | DECIMAL(30, 0) | false | false
           Polars                                 | UINTEGER       | false | false
           Polars                                 | BLOB           | false | false
-          Polars                                 | TEXT           | true  | false
+          Polars                                 | TEXT           | false | false
+          Polars                                 | BIGINT         | true  | false
           DuckDB                                 | BIGINT         | true  | false
           DuckDB version v9.0.0 (build 1)        | BIGINT         | false | false
           parquet-cpp-arrow version 110.0.0      | BIGINT         | false | false
@@ -184,6 +186,37 @@ class FooterParserTest extends CatalogFixture {
                 footer -> footer.setCreated_by(createdBy)));
     assertThat(List.of(chunk.min().isNull(), chunk.max().isNull())).containsOnly(!hasBounds);
     assertThat(chunk.nullCount()).isEqualTo(hasNullCount ? 1 : -1);
+  }
+
+  @Test
+  void ignoresArrowsNullCountOfMember() throws Exception {
+    FileMetaData footer =
+        writeFile(
+            "SELECT unnest([{'member': 'a'}, NULL]) AS item",
+            edited ->
+                getStatistics(edited.setCreated_by("parquet-cpp-arrow version 25.0.0"))
+                    .setNull_count(0));
+    assertThat(parseFirstChunk(footer).nullCount()).isEqualTo(-1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void ignoresStatisticsThatAnotherWriterMayHaveComputed(boolean isAppended) throws Exception {
+    FileMetaData footer = writeFile("SELECT unnest([1, NULL]) AS item", _ -> {});
+    if (isAppended) {
+      footer
+          .getRow_groups()
+          .getFirst()
+          .getColumns()
+          .getFirst()
+          .getMeta_data()
+          .setKey_value_metadata(List.of());
+    } else {
+      footer.addToKey_value_metadata(new KeyValue("original.created.by").setValue("Polars"));
+    }
+    ColumnChunk chunk = parseFirstChunk(footer);
+    assertThat(List.of(chunk.min().isNull(), chunk.max().isNull())).containsOnly(true);
+    assertThat(chunk.nullCount()).isEqualTo(-1);
   }
 
   @ParameterizedTest
