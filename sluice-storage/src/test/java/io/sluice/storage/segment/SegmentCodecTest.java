@@ -29,7 +29,7 @@ class SegmentCodecTest {
     }
 
     assertThat(List.of(SegmentCodec.FORMAT_VERSION, output.flip().hashCode()))
-        .containsExactly(17, -801067611);
+        .containsExactly(18, -801067611);
   }
 
   @Test
@@ -41,6 +41,6 @@ class SegmentCodecTest {
     SegmentCodec.encodeColumn(Objects.requireNonNull(packer.packIntegers()), output);
 
     assertThat(List.of(SegmentCodec.FORMAT_VERSION, output.flip().hashCode()))
-        .containsExactly(17, 722993993);
+        .containsExactly(18, 722993993);
   }
 }
