@@ -364,11 +364,13 @@ class CachedResultsTest {
     }
     assertThat(readMetric(cluster, "sluice_partial_result_bytes")).isZero();
 
+    // The requests before the shortage are still recent. The third execution adds a larger state.
     cluster.getSimulation().runFor(Duration.ofSeconds(6));
     assertThat(
-            Stream.generate(() -> cluster.runQuery(sql, 0).getRows()).limit(3).toList().toString())
-        .contains("reuse=computed", "reuse=hit")
-        .doesNotContain("memory_shortage");
+            Stream.generate(() -> cluster.runQuery(sql, 0).getRows().toString())
+                .limit(3)
+                .map(plan -> plan.replaceAll(".*reuse=([a-z_,]+).*", "$1")))
+        .containsExactly("computed", "hit", "hit,computed");
   }
 
   /** The reference has no reuse, no limit, and a range predicate that prevents a cached table. */

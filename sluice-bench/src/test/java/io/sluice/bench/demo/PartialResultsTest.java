@@ -3,6 +3,8 @@ package io.sluice.bench.demo;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.bench.BenchMain;
+import io.sluice.bench.duckdb.DuckDb;
+import io.sluice.bench.reuse.ChangingTables;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -10,6 +12,8 @@ import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
+import java.util.SplittableRandom;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Tag;
@@ -25,14 +29,7 @@ class PartialResultsTest {
   @Test
   void reusesStatesWithoutChangingAnswers(@TempDir Path directory) throws Exception {
     Path data = Files.createDirectory(directory.resolve("data"));
-    try (ManagedCluster cluster =
-            ManagedCluster.startCluster(
-                directory.resolve("state"),
-                "--data=" + data,
-                "--workers=2",
-                "--memory=512MB",
-                "--threads=2",
-                "--refresh-interval=100ms");
+    try (ManagedCluster cluster = startCluster(directory.resolve("state"), data);
         Connection connection = DriverManager.getConnection(cluster.getJdbcUrl(), "sluice", "");
         Statement statement = connection.createStatement()) {
       assertThat(
@@ -56,7 +53,6 @@ class PartialResultsTest {
           .isGreaterThan(100_000);
       assertThat(measureReusedRows(statement, "SELECT sum(random()) FROM facts f" + WINDOW))
           .isZero();
-      // Not the facts: while a replaced file of theirs is masked, its spans have small states.
       assertThat(
               measureReusedRows(
                   statement, "SELECT DISTINCT member_id FROM accounts WHERE tenant_id = 1"))
@@ -73,6 +69,39 @@ class PartialResultsTest {
       statement.execute("SET sluice.reuse_partial_results = off");
       assertThat(measureReusedRows(statement, grouped)).isZero();
     }
+  }
+
+  /** No file of the facts is replaced here: the spans of a masked one have small states. */
+  @Test
+  void reusesNoStateOfUniqueFacts(@TempDir Path directory) throws Exception {
+    Path data = Files.createDirectory(directory.resolve("data"));
+    try (DuckDb writer = DuckDb.openInMemory(new DuckDb.Limits(1, "1GB", "1GB"))) {
+      var _ = new ChangingTables(data, writer, new SplittableRandom(1));
+    }
+    try (ManagedCluster cluster = startCluster(directory.resolve("state"), data);
+        Connection connection = DriverManager.getConnection(cluster.getJdbcUrl(), "sluice", "");
+        Statement statement = connection.createStatement()) {
+      // Only cached rows have states, and both columns are loaded in the background.
+      String loadingSql = "SELECT max(price), max(page) FROM facts f" + WINDOW;
+      long deadlineNanos = System.nanoTime() + Duration.ofMinutes(2).toNanos();
+      while (measureReusedRows(statement, loadingSql) <= 100_000) {
+        assertThat(deadlineNanos - System.nanoTime())
+            .as("time left to load the facts")
+            .isPositive();
+      }
+      assertThat(measureReusedRows(statement, "SELECT DISTINCT price, page FROM facts f" + WINDOW))
+          .isZero();
+    }
+  }
+
+  private static ManagedCluster startCluster(Path stateDirectory, Path data) throws Exception {
+    return ManagedCluster.startCluster(
+        stateDirectory,
+        "--data=" + data,
+        "--workers=2",
+        "--memory=512MB",
+        "--threads=2",
+        "--refresh-interval=100ms");
   }
 
   /** Returns the most rows that one of several executions has reused. */

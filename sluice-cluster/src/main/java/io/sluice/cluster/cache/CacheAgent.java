@@ -1,6 +1,5 @@
 package io.sluice.cluster.cache;
 
-import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.cluster.config.NodeRuntime;
 import io.sluice.cluster.protocol.CacheHint;
 import io.sluice.cluster.protocol.CacheHintMessage;
@@ -27,13 +26,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.LongPredicate;
 
 /** Applies the coordinators' hints to a worker's cache, and reports its hot columns to them. */
 public final class CacheAgent {
-  /** The time in which all coordinators send their file parts to a worker that has joined them. */
-  private static final Duration SWEEP_DELAY = Duration.ofSeconds(30);
-
   /** The time in which a starting worker gets the hints of all coordinators, after those of one. */
   private static final Duration REMOTE_ADVICE_TIMEOUT = Duration.ofSeconds(3);
 
@@ -88,9 +83,7 @@ public final class CacheAgent {
   /** The coordinators whose complete hint had no hot columns while this worker was loading. */
   private final Set<NodeAddress> coordinatorsWithoutHotColumns = ConcurrentHashMap.newKeySet();
 
-  /** By coordinator, the parts that the next sweep keeps. */
-  @GuardedBy("this")
-  private Map<NodeAddress, long[]> livePartLists = new HashMap<>();
+  private final CacheSweeper sweeper;
 
   public CacheAgent(NodeRuntime runtime, SegmentCache cache, ExtractService extracts) {
     this.runtime = runtime;
@@ -98,6 +91,7 @@ public final class CacheAgent {
     this.transport = runtime.transport();
     this.cache = cache;
     this.extracts = extracts;
+    this.sweeper = new CacheSweeper(cache, timer, streams.keySet());
   }
 
   public void registerHandlers() {
@@ -125,9 +119,9 @@ public final class CacheAgent {
     if (message.isComplete()) {
       forwardHotColumns();
       reportHintToWarmUp(coordinator, hint);
-      scheduleSweep(coordinator, hint.partIds());
+      sweeper.scheduleSweep(coordinator, hint);
     } else if (hint.partIds().length > 0) {
-      cache.deleteParts(partId -> containsId(hint.partIds(), partId));
+      cache.deleteParts(partId -> CacheSweeper.containsId(hint.partIds(), partId));
       cache.getEraser().requestPass();
     }
     if (hint.hasArrivals()) {
@@ -179,44 +173,6 @@ public final class CacheAgent {
     return addresses.stream()
         .filter(address -> !address.equals(transport.getLocalAddress()))
         .count();
-  }
-
-  private synchronized void scheduleSweep(NodeAddress coordinator, long[] livePartIds) {
-    if (livePartLists.isEmpty()) {
-      long[] cachedPartIds = cache.listPartIds();
-      boolean hasDictionaries = cache.getEraser().mayHaveDictionaries();
-      timer.scheduleAction(
-          SWEEP_DELAY.toNanos(),
-          () -> {
-            sweepCache(cachedPartIds);
-            // Rows that were only in memory leave no trace but their dictionary entries.
-            if (hasDictionaries) {
-              cache.getEraser().requestPass();
-            }
-          });
-    }
-    livePartLists.put(coordinator, livePartIds);
-  }
-
-  /**
-   * Deletes what left the catalog while this worker was away, if all coordinators agree on it. A
-   * part in memory may be newer than a list, unless every coordinator has sent one since it was
-   * among the {@code cachedPartIds}.
-   */
-  private synchronized void sweepCache(long[] cachedPartIds) {
-    Map<NodeAddress, long[]> lists = livePartLists;
-    livePartLists = new HashMap<>();
-    LongPredicate isAbsent =
-        partId ->
-            lists.values().stream().allMatch(live -> live.length > 0 && !containsId(live, partId));
-    if (lists.keySet().containsAll(streams.keySet())) {
-      cache.deleteParts(isAbsent.and(partId -> containsId(cachedPartIds, partId)));
-    }
-    cache.deleteStoredParts(isAbsent);
-  }
-
-  private static boolean containsId(long[] sortedIds, long partId) {
-    return Arrays.binarySearch(sortedIds, partId) >= 0;
   }
 
   /** Returns the future of the hint's arrivals. */

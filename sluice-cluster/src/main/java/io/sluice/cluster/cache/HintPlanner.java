@@ -49,7 +49,7 @@ final class HintPlanner {
   private Map<String, CacheHint.Target> targets = Map.of();
   private PeerDirectory peers = PeerDirectory.EMPTY;
   private @Nullable ClusterView describedView;
-  private boolean areAllPartsKnown;
+  private Set<Long> unknownTableIds = Set.of();
 
   /** Records a worker's report, unless the table's definition has changed since. */
   void addHotColumns(HotColumnsMessage report, CatalogSnapshot snapshot) {
@@ -65,7 +65,11 @@ final class HintPlanner {
   /** Returns the hint for workers that have had all earlier changes. */
   CacheHint planChanges(CatalogSnapshot snapshot, ClusterView view, long nanos) {
     inventory.updateSnapshot(snapshot, nanos);
-    areAllPartsKnown = snapshot.listTables().stream().noneMatch(HintPlanner::mayRecover);
+    unknownTableIds =
+        snapshot.listTables().stream()
+            .filter(HintPlanner::mayRecover)
+            .map(TableSnapshot::getLocationId)
+            .collect(Collectors.toSet());
     List<Member> workers = view.workers().listWorkers();
     PeerDirectory previousPeers = peers;
     Map<String, CacheHint.Target> previousTargets = targets;
@@ -77,6 +81,7 @@ final class HintPlanner {
     return new CacheHint(
         peers.equals(previousPeers) ? null : peers,
         inventory.takeObsoleteIds(nanos),
+        NO_IDS,
         removedKeys.stream().mapToLong(Long::longValue).toArray(),
         targets.entrySet().stream()
             .map(entry -> subtractTarget(entry.getValue(), previousTargets.get(entry.getKey())))
@@ -92,12 +97,16 @@ final class HintPlanner {
   /** Returns the hint that brings a new worker to the state after the last changes. */
   CacheHint describeState() {
     return new CacheHint(
-        peers, areAllPartsKnown ? listLiveIds() : NO_IDS, NO_IDS, List.copyOf(targets.values()));
+        peers,
+        inventory.listLiveIds(),
+        unknownTableIds.stream().mapToLong(Long::longValue).sorted().toArray(),
+        NO_IDS,
+        List.copyOf(targets.values()));
   }
 
-  /** Returns whether {@link #describeState} lets a worker delete the parts that have left. */
-  boolean areAllPartsKnown() {
-    return areAllPartsKnown;
+  /** Returns the tables of which {@link #describeState} lets a worker delete no parts. */
+  Set<Long> getUnknownTableIds() {
+    return unknownTableIds;
   }
 
   /** A worker that holds a unit precedes an owner that has yet to load it. */
@@ -138,13 +147,7 @@ final class HintPlanner {
         ownerIndexes);
   }
 
-  /** An empty list means that the parts are unknown, so a catalog without parts lists one id. */
-  private long[] listLiveIds() {
-    long[] partIds = inventory.listLiveIds();
-    return partIds.length == 0 ? new long[] {0} : partIds;
-  }
-
-  /** Workers keep their data during an outage of its store, but not for a refused table. */
+  /** Workers keep a table's data during an outage of its store, but not if it is refused. */
   private static boolean mayRecover(TableSnapshot table) {
     QueryException failure = table.getFailure();
     return failure != null

@@ -13,7 +13,7 @@ import io.sluice.runtime.transport.NodeAddress;
 import io.sluice.storage.catalog.CatalogSnapshot;
 import io.sluice.storage.source.ManifestCodec;
 import java.time.Duration;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -61,8 +61,11 @@ public final class HintSender implements AutoCloseable {
   private long lastRoundNanos;
   private Set<Member> hintedMembers = Set.of();
 
-  /** The members whose complete hint lacked the live parts. They get it again once it has them. */
-  private final Set<Member> unsweptMembers = new HashSet<>();
+  /**
+   * The tables whose parts each member's complete hint lacked. It gets that hint again once one of
+   * them has recovered or left.
+   */
+  private final Map<Member, Set<Long>> unsweptTableIds = new HashMap<>();
 
   private @Nullable CatalogSnapshot hintedSnapshot;
   private @Nullable ClusterView hintedView;
@@ -150,14 +153,12 @@ public final class HintSender implements AutoCloseable {
         workers.stream()
             .filter(worker ->
                 !hintedMembers.contains(worker)
-                    || (planner.areAllPartsKnown() && unsweptMembers.contains(worker)))
+                    || !planner
+                        .getUnknownTableIds()
+                        .containsAll(unsweptTableIds.getOrDefault(worker, Set.of())))
             .toList();
-    if (planner.areAllPartsKnown()) {
-      unsweptMembers.clear();
-    } else {
-      unsweptMembers.retainAll(Set.copyOf(workers));
-      unsweptMembers.addAll(newWorkers);
-    }
+    unsweptTableIds.keySet().retainAll(Set.copyOf(workers));
+    newWorkers.forEach(worker -> unsweptTableIds.put(worker, planner.getUnknownTableIds()));
     if (!newWorkers.isEmpty()) {
       loadedSequences
           .keySet()

@@ -18,4 +18,9 @@ public record WorkerRuntime(
     DiskProbe diskProbe,
     SegmentCache segmentCache,
     StateCache stateCache,
-    Precomputer precomputer) {}
+    Precomputer precomputer) {
+  /** Links both caches, so that no node has results that outlive their rows. */
+  public WorkerRuntime {
+    segmentCache.getEraser().setDerivedCache(stateCache);
+  }
+}

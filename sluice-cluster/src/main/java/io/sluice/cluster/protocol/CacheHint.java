@@ -15,12 +15,19 @@ import org.jspecify.annotations.Nullable;
  * Tells a worker what to load ahead and what to delete. No answer of a query depends on it.
  *
  * @param peers null if unchanged
- * @param partIds sorted. In the complete hint, all file parts of the catalog, or none if some are
- *     unknown. In any other, those that have left it
+ * @param partIds sorted. In the complete hint, all known file parts of the catalog. In any other,
+ *     those that have left it
+ * @param unknownTableIds sorted. In the complete hint, the {@linkplain
+ *     io.sluice.storage.source.TableDefinition#getLocationId location ids} of the tables that may
+ *     have further parts
  * @param removedKeys the manifests that are no longer worth loading ahead
  */
 public record CacheHint(
-    @Nullable PeerDirectory peers, long[] partIds, long[] removedKeys, List<Target> targets) {
+    @Nullable PeerDirectory peers,
+    long[] partIds,
+    long[] unknownTableIds,
+    long[] removedKeys,
+    List<Target> targets) {
   /**
    * Manifests of one table, the newest first, and the columns that tenant queries read from it.
    *
@@ -43,6 +50,7 @@ public record CacheHint(
       peers.encode(output);
     }
     writeIds(output, partIds);
+    writeIds(output, unknownTableIds);
     writeIds(output, removedKeys);
     WirePrimitives.writeList(
         output,
@@ -62,6 +70,7 @@ public record CacheHint(
     CacheHint hint =
         new CacheHint(
             input.readBoolean() ? PeerDirectory.decode(input) : null,
+            readIds(input),
             readIds(input),
             readIds(input),
             WirePrimitives.readList(

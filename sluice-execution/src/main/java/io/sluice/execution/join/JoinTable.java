@@ -122,9 +122,11 @@ final class JoinTable {
   /** Takes the rows and the complete indexes out of the query's memory. Only closing may follow. */
   IndexedRows detachContent() {
     long retainedBytes = CONTENT_OBJECT_BYTES + arena.getReservedBytes();
+    List<Long> domainIds = new ArrayList<>();
     for (int index = 0; index < join.rightTypes.size(); index++) {
       if (rows.getColumn(index) instanceof CodedColumn coded) {
         retainedBytes += coded.getDictionary().getValues().getRetainedBytes();
+        domainIds.add(coded.getDictionary().getDomainId());
       }
     }
     arena.detachStructures();
@@ -137,6 +139,7 @@ final class JoinTable {
         codeFilter,
         filters == null ? null : valueIndex,
         filters == null ? List.of() : filters,
+        domainIds,
         retainedBytes);
   }
 

@@ -1,5 +1,7 @@
 package io.sluice.execution.reuse;
 
+import java.util.function.LongPredicate;
+
 /** An immutable value of the {@link StateCache}. */
 sealed interface CachedResult
     permits PartialState,
@@ -16,6 +18,14 @@ sealed interface CachedResult
   }
 
   long getRetainedBytes();
+
+  /**
+   * Returns whether this holds or derives from all entries of a dictionary in {@code domainIds},
+   * and so has values of other rows than its own.
+   */
+  default boolean hasDictionary(LongPredicate domainIds) {
+    return false;
+  }
 
   /** Returns whether this only marks a result that is not worth computing again. */
   boolean isRejected();

@@ -23,12 +23,16 @@ import io.sluice.plan.PlanNode.AggregateStep;
 import io.sluice.plan.ScanPredicate;
 import io.sluice.storage.catalog.Split;
 import io.sluice.storage.scan.TableScan;
+import io.sluice.storage.source.Manifest;
+import io.sluice.storage.source.PartIds;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A compiled aggregation whose states can be reused. Thread-safe. */
@@ -313,6 +317,20 @@ public final class Fragment implements MergingAggregation.Factory {
 
   static List<Split.Version> listVersions(QueryContext query, PlanNode.Scan scan) {
     return getSplits(query, scan).stream().map(Split::getVersion).toList();
+  }
+
+  /** Returns the parts of other tables from which the states of {@code query} derive. */
+  PartIds collectJoinedParts(QueryContext query) {
+    return collectParts(joinedScans.stream().flatMap(scan -> getSplits(query, scan).stream()));
+  }
+
+  static PartIds collectParts(Stream<Split> splits) {
+    // The splits of a scan have the same manifests, which are too large to compare.
+    Map<Long, Manifest> manifests = new LinkedHashMap<>();
+    splits.forEach(split -> split.manifests().forEach(each -> manifests.put(each.id(), each)));
+    return manifests.isEmpty()
+        ? PartIds.NONE
+        : new PartIds(manifests.values().stream().flatMap(manifest -> manifest.parts().stream()));
   }
 
   static long estimateRowCount(QueryContext query, PlanNode.Scan scan) {

@@ -8,6 +8,7 @@ import io.sluice.plan.PlanNode;
 import io.sluice.storage.catalog.Split;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt's access to its worker's cached join tables. A query service. Thread-safe. */
@@ -19,6 +20,9 @@ public final class JoinTableLookup {
   /** The immutable rows and indexes of a join. */
   public interface Table {
     long getRetainedBytes();
+
+    /** Returns whether a column has the codes of a dictionary in {@code domainIds}. */
+    boolean hasDictionary(LongPredicate domainIds);
   }
 
   /**
@@ -39,6 +43,11 @@ public final class JoinTableLookup {
     }
 
     @Override
+    public boolean hasDictionary(LongPredicate domainIds) {
+      return table != null && table.hasDictionary(domainIds);
+    }
+
+    @Override
     public boolean isRejected() {
       return table == null;
     }
@@ -52,6 +61,7 @@ public final class JoinTableLookup {
 
   private final StateCache cache;
   private final String tenant;
+  private final long startErasureCount;
 
   @GuardedBy("this")
   private final BitSet excludedScanIds = new BitSet();
@@ -59,6 +69,7 @@ public final class JoinTableLookup {
   public JoinTableLookup(StateCache cache, String tenant) {
     this.tenant = tenant;
     this.cache = cache;
+    this.startErasureCount = cache.getErasureCount();
   }
 
   /**
@@ -77,12 +88,13 @@ public final class JoinTableLookup {
       return null;
     }
     StateKey key = definition.createKey(query);
+    List<Split> splits = Fragment.getSplits(query, definition.getScan());
     List<Split.Version> versions = Fragment.listVersions(query, definition.getScan());
     if (cache.findResult(key, result -> ((VersionedTable) result).versions().equals(versions))
         instanceof VersionedTable cached) {
-      return cached.isRejected() ? null : new Entry(key, cached);
+      return cached.isRejected() ? null : new Entry(key, splits, cached);
     }
-    return new Entry(key, new VersionedTable(versions, null, rowCount));
+    return new Entry(key, splits, new VersionedTable(versions, null, rowCount));
   }
 
   /** Declares that states may replace some rows of {@code scan}, before any join reads it. */
@@ -97,9 +109,11 @@ public final class JoinTableLookup {
   /** The cache's entry for one version of a table, which may be absent. */
   public final class Entry {
     private final StateKey key;
+    private final List<Split> splits;
     private final VersionedTable found;
 
-    private Entry(StateKey key, VersionedTable found) {
+    private Entry(StateKey key, List<Split> splits, VersionedTable found) {
+      this.splits = splits;
       this.key = key;
       this.found = found;
     }
@@ -137,7 +151,11 @@ public final class JoinTableLookup {
     private void replaceTable(@Nullable Table table) {
       cache.resetRequests(hashVersionedKey());
       cache.replaceResult(
-          key, new VersionedTable(found.versions(), table, found.sourceRowCount()), tenant);
+          key,
+          new VersionedTable(found.versions(), table, found.sourceRowCount()),
+          tenant,
+          Fragment.collectParts(splits.stream()),
+          startErasureCount);
     }
 
     private int hashVersionedKey() {

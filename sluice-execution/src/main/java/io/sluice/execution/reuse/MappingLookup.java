@@ -8,8 +8,10 @@ import io.sluice.expression.DictionaryMapping;
 import io.sluice.expression.RowMapping;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expressions;
+import io.sluice.storage.source.PartIds;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +35,13 @@ public final class MappingLookup implements DictionaryMapping.Cache {
 
   private static final int BYTES_PER_NODE = 64;
 
-  record CachedMapping(DictionaryMapping mapping, long expressionBytes) implements CachedResult {
+  record CachedMapping(DictionaryMapping mapping, long domainId, long expressionBytes)
+      implements CachedResult {
+    @Override
+    public boolean hasDictionary(LongPredicate domainIds) {
+      return domainIds.test(domainId);
+    }
+
     @Override
     public long getSourceRowCount() {
       return (long) ROWS_PER_ENTRY * mapping.getSourceCount();
@@ -69,10 +77,12 @@ public final class MappingLookup implements DictionaryMapping.Cache {
 
   private final StateCache cache;
   private final QueryContext query;
+  private final long startErasureCount;
 
   public MappingLookup(StateCache cache, QueryContext query) {
     this.cache = cache;
     this.query = query;
+    this.startErasureCount = cache.getErasureCount();
   }
 
   @Override
@@ -88,8 +98,12 @@ public final class MappingLookup implements DictionaryMapping.Cache {
             ? found
             : new CachedMapping(
                 new DictionaryMapping(expression.type()),
+                domainId,
                 (long) BYTES_PER_NODE * Expressions.countNodes(expression));
-    Runnable storeAction = () -> cache.replaceResult(key, cached, query.getTaskGroup().getTenant());
+    Runnable storeAction =
+        () ->
+            cache.replaceResult(
+                key, cached, query.getTaskGroup().getTenant(), PartIds.NONE, startErasureCount);
     if (found == null) {
       cache.resetRequests(key.hashCode());
       storeAction.run();

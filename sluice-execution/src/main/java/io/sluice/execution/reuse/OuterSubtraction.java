@@ -36,6 +36,7 @@ final class OuterSubtraction {
   }
 
   private final OuterAggregation outer;
+  private final Fragment inner;
   private final StateKey baseKey;
   private final long groupCount;
   private final StateCache cache;
@@ -47,11 +48,13 @@ final class OuterSubtraction {
 
   OuterSubtraction(
       OuterAggregation outer,
+      Fragment inner,
       StateKey baseKey,
       long groupCount,
       StateCache cache,
       OperatorContext context) {
     this.outer = outer;
+    this.inner = inner;
     this.baseKey = baseKey;
     this.groupCount = groupCount;
     this.cache = cache;
@@ -78,7 +81,11 @@ final class OuterSubtraction {
     }
     if (phase == Phase.ALL_GROUPS) {
       QueryContext query = context.getQuery();
-      cache.addResult(outer.createKey(query, baseKey), state, query.getTaskGroup().getTenant());
+      cache.addResult(
+          outer.createKey(query, baseKey),
+          state,
+          query.getTaskGroup().getTenant(),
+          inner.collectJoinedParts(query));
     }
     return state.isRejected() || !tryContinue(state, groups);
   }

@@ -28,7 +28,7 @@ record Span(RowRun run, StateKey.Rows rows) {
       RowRun run, int timePosition, List<Int64Range> cuts, long minRowCount, List<Span> spans) {
     if (run.getRowCount() < minRowCount / 2
         || run.getSortColumnPosition() != timePosition
-        || !(run.getIdentity() instanceof Object identity)) {
+        || !(run.getIdentity() instanceof RowRun.Identity identity)) {
       return;
     }
     Interval inner = run.getInnerRows();

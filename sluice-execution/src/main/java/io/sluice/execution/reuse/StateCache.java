@@ -6,9 +6,12 @@ import io.sluice.runtime.io.Clock;
 import io.sluice.runtime.memory.CacheMemory;
 import io.sluice.runtime.memory.MemoryPool;
 import io.sluice.runtime.scheduler.TaskGroup;
+import io.sluice.storage.cache.erasure.DerivedCache;
 import io.sluice.storage.cache.resource.StateStore;
+import io.sluice.storage.source.PartIds;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
@@ -17,6 +20,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.DoubleSupplier;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -27,8 +31,10 @@ import org.jspecify.annotations.Nullable;
  * <p>An entry's priority is the rows that it has recently saved for each of its bytes. In a full
  * pool, it is admitted and retained only if that exceeds the {@link MemoryPrice} of segments. A hit
  * only writes to the entry, whose position in the queue is corrected when it becomes the first.
+ *
+ * <p>An entry is removed with any file part or dictionary from which it derives.
  */
-public final class StateCache {
+public final class StateCache implements DerivedCache {
   /** Scanning fewer rows costs about as much as finding and merging a state. */
   public static final int DEFAULT_MIN_SPAN_ROW_COUNT = 1 << 13;
 
@@ -50,6 +56,7 @@ public final class StateCache {
     final StateKey key;
     final CachedResult result;
     final String tenant;
+    final PartIds joinedParts;
     final long byteCount;
     final double logDensity;
     double queuePriority;
@@ -59,11 +66,15 @@ public final class StateCache {
     double logCount;
     long hitCount;
 
-    Entry(StateKey key, CachedResult result, String tenant, double logCount) {
+    Entry(StateKey key, CachedResult result, String tenant, PartIds joinedParts, double logCount) {
+      this.joinedParts = joinedParts;
       this.tenant = tenant;
       this.key = key;
       this.result = result;
-      this.byteCount = key.estimateRetainedBytes() + result.getRetainedBytes();
+      this.byteCount =
+          key.estimateRetainedBytes()
+              + result.getRetainedBytes()
+              + joinedParts.estimateRetainedBytes();
       this.logDensity = MemoryPrice.computeLogDensity(result.estimateSaving(), byteCount);
       this.logCount = logCount;
     }
@@ -92,6 +103,7 @@ public final class StateCache {
   private final RequestCounter requests = new RequestCounter();
   private final LongAdder reusedRowCount = new LongAdder();
   private final AtomicLong pendingWriteBytes = new AtomicLong();
+  private final AtomicLong erasureCount = new AtomicLong();
 
   @GuardedBy("this")
   private final TreeSet<Entry> evictionQueue =
@@ -252,7 +264,7 @@ public final class StateCache {
       return found;
     }
     resetRequests(key.hashCode());
-    addResult(key, factory.get(), tenant);
+    addResult(key, factory.get(), tenant, PartIds.NONE);
     return findResult(key, _ -> true);
   }
 
@@ -267,18 +279,56 @@ public final class StateCache {
     claim.completion().complete(null);
   }
 
-  /** Adds {@code result}, unless its key exists or its requests do not justify its memory. */
-  void addResult(StateKey key, CachedResult result, String tenant) {
-    addEntry(new Entry(key, result, tenant, findLogCount(key)));
+  /**
+   * Adds {@code result}, unless its key exists or its requests do not justify its memory.
+   *
+   * @param joinedParts those from which it derives, besides the segments that {@code key} names
+   */
+  void addResult(StateKey key, CachedResult result, String tenant, PartIds joinedParts) {
+    addEntry(new Entry(key, result, tenant, joinedParts, findLogCount(key)));
   }
 
   /**
    * Like {@link #addResult}, for a successor that is as likely to be used as the present result.
+   *
+   * @param startErasureCount the {@link #getErasureCount} before the query read any dictionary
    */
-  void replaceResult(StateKey key, CachedResult result, String tenant) {
-    Entry entry = new Entry(key, result, tenant, findLogCount(key));
+  void replaceResult(
+      StateKey key,
+      CachedResult result,
+      String tenant,
+      PartIds joinedParts,
+      long startErasureCount) {
+    Entry entry = new Entry(key, result, tenant, joinedParts, findLogCount(key));
     removeResult(key);
     addEntry(entry);
+    if (erasureCount.get() != startErasureCount && result.hasDictionary(_ -> true)) {
+      removeResult(key);
+    }
+  }
+
+  /** Returns how often dictionaries have been removed. */
+  long getErasureCount() {
+    return erasureCount.get();
+  }
+
+  @Override
+  public void removeParts(LongPredicate partIds) {
+    Map<PartIds, Boolean> results = new HashMap<>();
+    Predicate<PartIds> isDeleted =
+        parts -> results.computeIfAbsent(parts, _ -> parts.containsAny(partIds));
+    removeEntries(
+        entry -> isDeleted.test(entry.joinedParts) || entry.key.hasSegmentParts(isDeleted));
+  }
+
+  @Override
+  public void removeDictionaries(LongPredicate domainIds) {
+    erasureCount.incrementAndGet();
+    removeEntries(entry -> entry.result.hasDictionary(domainIds));
+  }
+
+  private void removeEntries(Predicate<Entry> test) {
+    entries.values().stream().filter(test).forEach(entry -> removeResult(entry.key));
   }
 
   /** Returns the log count of the uses of {@code key}, which are at least the present one. */

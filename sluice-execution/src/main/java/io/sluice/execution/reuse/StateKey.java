@@ -1,7 +1,10 @@
 package io.sluice.execution.reuse;
 
 import io.sluice.columnar.VectorHasher;
+import io.sluice.storage.scan.RowRun;
+import io.sluice.storage.source.PartIds;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** Identifies the state of a fragment over some spans. */
 final class StateKey {
@@ -59,6 +62,21 @@ final class StateKey {
 
   FragmentDefinition getDefinition() {
     return fragment.definition();
+  }
+
+  /** Returns whether the parts of any segment that this key names pass {@code test}. */
+  boolean hasSegmentParts(Predicate<PartIds> test) {
+    return spans.stream().anyMatch(rows -> hasSegmentParts(rows.runIdentity(), test));
+  }
+
+  private static boolean hasSegmentParts(Object identity, Predicate<PartIds> test) {
+    return switch (identity) {
+      case RowRun.Identity run -> test.test(run.segment().parts());
+      case StateKey base -> base.hasSegmentParts(test);
+      case List<?> components ->
+          components.stream().anyMatch(component -> hasSegmentParts(component, test));
+      default -> false;
+    };
   }
 
   long estimateRetainedBytes() {

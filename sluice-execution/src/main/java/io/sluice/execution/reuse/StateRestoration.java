@@ -6,6 +6,7 @@ import io.sluice.execution.operator.QueryContext;
 import io.sluice.runtime.memory.MemoryAccount;
 import io.sluice.storage.cache.group.StateRecords;
 import io.sluice.storage.segment.Interval;
+import io.sluice.storage.source.PartIds;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -67,7 +68,7 @@ final class StateRestoration {
       StateSize size = state.getSize();
       if (cache.admitsResult(
           request.key(), size.estimateSaving(), size.byteCount(), size.estimateRetentionCost())) {
-        cache.addResult(request.key(), state, query.getTaskGroup().getTenant());
+        cache.addResult(request.key(), state, query.getTaskGroup().getTenant(), PartIds.NONE);
       }
     }
   }

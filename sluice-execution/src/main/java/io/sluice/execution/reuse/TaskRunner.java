@@ -195,7 +195,7 @@ final class TaskRunner {
           fragment.findOuterAggregation() instanceof OuterAggregation outer
                   && !base.dividesPairs()
                   && context.getInstanceId().localCount() == 1
-              ? new OuterSubtraction(outer, key, state.getRowCount(), cache, context)
+              ? new OuterSubtraction(outer, fragment, key, state.getRowCount(), cache, context)
               : null;
       aggregation =
           new BaseStateAggregation(
@@ -285,7 +285,11 @@ final class TaskRunner {
     recordComputation(task, state);
     // If the state is evicted, it must be requested as often again.
     cache.resetRequests(task.key().hashCode());
-    cache.addResult(task.key(), state, query.getTaskGroup().getTenant());
+    cache.addResult(
+        task.key(),
+        state,
+        query.getTaskGroup().getTenant(),
+        task.fragment().collectJoinedParts(query));
     if (task.spans().size() == 1) {
       var _ =
           new StoredStates(cache, task.key().getFragmentKey(), query)

@@ -45,7 +45,7 @@ final class ColumnDecoder {
       if (columns.get(position).type().getLayout() == Layout.BYTES
           && encodedColumns[position].getDomain() == null
           && run.getSegmentRowCount() >= MIN_MAPPED_ROW_COUNT
-          && run.getIdentity() instanceof Object identity) {
+          && run.getIdentity() instanceof RowRun.Identity identity) {
         origins[position] =
             new Origin(List.of(identity, columns.get(position)), run.getSegmentRowCount());
       }

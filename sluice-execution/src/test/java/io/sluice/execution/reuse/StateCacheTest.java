@@ -2,13 +2,18 @@ package io.sluice.execution.reuse;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sluice.columnar.DataType;
 import io.sluice.columnar.text.FormatSettings;
+import io.sluice.expression.DictionaryMapping;
 import io.sluice.runtime.memory.CacheMemory;
 import io.sluice.runtime.memory.MemoryPool;
 import io.sluice.simulation.Simulation;
+import io.sluice.storage.source.FilePart;
+import io.sluice.storage.source.PartIds;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The bounds on the memory and the work that states take. */
@@ -95,6 +100,36 @@ class StateCacheTest {
     }
   }
 
+  @Test
+  void removesOnlyTheResultsOfDeletedParts() {
+    for (int partId = 1; partId <= 2; partId++) {
+      cache.addResult(
+          createKey(partId),
+          new PartialState(List.of(), 1 << 20, 0, STATE_BYTES, false),
+          "1",
+          new PartIds(Stream.of(new FilePart(partId, partId, 1, new byte[0]))));
+    }
+
+    cache.removeParts(partId -> partId == 1);
+
+    assertThat(cache.findState(createKey(1))).isNull();
+    assertThat(cache.findState(createKey(2))).isNotNull();
+  }
+
+  @Test
+  void refusesAMappingFromAQueryThatPrecedesAnErasure() {
+    var mapping = new MappingLookup.CachedMapping(new DictionaryMapping(DataType.TEXT), 5, 0);
+    long startErasureCount = cache.getErasureCount();
+    cache.replaceResult(createKey(1), mapping, "1", PartIds.NONE, startErasureCount);
+    cache.removeDictionaries(domainId -> domainId == 4);
+    assertThat(cache.getReservedBytes()).isPositive();
+
+    cache.removeDictionaries(domainId -> domainId == 5);
+    assertThat(cache.getReservedBytes()).isZero();
+    cache.replaceResult(createKey(1), mapping, "1", PartIds.NONE, startErasureCount);
+    assertThat(cache.getReservedBytes()).isZero();
+  }
+
   /** Requests a state over each of {@code sourceRowCounts} in each round. */
   private void requestStates(int roundCount, int... sourceRowCounts) {
     for (int round = 0; round < roundCount; round++) {
@@ -104,7 +139,11 @@ class StateCacheTest {
         if (cache.findState(key) == null) {
           cache.countRequest(key.hashCode());
           if (cache.admitsResult(key, rowCount, STATE_BYTES, rowCount)) {
-            cache.addResult(key, new PartialState(List.of(), rowCount, 0, STATE_BYTES, false), "1");
+            cache.addResult(
+                key,
+                new PartialState(List.of(), rowCount, 0, STATE_BYTES, false),
+                "1",
+                PartIds.NONE);
           }
         }
       }

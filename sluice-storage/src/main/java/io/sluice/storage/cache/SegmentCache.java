@@ -38,6 +38,7 @@ import io.sluice.storage.source.Manifest;
 import io.sluice.storage.source.TableDefinition;
 import io.sluice.storage.store.StallMonitor;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
@@ -49,6 +50,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -216,12 +218,25 @@ public final class SegmentCache {
 
   /** Returns the sorted ids of the parts that have a file group. */
   public long[] listPartIds() {
-    return streamTables()
-        .flatMap(table -> table.listGroups().stream())
-        .flatMap(group -> group.getParts().stream())
-        .mapToLong(FilePart::id)
+    return streamPartIds(streamTables()).sorted().toArray();
+  }
+
+  /** Returns the sorted parts, in memory or on disk, of the tables with these location ids. */
+  public long[] listPartIdsOfTables(LongPredicate tableIds) {
+    return LongStream.concat(
+            streamPartIds(
+                streamTables()
+                    .filter(table -> tableIds.test(table.getDefinition().getLocationId()))),
+            Arrays.stream(resources.storedGroups().listPartIds(tableIds)))
         .sorted()
         .toArray();
+  }
+
+  private static LongStream streamPartIds(Stream<CachedTable> selected) {
+    return selected
+        .flatMap(table -> table.listGroups().stream())
+        .flatMap(group -> group.getParts().stream())
+        .mapToLong(FilePart::id);
   }
 
   /** Starts removing the rows of {@code partIds}, which have left their tables. */
@@ -239,7 +254,10 @@ public final class SegmentCache {
     deleteStoredParts(partIds);
   }
 
-  /** Starts deleting the stored groups that have any of {@code partIds}, unless they are in use. */
+  /**
+   * Starts deleting the results that derive from any of {@code partIds}, and the stored groups that
+   * have any, unless those are in use.
+   */
   public void deleteStoredParts(LongPredicate partIds) {
     extractServer.deleteParts(partIds);
     resources
@@ -247,6 +265,7 @@ public final class SegmentCache {
         .scheduleAction(
             0,
             () -> {
+              eraser.removeDerivedValues(partIds);
               Set<Long> groupIds = resources.storedGroups().findGroups(partIds);
               tables.deleteStoredGroups(groupIds);
               if (!groupIds.isEmpty()) {

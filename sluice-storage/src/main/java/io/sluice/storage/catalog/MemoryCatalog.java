@@ -76,6 +76,7 @@ public final class MemoryCatalog implements Catalog {
     tables.add(
         new TableSnapshot(
             name,
+            definition.getLocationId(),
             layout,
             layout.tenantColumnIndex(),
             summaries,

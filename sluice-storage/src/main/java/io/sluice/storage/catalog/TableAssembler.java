@@ -68,6 +68,7 @@ final class TableAssembler {
             .toList();
     return new TableSnapshot(
         name,
+        table.getLocationId(),
         layout,
         tenantColumnIndex,
         byTime,
@@ -84,6 +85,7 @@ final class TableAssembler {
   TableSnapshot assembleFailedTable(List<Column> columns, QueryException failure) {
     return new TableSnapshot(
         name,
+        TableDefinition.computeLocationId(location),
         TableLayout.createLayout(columns, -1),
         TableLayout.findTenantColumn(columns, tenantColumn),
         List.of(),

@@ -11,6 +11,7 @@ import io.sluice.storage.source.ColumnConstraint;
 import io.sluice.storage.source.ColumnSummary;
 import io.sluice.storage.source.Int64Range;
 import io.sluice.storage.source.Manifest;
+import io.sluice.storage.source.TableDefinition;
 import io.sluice.storage.source.TableLayout;
 import io.sluice.storage.source.TenantBuckets;
 import java.util.ArrayList;
@@ -25,6 +26,7 @@ public final class TableSnapshot implements TableMetadata {
   private static final int MAX_TENANT_SPLITS = 256;
 
   private final String name;
+  private final long locationId;
   private final TableLayout layout;
   private final int tenantColumnIndex;
   private final List<ManifestSummary> summaries;
@@ -45,6 +47,7 @@ public final class TableSnapshot implements TableMetadata {
    */
   TableSnapshot(
       String name,
+      long locationId,
       TableLayout layout,
       int tenantColumnIndex,
       List<ManifestSummary> summaries,
@@ -53,6 +56,7 @@ public final class TableSnapshot implements TableMetadata {
       @Nullable QueryException failure) {
     this.timeColumn = timeColumn;
     this.name = name;
+    this.locationId = locationId;
     this.layout = layout;
     this.tenantColumnIndex = tenantColumnIndex;
     this.summaries = summaries;
@@ -71,6 +75,11 @@ public final class TableSnapshot implements TableMetadata {
       statistics.add(
           StatisticsEstimator.mergeSummaries(layout.getType(column), columnSummaries, rowCount));
     }
+  }
+
+  /** See {@link TableDefinition#getLocationId}. An unreadable table has one too. */
+  public long getLocationId() {
+    return locationId;
   }
 
   /** Returns a hash of the name and the columns. */

@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -105,9 +106,7 @@ public final class DiskTier implements AutoCloseable {
     this.index =
         new RecordIndex(Math.clamp(poolBytes / POOL_BYTES_PER_RECORD, 1, MAX_RECORD_COUNT));
     try {
-      for (Path path : listFiles(directory)) {
-        restoreFile(path);
-      }
+      listFiles(directory).forEach(this::restoreFile);
     } catch (IOException failure) {
       LOGGER.warn("cannot read the disk cache: " + failure);
     }
@@ -246,21 +245,26 @@ public final class DiskTier implements AutoCloseable {
    */
   public RecordSelection selectRecords(IntPredicate dictionaryTags) {
     RecordSelection selection = new RecordSelection(this::readKey);
-    index.visitRecords((extent, _) -> {
+    index.visitRecords((extent, hash) -> {
       if (dictionaryTags.test(extent.dictionaryTag())) {
-        selection.addExtent(extent);
+        selection.addRecord(extent, hash);
       }
     });
     return selection;
   }
 
-  private @Nullable RecordKey readKey(RecordIndex.Extent extent) {
+  /** A record without a key is forgotten, since a caller may have wanted to erase it. */
+  private @Nullable RecordKey readKey(RecordIndex.Extent extent, long hash) {
     try {
-      return findFile(extent) instanceof LogFile file ? file.readKey(extent) : null;
+      if (findFile(extent) instanceof LogFile file
+          && file.readKey(extent) instanceof RecordKey key) {
+        return key;
+      }
     } catch (IOException failure) {
       LOGGER.debug("cannot read the key of a cache record: " + failure);
-      return null;
     }
+    index.removeExtent(hash, extent);
+    return null;
   }
 
   /**
@@ -331,18 +335,26 @@ public final class DiskTier implements AutoCloseable {
         .toList();
   }
 
-  /** A file that other records keep alive must not keep the rows of deleted files. */
+  /**
+   * A file that other records keep alive must not keep the rows of deleted files. A damaged header
+   * hides the records behind it, so its file is replaced by a copy of the others.
+   */
   private void eraseRecords(
       List<LogFile> affectedFiles, BiPredicate<RecordKey, RecordIndex.Extent> isDeleted) {
     for (LogFile file : affectedFiles) {
+      if (files.get(file.getStartPosition()) != file) {
+        continue;
+      }
       try {
-        if (files.containsKey(file.getStartPosition())) {
-          file.visitRecords((key, extent) -> {
-            if (isDeleted.test(key, extent)) {
-              forgetRecord(key.groupId(), key.computeHash(), extent);
-              file.eraseRecord(key, extent);
-            }
-          });
+        long intactBytes =
+            file.visitRecords((key, extent) -> {
+              if (isDeleted.test(key, extent)) {
+                forgetRecord(key.groupId(), key.computeHash(), extent);
+                file.eraseRecord(key, extent);
+              }
+            });
+        if (intactBytes < file.getSize()) {
+          replaceFile(file, file.listGroupIds()::contains);
         }
       } catch (IOException failure) {
         discardFile(file, failure);
@@ -375,6 +387,25 @@ public final class DiskTier implements AutoCloseable {
         affectedFiles,
         (_, extent) -> extent.dictionaryTag() < 0 && deletedIds.contains(-extent.dictionaryTag()));
     replaceSparseFiles();
+  }
+
+  /**
+   * Overwrites the records of dictionaries that are replaced, damaged or displaced from the index.
+   * Nothing reads their entries, so no pass could find the deleted ones among them.
+   */
+  public synchronized void eraseForgottenDictionaryRecords() {
+    Map<LogFile, Integer> indexedCounts = new HashMap<>();
+    index.visitRecords((extent, _) -> {
+      if (extent.dictionaryTag() < 0 && findFile(extent) instanceof LogFile file) {
+        indexedCounts.merge(file, 1, Integer::sum);
+      }
+    });
+    eraseRecords(
+        files.values().stream()
+            .filter(file -> file.getDictionaryRecordCount() > indexedCounts.getOrDefault(file, 0))
+            .toList(),
+        (key, extent) ->
+            extent.dictionaryTag() < 0 && !extent.equals(index.findExtent(key.computeHash())));
   }
 
   private void forgetRecord(long groupId, long hash, RecordIndex.@Nullable Extent extent) {
@@ -464,18 +495,43 @@ public final class DiskTier implements AutoCloseable {
     }
   }
 
-  private synchronized void restoreFile(Path path) throws IOException {
+  /** A file that cannot be read is deleted, because no erasure could find its rows. */
+  private synchronized void restoreFile(Path path) {
     Matcher matcher = FILE_NAME.matcher(path.getFileName().toString());
     long startPosition = matcher.matches() ? HexFormat.fromHexDigitsToLong(matcher.group(1)) : -1;
-    if (startPosition < endPosition || Files.size(path) == 0) {
-      Files.delete(path);
-      return;
+    try {
+      if (startPosition < endPosition || !tryIndexFile(path, startPosition)) {
+        Files.deleteIfExists(path);
+      }
+    } catch (IOException failure) {
+      LOGGER.warn("cannot delete a cache file: " + failure);
     }
-    LogFile file = new LogFile(path, startPosition, readsDirectly);
+  }
+
+  /** Returns false if the file is unreadable or has no intact record. */
+  @GuardedBy("this")
+  private boolean tryIndexFile(Path path, long startPosition) {
+    LogFile file;
+    try {
+      file = new LogFile(path, startPosition, readsDirectly);
+    } catch (IOException failure) {
+      LOGGER.warn("cannot open a cache file: " + failure);
+      return false;
+    }
+    boolean isIndexed = false;
+    try {
+      file.indexRecords(index);
+      isIndexed = file.getSize() > 0;
+    } catch (IOException failure) {
+      LOGGER.warn("cannot read a cache file: " + failure);
+    }
     files.put(startPosition, file);
     endPosition = startPosition;
     advanceLog(file.getSize());
-    file.indexRecords(index);
+    if (!isIndexed) {
+      removeFile(file, true);
+    }
+    return isIndexed;
   }
 
   private @Nullable LogFile findFile(RecordIndex.@Nullable Extent extent) {

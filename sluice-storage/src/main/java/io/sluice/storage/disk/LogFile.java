@@ -1,5 +1,6 @@
 package io.sluice.storage.disk;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -59,6 +60,9 @@ final class LogFile {
    */
   private final Set<Integer> dictionaryIds = new HashSet<>();
 
+  /** The records of dictionaries that are not erased. Only the writer uses it. */
+  private int dictionaryRecordCount;
+
   private final AtomicLong size = new AtomicLong();
 
   /** Opens or creates the file whose first byte has {@code startPosition} in the log. */
@@ -107,6 +111,10 @@ final class LogFile {
     return removedIds;
   }
 
+  int getDictionaryRecordCount() {
+    return dictionaryRecordCount;
+  }
+
   long countGroupBytes(long groupId) {
     return byteCountsByGroup.getOrDefault(groupId, 0L);
   }
@@ -115,16 +123,26 @@ final class LogFile {
     return byteCountsByGroup.values().stream().mapToLong(Long::longValue).sum();
   }
 
-  /** Adds the records of a file from an earlier process to {@code index}. */
+  /**
+   * Adds the records of a file from an earlier process to {@code index}. The file is cut off at the
+   * first torn or damaged header, because no erasure could find the rows behind it.
+   */
   void indexRecords(RecordIndex index) throws IOException {
-    visitRecords((key, extent) -> {
-      index.putExtent(key.computeHash(), extent);
-      countRecord(key, extent.dictionaryTag(), extent.length());
-    });
+    long intactBytes =
+        visitRecords((key, extent) -> {
+          index.putExtent(key.computeHash(), extent);
+          countRecord(key, extent.dictionaryTag(), extent.length());
+        });
+    size.set(intactBytes);
+    channel.truncate(intactBytes);
   }
 
-  /** Visits the records that are not erased, up to the first whose header is torn or damaged. */
-  void visitRecords(RecordVisitor visitor) throws IOException {
+  /**
+   * Visits the records that are not erased, up to the first whose header is torn or damaged.
+   * Returns the offset of that record, or else the size.
+   */
+  @CanIgnoreReturnValue
+  long visitRecords(RecordVisitor visitor) throws IOException {
     ByteBuffer buffer = ByteBuffer.allocate(TYPICAL_HEADER_BYTES);
     long offset = 0;
     long end = getSize();
@@ -134,16 +152,17 @@ final class LogFile {
       }
       offset += header.extent().length();
     }
+    return offset;
   }
 
-  /** Returns null if the header of the record is damaged. */
+  /** Returns null if the record is erased, or its header is damaged. */
   @Nullable RecordKey readKey(RecordIndex.Extent extent) throws IOException {
     Header header =
         readHeader(
             extent.position() - startPosition,
             getSize(),
             ByteBuffer.allocate(TYPICAL_HEADER_BYTES));
-    return header == null ? null : header.key();
+    return header == null || header.key().groupId() == ERASED_GROUP ? null : header.key();
   }
 
   private @Nullable Header readHeader(long offset, long end, ByteBuffer buffer) throws IOException {
@@ -225,6 +244,7 @@ final class LogFile {
     while (header.hasRemaining()) {
       channel.write(header, start + header.position());
     }
+    dictionaryRecordCount -= extent.dictionaryTag() < 0 ? 1 : 0;
   }
 
   private RecordIndex.Extent commitRecord(RecordKey key, int dictionaryTag, int length) {
@@ -236,6 +256,7 @@ final class LogFile {
     byteCountsByGroup.merge(key.groupId(), (long) length, Long::sum);
     if (dictionaryTag < 0) {
       dictionaryIds.add(-dictionaryTag);
+      dictionaryRecordCount++;
     }
   }
 

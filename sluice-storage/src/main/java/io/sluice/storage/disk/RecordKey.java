@@ -34,11 +34,17 @@ public record RecordKey(long groupId, byte[] name) {
     COLUMN,
     DICTIONARY,
     FRAGMENT,
-    STATE
+    STATE,
+    TABLE
   }
 
   public static RecordKey forParts(long groupId) {
     return createKey(groupId, Kind.PARTS, _ -> {});
+  }
+
+  /** Identifies the location id of the group's table. */
+  public static RecordKey forTable(long groupId) {
+    return createKey(groupId, Kind.TABLE, _ -> {});
   }
 
   public static RecordKey forDirectory(long groupId, int bucket) {

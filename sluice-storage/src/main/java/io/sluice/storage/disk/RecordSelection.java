@@ -6,7 +6,6 @@ import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -15,35 +14,44 @@ import org.jspecify.annotations.Nullable;
  * blocks, and omits those that have been deleted or moved since. Not thread-safe.
  */
 public final class RecordSelection {
-  private final Map<Integer, List<RecordIndex.Extent>> extentsByTag = new TreeMap<>();
-  private final Function<RecordIndex.Extent, @Nullable RecordKey> keyReader;
+  @FunctionalInterface
+  interface KeyReader {
+    @Nullable RecordKey readKey(RecordIndex.Extent extent, long hash);
+  }
 
-  RecordSelection(Function<RecordIndex.Extent, @Nullable RecordKey> keyReader) {
+  private record Entry(RecordIndex.Extent extent, long hash) {}
+
+  private final Map<Integer, List<Entry>> entriesByTag = new TreeMap<>();
+  private final KeyReader keyReader;
+
+  RecordSelection(KeyReader keyReader) {
     this.keyReader = keyReader;
   }
 
-  void addExtent(RecordIndex.Extent extent) {
-    extentsByTag.computeIfAbsent(extent.dictionaryTag(), _ -> new ArrayList<>()).add(extent);
+  void addRecord(RecordIndex.Extent extent, long hash) {
+    entriesByTag
+        .computeIfAbsent(extent.dictionaryTag(), _ -> new ArrayList<>())
+        .add(new Entry(extent, hash));
   }
 
   /** Returns the keys of the records with {@code dictionaryTag}, in the order of the log. */
   public List<RecordKey> readKeys(int dictionaryTag) {
-    return extentsByTag.getOrDefault(dictionaryTag, List.of()).stream()
-        .sorted(Comparator.comparingLong(RecordIndex.Extent::position))
-        .flatMap(extent -> Stream.ofNullable(keyReader.apply(extent)))
+    return entriesByTag.getOrDefault(dictionaryTag, List.of()).stream()
+        .sorted(Comparator.comparingLong(entry -> entry.extent().position()))
+        .flatMap(entry -> Stream.ofNullable(keyReader.readKey(entry.extent(), entry.hash())))
         .toList();
   }
 
   /** Returns the lengths of the records with each tag. */
   public Map<Integer, IntSummaryStatistics> summarizeLengths() {
     Map<Integer, IntSummaryStatistics> lengthsByTag = new TreeMap<>();
-    extentsByTag.forEach((tag, extents) ->
+    entriesByTag.forEach((tag, entries) ->
         lengthsByTag.put(
-            tag, extents.stream().mapToInt(RecordIndex.Extent::length).summaryStatistics()));
+            tag, entries.stream().mapToInt(entry -> entry.extent().length()).summaryStatistics()));
     return lengthsByTag;
   }
 
   public List<RecordKey> readAllKeys() {
-    return extentsByTag.keySet().stream().flatMap(tag -> readKeys(tag).stream()).toList();
+    return entriesByTag.keySet().stream().flatMap(tag -> readKeys(tag).stream()).toList();
   }
 }

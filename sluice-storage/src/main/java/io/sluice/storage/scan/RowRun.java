@@ -35,7 +35,8 @@ public final class RowRun {
       StateRecords.@Nullable Source source,
       int timePosition) {}
 
-  private record Identity(Segment.Identity segment, long maskHash, @Nullable Value tenant) {}
+  /** See {@link #getIdentity}. */
+  public record Identity(Segment.Identity segment, long maskHash, @Nullable Value tenant) {}
 
   private final Rows rows;
   private Runnable releaseAction;
@@ -79,7 +80,7 @@ public final class RowRun {
    * Returns a small key that is equal for two runs only if equal row numbers mean equal rows, and
    * the same of them are masked. Returns null if the rows are streamed.
    */
-  public @Nullable Object getIdentity() {
+  public @Nullable Identity getIdentity() {
     Segment.Identity segment = rows.segment();
     RowMask mask = rows.mask();
     ColumnConstraint tenant = rows.tenantConstraint();

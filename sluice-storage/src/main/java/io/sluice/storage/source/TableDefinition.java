@@ -86,6 +86,15 @@ public final class TableDefinition {
     return id;
   }
 
+  /** Returns an id of the table that all its schemas and shards have, or 0 if it has no files. */
+  public long getLocationId() {
+    return binder == null ? 0 : computeLocationId(binder.location());
+  }
+
+  public static long computeLocationId(String location) {
+    return VectorHasher.hashValue(Value.fromText(location));
+  }
+
   /** Returns the id that the whole table has with its default time column. */
   public long computeDefaultId() {
     TableLayout defaultLayout =

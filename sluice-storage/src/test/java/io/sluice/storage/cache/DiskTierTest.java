@@ -120,6 +120,21 @@ class DiskTierTest {
   }
 
   @Test
+  void knowsTheTableOfEachStoredPartAfterRestart() throws Exception {
+    TestWorker worker = fillDiskTier(1 << 30);
+    long[] partIds = worker.getCache().listPartIds();
+    worker.readTable(addFile("other", "SELECT 1 AS tenant_id, i FROM range(9000) t(i)"));
+    worker.runOperations();
+
+    assertThat(
+            startWorker(1 << 30)
+                .getCache()
+                .listPartIdsOfTables(tableId -> tableId == table.getLocationId()))
+        .isNotEmpty()
+        .isEqualTo(partIds);
+  }
+
+  @Test
   void erasesDeletedRowsFromFileThatOtherRecordsKeep() throws Exception {
     TestWorker worker = fillDiskTier(1 << 30);
     // The random bytes keep the column uncompressed, so that every stored value shows the prefix.
@@ -182,9 +197,9 @@ class DiskTierTest {
 
     assertThat(groupIds).hasSize((int) (POOL_BYTES / 64 / Long.BYTES / partCount));
     assertThat(group.findDiskTier().listGroupIds()).isEqualTo(groupIds);
-    assertThat(groups.tryAddGroup(group.getId(), group.getParts())).isFalse();
+    assertThat(groups.tryAddGroup(group.getId(), 0, group.getParts())).isFalse();
     group.findDiskTier().deleteGroups(groupIds::contains);
-    assertThat(groups.tryAddGroup(group.getId(), group.getParts())).isTrue();
+    assertThat(groups.tryAddGroup(group.getId(), 0, group.getParts())).isTrue();
     assertThat(groups.findGroups(_ -> true)).containsExactly(group.getId());
   }
 

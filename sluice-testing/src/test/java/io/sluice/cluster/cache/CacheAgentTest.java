@@ -104,6 +104,32 @@ class CacheAgentTest {
     assertThat(cache.listPartIds()).containsExactlyInAnyOrder(liveId, laterId);
   }
 
+  @Test
+  void removesAPartThatCameAndLeftBetweenTwoJoins() {
+    long liveId = addPart(1);
+    sendLivePart(firstCoordinator, liveId);
+    var _ = addPart(2);
+    sendLivePart(firstCoordinator, liveId);
+
+    simulation.runFor(SWEEP_TIMEOUT);
+
+    assertThat(cache.listPartIds()).containsExactly(liveId);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void keepsOnlyThePartsOfAnUnknownTable(boolean isOwnTableUnknown) {
+    var _ = addPart(1);
+    long[] unknownTableIds = {TABLE.getLocationId() + (isOwnTableUnknown ? 0 : 1)};
+    sendCompleteHint(
+        firstCoordinator,
+        new CacheHint(null, new long[0], unknownTableIds, new long[0], List.of()));
+
+    simulation.runFor(SWEEP_TIMEOUT);
+
+    assertThat(cache.listPartIds()).hasSize(isOwnTableUnknown ? 1 : 0);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void forwardsHotColumnsToTheCoordinatorThatLacksThem(boolean firstHasHotColumns) {
@@ -129,7 +155,8 @@ class CacheAgentTest {
     CacheHint.Target target = new CacheHint.Target(List.of(manifest), HOT_COLUMNS, false);
 
     sendCompleteHint(
-        firstCoordinator, new CacheHint(null, new long[0], new long[0], List.of(target)));
+        firstCoordinator,
+        new CacheHint(null, new long[0], new long[0], new long[0], List.of(target)));
     sendTargets(secondCoordinator, false);
 
     assertThat(firstReports).isEmpty();
@@ -170,7 +197,8 @@ class CacheAgentTest {
         hasHotColumns
             ? List.of(new CacheHint.Target(List.of(manifest), HOT_COLUMNS, false))
             : List.of();
-    sendCompleteHint(coordinator, new CacheHint(null, new long[0], new long[0], targets));
+    sendCompleteHint(
+        coordinator, new CacheHint(null, new long[0], new long[0], new long[0], targets));
   }
 
   /** Gives a new part a file group, and returns its id. */
@@ -184,7 +212,8 @@ class CacheAgentTest {
   }
 
   private void sendLivePart(Transport coordinator, long partId) {
-    sendCompleteHint(coordinator, new CacheHint(null, new long[] {partId}, new long[0], List.of()));
+    sendCompleteHint(
+        coordinator, new CacheHint(null, new long[] {partId}, new long[0], new long[0], List.of()));
   }
 
   private void sendCompleteHint(Transport coordinator, CacheHint hint) {

@@ -12,7 +12,9 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -105,6 +107,22 @@ public final class DictionaryChain {
           countKeptRecords(intactCount, entries.getRowCount()), entries, diskTier, scratch);
     }
     return checkpoints[checkpoints.length - 1];
+  }
+
+  /**
+   * Forgets those of {@code storedKeys} that belong to this dictionary, but not to its chain. They
+   * follow a record that was lost, and have entries that the dictionary lacks.
+   */
+  public synchronized void removeDetachedRecords(List<RecordKey> storedKeys, DiskTier diskTier) {
+    RecordKey.Dictionary name = createRecordKey(boundaries.getFirst()).decodeDictionary();
+    Set<Long> chainHashes = new HashSet<>();
+    for (Boundary start : boundaries.subList(0, boundaries.size() - 1)) {
+      chainHashes.add(createRecordKey(start).computeHash());
+    }
+    storedKeys.stream()
+        .filter(stored -> stored.decodeDictionary().equals(name))
+        .filter(stored -> !chainHashes.contains(stored.computeHash()))
+        .forEach(diskTier::removeRecord);
   }
 
   /** Returns the checkpoint of exactly {@code entryCount} entries if it is the last, or else 0. */

@@ -185,7 +185,8 @@ public final class DictionarySet {
     }
   }
 
-  private @Nullable SharedDictionary tryPinDictionary(SharedDictionary.Key key) {
+  /** Pins the dictionary of {@code key} if it is in memory. */
+  public @Nullable SharedDictionary tryPinDictionary(SharedDictionary.Key key) {
     SharedDictionary cached = dictionaries.get(key);
     return cached != null && cached.tryPin() ? cached : null;
   }

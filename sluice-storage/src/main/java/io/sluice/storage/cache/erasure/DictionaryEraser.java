@@ -2,6 +2,8 @@ package io.sluice.storage.cache.erasure;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.runtime.error.QueryException;
+import io.sluice.storage.cache.dictionary.DictionaryChain;
+import io.sluice.storage.cache.dictionary.DictionarySet;
 import io.sluice.storage.cache.dictionary.DictionarySets;
 import io.sluice.storage.cache.dictionary.DictionarySets.DictionaryReference;
 import io.sluice.storage.cache.dictionary.SharedDictionary;
@@ -20,16 +22,20 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Removes the values of deleted rows from the shared dictionaries. Thread-safe.
  *
  * <p>Every deletion is followed by a <em>pass</em> over all dictionaries. One with an entry that no
  * column uses is <em>sealed</em>: it takes no values and is neither written nor exported again. Its
- * columns move to the next generation, and it is erased.
+ * columns move to the next generation, and it is erased. One that cannot be verified is erased
+ * without that move. The pass ends by erasing every copy of entries that it has not verified.
  */
 public final class DictionaryEraser {
   /** Groups are usually rewritten without their deleted files within this time. */
@@ -41,13 +47,18 @@ public final class DictionaryEraser {
   /** A step is followed by a pause of this many times its duration. */
   private static final int PAUSE_FACTOR = 31;
 
-  private static final Duration MAX_TOTAL_PAUSE = Duration.ofHours(12);
+  private static final Duration MAX_TOTAL_PAUSE = Duration.ofMinutes(15);
 
   /** The stored columns of this many dictionaries are found by one pass over the tier's index. */
   private static final int DICTIONARIES_PER_STEP = 64;
 
-  /** An hour of retries, for a fill or for memory. */
-  private static final int MAX_RETRY_COUNT = 720;
+  /** 15 minutes of retries, for a fill or for memory. */
+  private static final int MAX_RETRY_COUNT = 180;
+
+  /** An hour, in which the loads that were running when a dictionary was sealed have ended. */
+  private static final int MAX_RELEASE_RETRY_COUNT = 720;
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(DictionaryEraser.class);
 
   private final CachedTables tables;
   private final SegmentLoader loader;
@@ -65,6 +76,12 @@ public final class DictionaryEraser {
 
   @GuardedBy("this")
   private long nextPassNanos;
+
+  /** The sealed dictionaries that have left memory since {@link #derivedCache} was last told. */
+  @GuardedBy("this")
+  private Set<Long> releasedDomainIds = new HashSet<>();
+
+  private volatile @Nullable DerivedCache derivedCache;
 
   public DictionaryEraser(
       CachedTables tables,
@@ -90,6 +107,17 @@ public final class DictionaryEraser {
           .scheduleAction(
               Math.max(RETRY_DELAY.toNanos(), nextPassNanos - resources.clock().getNanos()),
               this::startPass);
+    }
+  }
+
+  public void setDerivedCache(DerivedCache cache) {
+    this.derivedCache = cache;
+  }
+
+  /** See {@link DerivedCache#removeParts}. Blocks. */
+  public void removeDerivedValues(LongPredicate partIds) {
+    if (derivedCache instanceof DerivedCache cache) {
+      cache.removeParts(partIds);
     }
   }
 
@@ -119,7 +147,18 @@ public final class DictionaryEraser {
       isRequested = false;
       nextPassNanos = resources.clock().getNanos() + MIN_PASS_INTERVAL.toNanos();
     }
-    new Pass(dictionarySets.listDictionaries()).runStep();
+    runOrRepeatPass(() -> new Pass(dictionarySets.listDictionaries()).runStep());
+  }
+
+  /** No failure may leave a pass pending, since none would start again. */
+  private void runOrRepeatPass(Runnable step) {
+    try {
+      step.run();
+    } catch (RuntimeException failure) {
+      LOGGER.error("a pass over the dictionaries has failed, and will be repeated", failure);
+      requestPass();
+      endPass();
+    }
   }
 
   private synchronized void endPass() {
@@ -135,22 +174,55 @@ public final class DictionaryEraser {
             .map(reference -> reference.dictionarySet().computeDictionaryId(reference.key()))
             .collect(Collectors.toSet());
     return resources.diskTier() instanceof DiskTier diskTier
-        ? diskTier.selectRecords(dictionaryIds::contains)
+        ? diskTier.selectRecords(tag -> dictionaryIds.contains(Math.abs(tag)))
         : null;
   }
 
-  /** A load or a merge that was running may still give a segment the sealed {@code dictionary}. */
+  /**
+   * A load or a merge that was running may still give a segment the sealed {@code dictionary}, and
+   * queries derive values from it for as long as it is in memory.
+   */
   private void releaseSealed(SharedDictionary dictionary, int retryCount) {
     dictionary.evictLease();
-    if (!dictionary.isEvicted() && retryCount < MAX_RETRY_COUNT) {
+    if (dictionary.isEvicted() || retryCount >= MAX_RELEASE_RETRY_COUNT) {
+      recordRelease(dictionary.getDomain().getId());
+      return;
+    }
+    resources
+        .timer()
+        .scheduleAction(
+            RETRY_DELAY.toNanos(),
+            () -> {
+              DictionaryUsers users = new DictionaryUsers(tables, loader, dictionary);
+              try {
+                users.replaceSegments();
+              } catch (RuntimeException failure) {
+                LOGGER.debug("evicting the segments of a sealed dictionary: " + failure);
+                users.evictSegments();
+              }
+              releaseSealed(dictionary, retryCount + 1);
+            });
+  }
+
+  private synchronized void recordRelease(long domainId) {
+    if (releasedDomainIds.isEmpty()) {
       resources
           .timer()
           .scheduleAction(
-              RETRY_DELAY.toNanos(),
-              () -> {
-                new DictionaryUsers(tables, loader, dictionary).replaceSegments();
-                releaseSealed(dictionary, retryCount + 1);
-              });
+              RETRY_DELAY.toNanos(), () -> removeDerivedDictionaries(takeReleasedIds()::contains));
+    }
+    releasedDomainIds.add(domainId);
+  }
+
+  private synchronized Set<Long> takeReleasedIds() {
+    Set<Long> domainIds = releasedDomainIds;
+    releasedDomainIds = new HashSet<>();
+    return domainIds;
+  }
+
+  private void removeDerivedDictionaries(LongPredicate domainIds) {
+    if (derivedCache instanceof DerivedCache cache) {
+      cache.removeDictionaries(domainIds);
     }
   }
 
@@ -159,6 +231,7 @@ public final class DictionaryEraser {
     private final Deque<DictionaryReference> remaining;
     private final long maxPauseNanos;
     private final Set<Integer> sealedIds = new HashSet<>();
+    private final Set<Long> verifiedDomainIds = new HashSet<>();
     private int retryCount;
 
     Pass(Collection<DictionaryReference> references) {
@@ -171,7 +244,9 @@ public final class DictionaryEraser {
       if (remaining.isEmpty()) {
         if (resources.diskTier() instanceof DiskTier diskTier) {
           diskTier.deleteDictionaries(sealedIds::contains);
+          diskTier.eraseForgottenDictionaryRecords();
         }
+        removeDerivedDictionaries(domainId -> !verifiedDomainIds.contains(domainId));
         endPass();
         return;
       }
@@ -182,7 +257,10 @@ public final class DictionaryEraser {
       retryCount += hasRun ? 0 : 1;
       long pauseNanos =
           Math.min(maxPauseNanos, PAUSE_FACTOR * (resources.clock().getNanos() - startNanos));
-      resources.timer().scheduleAction(hasRun ? pauseNanos : RETRY_DELAY.toNanos(), this::runStep);
+      resources
+          .timer()
+          .scheduleAction(
+              hasRun ? pauseNanos : RETRY_DELAY.toNanos(), () -> runOrRepeatPass(this::runStep));
     }
 
     /** Returns false if memory does not suffice now. */
@@ -190,25 +268,32 @@ public final class DictionaryEraser {
       List<DictionaryReference> references =
           remaining.stream().limit(DICTIONARIES_PER_STEP).toList();
       RecordSelection records = selectRecords(references);
-      try {
-        for (DictionaryReference reference : references) {
+      for (DictionaryReference reference : references) {
+        remaining.removeFirst();
+        try {
           cleanDictionary(reference, records);
-          remaining.removeFirst();
+        } catch (RuntimeException failure) {
+          if (!(failure instanceof QueryException error && LoadBudget.isRefusal(error))) {
+            LOGGER.warn("erasing a dictionary that cannot be verified", failure);
+          } else if (retryCount < MAX_RETRY_COUNT) {
+            remaining.addLast(reference);
+            return false;
+          }
+          discardDictionary(reference);
         }
-        return true;
-      } catch (QueryException failure) {
-        if (!LoadBudget.isRefusal(failure)) {
-          throw failure;
-        }
-        DictionaryReference refused = remaining.removeFirst();
-        if (retryCount < MAX_RETRY_COUNT) {
-          remaining.addLast(refused);
-        } else {
-          // Its stored columns are then loaded from their files again.
-          refused.dictionarySet().retireDictionary(refused.key());
-          sealedIds.add(refused.dictionarySet().computeDictionaryId(refused.key()));
-        }
-        return false;
+      }
+      return true;
+    }
+
+    /** Its stored columns are then loaded from their files again. */
+    private void discardDictionary(DictionaryReference reference) {
+      DictionarySet dictionarySet = reference.dictionarySet();
+      dictionarySet.retireDictionary(reference.key());
+      sealedIds.add(dictionarySet.computeDictionaryId(reference.key()));
+      if (dictionarySet.tryPinDictionary(reference.key()) instanceof SharedDictionary resident) {
+        resident.getChain().markSealed();
+        resources.queue().release(resident.releaseAndEvict());
+        releaseSealed(resident, 0);
       }
     }
 
@@ -222,6 +307,12 @@ public final class DictionaryEraser {
         if (users.hasUnusedEntries(records)) {
           users.recodeColumns();
           sealedIds.add(reference.dictionarySet().computeDictionaryId(reference.key()));
+        } else {
+          verifiedDomainIds.add(dictionary.getDomain().getId());
+          if (records != null && resources.diskTier() instanceof DiskTier diskTier) {
+            DictionaryChain chain = dictionary.getChain();
+            chain.removeDetachedRecords(records.readKeys(-chain.computeDictionaryId()), diskTier);
+          }
         }
       } finally {
         resources.queue().release(dictionary.releaseAndEvict());

@@ -139,6 +139,11 @@ final class DictionaryUsers {
     });
   }
 
+  /** Evicts the segments that hold the dictionary, once no scan reads them. */
+  void evictSegments() {
+    visitSegments(this::evictWhenUnpinned);
+  }
+
   private Segment copySegment(Segment original, GroupWriter writer, LoadBudget budget) {
     Segment copy = writer.addSegment(segmentKey, original.getSourceRows());
     copy.isProtected = original.isProtected;

@@ -16,6 +16,7 @@ import io.sluice.storage.segment.SliceFetcher;
 import io.sluice.storage.segment.SourceChunk;
 import io.sluice.storage.segment.SourceRows;
 import io.sluice.storage.source.FilePart;
+import io.sluice.storage.source.PartIds;
 import io.sluice.storage.source.RowGroupIndex;
 import io.sluice.storage.source.SourceData;
 import io.sluice.storage.source.TableLayout;
@@ -71,6 +72,7 @@ public final class FileGroup extends CacheItem {
 
   private final CachedTable table;
   private final List<FilePart> parts;
+  private final PartIds partIds;
   private final int[] firstRows;
   private final long id;
   private final long manifestKey;
@@ -165,6 +167,7 @@ public final class FileGroup extends CacheItem {
     this.table = table;
     this.originalColumnNames = table.getColumnNames();
     this.parts = parts;
+    this.partIds = new PartIds(parts.stream());
     this.creationNanos = table.getResources().clock().getNanos();
     this.vanishedEndNanos = new AtomicLong(creationNanos);
     this.id =
@@ -358,6 +361,10 @@ public final class FileGroup extends CacheItem {
 
   public List<FilePart> getParts() {
     return parts;
+  }
+
+  PartIds getPartIds() {
+    return partIds;
   }
 
   /** Returns the number of the first row of a part. {@code partIndex} may be the part count. */

@@ -15,6 +15,7 @@ import io.sluice.storage.segment.RowMask;
 import io.sluice.storage.segment.SegmentKey;
 import io.sluice.storage.segment.SourceRows;
 import io.sluice.storage.segment.Translation;
+import io.sluice.storage.source.PartIds;
 import io.sluice.storage.source.TableDefinition;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -28,7 +29,7 @@ public final class Segment extends CacheItem implements DictionaryHolder {
   private static final int OVERHEAD_BYTES = 384;
 
   /** Equal exactly as long as the schema, the rows and their order are, on any worker. */
-  public record Identity(long groupId, SegmentKey key, long membershipHash) {}
+  public record Identity(long groupId, SegmentKey key, long membershipHash, PartIds parts) {}
 
   /** The mask for one {@link GroupView#getMaskId}. */
   private record KnownMask(long maskId, @Nullable RowMask mask) {}
@@ -76,7 +77,8 @@ public final class Segment extends CacheItem implements DictionaryHolder {
     return new Identity(
         VectorHasher.hashWords(group.getTable().getDefinition().getId(), group.getId()),
         key,
-        group.hashMembership(key));
+        group.hashMembership(key),
+        group.getPartIds());
   }
 
   @Override

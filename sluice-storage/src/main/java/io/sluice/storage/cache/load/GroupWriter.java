@@ -172,7 +172,13 @@ public final class GroupWriter implements AutoCloseable {
   public boolean tryStoreDirectories() {
     if (diskTier == null
         || group.isRetired()
-        || !group.getResources().storedGroups().tryAddGroup(group.getId(), group.getParts())) {
+        || !group
+            .getResources()
+            .storedGroups()
+            .tryAddGroup(
+                group.getId(),
+                group.getTable().getDefinition().getLocationId(),
+                group.getParts())) {
       return false;
     }
     for (int bucket = 0; bucket < TenantBuckets.COUNT; bucket++) {

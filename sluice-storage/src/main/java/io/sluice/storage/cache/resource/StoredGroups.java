@@ -14,9 +14,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,8 +27,8 @@ public final class StoredGroups {
   /** Like the tier's index, the ids have a fixed share of the heap outside the pool. */
   private static final int POOL_DIVISOR = 64;
 
-  /** A group's entries in both maps. */
-  private static final int BYTES_PER_GROUP = 160;
+  /** A group's entries in all maps. */
+  private static final int BYTES_PER_GROUP = 240;
 
   private final @Nullable DiskTier diskTier;
   private final @Nullable StateStore stateStore;
@@ -39,6 +39,10 @@ public final class StoredGroups {
 
   @GuardedBy("this")
   private final Map<Long, long[]> partIdsByGroup = new HashMap<>();
+
+  /** The location ids of the groups' tables, unless their records are lost. */
+  @GuardedBy("this")
+  private final Map<Long, Long> tableIdsByGroup = new HashMap<>();
 
   /** The part ids of the largest group that begins with each part. */
   @GuardedBy("this")
@@ -56,13 +60,19 @@ public final class StoredGroups {
     Set<Long> refusedIds = new HashSet<>();
     try (LoadBudget budget = new LoadBudget(queue, false, 1)) {
       for (long groupId : diskTier.listGroupIds()) {
-        if (isFull()) {
-          refusedIds.add(groupId);
-          continue;
-        }
         long[] partIds =
-            diskTier.readRecord(RecordKey.forParts(groupId), budget, StoredGroups::decodeIds);
-        putGroup(groupId, Objects.requireNonNullElse(partIds, new long[] {groupId}));
+            isFull()
+                ? null
+                : diskTier.readRecord(RecordKey.forParts(groupId), budget, StoredGroups::decodeIds);
+        if (partIds == null) {
+          // No deletion of a part would find the group.
+          refusedIds.add(groupId);
+        } else {
+          putGroup(
+              groupId,
+              diskTier.readRecord(RecordKey.forTable(groupId), budget, ByteBuffer::getLong),
+              partIds);
+        }
       }
     }
     if (!refusedIds.isEmpty()) {
@@ -76,18 +86,16 @@ public final class StoredGroups {
   }
 
   /** Records a group of {@code parts}, and returns whether its segments may be stored. Blocks. */
-  public boolean tryAddGroup(long groupId, List<FilePart> parts) {
+  public boolean tryAddGroup(long groupId, long tableId, List<FilePart> parts) {
     RecordKey key = RecordKey.forParts(groupId);
     if (diskTier != null && !(hasGroup(groupId) && diskTier.hasRecord(key))) {
       if (!hasGroup(groupId) && !tryMakeRoom(diskTier)) {
         return false;
       }
       long[] partIds = parts.stream().mapToLong(FilePart::id).toArray();
-      ByteBuffer content =
-          ByteBuffer.allocate(Long.BYTES * partIds.length).order(ByteOrder.LITTLE_ENDIAN);
-      content.asLongBuffer().put(partIds);
-      diskTier.writeRecord(key, DiskTier.NO_DICTIONARY, content);
-      putGroup(groupId, partIds);
+      diskTier.writeRecord(RecordKey.forTable(groupId), DiskTier.NO_DICTIONARY, encodeIds(tableId));
+      diskTier.writeRecord(key, DiskTier.NO_DICTIONARY, encodeIds(partIds));
+      putGroup(groupId, tableId, partIds);
     }
     return true;
   }
@@ -119,6 +127,17 @@ public final class StoredGroups {
       }
     });
     return groupIds;
+  }
+
+  /** Returns the parts of the groups whose tables have the location ids {@code tableIds}. */
+  public synchronized long[] listPartIds(LongPredicate tableIds) {
+    LongStream.Builder partIds = LongStream.builder();
+    for (Map.Entry<Long, Long> entry : tableIdsByGroup.entrySet()) {
+      if (tableIds.test(entry.getValue())) {
+        Arrays.stream(requireNonNull(partIdsByGroup.get(entry.getKey()))).forEach(partIds);
+      }
+    }
+    return partIds.build().toArray();
   }
 
   /** Deletes the records of {@code groupIds}. Blocks. */
@@ -158,7 +177,10 @@ public final class StoredGroups {
     return BYTES_PER_GROUP + (long) Long.BYTES * partIds.length;
   }
 
-  private synchronized void putGroup(long groupId, long[] partIds) {
+  private synchronized void putGroup(long groupId, @Nullable Long tableId, long[] partIds) {
+    if (tableId != null) {
+      tableIdsByGroup.put(groupId, tableId);
+    }
     if (partIdsByGroup.putIfAbsent(groupId, partIds) == null) {
       retainedBytes += estimateBytes(partIds);
       partIdsByFirstPart.merge(
@@ -167,6 +189,7 @@ public final class StoredGroups {
   }
 
   private synchronized boolean removeGroup(long groupId) {
+    tableIdsByGroup.remove(groupId);
     long[] partIds = partIdsByGroup.remove(groupId);
     retainedBytes -= partIds == null ? 0 : estimateBytes(partIds);
     if (partIds != null && partIdsByFirstPart.remove(partIds[0], partIds)) {
@@ -178,6 +201,13 @@ public final class StoredGroups {
       }
     }
     return partIds != null;
+  }
+
+  private static ByteBuffer encodeIds(long... ids) {
+    ByteBuffer content =
+        ByteBuffer.allocate(Long.BYTES * ids.length).order(ByteOrder.LITTLE_ENDIAN);
+    content.asLongBuffer().put(ids);
+    return content;
   }
 
   private static long[] decodeIds(ByteBuffer content) {

@@ -23,6 +23,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -72,6 +74,53 @@ class DictionaryEraserTest {
       assertThat(findEmailFamily(restarted).getCurrentKey(createTenantKey()).generation())
           .isEqualTo(1);
     }
+  }
+
+  /** The damage makes the worker rebuild the dictionary, and so hides its earlier records. */
+  @Test
+  void erasesDamagedDictionaryRecords() throws Exception {
+    Set<Long> deletedIds = loadTablesAndDeleteFile(startWorker("first", true), DELETED_PREFIX);
+    try (Stream<Path> paths = Files.walk(directory.resolve("first"))) {
+      for (Path path : paths.filter(Files::isRegularFile).toList()) {
+        String content = Files.readString(path, StandardCharsets.ISO_8859_1);
+        Files.writeString(path, content.replace("user-", "USER-"), StandardCharsets.ISO_8859_1);
+      }
+    }
+    TestWorker worker = startWorker("first", true);
+    TestWorker.assertSameRows(readTables(worker), readTables(startWorker("reference", false)));
+    worker.runOperations();
+
+    deleteParts(worker, deletedIds);
+    worker.runOperations();
+
+    assertThat(readCachedText(worker, "first").contains(DELETED_PREFIX)).isFalse();
+  }
+
+  @Test
+  void startsAnotherPassAfterAFailure() throws Exception {
+    TestWorker worker = startWorker("first", true);
+    Set<Long> deletedIds = loadTablesAndDeleteFile(worker, "kept-");
+    AtomicInteger passCount = new AtomicInteger();
+    worker
+        .getCache()
+        .getEraser()
+        .setDerivedCache(
+            new DerivedCache() {
+              @Override
+              public void removeParts(LongPredicate partIds) {}
+
+              @Override
+              public void removeDictionaries(LongPredicate domainIds) {
+                if (passCount.incrementAndGet() == 1) {
+                  throw new IllegalStateException("the first pass fails");
+                }
+              }
+            });
+
+    deleteParts(worker, deletedIds);
+    worker.runOperations();
+
+    assertThat(passCount).hasValueGreaterThan(1);
   }
 
   @Test

@@ -110,7 +110,7 @@ class StateRecordsTest {
     Manifest manifest = TestWorker.listManifests(table).getFirst();
     FileGroup group =
         worker.getCache().getTable(manifest.table()).findGroup(manifest.parts().getFirst().id());
-    var segment = new Segment.Identity(group.getId(), key, membershipHash);
+    var segment = new Segment.Identity(group.getId(), key, membershipHash, group.getPartIds());
     return requireNonNull(
         new StateRecords.Source(group, segment, List.of())
             .findRecords(
