@@ -78,7 +78,7 @@ final class BlendingEvaluator extends Evaluator {
     int rowCount = batch.getRowCount();
     System.arraycopy(branch.getValues(), 0, result.getValues(), 0, rowCount);
     if (conditions.length > 0) {
-      selectedRows = ensureLength(selectedRows, rowCount);
+      selectedRows = reserveLength(selectedRows, rowCount);
       int[] rows = selectedRows;
       int count = conditions[branchIndex].selectRows(batch, rows);
       boolean[] nulls = result.getWritableNulls();
@@ -97,6 +97,7 @@ final class BlendingEvaluator extends Evaluator {
     }
     int rowCount = result.getRowCount();
     if (maskBuffer.length < rowCount) {
+      context.addCacheBytes((long) Long.BYTES * (result.getValues().length - maskBuffer.length));
       maskBuffer = new long[result.getValues().length];
     }
     long[] mask = maskBuffer;

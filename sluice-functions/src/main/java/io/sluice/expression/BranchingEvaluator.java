@@ -50,7 +50,7 @@ final class BranchingEvaluator extends Evaluator {
     for (CompiledExpression branch : branches) {
       choosesLiteral &= branch.isScalar() && !(branch.getSource() instanceof Call);
     }
-    this.encoded = choosesLiteral ? new DictionaryVector() : null;
+    this.encoded = choosesLiteral ? context.createCodeBuffer() : null;
   }
 
   @Override
@@ -59,10 +59,10 @@ final class BranchingEvaluator extends Evaluator {
     positions =
         encoded != null
             ? encoded.resetRows(getLiterals(batch), rowCount)
-            : ensureLength(positions, rowCount);
-    remainingRows = ensureLength(remainingRows, rowCount);
-    chosenRows = ensureLength(chosenRows, rowCount);
-    remainingFlags = ensureLength(remainingFlags, rowCount);
+            : reserveLength(positions, rowCount);
+    remainingRows = reserveLength(remainingRows, rowCount);
+    chosenRows = reserveLength(chosenRows, rowCount);
+    remainingFlags = reserveLength(remainingFlags, rowCount);
     Arrays.fill(remainingFlags, 0, rowCount, -1);
     System.arraycopy(VectorRows.getIdentity(), 0, remainingRows, 0, rowCount);
     staging.clear();

@@ -43,6 +43,9 @@ final class CodeTableEvaluator extends PerCodeEvaluator {
   private int[] newCodes = {};
   private int presentCount;
 
+  /** The most rows that {@link #flags} has had. */
+  private int flagCount;
+
   /** The codes below this one are present, unless {@link #completeTable} has failed. */
   private int completedCount;
 
@@ -71,6 +74,10 @@ final class CodeTableEvaluator extends PerCodeEvaluator {
     int[] codes = column.getCodes();
     byte[] codeStates = states;
     if (predicate) {
+      if (rowCount > flagCount) {
+        context.addCacheBytes(2L * Integer.BYTES * (rowCount - flagCount));
+        flagCount = rowCount;
+      }
       int[] target = flags.resetRows(rowCount);
       result.deferRows(rowCount, flags);
       if (codeStates.length <= Integer.SIZE) {
@@ -199,7 +206,7 @@ final class CodeTableEvaluator extends PerCodeEvaluator {
     FlatVector entries = startEntries(dictionary);
     entries.appendRange(dictionary.getValues(), completedCount, count);
     if (tryEvaluateEntries(entries) instanceof Int64Vector results) {
-      newCodes = ensureLength(newCodes, count);
+      newCodes = reserveLength(newCodes, count);
       RowKernels.fillAscending(completedCount, count, newCodes);
       int repeatedCount = 0;
       for (int code = completedCount; code < completedCount + count; code++) {
@@ -219,7 +226,7 @@ final class CodeTableEvaluator extends PerCodeEvaluator {
     int rowCount = column.getRowCount();
     boolean listsAll = expression.isSpeculable() && states.length <= rowCount;
     int candidateCount = listsAll ? states.length : rowCount;
-    newCodes = ensureLength(newCodes, Math.min(candidateCount, states.length + 1));
+    newCodes = reserveLength(newCodes, Math.min(candidateCount, states.length + 1));
     int[] listedCodes = newCodes;
     int[] codes = column.getCodes();
     byte[] codeStates = states;

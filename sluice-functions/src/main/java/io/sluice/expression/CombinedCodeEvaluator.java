@@ -31,7 +31,7 @@ final class CombinedCodeEvaluator extends Evaluator {
   private final @Nullable DictionaryVector[] booleanCodes;
 
   private final Dictionary booleans = createBooleanDictionary();
-  private final DictionaryVector result = new DictionaryVector();
+  private final DictionaryVector result = context.createCodeBuffer();
 
   /** Separate from {@link #rowEvaluator}, whose caches an error would invalidate. */
   private @Nullable Evaluator combinationEvaluator;
@@ -50,7 +50,7 @@ final class CombinedCodeEvaluator extends Evaluator {
     for (ColumnReference column : Expressions.collectColumns(call.getSource())) {
       for (int index = 0; index < columnIndexes.length; index++) {
         if (columnIndexes[index] == column.index() && column.type().equals(DataType.BOOLEAN)) {
-          booleanCodes[index] = new DictionaryVector();
+          booleanCodes[index] = context.createCodeBuffer();
         }
       }
     }

@@ -51,7 +51,7 @@ final class DayTextEvaluator extends Evaluator {
 
   private final Parts parts;
   private final Evaluator rowEvaluator;
-  private final DictionaryVector codes = new DictionaryVector();
+  private final DictionaryVector codes = context.createCodeBuffer();
   private final Batch dayBatch = new Batch(1);
   private @Nullable Evaluator dayEvaluator;
   private @Nullable Evaluator textEvaluator;

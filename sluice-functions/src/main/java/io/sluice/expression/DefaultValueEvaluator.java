@@ -19,7 +19,7 @@ final class DefaultValueEvaluator extends PerCodeEvaluator {
   private static final int MAX_DICTIONARY_BYTES = 1 << 20;
 
   private final Evaluator defaultValue;
-  private final DictionaryVector result = new DictionaryVector();
+  private final DictionaryVector result = context.createCodeBuffer();
   private @Nullable Dictionary derived;
 
   DefaultValueEvaluator(

@@ -21,7 +21,7 @@ final class DerivedDictionaryEvaluator extends PerCodeEvaluator {
   private static final int MIN_ROWS_PER_RANGE_ENTRY = 2;
   private static final long MAX_DICTIONARY_BYTES = 16 << 20;
 
-  private final DictionaryVector result = new DictionaryVector();
+  private final DictionaryVector result = context.createCodeBuffer();
   private @Nullable FlatVector mappedEntries;
   private @Nullable Dictionary derived;
   private boolean abandoned;

@@ -1,5 +1,8 @@
 package io.sluice.expression;
 
+import io.sluice.columnar.Layout;
+import io.sluice.columnar.DictionaryVector;
+import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.DataType;
@@ -23,8 +26,9 @@ import org.jspecify.annotations.Nullable;
  * The parameters and time zone of an execution, and the memory of the evaluators that use it. One
  * thread uses it at a time.
  *
- * <p>Strings, caches and workspaces are reserved before they are allocated. Fixed-width buffers,
- * which a batch's row count bounds, are reserved by {@link #finishBatch}.
+ * <p>Strings, caches and workspaces are reserved before they are allocated. So is one word for each
+ * row of each vector, and {@link #finishBatch} reserves what the vectors have beyond that. The row
+ * limit falls with the number of vectors, so that this rest is bounded for any expression.
  *
  * <p>The caller of a <em>sliced</em> context passes at most {@link #getRowLimit} rows. If they need
  * too many bytes or too much time, an evaluator throws, and the caller passes the exception to
@@ -38,6 +42,14 @@ public final class EvaluationContext implements CallBudget {
 
   private static final int MAX_SLICE_BYTES = 2 * Batch.TARGET_BYTE_COUNT;
 
+  /** Bounds the rows of a slice, multiplied by the number of vectors. */
+  private static final int MAX_BUFFERED_VALUE_COUNT = 1 << 19;
+
+  private static final int MIN_ROW_LIMIT = 8;
+
+  /** An evaluator's objects, without arrays that grow with its rows. */
+  private static final int EVALUATOR_BYTES = 192;
+
   /** The work after which a batch is divided or a row suspended, in units of roughly 10 ns. */
   private static final long MAX_STEP_WORK = 500_000;
 
@@ -49,7 +61,7 @@ public final class EvaluationContext implements CallBudget {
   private final LongConsumer reserver;
   private final @Nullable AdaptiveRowLimit rowLimit;
   private final BooleanSupplier longStepStarter;
-  private final List<FlatVector> buffers = new ArrayList<>();
+  private final List<ColumnVector> buffers = new ArrayList<>();
   private @Nullable ExpressionEnvironment environment;
   private long cacheBytes;
 
@@ -123,6 +135,7 @@ public final class EvaluationContext implements CallBudget {
       resumableRowId = rowLimit != null && rowCount == 1 ? ++startedSliceCount : NOT_RESUMABLE;
     }
     isSuspended = false;
+    reserveRetainedBytes(Math.max(0, (long) Long.BYTES * rowCount * buffers.size() - bufferBytes));
   }
 
   /** Identifies the current row, whose calls keep their results, or is {@link #NOT_RESUMABLE}. */
@@ -190,6 +203,30 @@ public final class EvaluationContext implements CallBudget {
     return buffer;
   }
 
+  /** Creates a vector for copies of input values, which are never a reason to divide a batch. */
+  FlatVector createInputBuffer(Layout layout) {
+    FlatVector buffer = layout.createVector();
+    if (buffer instanceof BytesVector strings) {
+      strings.setGrowthListener((requiredBytes, addedBytes) -> {
+        reserveGrowth(requiredBytes, addedBytes);
+        bufferBytes += addedBytes;
+      });
+    }
+    buffers.add(buffer);
+    return buffer;
+  }
+
+  DictionaryVector createCodeBuffer() {
+    DictionaryVector buffer = new DictionaryVector();
+    buffers.add(buffer);
+    return buffer;
+  }
+
+  /** Counts a new evaluator, which the next reservation includes. */
+  void addEvaluator() {
+    cacheBytes += EVALUATOR_BYTES;
+  }
+
   @Override
   public void addCacheBytes(long byteCount) {
     cacheBytes += byteCount;
@@ -208,7 +245,12 @@ public final class EvaluationContext implements CallBudget {
 
   /** Returns a power of two. */
   public int getRowLimit() {
-    return rowLimit == null ? Batch.MAX_ROW_COUNT : rowLimit.getRowCount();
+    if (rowLimit == null) {
+      return Batch.MAX_ROW_COUNT;
+    }
+    int fittingRowCount = MAX_BUFFERED_VALUE_COUNT / Math.max(1, buffers.size());
+    return Math.min(
+        rowLimit.getRowCount(), Integer.highestOneBit(Math.max(MIN_ROW_LIMIT, fittingRowCount)));
   }
 
   /** Invalidates all evaluators, or rethrows {@code exception} if a repetition cannot avoid it. */
@@ -295,6 +337,10 @@ public final class EvaluationContext implements CallBudget {
           "a slice needs byte_count=%d, above the limit of %d"
               .formatted(requiredBytes, MAX_SLICE_BYTES));
     }
+    reserveGrowth(requiredBytes, addedBytes);
+  }
+
+  private void reserveGrowth(int requiredBytes, int addedBytes) {
     // The old array is alive until it is copied.
     reserveRetainedBytes((long) addedBytes + (requiredBytes > MAX_SLICE_BYTES ? requiredBytes : 0));
   }

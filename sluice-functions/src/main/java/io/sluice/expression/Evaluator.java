@@ -24,10 +24,12 @@ public abstract class Evaluator {
   private @Nullable NumericRows loadedNumbers;
   private @Nullable Batch subset;
   private RowSelector[] selectors = {};
+  private int gatheredRowCount;
 
   Evaluator(CompiledExpression expression, EvaluationContext context) {
     this.expression = expression;
     this.context = context;
+    context.addEvaluator();
   }
 
   /** Evaluates a batch with at least one row. */
@@ -107,8 +109,16 @@ public abstract class Evaluator {
   final Batch gatherRows(Batch batch, int[] rows, int count) {
     int[] columnIndexes = expression.getColumnIndexes();
     if (subset == null) {
-      subset = new Batch(Arrays.stream(columnIndexes).max().orElse(-1) + 1);
-      selectors = RowSelector.createSelectors(columnIndexes.length);
+      int columnCount = Arrays.stream(columnIndexes).max().orElse(-1) + 1;
+      context.addCacheBytes((long) Long.BYTES * columnCount);
+      subset = new Batch(columnCount);
+      selectors = new RowSelector[columnIndexes.length];
+      Arrays.setAll(selectors, _ -> new RowSelector(context::createInputBuffer));
+    }
+    if (count > gatheredRowCount) {
+      // A selector's codes are not in one of the context's vectors, and grow by doubling.
+      context.addCacheBytes(2L * Integer.BYTES * columnIndexes.length * (count - gatheredRowCount));
+      gatheredRowCount = count;
     }
     for (int index = 0; index < columnIndexes.length; index++) {
       ColumnVector column = batch.getColumn(columnIndexes[index]);
@@ -128,10 +138,20 @@ public abstract class Evaluator {
     return vector.flattenInto(flatBuffer);
   }
 
+  /** Like {@link #ensureLength}, and reserves the growth. */
+  final int[] reserveLength(int[] buffer, int length) {
+    if (buffer.length < length) {
+      context.addCacheBytes((long) Integer.BYTES * (chooseLength(length) - buffer.length));
+    }
+    return ensureLength(buffer, length);
+  }
+
   /** Returns {@code buffer}, or a replacement if it is shorter than {@code length}. */
   public static int[] ensureLength(int[] buffer, int length) {
-    return buffer.length >= length
-        ? buffer
-        : new int[Math.max(length, Math.min(2 * length, Batch.MAX_ROW_COUNT))];
+    return buffer.length >= length ? buffer : new int[chooseLength(length)];
+  }
+
+  private static int chooseLength(int minLength) {
+    return Math.max(minLength, Math.min(2 * minLength, Batch.MAX_ROW_COUNT));
   }
 }

@@ -44,7 +44,7 @@ final class IntegerRangeEvaluator extends Evaluator {
   private final Evaluator perCodeEvaluator;
   private final int columnIndex;
   private final Batch encodedBatch;
-  private final DictionaryVector encoded = new DictionaryVector();
+  private final DictionaryVector encoded = context.createCodeBuffer();
 
   /** Has NULL, and then the values from {@link #lowerBound} to {@link #upperBound}. */
   private @Nullable Dictionary dictionary;

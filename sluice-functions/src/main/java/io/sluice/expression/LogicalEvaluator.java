@@ -102,7 +102,7 @@ final class LogicalEvaluator extends Evaluator {
 
   private void listUndecidedRows() {
     long[] decided = result.getValues();
-    undecidedRows = ensureLength(undecidedRows, result.getRowCount());
+    undecidedRows = reserveLength(undecidedRows, result.getRowCount());
     int count = 0;
     for (int row = 0; row < result.getRowCount(); row++) {
       undecidedRows[count] = row;

@@ -30,7 +30,7 @@ final class MappingEvaluator extends PerCodeEvaluator {
   /** The cache's key retains the expression. */
   private static final int MAX_NODE_COUNT = 64;
 
-  private final DictionaryVector encoded = new DictionaryVector();
+  private final DictionaryVector encoded = context.createCodeBuffer();
   private @Nullable Object sourceKey;
 
   /** Weak, because only the cache accounts for it. */
@@ -92,7 +92,7 @@ final class MappingEvaluator extends PerCodeEvaluator {
       return rowEvaluator.evaluate(batch);
     }
     int rowCount = batch.getRowCount();
-    sourceRows = ensureLength(sourceRows, rowCount);
+    sourceRows = reserveLength(sourceRows, rowCount);
     rows.listSourceRows(sourceRows);
     if (rowMapping.tryReadRows(sourceRows, rowCount, encoded)) {
       ExpressionCounters.ROW_MAPPING_HITS.increment();

@@ -188,7 +188,7 @@ final class NumericEvaluator extends Evaluator {
   /** Starts with the last branch, and lets each earlier one replace the rows that choose it. */
   private void overlayBranches(Batch batch) {
     int rowCount = batch.getRowCount();
-    selectedRows = ensureLength(selectedRows, rowCount);
+    selectedRows = reserveLength(selectedRows, rowCount);
     numbers.copyRows(operands[operands.length - 1].evaluateNumbers(batch), rowCount);
     for (int index = operands.length - 2; index >= 0; index--) {
       NumericRows branch = operands[index].evaluateNumbers(batch);

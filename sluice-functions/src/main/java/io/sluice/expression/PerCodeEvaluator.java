@@ -55,7 +55,7 @@ abstract class PerCodeEvaluator extends Evaluator {
   /** Returns an empty buffer for the entries that {@link #evaluateEntries} then reads. */
   final FlatVector startEntries(Dictionary source) {
     if (entries == null) {
-      entries = source.getValues().getLayout().createVector();
+      entries = context.createInputBuffer(source.getValues().getLayout());
     }
     entries.clear();
     return entries;
@@ -63,6 +63,7 @@ abstract class PerCodeEvaluator extends Evaluator {
 
   final FlatVector evaluateEntries(FlatVector values) {
     if (entryBatch == null) {
+      context.addCacheBytes((long) Long.BYTES * columnIndex);
       entryBatch = new Batch(columnIndex + 1);
     }
     entryBatch.setColumn(columnIndex, values);

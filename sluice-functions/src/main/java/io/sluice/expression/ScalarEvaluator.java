@@ -46,7 +46,7 @@ public final class ScalarEvaluator extends Evaluator {
     }
     Dictionary dictionary = encoded == null ? new Dictionary(value, true) : encoded.getDictionary();
     if (encoded == null) {
-      encoded = new DictionaryVector();
+      encoded = context.createCodeBuffer();
     }
     // Nothing ever writes the codes, so they are all zero.
     encoded.resetRows(dictionary, batch.getRowCount());

@@ -1,5 +1,6 @@
 package io.sluice.function.comparison;
 
+import io.sluice.columnar.Batch;
 import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
@@ -32,8 +33,9 @@ final class ComparisonKernel implements Kernel {
     int count = call.getRowCount();
     DataType type = call.getType(0);
     if (type.isFloatingPoint()) {
-      leftKeys = computeSortKeys(call.getLongs(0), leftKeys, count);
-      rightKeys = computeSortKeys(call.getLongs(1), rightKeys, count);
+      reserveKeys(call);
+      computeSortKeys(call.getLongs(0), leftKeys, count);
+      computeSortKeys(call.getLongs(1), rightKeys, count);
       compareLongs(leftKeys, rightKeys, target, count);
     } else if (type.getLayout() == Layout.INT64) {
       if (call.isScalar(1)) {
@@ -81,12 +83,19 @@ final class ComparisonKernel implements Kernel {
     return ifEqual ^ (unequal & (ifEqual ^ ifGreater)) ^ (less & (ifLess ^ ifGreater));
   }
 
-  private static long[] computeSortKeys(long[] bits, long[] buffer, int count) {
-    long[] keys = buffer.length >= count ? buffer : new long[bits.length];
+  private void reserveKeys(Invocation call) {
+    if (leftKeys.length < call.getRowCount()) {
+      int length = Math.max(call.getRowCount(), Math.min(2 * leftKeys.length, Batch.MAX_ROW_COUNT));
+      call.reserveWorkspace(2L * Long.BYTES * length);
+      leftKeys = new long[length];
+      rightKeys = new long[length];
+    }
+  }
+
+  private static void computeSortKeys(long[] bits, long[] keys, int count) {
     for (int row = 0; row < count; row++) {
       keys[row] = ValueOrder.getDoubleSortKey(bits[row]);
     }
-    return keys;
   }
 
   private void compareWords(Invocation call, long[] target) {
@@ -118,8 +127,7 @@ final class ComparisonKernel implements Kernel {
   private boolean tryCompareSpans(
       Invocation call, Int128Vector left, Int128Vector right, long[] target) {
     int count = call.getRowCount();
-    leftKeys = leftKeys.length >= count ? leftKeys : new long[target.length];
-    rightKeys = rightKeys.length >= count ? rightKeys : new long[target.length];
+    reserveKeys(call);
     if (count == 0
         || !tryComputeSpans(left, count, leftKeys)
         || !tryComputeSpans(right, call.isScalar(1) ? 1 : count, rightKeys)) {

@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Tests membership in a list: by a {@link ValueSet} of its scalars, then by its other items. */
 final class InKernel implements Kernel {
+  /** An item's slots in the {@link ValueSet}. */
+  private static final int BYTES_PER_ITEM = 8 * Integer.BYTES;
+
   private @Nullable ValueSet scalars;
   private int[] columnIndexes = {};
 
@@ -33,6 +36,11 @@ final class InKernel implements Kernel {
   }
 
   private static ValueSet collectScalars(Invocation call) {
+    long byteCount = 0;
+    for (int index = 1; index < call.getArgumentCount(); index++) {
+      byteCount += call.isScalar(index) ? BYTES_PER_ITEM + 2 * call.getVector(index).getUsedBytes() : 0;
+    }
+    call.reserveWorkspace(byteCount);
     FlatVector values = call.getType(0).createVector();
     for (int index = 1; index < call.getArgumentCount(); index++) {
       if (call.isScalar(index)) {
