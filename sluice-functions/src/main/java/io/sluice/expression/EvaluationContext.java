@@ -1,12 +1,12 @@
 package io.sluice.expression;
 
-import io.sluice.columnar.Layout;
-import io.sluice.columnar.DictionaryVector;
-import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.BytesVector;
+import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DataType;
+import io.sluice.columnar.DictionaryVector;
 import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.Layout;
 import io.sluice.columnar.StoredRows;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.text.FormatSettings;

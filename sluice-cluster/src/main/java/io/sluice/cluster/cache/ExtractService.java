@@ -303,6 +303,9 @@ public final class ExtractService implements ExtractSource, AutoCloseable {
     } catch (QueryException failure) {
       LOGGER.debug("cannot supply an extract: {}", failure.getMessage());
       return createRefusal(message, failure.getSqlState() == SqlState.OUT_OF_MEMORY);
+    } catch (RuntimeException failure) {
+      LOGGER.error("cannot supply an extract", failure);
+      return createRefusal(message, false);
     }
   }
 
@@ -321,7 +324,9 @@ public final class ExtractService implements ExtractSource, AutoCloseable {
       return;
     }
     if (pending.request() instanceof ExtractRequest
-        && pending.priority() != RequestPriority.BACKGROUND) {
+        && pending.priority() != RequestPriority.BACKGROUND
+        // The extracts of arriving files come from other threads than those that decode for scans.
+        && pending.priority() != RequestPriority.ARRIVAL) {
       lastReplyNanos.put(pending.peer(), clock.getNanos());
     }
     ByteBuf received = pending.receivedBytes();

@@ -64,7 +64,8 @@ final class AttemptHedger {
   /**
    * Hedges an interactive attempt on a slow worker. Any other is replaced, if that pays: two heavy
    * attempts would compete for memory and threads. Scanned rows do not tell how long the exchanges
-   * will take, so an attempt that is kept gets only as much time again as the query has had.
+   * will take, so an attempt that is kept gets only as much time again as the query has had. A
+   * worker that keeps pausing gets none.
    */
   void handleSlowWorkers() {
     List<Attempt> attempts = supervisor.getLiveAttempts();
@@ -75,7 +76,10 @@ final class AttemptHedger {
     if (attempt.getPlacement().isInteractive()) {
       hedgeSlowerAttempt();
     } else if (!tryReplaceAttempt(
-        worker -> attempt.estimateProgress(worker) < HedgePolicy.MAX_ABANDONED_PROGRESS)) {
+        worker ->
+            worker.isIntermittent()
+                ? attempt.waitsForWorker(worker)
+                : attempt.estimateProgress(worker) < HedgePolicy.MAX_ABANDONED_PROGRESS)) {
       if (replacementTimer == null) {
         replacementTimer = execution.createTimer(this::replaceOverdueAttempt);
       }
@@ -92,10 +96,10 @@ final class AttemptHedger {
     }
   }
 
-  /** Replaces the only attempt if an ejected worker {@code delaysAttempt}. */
+  /** Replaces the only attempt if an avoided worker {@code delaysAttempt}. */
   private boolean tryReplaceAttempt(Predicate<Member> delaysAttempt) {
     Attempt attempt = supervisor.getLiveAttempts().getFirst();
-    if (membership.getView().ejections().workers().stream().anyMatch(delaysAttempt)
+    if (membership.getView().streamAvoidedWorkers().anyMatch(delaysAttempt)
         && policy.tryChargeHedge(attempt)) {
       supervisor.replaceAttempt(attempt);
       return true;

@@ -39,10 +39,11 @@ final class LinkWatchdog {
 
   /** Records that a link between the workers of {@code attempt} has failed. */
   void recordLinkFailure(Attempt attempt) {
-    // A committed attempt may have been waiting for its client.
+    long waitNanos = computeWaitNanos(attempt);
+    // Beyond the time in which a link fails, a committed attempt may have waited for its client.
     policy.recordLinkWait(
         attempt.getStalls().hasProgressed(),
-        delivery.isCommitted() ? 0 : computeWaitNanos(attempt),
+        delivery.isCommitted() ? Math.min(waitNanos, RetryPolicy.LINK_TIMEOUT_NANOS) : waitNanos,
         attempt.getPlacement());
   }
 

@@ -28,7 +28,7 @@ final class RetryPolicy {
   private static final long FIRST_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   /** The time in which a silent link fails. */
-  private static final long LINK_TIMEOUT_NANOS =
+  static final long LINK_TIMEOUT_NANOS =
       TransportConfig.DEFAULT_HEARTBEAT_INTERVAL.toNanos() * TransportConfig.MISSED_HEARTBEAT_LIMIT;
 
   /** Bounds the consecutive waits for links of a light query, which then runs on one worker. */

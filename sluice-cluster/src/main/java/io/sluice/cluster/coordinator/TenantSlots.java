@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>One worker, the tenant's owner by rendezvous hashing, counts its slots for all coordinators.
  * Suspicion does not change the owner, because coordinators disagree about it. When a worker joins,
- * drains or leaves, held slots move to the new owner at once. Requests follow after a delay, in
- * which the held slots of the other coordinators arrive there too.
+ * drains, leaves or keeps pausing, held slots move to the new owner at once. Requests follow after
+ * a delay, in which the held slots of the other coordinators arrive there too.
  */
 final class TenantSlots {
   private static final long TRANSFER_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -124,7 +124,7 @@ final class TenantSlots {
   }
 
   synchronized void handleViewChange(ClusterView view) {
-    List<Member> newWorkers = view.listJoinedWorkers();
+    List<Member> newWorkers = view.listSteadyWorkers();
     if (!newWorkers.equals(workers)) {
       List<Member> previousWorkers = workers;
       if (hasSeenWorker) {

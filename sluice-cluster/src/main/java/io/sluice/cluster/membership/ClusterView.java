@@ -4,6 +4,7 @@ import io.sluice.cluster.protocol.PlacementMap;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * The members at one moment. Immutable.
@@ -11,7 +12,7 @@ import java.util.Set;
  * @param members all nodes that have answered a probe
  * @param workers the workers for new attempts: the active ones or, if there is none, the suspected.
  *     Those that hold no unit yet are left out, unless they are the majority, and so are those of
- *     {@code ejections}
+ *     {@code ejections} and those that keep pausing
  * @param connectedWorkers the subset of {@code workers} for attempts that span several of them
  */
 public record ClusterView(
@@ -54,6 +55,27 @@ public record ClusterView(
         .toList();
   }
 
+  /** Returns the joined workers that do not keep pausing, or all if there is none. */
+  public List<Member> listSteadyWorkers() {
+    return preferSteadyWorkers(listJoinedWorkers());
+  }
+
+  /** Returns the workers that new attempts avoid for their slowness or their pauses. */
+  public Stream<Member> streamAvoidedWorkers() {
+    Stream<Member> intermittentWorkers =
+        listJoinedWorkers().stream()
+            .filter(worker ->
+                worker.isIntermittent
+                    && hasActiveWorker()
+                    && !workers.listWorkers().contains(worker));
+    return Stream.concat(ejections.workers().stream(), intermittentWorkers);
+  }
+
+  private static List<Member> preferSteadyWorkers(List<Member> workers) {
+    List<Member> steadyWorkers = workers.stream().filter(worker -> !worker.isIntermittent).toList();
+    return steadyWorkers.isEmpty() ? workers : steadyWorkers;
+  }
+
   static ClusterView createView(
       Collection<Member> allMembers,
       FailedLinks failedLinks,
@@ -61,7 +83,7 @@ public record ClusterView(
       PlacementMap nextMap) {
     List<Member> members =
         allMembers.stream().filter(member -> member.state != Member.State.JOINING).toList();
-    List<Member> workers = selectWorkers(members, Member.State.ACTIVE);
+    List<Member> workers = preferSteadyWorkers(selectWorkers(members, Member.State.ACTIVE));
     if (workers.isEmpty()) {
       workers = selectWorkers(members, Member.State.SUSPECTED);
     }

@@ -23,12 +23,26 @@ final class FailureDetector {
   /** The slowest recent round trip decays by this factor with each probe. */
   private static final double PEAK_DECAY = 0.97;
 
+  /** 2 s without a suspicion end a series of pauses. */
+  private static final int RECOVERY_TICKS = 40;
+
   private int ticksSinceProbe;
+  private int ticksSinceSuspicion;
+
+  /** The ticks under suspicion in the current series of pauses. */
+  private int suspectedTicks;
+
   private boolean isProbePending;
   private double peakRoundTripTicks;
 
   void recordTick() {
     ticksSinceProbe++;
+    if (isSuspected()) {
+      ticksSinceSuspicion = 0;
+      suspectedTicks = Math.min(EVICTION_TICKS, suspectedTicks + 1);
+    } else if (suspectedTicks > 0 && ++ticksSinceSuspicion >= RECOVERY_TICKS) {
+      suspectedTicks = 0;
+    }
   }
 
   void recordProbe() {
@@ -55,6 +69,11 @@ final class FailureDetector {
   boolean isSuspected() {
     return isProbePending
         && ticksSinceProbe >= Math.max(MIN_SUSPICION_TICKS, 3 * peakRoundTripTicks);
+  }
+
+  /** Returns whether a series of pauses has added up to the silence that ends a session. */
+  boolean isIntermittent() {
+    return suspectedTicks == EVICTION_TICKS;
   }
 
   boolean hasFailed() {

@@ -83,6 +83,7 @@ public final class Member {
   volatile State state = State.JOINING;
   volatile boolean isDraining;
   volatile boolean isLoading;
+  volatile boolean isIntermittent;
   boolean isCompiling;
 
   /** Whether a view has had it among the workers for clients' attempts. */
@@ -184,6 +185,11 @@ public final class Member {
 
   public boolean isSlow() {
     return getSlowResource() != null;
+  }
+
+  /** Returns whether the node keeps pausing, and answers only briefly between its pauses. */
+  public boolean isIntermittent() {
+    return isIntermittent;
   }
 
   /** Returns the limit on this coordinator's shadow attempts on the worker. */

@@ -192,8 +192,18 @@ public final class Membership {
     int idleTicks =
         Math.clamp(members.size() / IDLE_PROBES_PER_TICK, IDLE_PROBE_TICKS, MAX_PROBE_TICKS);
     List<Member> newSuspects = new ArrayList<>();
+    List<Member> rejudgedWorkers = new ArrayList<>();
     for (Member member : List.copyOf(members.values())) {
       member.recordTick();
+      if (member.isIntermittent != member.detector.isIntermittent()) {
+        member.isIntermittent = member.detector.isIntermittent();
+        LOGGER.info(
+            "Node {} at {} has is_intermittent={}",
+            member.getNodeId(),
+            member.getAddress(),
+            member.isIntermittent);
+        rejudgedWorkers.add(member);
+      }
       if (isProbeDue(member, busyTicks, idleTicks)) {
         member.sendProbe(
             ownership.findOwnedRows(member, view),
@@ -214,7 +224,7 @@ public final class Membership {
     boolean hasExpiredLinks =
         ++tickCount % IDLE_PROBE_TICKS == 0
             && failedLinks.removeStaleLinks(runtime.clock().getNanos());
-    List<Member> rejudgedWorkers = outliers.recordTick(view.listJoinedWorkers());
+    rejudgedWorkers.addAll(outliers.recordTick(view.listJoinedWorkers()));
     if (ownership.tryActivateMap(view)
         || !rejudgedWorkers.isEmpty()
         || (tickCount % IDLE_PROBE_TICKS == 0 && (hasNewHoldings || view.ejections().isOutdated()))
@@ -225,7 +235,7 @@ public final class Membership {
     }
     linkReportCount = 0;
     newSuspects.forEach(member -> listener.handleMemberFailure(member, "a probe is overdue"));
-    if (rejudgedWorkers.stream().anyMatch(Member::isSlow)
+    if (rejudgedWorkers.stream().anyMatch(worker -> worker.isSlow() || worker.isIntermittent)
         || view.ejections().hasNewSlowWorker(previousEjections)) {
       listener.handleSlowWorkers();
     }

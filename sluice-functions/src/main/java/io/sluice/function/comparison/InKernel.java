@@ -38,7 +38,8 @@ final class InKernel implements Kernel {
   private static ValueSet collectScalars(Invocation call) {
     long byteCount = 0;
     for (int index = 1; index < call.getArgumentCount(); index++) {
-      byteCount += call.isScalar(index) ? BYTES_PER_ITEM + 2 * call.getVector(index).getUsedBytes() : 0;
+      byteCount +=
+          call.isScalar(index) ? BYTES_PER_ITEM + 2 * call.getVector(index).getUsedBytes() : 0;
     }
     call.reserveWorkspace(byteCount);
     FlatVector values = call.getType(0).createVector();

@@ -5,12 +5,16 @@ import io.sluice.runtime.scheduler.KernelScheduling;
 import io.sluice.runtime.scheduler.PriorityLevels;
 import io.sluice.runtime.scheduler.TaskGroup;
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadInfo;
 import java.lang.management.ThreadMXBean;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -25,6 +29,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>These threads give way to all others, so on busy cores they get little CPU time. As many
  * foreground threads run the operations of light queries once one of those has waited too long.
+ *
+ * <p>An operation that stays blocked is <em>detached</em>: a new thread takes its place in the
+ * pool, and its own ends with it. So no file, lock or peer keeps the other operations from running.
  */
 public final class ThreadPoolIoExecutor implements IoExecutor, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ThreadPoolIoExecutor.class);
@@ -36,11 +43,38 @@ public final class ThreadPoolIoExecutor implements IoExecutor, AutoCloseable {
   /** After this wait, the foreground threads take the operations of light queries. */
   private static final long MAX_LIGHT_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  /** An operation that has used no CPU time for one such interval is detached. */
+  private static final long BLOCKED_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** A blocked operation may poll for its cancellation. */
+  private static final long MAX_BLOCKED_CPU_NANOS = BLOCKED_INTERVAL_NANOS / 200;
+
+  private static final int MAX_DETACHED_COUNT = 512;
+
   private record Request(
       @Nullable TaskGroup group, Runnable operation, int level, long sequence, long arrivalNanos) {}
 
+  /** An operation that a thread is running. */
+  private final class Run {
+    final Request request;
+    final boolean isForeground;
+    final Thread thread = Thread.currentThread();
+
+    /** The thread's CPU time at the previous check, or -1. Confined to the watchdog. */
+    long checkedCpuNanos = -1;
+
+    Run(Request request, boolean isForeground) {
+      this.request = request;
+      this.isForeground = isForeground;
+    }
+
+    void detach() {
+      detachRun(this);
+    }
+  }
+
   /** The operation that a thread of any pool is running. */
-  private static final ScopedValue<Request> CURRENT_REQUEST = ScopedValue.newInstance();
+  private static final ScopedValue<Run> CURRENT_RUN = ScopedValue.newInstance();
 
   private final ThreadMXBean threadClocks = ManagementFactory.getThreadMXBean();
   private final int threadCount;
@@ -52,6 +86,19 @@ public final class ThreadPoolIoExecutor implements IoExecutor, AutoCloseable {
 
   @GuardedBy("this")
   private final List<ArrayDeque<Request>> levels = new ArrayList<>();
+
+  /** Wakes the watchdog, which has no timer while the pool is idle. */
+  private final Semaphore watchdogSignal = new Semaphore(0);
+
+  /** The runs that are not detached. */
+  @GuardedBy("this")
+  private final Set<Run> runs = new HashSet<>();
+
+  @GuardedBy("this")
+  private int detachedCount;
+
+  @GuardedBy("this")
+  private boolean isWatching;
 
   @GuardedBy("this")
   private int runningLongCount;
@@ -91,6 +138,14 @@ public final class ThreadPoolIoExecutor implements IoExecutor, AutoCloseable {
           .daemon()
           .start(this::runOverdueOperations);
     }
+    Thread.ofPlatform().name("sluice-io-watchdog").daemon().start(this::watchRuns);
+  }
+
+  /** Detaches the operation of the calling thread, if it has one, before a wait that is long. */
+  public static void detachCurrentOperation() {
+    if (CURRENT_RUN.isBound()) {
+      CURRENT_RUN.get().detach();
+    }
   }
 
   @Override
@@ -103,6 +158,10 @@ public final class ThreadPoolIoExecutor implements IoExecutor, AutoCloseable {
     notify();
     if (level <= LAST_LIGHT_LEVEL && idleCount < levels.stream().mapToInt(ArrayDeque::size).sum()) {
       scheduleCheck();
+    }
+    if (!isWatching) {
+      isWatching = true;
+      watchdogSignal.release();
     }
   }
 
@@ -119,7 +178,7 @@ public final class ThreadPoolIoExecutor implements IoExecutor, AutoCloseable {
   /** Other threads get no help, since they would wait for threads of a lower priority. */
   @Override
   public synchronized int countAvailableThreads() {
-    return CURRENT_REQUEST.isBound() && levels.stream().allMatch(ArrayDeque::isEmpty)
+    return CURRENT_RUN.isBound() && levels.stream().allMatch(ArrayDeque::isEmpty)
         ? 1 + idleCount
         : 1;
   }
@@ -128,7 +187,7 @@ public final class ThreadPoolIoExecutor implements IoExecutor, AutoCloseable {
   public void runSteps(int stepCount, IntConsumer step) {
     ParallelSteps steps = new ParallelSteps(stepCount, step);
     for (int count = Math.min(stepCount, countAvailableThreads()); count > 1; count--) {
-      execute(CURRENT_REQUEST.get().group(), steps::runQueuedSteps);
+      execute(CURRENT_RUN.get().request.group(), steps::runQueuedSteps);
     }
     steps.runQueuedSteps();
     steps.awaitSteps();
@@ -141,6 +200,7 @@ public final class ThreadPoolIoExecutor implements IoExecutor, AutoCloseable {
     diskReads.close();
     notifyAll();
     foregroundSignal.release(threadCount);
+    watchdogSignal.release();
   }
 
   private void runOperations() {
@@ -148,7 +208,7 @@ public final class ThreadPoolIoExecutor implements IoExecutor, AutoCloseable {
     try {
       boolean open = true;
       while (open) {
-        open = runOperation(takeRequest());
+        open = runOperation(takeRequest(), false);
       }
     } catch (InterruptedException exception) {
       Thread.currentThread().interrupt();
@@ -159,21 +219,28 @@ public final class ThreadPoolIoExecutor implements IoExecutor, AutoCloseable {
     try {
       boolean open = true;
       while (open) {
-        open = runOperation(takeOverdueRequest());
+        open = runOperation(takeOverdueRequest(), true);
       }
     } catch (InterruptedException exception) {
       Thread.currentThread().interrupt();
     }
   }
 
-  /** Returns false if {@code request} is null, which means that the executor is closed. */
-  private boolean runOperation(@Nullable Request request) {
+  /**
+   * Returns false if the operation has been detached, or if {@code request} is null, which means
+   * that the executor is closed.
+   */
+  private boolean runOperation(@Nullable Request request, boolean isForeground) {
     if (request == null) {
       return false;
     }
+    Run run = new Run(request, isForeground);
+    synchronized (this) {
+      runs.add(run);
+    }
     long startCpuNanos = threadClocks.getCurrentThreadCpuTime();
     try {
-      ScopedValue.where(CURRENT_REQUEST, request)
+      ScopedValue.where(CURRENT_RUN, run)
           .run(() -> LongQueryIo.runOperation(request.group(), request.operation()));
     } catch (Throwable failure) {
       LOGGER.error("An I/O operation threw instead of reporting its failure", failure);
@@ -181,13 +248,65 @@ public final class ThreadPoolIoExecutor implements IoExecutor, AutoCloseable {
     if (request.group() != null) {
       request.group().addCpuNanos(threadClocks.getCurrentThreadCpuTime() - startCpuNanos);
     }
-    if (request.level() >= LONG_QUERY_LEVEL) {
+    synchronized (this) {
+      boolean isAttached = removeRun(run);
+      detachedCount -= isAttached ? 0 : 1;
+      return isAttached;
+    }
+  }
+
+  /** Returns whether {@code run} had a place in the pool. */
+  @GuardedBy("this")
+  private boolean removeRun(Run run) {
+    boolean isAttached = runs.remove(run);
+    if (isAttached && run.request.level() >= LONG_QUERY_LEVEL) {
+      runningLongCount--;
+      notify();
+    }
+    return isAttached;
+  }
+
+  private synchronized void detachRun(Run run) {
+    if (detachedCount < MAX_DETACHED_COUNT && removeRun(run)) {
+      detachedCount++;
+      Thread.ofPlatform()
+          .name(run.thread.getName())
+          .daemon()
+          .start(run.isForeground ? this::runOverdueOperations : this::runOperations);
+    }
+  }
+
+  private void watchRuns() {
+    while (true) {
+      watchdogSignal.acquireUninterruptibly();
+      LockSupport.parkNanos(BLOCKED_INTERVAL_NANOS);
+      List<Run> watchedRuns;
+      boolean hasQueue;
       synchronized (this) {
-        runningLongCount--;
-        notify();
+        if (closed) {
+          return;
+        }
+        watchedRuns = List.copyOf(runs);
+        hasQueue = !levels.stream().allMatch(ArrayDeque::isEmpty);
+        isWatching = hasQueue || !runs.isEmpty();
+        watchdogSignal.release(isWatching ? 1 : 0);
+      }
+      for (Run run : watchedRuns) {
+        if (isBlocked(run) && hasQueue) {
+          run.detach();
+        }
       }
     }
-    return true;
+  }
+
+  /** A thread that only waits for a core is runnable in Java code, and does not count. */
+  private boolean isBlocked(Run run) {
+    long previousCpuNanos = run.checkedCpuNanos;
+    run.checkedCpuNanos = threadClocks.getThreadCpuTime(run.thread.threadId());
+    return previousCpuNanos >= 0
+        && run.checkedCpuNanos - previousCpuNanos < MAX_BLOCKED_CPU_NANOS
+        && threadClocks.getThreadInfo(run.thread.threadId()) instanceof ThreadInfo info
+        && (info.isInNative() || info.getThreadState() != Thread.State.RUNNABLE);
   }
 
   private synchronized @Nullable Request takeRequest() throws InterruptedException {

@@ -7,6 +7,7 @@ import io.sluice.storage.catalog.ListedFiles.ListedFile;
 import io.sluice.storage.parquet.ParquetFile;
 import io.sluice.storage.source.FileOverlay;
 import io.sluice.storage.source.HivePartitions;
+import io.sluice.storage.store.CatalogReads;
 import io.sluice.storage.store.ObjectStore;
 import io.sluice.storage.store.StoredObject;
 import java.time.Duration;
@@ -18,7 +19,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
-import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -186,7 +186,7 @@ final class DirectoryTable {
         // A read reserves its footer, which the next refresh must release even if no read succeeds.
         .peek(_ -> isStateStale = true)
         .gather(
-            Gatherers.mapConcurrent(
+            CatalogReads.mapReads(
                 TableFile.CONCURRENT_FOOTER_READS,
                 file -> Map.entry(file, readState(file, observedFiles))))
         .forEach(result -> {

@@ -11,6 +11,7 @@ import io.sluice.storage.source.DeleteFileChecker;
 import io.sluice.storage.source.FileBinder;
 import io.sluice.storage.source.FileOverlay;
 import io.sluice.storage.source.TableLayout;
+import io.sluice.storage.store.CatalogReads;
 import io.sluice.storage.store.StoredObject;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -18,7 +19,6 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
-import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.apache.iceberg.TableMetadata;
 import org.jspecify.annotations.Nullable;
@@ -128,7 +128,7 @@ final class IcebergTable {
     try {
       unreadFiles.stream()
           .gather(
-              Gatherers.mapConcurrent(
+              CatalogReads.mapReads(
                   TableFile.CONCURRENT_FOOTER_READS,
                   file -> Map.entry(file, readFile(file, previousFiles.get(file.object())))))
           .forEach(result -> files.put(result.getKey(), result.getValue()));

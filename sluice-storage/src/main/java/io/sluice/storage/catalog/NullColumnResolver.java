@@ -6,6 +6,7 @@ import io.sluice.runtime.error.QueryException;
 import io.sluice.storage.parquet.ParquetField;
 import io.sluice.storage.source.FileSchema;
 import io.sluice.storage.source.NullColumnProbe;
+import io.sluice.storage.store.CatalogReads;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -16,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
 /**
@@ -138,8 +138,7 @@ final class NullColumnResolver {
       return files;
     }
     files.stream().filter(file -> !resolvedFiles.containsKey(file)).toList().stream()
-        .gather(
-            Gatherers.mapConcurrent(CONCURRENT_PROBES, file -> Map.entry(file, probeFile(file))))
+        .gather(CatalogReads.mapReads(CONCURRENT_PROBES, file -> Map.entry(file, probeFile(file))))
         .forEach(result -> resolvedFiles.put(result.getKey(), result.getValue()));
     IdentityHashMap<TableFile, TableFile> retained = new IdentityHashMap<>(files.size());
     files.forEach(file -> retained.put(file, resolvedFiles.get(file)));

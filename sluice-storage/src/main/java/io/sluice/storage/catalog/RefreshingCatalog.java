@@ -12,6 +12,7 @@ import io.sluice.storage.iceberg.RestCatalogClient;
 import io.sluice.storage.source.FooterCache;
 import io.sluice.storage.source.StatisticsContradiction;
 import io.sluice.storage.source.TableDefects;
+import io.sluice.storage.store.CatalogReads;
 import io.sluice.storage.store.RoutingObjectStore;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -48,6 +50,12 @@ public final class RefreshingCatalog implements Catalog, AutoCloseable {
    * The first snapshot leaves this share of pinned memory, from which a node takes its plan cache.
    */
   private static final int STARTUP_MEMORY_DIVISOR = 8;
+
+  /** After this time in which no read has ended, a node starts without the remaining tables. */
+  private static final int MAX_STALLED_START_SECONDS = 15;
+
+  private static final int START_LOG_INTERVAL_SECONDS = 5;
+  private static final int MAX_LOGGED_NAME_COUNT = 10;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(RefreshingCatalog.class);
 
@@ -112,7 +120,8 @@ public final class RefreshingCatalog implements Catalog, AutoCloseable {
 
   /**
    * Lists {@code locations}, whose keys are the prefixes of their tables' names, and reads all
-   * footers, blocking until the first snapshot is ready.
+   * footers, blocking until the first snapshot is ready. In it, the scans of a table whose reads
+   * have stalled fail.
    */
   public static RefreshingCatalog openCatalog(
       Map<String, String> locations,
@@ -130,10 +139,10 @@ public final class RefreshingCatalog implements Catalog, AutoCloseable {
     startupMemory.tryResize(startupMemory.getLimitBytes() / STARTUP_MEMORY_DIVISOR);
     try {
       long startNanos = clock.getNanos();
-      catalog.refreshSnapshot();
+      Set<String> stalledNames = catalog.refreshUntilStalled(Set.of());
       if (clock.getNanos() - startNanos > PAUSE_THRESHOLD.toNanos()) {
         // The listings have aged while the footers were read.
-        catalog.refreshSnapshot();
+        catalog.refreshUntilStalled(stalledNames);
       }
     } finally {
       startupMemory.tryResize(0);
@@ -175,11 +184,49 @@ public final class RefreshingCatalog implements Catalog, AutoCloseable {
 
   /** Refreshes all tables. Blocks, and fails if they cannot be listed. */
   public void refreshSnapshot() {
+    awaitRefresh(requestListings().thenCompose(_ -> requestRefreshes(trackers.keySet())));
+  }
+
+  private static void awaitRefresh(CompletableFuture<?> refresh) {
     try {
-      requestListings().thenCompose(_ -> requestRefreshes(trackers.keySet())).join();
+      refresh.join();
     } catch (CompletionException failure) {
       throw QueryException.wrapFailure(requireNonNull(failure.getCause()));
     }
+  }
+
+  /** Refreshes all tables but {@code skippedNames}, and returns those that stall meanwhile. */
+  private Set<String> refreshUntilStalled(Set<String> skippedNames) {
+    awaitRefresh(requestListings());
+    Map<String, CompletableFuture<?>> pending = new TreeMap<>();
+    trackers.forEach((name, tracker) -> {
+      if (!skippedNames.contains(name)) {
+        pending.put(name, tracker.getTask().requestRun());
+      }
+    });
+    CompletableFuture<?> end =
+        CompletableFuture.allOf(pending.values().toArray(CompletableFuture<?>[]::new));
+    long progress = -1;
+    for (int stalledSeconds = 0, elapsedSeconds = 1;
+        stalledSeconds < MAX_STALLED_START_SECONDS;
+        elapsedSeconds++) {
+      awaitRefresh(end.copy().completeOnTimeout(null, 1, TimeUnit.SECONDS));
+      pending.values().removeIf(CompletableFuture::isDone);
+      if (pending.isEmpty()) {
+        return Set.of();
+      } else if (elapsedSeconds % START_LOG_INTERVAL_SECONDS == 0) {
+        LOGGER.info(
+            "the start waits for the files of table_count={}, such as {}",
+            pending.size(),
+            pending.keySet().stream().limit(MAX_LOGGED_NAME_COUNT).toList());
+      }
+      long previousProgress = progress;
+      progress = CatalogReads.getEndedCount() + footers.getStore().getReadBytes() - pending.size();
+      stalledSeconds = progress == previousProgress ? stalledSeconds + 1 : 0;
+    }
+    pending.keySet().forEach(name -> requireNonNull(trackers.get(name)).failUnlistedState());
+    publishSnapshot();
+    return pending.keySet();
   }
 
   /** Refreshes each table periodically, until closed. */

@@ -149,6 +149,18 @@ final class TableTracker {
     return true;
   }
 
+  /** Makes scans fail with a retryable error until the first refresh ends. The caller publishes. */
+  synchronized void failUnlistedState() {
+    if (state.snapshot() == null) {
+      lastFailure =
+          new QueryException(
+              SqlState.SNAPSHOT_TOO_OLD,
+              "table \"%s\" has no snapshot: its first refresh has not finished".formatted(name));
+      LOGGER.warn("{}", lastFailure.getMessage());
+      state = context.stateBuilder().buildFailedState(state, lastFailure);
+    }
+  }
+
   /** Releases the table's memory after the refresh that may be running. */
   void stopTracking() {
     isClosed = true;

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.storage.source.FileOverlay;
 import io.sluice.storage.source.TableLayout;
+import io.sluice.storage.store.CatalogReads;
 import io.sluice.storage.store.ObjectStore;
 import io.sluice.storage.store.TransientMemory;
 import java.io.IOException;
@@ -20,7 +21,6 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
-import java.util.stream.Gatherers;
 import java.util.stream.StreamSupport;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.InternalData;
@@ -353,7 +353,7 @@ public final class IcebergFileLister {
     current.entrySet().stream()
         .filter(entry -> !cache.containsKey(entry.getKey()))
         .gather(
-            Gatherers.mapConcurrent(
+            CatalogReads.mapReads(
                 CONCURRENT_MANIFEST_READS,
                 entry -> Map.entry(entry.getKey(), readManifest(entry.getValue(), reader))))
         .forEach(result -> cache.put(result.getKey(), result.getValue()));

@@ -2,6 +2,7 @@ package io.sluice.storage.iceberg;
 
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
+import io.sluice.storage.store.CatalogReads;
 import io.sluice.storage.store.ObjectStore;
 import io.sluice.storage.store.StoredObject;
 import io.sluice.storage.store.TransientMemory;
@@ -15,7 +16,6 @@ import java.util.function.LongConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.apache.iceberg.TableMetadata;
 import org.jspecify.annotations.Nullable;
@@ -182,7 +182,7 @@ public final class MetadataDirectory {
     if (samples.stream().map(file -> getHeader(file).tableUuid()).distinct().count() > 1) {
       String tableUuid =
           files.stream()
-              .gather(Gatherers.mapConcurrent(CONCURRENT_READS, this::getHeader))
+              .gather(CatalogReads.mapReads(CONCURRENT_READS, this::getHeader))
               .max(Comparator.comparingLong(Header::updateMillis))
               .orElseThrow()
               .tableUuid();

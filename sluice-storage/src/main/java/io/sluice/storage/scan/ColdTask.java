@@ -42,8 +42,8 @@ interface ColdTask {
     /** Schedules {@code tasks}, in their order, ahead of those that have not started. */
     void addTasks(List<ColdTask> tasks);
 
-    /** Schedules {@code task} once {@code condition} has completed. */
-    void addTaskAfter(CompletableFuture<Void> condition, ColdTask task);
+    /** Schedules {@code task} once {@code condition} has completed or failed. */
+    void addTaskAfter(CompletableFuture<?> condition, ColdTask task);
 
     /**
      * Returns a grant of {@code bytes}, which the caller must close. Returns null if they do not

@@ -23,6 +23,9 @@ final class ColdTenantScan {
   private final AtomicLong chunkRowCount = new AtomicLong();
   private final boolean isContended;
 
+  /** Set once an extract has not arrived in time. The scan then reads the files itself. */
+  volatile boolean avoidsPeers;
+
   /** Null once the scan has ended. */
   @GuardedBy("this")
   private @Nullable List<Runnable> endActions = new ArrayList<>();

@@ -15,6 +15,7 @@ import io.sluice.storage.segment.RowMask;
 import io.sluice.storage.segment.Slice;
 import io.sluice.storage.source.ColumnConstraint;
 import io.sluice.storage.source.TableLayout;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -31,7 +32,11 @@ final class ExtractTask implements ColdTask {
   /** A large scan must keep the decoders busy while its replies are in transit. */
   private static final int PIPELINE_DEPTH = 4;
 
+  /** No reply to another request renews this, and it includes the retry on a second worker. */
+  private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(15);
+
   private final SegmentCache cache;
+  private final ColdTenantScan scan;
   private final GroupView view;
   private final List<Value> tenants;
   private final ChunkRead read;
@@ -55,6 +60,7 @@ final class ExtractTask implements ColdTask {
    */
   ExtractTask(
       SegmentCache cache,
+      ColdTenantScan scan,
       GroupView view,
       List<Value> tenants,
       ChunkRead read,
@@ -63,6 +69,7 @@ final class ExtractTask implements ColdTask {
       Supplier<List<ColdTask>> fileStreams) {
     this.deadlineNanos = deadlineNanos;
     this.cache = cache;
+    this.scan = scan;
     this.view = view;
     this.tenants = tenants;
     this.read = read;
@@ -73,14 +80,17 @@ final class ExtractTask implements ColdTask {
   @Override
   public void run(Output output) {
     if (grant == null || reply == null) {
-      sendRequest(output);
+      if (scan.avoidsPeers) {
+        streamFiles(output);
+      } else {
+        sendRequest(output);
+      }
       return;
     }
     byte[] extract = reply.join().orElseGet(() -> new byte[0]);
     // The slices are a copy of the extract.
     if (!read.isIntact(extract) || !tryReserve(grant, 2L * extract.length)) {
-      releaseBuffers();
-      output.addTasks(List.of(next -> next.addTasks(fileStreams.get())));
+      streamFiles(output);
       return;
     }
     List<Slice> slices = read.decodeSlices(extract);
@@ -124,6 +134,11 @@ final class ExtractTask implements ColdTask {
     releaseBuffers();
   }
 
+  private void streamFiles(Output output) {
+    releaseBuffers();
+    output.addTasks(List.of(next -> next.addTasks(fileStreams.get())));
+  }
+
   private static boolean tryReserve(MemoryGrant target, long byteCount) {
     try {
       target.reserve(byteCount);
@@ -157,8 +172,12 @@ final class ExtractTask implements ColdTask {
         reply =
             cache
                 .getLoader()
-                .requestExtract(read.request(), deadlineNanos - cache.getClock().getNanos());
-        output.addTaskAfter(CompletableFuture.allOf(reply), this);
+                .requestExtract(
+                    read.request(),
+                    deadlineNanos - cache.getClock().getNanos(),
+                    REPLY_TIMEOUT,
+                    () -> scan.avoidsPeers = true);
+        output.addTaskAfter(reply, this);
       }
     } finally {
       // A task that waits for memory keeps no permit, because other scans may hold that memory.

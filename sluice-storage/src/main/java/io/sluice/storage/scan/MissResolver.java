@@ -152,6 +152,7 @@ final class MissResolver {
         tasks.add(
             new ExtractTask(
                 cache,
+                scan,
                 view,
                 tenants,
                 read,
@@ -320,7 +321,17 @@ final class MissResolver {
         segments.forEach(Segment::releasePin);
       }
     } else if (outcome instanceof LoadOutcome.Deferred(var end)) {
-      output.addTaskAfter(end, next -> resumeLoad(load, cause, miss, next));
+      output.addTaskAfter(
+          end,
+          next -> {
+            // Repeating a load whose files do not answer would make each waiter wait for its own
+            // timeout.
+            if (end.join().orElse(null) instanceof QueryException failure
+                && !view.hasAbsentParts()) {
+              throw failure;
+            }
+            resumeLoad(load, cause, miss, next);
+          });
     } else {
       output.addTasks(planStreams(miss));
     }

@@ -176,6 +176,7 @@ final class ReadScheduler {
     if (task.isDiskRead()) {
       ioExecutor.executeDiskRead(taskGroup, run);
     } else {
+      monitorStalls();
       ioExecutor.execute(taskGroup, run);
     }
   }
@@ -190,12 +191,12 @@ final class ReadScheduler {
     tasks.forEach(ColdTask::discard);
   }
 
-  private void holdTask(CompletableFuture<Void> condition, ColdTask task) {
+  private void holdTask(CompletableFuture<?> condition, ColdTask task) {
     synchronized (this) {
       heldTaskCount++;
     }
     var _ =
-        condition.thenRun(() -> {
+        condition.whenComplete((_, _) -> {
           queueFirst(List.of(task));
           synchronized (this) {
             heldTaskCount--;
@@ -329,7 +330,7 @@ final class ReadScheduler {
     }
 
     @Override
-    public void addTaskAfter(CompletableFuture<Void> condition, ColdTask next) {
+    public void addTaskAfter(CompletableFuture<?> condition, ColdTask next) {
       continuations.add(() -> holdTask(condition, next));
     }
 
@@ -354,7 +355,6 @@ final class ReadScheduler {
       } else if (task.isDiskRead()) {
         task.run(this);
       } else {
-        monitorStalls();
         progress.runReads(() -> {
           if (task instanceof StreamTask) {
             cancellation.runReads(() -> task.run(this));

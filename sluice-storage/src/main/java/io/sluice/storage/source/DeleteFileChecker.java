@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
+import io.sluice.storage.store.CatalogReads;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -15,7 +16,6 @@ import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Gatherers;
 
 /**
  * Finds the unreadable delete files of one table on its coordinator. A worker resolves the deletes
@@ -59,7 +59,7 @@ public final class DeleteFileChecker {
     files.stream()
         .filter(file -> !readableFiles.contains(file))
         .gather(
-            Gatherers.mapConcurrent(
+            CatalogReads.mapReads(
                 CONCURRENT_CHECKS, file -> Map.entry(file, checkFile(file, binder))))
         .forEach(result ->
             result

@@ -123,7 +123,7 @@ final class LocalListing {
     items
         .gather(Gatherers.windowFixed(STATUS_BATCH_SIZE))
         .gather(
-            Gatherers.mapConcurrent(
+            CatalogReads.mapReads(
                 CONCURRENT_STATUS_BATCHES,
                 batch ->
                     batch.stream()

@@ -6,12 +6,18 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 
 /** Ends the remote requests and the cache loads whose result nobody needs any more. Thread-safe. */
 public final class ReadCancellation {
   /** Lets an ordinary load finish after a satisfied LIMIT, or after a hedged attempt has lost. */
   public static final Duration LOAD_GRACE_PERIOD = Duration.ofSeconds(1);
+
+  private static final long POLL_INTERVAL_MILLIS = 200;
 
   private static final ScopedValue<ReadCancellation> CURRENT = ScopedValue.newInstance();
   private static final ScopedValue<BooleanSupplier> IS_LOAD_CANCELED = ScopedValue.newInstance();
@@ -46,6 +52,26 @@ public final class ReadCancellation {
   /** Returns whether the calling thread runs the reads or the loads of a scan. */
   static boolean isCancelable() {
     return CURRENT.isBound() || IS_LOAD_CANCELED.isBound();
+  }
+
+  /**
+   * Waits for {@code future}, and returns false if the calling thread's reads are canceled first.
+   */
+  static boolean awaitUnlessCanceled(Future<?> future) {
+    do {
+      try {
+        future.get(POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        return true;
+      } catch (TimeoutException _) {
+        // The loop's condition decides.
+      } catch (ExecutionException _) {
+        return true;
+      } catch (InterruptedException _) {
+        Thread.currentThread().interrupt();
+        return false;
+      }
+    } while (!isReadCanceled());
+    return false;
   }
 
   /** Returns whether nobody needs what the calling thread reads or loads. */

@@ -5,7 +5,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.Gatherers;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.S3Object;
@@ -38,7 +37,7 @@ final class S3Listing {
   void visitObjects(Consumer<S3Object> visitor) {
     Iterator<ListObjectsV2Response> ranges =
         rangeKeys.stream()
-            .gather(Gatherers.mapConcurrent(CONCURRENT_REQUESTS, this::requestRange))
+            .gather(CatalogReads.mapReads(CONCURRENT_REQUESTS, this::requestRange))
             .iterator();
     ListObjectsV2Response page = ranges.next();
     ListObjectsV2Response range = page;

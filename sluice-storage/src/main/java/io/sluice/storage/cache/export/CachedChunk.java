@@ -15,6 +15,8 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
@@ -34,6 +36,7 @@ final class CachedChunk extends CacheItem {
   /** Further columns become hot, and a load that has got no memory is repeated. */
   private static final Duration CONSUMED_RETENTION_TIME = Duration.ofMinutes(1);
 
+  private final Lock lock = new ReentrantLock();
   private final long[] partIds;
   private final @Nullable ChunkSpool spool;
   private final Consumer<CachedChunk> onEviction;
@@ -42,13 +45,13 @@ final class CachedChunk extends CacheItem {
 
   private volatile DecodedChunk decoded;
 
-  @GuardedBy("this")
+  @GuardedBy("lock")
   private long retainedBytes;
 
   private volatile byte @Nullable [] deleteReply;
 
   /** The memory that the spool counts for this chunk; 0 unless the chunk pins itself. */
-  @GuardedBy("this")
+  @GuardedBy("lock")
   private long pinnedBytes;
 
   private volatile boolean isObsolete;
@@ -63,14 +66,18 @@ final class CachedChunk extends CacheItem {
   }
 
   /** Returns an extract of this pinned chunk. The first request for a column decodes it. Blocks. */
-  synchronized byte[] encodeExtract(
-      ExtractRequest request, Supplier<ChunkReader> opener, LoadBudget budget) {
+  byte[] encodeExtract(ExtractRequest request, Supplier<ChunkReader> opener, LoadBudget budget) {
+    lock.lock();
     try {
-      return readExtract(request, opener, budget);
-    } catch (UncheckedIOException failure) {
-      LOGGER.debug("decoding a chunk again: " + failure);
-      discardBlocks();
-      return readExtract(request, opener, budget);
+      try {
+        return readExtract(request, opener, budget);
+      } catch (UncheckedIOException failure) {
+        LOGGER.debug("decoding a chunk again: " + failure);
+        discardBlocks();
+        return readExtract(request, opener, budget);
+      }
+    } finally {
+      lock.unlock();
     }
   }
 
@@ -79,14 +86,19 @@ final class CachedChunk extends CacheItem {
   }
 
   /** Returns the reply to {@code request}, which only the first call computes. Blocks. */
-  synchronized byte[] encodeDeletes(DeleteRequest request, FooterCache footers, LoadBudget budget) {
-    byte[] reply = deleteReply;
-    if (reply == null) {
-      reply = request.computeReply(footers);
-      budget.reserveForItem(reply.length, this);
-      deleteReply = reply;
+  byte[] encodeDeletes(DeleteRequest request, FooterCache footers, LoadBudget budget) {
+    lock.lock();
+    try {
+      byte[] reply = deleteReply;
+      if (reply == null) {
+        reply = request.computeReply(footers);
+        budget.reserveForItem(reply.length, this);
+        deleteReply = reply;
+      }
+      return reply;
+    } finally {
+      lock.unlock();
     }
-    return reply;
   }
 
   /** Stops waiting for requests if the chunk has rows of {@code obsoleteIds}. */
@@ -100,19 +112,27 @@ final class CachedChunk extends CacheItem {
    * Evicts the chunk and deletes its file if {@code idleTime} suffices, and returns whether so.
    * Blocks.
    */
-  synchronized boolean tryExpire(Duration idleTime, EvictionQueue queue) {
-    if (idleTime.compareTo(getRetentionTime()) < 0) {
+  boolean tryExpire(Duration idleTime, EvictionQueue queue) {
+    // A chunk that is being read is not idle, and its read may wait long for the files.
+    if (!lock.tryLock()) {
       return false;
     }
-    setSpoolPin(false);
-    boolean isEvicted = queue.evictItem(this);
-    if (isEvicted) {
-      store.deleteFile();
+    try {
+      if (idleTime.compareTo(getRetentionTime()) < 0) {
+        return false;
+      }
+      setSpoolPin(false);
+      boolean isEvicted = queue.evictItem(this);
+      if (isEvicted) {
+        store.deleteFile();
+      }
+      return isEvicted;
+    } finally {
+      lock.unlock();
     }
-    return isEvicted;
   }
 
-  @GuardedBy("this")
+  @GuardedBy("lock")
   private Duration getRetentionTime() {
     if (isObsolete || spool == null || !store.isSpooled() || spool.isOverLimit()) {
       return Duration.ZERO;
@@ -132,7 +152,7 @@ final class CachedChunk extends CacheItem {
     return 0;
   }
 
-  @GuardedBy("this")
+  @GuardedBy("lock")
   private byte[] readExtract(
       ExtractRequest request, Supplier<ChunkReader> opener, LoadBudget budget) {
     try (ScopedBudget scratch = new ScopedBudget(budget)) {
@@ -153,7 +173,7 @@ final class CachedChunk extends CacheItem {
   }
 
   /** Evicting a spooled chunk would free almost no memory, so it pins itself until it expires. */
-  @GuardedBy("this")
+  @GuardedBy("lock")
   private void setSpoolPin(boolean isRequested) {
     if (spool == null) {
       return;
@@ -168,14 +188,14 @@ final class CachedChunk extends CacheItem {
     }
   }
 
-  @GuardedBy("this")
+  @GuardedBy("lock")
   private long countRetainedBytes() {
     return (long) Long.BYTES * partIds.length
         + store.getRetainedBytes()
         + decoded.getRetainedBytes();
   }
 
-  @GuardedBy("this")
+  @GuardedBy("lock")
   private void discardBlocks() {
     store.deleteFile();
     store = new ChunkStore(null);

@@ -3,7 +3,6 @@ package io.sluice.storage.cache.fill;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import io.sluice.runtime.error.QueryException;
 import io.sluice.storage.cache.group.CachedColumn;
 import io.sluice.storage.cache.group.CachedTable;
 import io.sluice.storage.cache.group.CachedTables;
@@ -359,7 +358,7 @@ public final class DiskFill {
                 .listEntries(item.buckets())
                 .forEach(entry -> rowCounts[entry.key().getBucket()] += entry.rowCount());
           }
-        } catch (QueryException _) {
+        } catch (RuntimeException _) {
           // The batch meets the same failure, and skips the item.
         }
       }

@@ -21,6 +21,7 @@ import io.sluice.storage.source.RowGroupIndex;
 import io.sluice.storage.source.SourceData;
 import io.sluice.storage.source.TableLayout;
 import io.sluice.storage.source.TenantBuckets;
+import io.sluice.storage.store.ExclusiveRead;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -86,14 +87,16 @@ public final class FileGroup extends CacheItem {
 
   private final MissHistory missHistory = new MissHistory();
 
-  /** Held while the files are opened. */
-  private final Object openLock = new Object();
+  private final ExclusiveRead opening = new ExclusiveRead();
 
   /** Held while the group is copied to a table with another schema. */
   public final Object transferLock = new Object();
 
-  /** Held while directories are read. */
-  public final Object directoryLock = new Object();
+  /** Reads the directories that a query waits for. */
+  public final ExclusiveRead demandedDirectoryRead = new ExclusiveRead();
+
+  /** Reads the others, which may wait long for other workers. */
+  public final ExclusiveRead backgroundDirectoryRead = new ExclusiveRead();
 
   /** Set while the group is an input of a merge, or is being loaded because it has arrived. */
   public final AtomicBoolean isBusy = new AtomicBoolean();
@@ -276,22 +279,25 @@ public final class FileGroup extends CacheItem {
 
   /** Returns the opened files. Blocks while it reads their footers, unless a recent call has. */
   public SourceData openData() {
-    synchronized (openLock) {
-      SourceData opened = data;
-      if (opened == null) {
-        opened = table.openParts(parts);
-        long bytes = opened.estimateRetainedBytes();
-        if (tryReserveBytes(bytes)) {
-          data = opened;
-          FooterReservation reservation = new FooterReservation(() -> closeData(bytes));
-          footerReservation = reservation;
-          getResources().timer().scheduleAction(OPEN_TIME.toNanos(), reservation::releaseReference);
-        } else if (isRetired) {
-          data = opened;
-        }
+    SourceData opened = data;
+    return opened != null ? opened : opening.runRead(this::readFooters);
+  }
+
+  private SourceData readFooters() {
+    SourceData opened = data;
+    if (opened == null) {
+      opened = table.openParts(parts);
+      long bytes = opened.estimateRetainedBytes();
+      if (tryReserveBytes(bytes)) {
+        data = opened;
+        FooterReservation reservation = new FooterReservation(() -> closeData(bytes));
+        footerReservation = reservation;
+        getResources().timer().scheduleAction(OPEN_TIME.toNanos(), reservation::releaseReference);
+      } else if (isRetired) {
+        data = opened;
       }
-      return opened;
     }
+    return opened;
   }
 
   /**

@@ -2,6 +2,8 @@ package io.sluice.storage.cache.load;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
 import io.sluice.storage.cache.group.FileGroup;
 import io.sluice.storage.segment.SegmentKey;
 import io.sluice.storage.store.ReadProgress;
@@ -10,6 +12,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -28,7 +31,7 @@ final class LoadClaims {
   private record Key(FileGroup group, SegmentKey segmentKey) {}
 
   /** What another load waits for. */
-  private record Conflict(CompletableFuture<Void> end, ReadProgress progress) {}
+  private record Conflict(CompletableFuture<Optional<QueryException>> end, ReadProgress progress) {}
 
   /** The {@code release} completes when {@code byteCount} no longer counts against the bound. */
   private record ScratchClaim(long byteCount, Conflict release) {}
@@ -66,7 +69,7 @@ final class LoadClaims {
     List<SegmentKey> segmentKeys =
         load.group().isSmall() ? List.of(new SegmentKey.Whole()) : load.keys();
     List<Key> keys = segmentKeys.stream().map(key -> new Key(load.group(), key)).toList();
-    CompletableFuture<Void> end = new CompletableFuture<>();
+    CompletableFuture<Optional<QueryException>> end = new CompletableFuture<>();
     ReadProgress progress = new ReadProgress();
     ScratchClaim scratch =
         new ScratchClaim(scratchBytes, new Conflict(new CompletableFuture<>(), progress));
@@ -75,14 +78,18 @@ final class LoadClaims {
       return new LoadOutcome.Deferred(conflict.end());
     }
     progress.addCurrentWaiter();
+    QueryException ioError = null;
     try {
       return StallMonitor.runHolder(
           stalls, () -> releaseScratch(scratch), () -> progress.runReads(action));
+    } catch (QueryException failure) {
+      ioError = failure.getSqlState() == SqlState.IO_ERROR ? failure : null;
+      throw failure;
     } finally {
       synchronized (this) {
         keys.forEach(futures::remove);
       }
-      end.complete(null);
+      end.complete(Optional.ofNullable(ioError));
     }
   }
 
@@ -91,7 +98,7 @@ final class LoadClaims {
       claimedScratchBytes -= scratch.byteCount();
       scratchClaims.remove(scratch);
     }
-    scratch.release().end().complete(null);
+    scratch.release().end().complete(Optional.empty());
   }
 
   /** Returns null on success, or else a load that is in the way. */

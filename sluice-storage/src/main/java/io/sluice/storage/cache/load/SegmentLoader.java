@@ -21,7 +21,9 @@ import io.sluice.storage.segment.RowSource;
 import io.sluice.storage.segment.SegmentBuilder;
 import io.sluice.storage.segment.SegmentKey;
 import io.sluice.storage.source.FooterCache;
+import io.sluice.storage.store.ExclusiveRead;
 import io.sluice.storage.store.StallMonitor;
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -62,6 +64,7 @@ public final class SegmentLoader {
   private final Function<ExtractRequest, byte[]> localDecoder;
   private final BackgroundQueue steps;
   private final Ownership ownership;
+  private final Timer timer;
 
   private final long maxScratchBytes;
   private final long maxSliceBytes;
@@ -82,6 +85,7 @@ public final class SegmentLoader {
       @Nullable StallMonitor stalls) {
     this.steps = steps;
     this.ownership = ownership;
+    this.timer = timer;
     this.queue = queue;
     this.localDecoder = localDecoder;
 
@@ -106,11 +110,23 @@ public final class SegmentLoader {
     return extractPermits;
   }
 
-  /** Asks the decoder of a chunk for rows that a query waits for. Does not block. */
+  /**
+   * Asks the decoder of a chunk for rows that a query waits for. After {@code timeout}, it runs
+   * {@code timeoutAction} and ends without an extract. Does not block.
+   */
   public CompletableFuture<Optional<byte[]>> requestExtract(
-      ExtractRequest request, long slackNanos) {
+      ExtractRequest request, long slackNanos, Duration timeout, Runnable timeoutAction) {
     scannedExtractCount.increment();
-    return countRequest(peers.sendScanRequest(request, slackNanos));
+    CompletableFuture<Optional<byte[]>> reply =
+        countRequest(peers.sendScanRequest(request, slackNanos)).copy();
+    Timer.Timeout expiry =
+        timer.scheduleAction(
+            timeout.toNanos(),
+            () -> {
+              timeoutAction.run();
+              reply.complete(Optional.empty());
+            });
+    return reply.whenComplete((_, _) -> expiry.cancel());
   }
 
   /** Returns how many extracts scans have requested in place of a load. */
@@ -233,22 +249,23 @@ public final class SegmentLoader {
     if (group.isSmall() || group.findUnknownBuckets(buckets).isEmpty()) {
       return true;
     }
-    synchronized (group.directoryLock) {
-      return GroupWriter.writeGroup(
-              group,
-              cause,
-              (writer, budget) -> {
-                try (LazyBuilder builder =
-                    new LazyBuilder(
-                        SegmentLoad.forBuckets(group, buckets, List.of()), cause, null, budget)) {
-                  if (readDirectories(writer, buckets, builder)) {
-                    segmentWriter.scheduleWrite(group, List.of());
+    ExclusiveRead read =
+        cause.isBackground() ? group.backgroundDirectoryRead : group.demandedDirectoryRead;
+    return read.runRead(() ->
+        GroupWriter.writeGroup(
+                group,
+                cause,
+                (writer, budget) -> {
+                  try (LazyBuilder builder =
+                      new LazyBuilder(
+                          SegmentLoad.forBuckets(group, buckets, List.of()), cause, null, budget)) {
+                    if (readDirectories(writer, buckets, builder)) {
+                      segmentWriter.scheduleWrite(group, List.of());
+                    }
+                    return group;
                   }
-                  return group;
-                }
-              })
-          != null;
-    }
+                })
+            != null);
   }
 
   /** Divides the segments of {@code buckets} that pass {@code filter} into loads. */

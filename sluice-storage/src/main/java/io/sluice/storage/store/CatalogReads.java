@@ -1,0 +1,126 @@
+package io.sluice.storage.store;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Gatherer;
+
+/**
+ * Bounds the concurrent reads of all refreshes in the process, so that neither their memory nor
+ * their connections grow with the number of tables, and no table takes them from another.
+ *
+ * <p>A stream's first read takes a <em>base permit</em>, in order of arrival, and returns it if it
+ * stalls. Further reads never wait: they take <em>extra permits</em> while their stream has fewer
+ * than remain free. Thread-safe.
+ */
+public final class CatalogReads {
+  /** Both kinds together leave some of the connections of {@link S3ObjectStore}. */
+  static final int BASE_PERMIT_COUNT = 32;
+
+  static final int EXTRA_PERMIT_COUNT = 192;
+  private static final long STALL_MILLIS = 1000;
+
+  private static final Semaphore BASE_PERMITS = new Semaphore(BASE_PERMIT_COUNT, true);
+  private static final Semaphore EXTRA_PERMITS = new Semaphore(EXTRA_PERMIT_COUNT);
+  private static final AtomicLong ENDED_COUNT = new AtomicLong();
+
+  private CatalogReads() {}
+
+  /** Maps elements in their order, with up to {@code maxReadCount} reads on virtual threads. */
+  public static <T, R> Gatherer<T, ?, R> mapReads(
+      int maxReadCount, Function<? super T, ? extends R> reader) {
+    return Gatherer.<T, Window<R>, R>ofSequential(
+        Window::new,
+        (window, element, downstream) -> {
+          while (window.reads.size() >= maxReadCount
+              || !window.tryStartRead(() -> reader.apply(element))) {
+            if (!window.pushResult(downstream)) {
+              return false;
+            }
+          }
+          return true;
+        },
+        (window, downstream) -> {
+          while (!window.reads.isEmpty()) {
+            window.pushResult(downstream);
+          }
+        });
+  }
+
+  /** Returns how many reads have ended since the process started. */
+  public static long getEndedCount() {
+    return ENDED_COUNT.get();
+  }
+
+  private record Read<R>(Thread thread, CompletableFuture<R> result) {}
+
+  /** The reads of one stream whose results it has not passed on. */
+  private static final class Window<R> {
+    final Deque<Read<R>> reads = new ArrayDeque<>();
+    private final AtomicInteger extraCount = new AtomicInteger();
+
+    /** Fails only if an earlier read is in the window. */
+    boolean tryStartRead(Supplier<R> reader) {
+      CompletableFuture<Boolean> permitEnd = new CompletableFuture<>();
+      if (reads.isEmpty()) {
+        BASE_PERMITS.acquireUninterruptibly();
+        var _ =
+            permitEnd
+                .completeOnTimeout(false, STALL_MILLIS, TimeUnit.MILLISECONDS)
+                .thenRun(BASE_PERMITS::release);
+      } else if (extraCount.get() < EXTRA_PERMITS.availablePermits()
+          && EXTRA_PERMITS.tryAcquire()) {
+        extraCount.incrementAndGet();
+        var _ =
+            permitEnd.thenRun(() -> {
+              extraCount.decrementAndGet();
+              EXTRA_PERMITS.release();
+            });
+      } else {
+        return false;
+      }
+      CompletableFuture<R> result = new CompletableFuture<>();
+      Thread thread =
+          Thread.startVirtualThread(() -> {
+            try {
+              result.complete(reader.get());
+            } catch (Throwable failure) {
+              result.completeExceptionally(failure);
+            } finally {
+              ENDED_COUNT.incrementAndGet();
+              permitEnd.complete(true);
+            }
+          });
+      reads.add(new Read<>(thread, result));
+      return true;
+    }
+
+    /** Passes on the oldest result. Unless the stream continues, no read outlives the call. */
+    boolean pushResult(Gatherer.Downstream<? super R> downstream) {
+      boolean continues = false;
+      try {
+        continues = downstream.push(reads.remove().result().join());
+        return continues;
+      } catch (CompletionException failure) {
+        switch (failure.getCause()) {
+          case RuntimeException cause -> throw cause;
+          case Error cause -> throw cause;
+          case null, default -> throw failure;
+        }
+      } finally {
+        if (!continues) {
+          reads.forEach(read -> read.thread().interrupt());
+          reads.forEach(read -> read.result().handle((_, _) -> true).join());
+          reads.clear();
+        }
+      }
+    }
+  }
+}
