@@ -17,9 +17,6 @@ import org.jspecify.annotations.Nullable;
  * then its minimum of memory. The backlog therefore holds no memory.
  */
 final class AttemptReservation implements Reservation, MemoryOwner {
-  /** A tenant's limit reduces a minimum to no less than this. */
-  private static final long MIN_REDUCED_BYTES = 1 << 20;
-
   /** What the claim draws on. */
   record Resources(
       NodeRuntime runtime,
@@ -42,7 +39,6 @@ final class AttemptReservation implements Reservation, MemoryOwner {
   private final long startNanos;
   private final long minimumBytes;
   private final ExecutionSlots.Slot slot;
-  private final @Nullable MemoryQuota quota;
   private final FairSemaphore.@Nullable Request quotaRequest;
   private final QueryMemory memory;
 
@@ -63,7 +59,7 @@ final class AttemptReservation implements Reservation, MemoryOwner {
     this.listener = listener;
     this.clock = resources.runtime().clock();
     this.startNanos = clock.getNanos() - waitedNanos;
-    this.quota = resources.quota();
+    MemoryQuota quota = resources.quota();
     this.memory =
         resources.runtime().pool().createAttemptMemory(this, resources.queryLimitBytes(), quota);
     // A retry raises the minimum, but the attempt cannot use more than its limits.
@@ -90,7 +86,7 @@ final class AttemptReservation implements Reservation, MemoryOwner {
   boolean tryAcquire() {
     if (slot.tryAcquire()
         && (quotaRequest == null || quotaRequest.tryAcquire())
-        && memory.tryAdmit(computeAdmissionBytes())) {
+        && memory.tryAdmit(minimumBytes)) {
       slot.markAdmitted();
       return true;
     }
@@ -196,17 +192,10 @@ final class AttemptReservation implements Reservation, MemoryOwner {
   private void requestMemory() {
     var _ =
         memory
-            .requestAdmission(computeAdmissionBytes())
+            .requestAdmission(minimumBytes)
             .thenRun(() -> {
               slot.markAdmitted();
               listener.handleGrant();
             });
-  }
-
-  /** A raised minimum would otherwise add to a limit that the tenant's other attempts fill. */
-  private long computeAdmissionBytes() {
-    return quota == null
-        ? minimumBytes
-        : Math.min(minimumBytes, Math.max(quota.getFreeBytes(), MIN_REDUCED_BYTES));
   }
 }

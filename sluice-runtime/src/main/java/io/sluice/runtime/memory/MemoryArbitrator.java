@@ -112,6 +112,7 @@ public final class MemoryArbitrator {
     } else if (nanos - withinShareNanos >= SPOOL_DELAY_NANOS) {
       revoker.spoolResults(usage, limitBytes, nanos);
     }
+    revoker.revokeIdleQuotas(usage, PRIORITY_SHARE, nanos);
   }
 
   public synchronized int countWaitingAdmissions() {
@@ -128,6 +129,8 @@ public final class MemoryArbitrator {
     MemoryPriority priority = request.query.getOwner().getPriority();
     return !isExhausted(priority)
         && !exceedsPriorityShare(request, priority, this::takeSnapshot)
+        && !(request instanceof MemoryRequest.Admission
+            && countBlockedQuotaBytes(request, this::takeSnapshot) > 0)
         && request.tryComplete(selectKind(request, priority)) == null;
   }
 
@@ -233,7 +236,11 @@ public final class MemoryArbitrator {
         candidate.isUrgent() || isOldestOfPriority(request.query.getOwner(), priority, usage)
             ? ReservationKind.URGENT
             : selectKind(request, priority);
-    QueryMemory.Limit exceeded = tryComplete(request, kind, usage);
+    long blockedQuotaBytes = countBlockedQuotaBytes(request, () -> usage);
+    QueryMemory.Limit exceeded =
+        blockedQuotaBytes > 0 && request instanceof MemoryRequest.Admission
+            ? QueryMemory.Limit.TENANT
+            : tryComplete(request, kind, usage);
     if (exceeded == null) {
       return null;
     }
@@ -241,13 +248,17 @@ public final class MemoryArbitrator {
     boolean waitsForClient =
         priority == MemoryPriority.CLIENT_BLOCKED && !revoker.isRevoked(request.query);
     long waitedNanos = waitsForClient ? 0 : request.recordRefusal(nanos);
-    if (exceeded != QueryMemory.Limit.NODE || request.bytes > request.query.getMaxBytes()) {
+    if (exceeded == QueryMemory.Limit.TENANT && blockedQuotaBytes > 0 && priority.isRunning()) {
+      revoker.revokeForQuota(usage, request, priority, blockedQuotaBytes, waitedNanos, nanos);
+      return null;
+    } else if (exceeded != QueryMemory.Limit.NODE
+        || request.getBytes() > request.query.getMaxBytes()) {
       handleOwnLimit(request, exceeded, waitedNanos);
       return null;
     } else if (waitsForClient || priority == MemoryPriority.SERVICE) {
       return priority;
     }
-    long missingBytes = pool.computeMissingBytes(request.query, request.bytes, kind);
+    long missingBytes = pool.computeMissingBytes(request.query, request.getBytes(), kind);
     revoker.spoolResults(usage, pool.computeQueryShare(PRIORITY_SHARE), nanos);
     if (revoker.revokeForRequest(usage, request, priority, missingBytes, waitedNanos, nanos)) {
       // What the oldest attempt preempts must not go to others, or it would preempt them forever.
@@ -256,8 +267,48 @@ public final class MemoryArbitrator {
           : priority;
     } else if (isOldest && waitedNanos >= MemoryRevoker.MAX_WAIT_NANOS) {
       failRequest(request, exceeded);
+    } else if (!priority.isHigherThan(MemoryPriority.MEDIUM)
+        || !waitsForOldest(request, priority, missingBytes, usage)) {
+      return null;
+    } else if (request instanceof MemoryRequest.Admission admission) {
+      // The attempt then succeeds in less memory, or reports its failure.
+      admission.isReduced |= waitedNanos >= 2 * MemoryRevoker.REVOCATION_TIMEOUT_NANOS;
+    } else if (waitedNanos >= MemoryRevoker.MAX_WAIT_NANOS) {
+      failRequest(request, exceeded);
     }
     return null;
+  }
+
+  /** Returns whether only the end of a heavier attempt, which may take hours, makes room. */
+  private static boolean waitsForOldest(
+      MemoryRequest<?> request, MemoryPriority priority, long missingBytes, UsageSnapshot usage) {
+    long otherBytes = 0;
+    boolean hasFixedOldest = false;
+    for (UsageSnapshot.Holder holder : usage.getHolders()) {
+      if (usage.isOldest(holder.owner())) {
+        hasFixedOldest =
+            priority.isHigherThan(holder.priority()) && !holder.memory().hasSpillableState();
+      } else if (holder.memory() != request.query) {
+        otherBytes += holder.bytes();
+      }
+    }
+    return hasFixedOldest && otherBytes < missingBytes;
+  }
+
+  /**
+   * Returns the bytes that client-blocked attempts must free before {@code request} fits in its
+   * tenant's limit. It is 0 if it fits, or if it needs the memory of running attempts.
+   */
+  private static long countBlockedQuotaBytes(
+      MemoryRequest<?> request, Supplier<UsageSnapshot> usage) {
+    if (!(request.query.findQuota() instanceof MemoryQuota quota)
+        || request.requestedBytes <= quota.getFreeBytes()) {
+      return 0;
+    }
+    long missingBytes = request.requestedBytes - quota.getFreeBytes();
+    long blockedBytes =
+        MemoryRevoker.sumBytes(MemoryRevoker.listQuotaVictims(usage.get(), request.query));
+    return blockedBytes >= missingBytes ? missingBytes : 0;
   }
 
   private static QueryMemory.@Nullable Limit tryComplete(
@@ -273,7 +324,7 @@ public final class MemoryArbitrator {
   private static void handleOwnLimit(
       MemoryRequest<?> request, QueryMemory.Limit exceeded, long waitedNanos) {
     QueryMemory query = request.query;
-    if (request.bytes > query.getMaxBytes()
+    if (request.getBytes() > query.getMaxBytes()
         || waitedNanos >= MemoryRevoker.MAX_WAIT_NANOS
         || (waitedNanos >= MemoryRevoker.REVOCATION_TIMEOUT_NANOS && !query.canReleaseMemory())) {
       failRequest(request, exceeded);
@@ -284,16 +335,16 @@ public final class MemoryArbitrator {
 
   private static void failRequest(MemoryRequest<?> request, QueryMemory.Limit exceeded) {
     request.result.completeExceptionally(
-        request.query.createOutOfMemoryError(exceeded, request.bytes));
+        request.query.createOutOfMemoryError(exceeded, request.getBytes()));
   }
 
   private boolean exceedsPriorityShare(
       MemoryRequest<?> request, MemoryPriority priority, Supplier<UsageSnapshot> usage) {
     return request instanceof MemoryRequest.Admission
-        && pool.getQueryBytes() + request.bytes > pool.computeQueryShare(PRIORITY_SHARE)
+        && pool.getQueryBytes() + request.getBytes() > pool.computeQueryShare(PRIORITY_SHARE)
         && !usage
             .get()
-            .allowsAdmission(priority, request.query.getOwner().getTenant(), request.bytes);
+            .allowsAdmission(priority, request.query.getOwner().getTenant(), request.getBytes());
   }
 
   private List<Candidate> listCandidates(UsageSnapshot usage) {

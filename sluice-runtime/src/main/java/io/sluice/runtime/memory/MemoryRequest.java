@@ -5,8 +5,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A reservation that may wait in the {@link MemoryArbitrator}. One thread uses it at a time. */
 abstract sealed class MemoryRequest<T> {
+  /** A minimum is reduced to no less than this. */
+  private static final long MIN_REDUCED_BYTES = 1 << 20;
+
   final QueryMemory query;
-  final long bytes;
+  final long requestedBytes;
   final CompletableFuture<T> result = new CompletableFuture<>();
 
   private boolean wasRefused;
@@ -16,7 +19,12 @@ abstract sealed class MemoryRequest<T> {
 
   private MemoryRequest(QueryMemory query, long bytes) {
     this.query = query;
-    this.bytes = bytes;
+    this.requestedBytes = bytes;
+  }
+
+  /** Returns the bytes that a grant would now reserve. */
+  long getBytes() {
+    return requestedBytes;
   }
 
   /** Reserves the bytes and completes {@link #result}, or returns the limit that refuses them. */
@@ -45,13 +53,28 @@ abstract sealed class MemoryRequest<T> {
 
   /** The minimum with which an attempt starts. */
   static final class Admission extends MemoryRequest<QueryMemory> {
+    /** Set once the requested bytes are known to be out of reach. */
+    boolean isReduced;
+
     Admission(QueryMemory query, long minimumBytes) {
       super(query, minimumBytes);
     }
 
+    /** A raised minimum would otherwise add to a limit that the tenant's other attempts fill. */
+    @Override
+    long getBytes() {
+      long availableBytes =
+          isReduced
+              ? 0
+              : query.findQuota() instanceof MemoryQuota quota
+                  ? quota.getFreeBytes()
+                  : requestedBytes;
+      return Math.min(requestedBytes, Math.max(availableBytes, MIN_REDUCED_BYTES));
+    }
+
     @Override
     QueryMemory.@Nullable Limit tryComplete(ReservationKind kind) {
-      if (!query.tryReserveMinimum(bytes, kind)) {
+      if (!query.tryReserveMinimum(getBytes(), kind)) {
         return QueryMemory.Limit.NODE;
       }
       result.complete(query);
@@ -68,7 +91,7 @@ abstract sealed class MemoryRequest<T> {
     @Override
     QueryMemory.@Nullable Limit tryComplete(ReservationKind kind) {
       MemoryAccount account = query.createAccount();
-      QueryMemory.Limit exceeded = account.tryGrow(bytes, kind);
+      QueryMemory.Limit exceeded = account.tryGrow(requestedBytes, kind);
       if (exceeded == null) {
         MemoryGrant grant = new MemoryGrant(query, account);
         if (!result.complete(grant)) {

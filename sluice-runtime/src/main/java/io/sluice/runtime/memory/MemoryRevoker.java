@@ -4,6 +4,7 @@ import io.sluice.runtime.memory.UsageSnapshot.Holder;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -79,12 +80,67 @@ final class MemoryRevoker {
     if (sumBytes(victims) < remainingBytes) {
       return !isOverdue;
     }
+    revokeVictims(victims, remainingBytes, priority, waitedNanos, nanos);
+    return true;
+  }
+
+  /** Frees {@code missingBytes} of the tenant's limit that has refused {@code request}. */
+  void revokeForQuota(
+      UsageSnapshot usage,
+      MemoryRequest<?> request,
+      MemoryPriority priority,
+      long missingBytes,
+      long waitedNanos,
+      long nanos) {
+    List<Holder> victims = listQuotaVictims(usage, request.query);
+    victims.forEach(victim -> victim.memory().requestIdleSpill());
+    if (waitedNanos >= REVOCATION_DELAY_NANOS) {
+      revokeVictims(victims, missingBytes, priority, waitedNanos, nanos);
+    }
+  }
+
+  /**
+   * Spills and spools the idle client-blocked attempts that exceed {@code share} of their tenant's
+   * limit.
+   */
+  void revokeIdleQuotas(UsageSnapshot usage, double share, long nanos) {
+    Map<MemoryQuota, List<Holder>> victimsByQuota = new LinkedHashMap<>();
+    for (Holder victim :
+        listVictims(usage, holder -> isClientBlocked(holder) && holder.owner().isIdle())) {
+      if (victim.memory().findQuota() instanceof MemoryQuota quota) {
+        victimsByQuota.computeIfAbsent(quota, _ -> new ArrayList<>()).add(victim);
+      }
+    }
+    victimsByQuota.forEach((quota, victims) -> {
+      long excessBytes = sumBytes(victims) - (long) (share * quota.getLimitBytes());
+      if (excessBytes > 0) {
+        for (Holder victim : victims) {
+          excessBytes -= victim.memory().requestIdleSpill();
+        }
+        revokeBytes(victims, excessBytes, nanos);
+      }
+    });
+  }
+
+  /**
+   * Returns the other client-blocked attempts that count toward the limit of the tenant of {@code
+   * query}.
+   */
+  static List<Holder> listQuotaVictims(UsageSnapshot usage, QueryMemory query) {
+    return listVictims(
+        usage,
+        holder ->
+            isClientBlocked(holder)
+                && holder.memory() != query
+                && holder.memory().findQuota() == query.findQuota());
+  }
+
+  private void revokeVictims(
+      List<Holder> victims, long bytes, MemoryPriority priority, long waitedNanos, long nanos) {
     // An idle attempt whose revocation has timed out cannot spool, so no wait would save it.
-    remainingBytes =
+    long remainingBytes =
         abortAttempts(
-            victims,
-            remainingBytes,
-            victim -> hasTimedOut(victim, nanos) && victim.owner().isIdle());
+            victims, bytes, victim -> hasTimedOut(victim, nanos) && victim.owner().isIdle());
     revokeBytes(victims, remainingBytes, nanos);
     if (waitedNanos >= 2 * REVOCATION_DELAY_NANOS) {
       // A spool takes as long as the rest of its query, whereas a restart frees memory at once.
@@ -93,10 +149,10 @@ final class MemoryRevoker {
           remainingBytes,
           nanos);
     }
-    if (priority == MemoryPriority.LIGHT ? isOverdue : waitedNanos >= MAX_WAIT_NANOS) {
+    if (waitedNanos
+        >= (priority == MemoryPriority.LIGHT ? REVOCATION_TIMEOUT_NANOS : MAX_WAIT_NANOS)) {
       abortAttempts(victims, remainingBytes, victim -> hasTimedOut(victim, nanos));
     }
-    return true;
   }
 
   /** Aborts the first accepted {@code victims} that hold {@code bytes}; returns what they lack. */
@@ -193,7 +249,7 @@ final class MemoryRevoker {
     return holder.priority() == MemoryPriority.CLIENT_BLOCKED;
   }
 
-  private static long sumBytes(List<Holder> holders) {
+  static long sumBytes(List<Holder> holders) {
     return holders.stream().mapToLong(Holder::bytes).sum();
   }
 }

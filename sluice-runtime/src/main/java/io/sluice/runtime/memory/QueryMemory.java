@@ -265,6 +265,10 @@ public final class QueryMemory {
             .sum();
   }
 
+  @Nullable MemoryQuota findQuota() {
+    return quota;
+  }
+
   MemoryOwner getOwner() {
     return owner;
   }

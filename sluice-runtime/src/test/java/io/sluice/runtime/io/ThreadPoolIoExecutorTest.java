@@ -81,6 +81,21 @@ class ThreadPoolIoExecutorTest {
   }
 
   @Test
+  void runsBackgroundOperationsBehindThoseThatStayBlocked() throws InterruptedException {
+    Semaphore gate = new Semaphore(0);
+    CountDownLatch finished = new CountDownLatch(1);
+    try (ThreadPoolIoExecutor executor = new ThreadPoolIoExecutor(2)) {
+      executor.execute(null, gate::acquireUninterruptibly);
+      executor.execute(null, gate::acquireUninterruptibly);
+      executor.execute(null, finished::countDown);
+
+      assertThat(finished.await(1, TimeUnit.MINUTES)).isTrue();
+    } finally {
+      gate.release(2);
+    }
+  }
+
+  @Test
   void failureOfAStepIsThrownAfterAllStepsHaveEnded() throws InterruptedException {
     CountDownLatch finished = new CountDownLatch(1);
     AtomicInteger stepCount = new AtomicInteger();

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** The pool has 100 MiB, of which 10 are its reserve. */
@@ -20,6 +21,9 @@ class MemoryArbitratorTest {
   private final ManualLoop loop = new ManualLoop();
   private final MemoryPool pool = new MemoryPool(100 * MEBIBYTE, loop, loop);
   private int attemptCount;
+
+  /** The tenant's limit of the attempts that are created next. */
+  private @Nullable MemoryQuota quota;
 
   /** Runs each scheduled action at the next advance of its clock. */
   private static final class ManualLoop implements EventLoop, Clock {
@@ -60,7 +64,7 @@ class MemoryArbitratorTest {
   /** An admitted attempt, which is younger than all earlier ones. */
   private final class TestAttempt implements MemoryOwner {
     private final long arrivalOrder = attemptCount++;
-    private final QueryMemory memory = pool.createAttemptMemory(this, Long.MAX_VALUE, null);
+    private final QueryMemory memory = pool.createAttemptMemory(this, Long.MAX_VALUE, quota);
     private final MemoryAccount account = memory.createAccount();
     private final String tenant;
     private MemoryPriority priority = MemoryPriority.LIGHT;
@@ -208,9 +212,40 @@ class MemoryArbitratorTest {
     assertThatThrownBy(() -> oldest.account.reserve(4 * MEBIBYTE))
         .isInstanceOf(QueryException.class);
     assertThat(light.memory.requestAdmission(MEBIBYTE / 2)).isCompleted();
-    assertThat(light.requestGrant(20)).isNotDone();
-    loop.advanceMillis(20_000);
+    CompletableFuture<MemoryGrant> grant = light.requestGrant(20);
+    loop.advanceMillis(9_000);
+    assertThat(grant).isNotDone();
+    loop.advanceMillis(2_000);
+    assertThat(grant).isCompletedExceptionally();
     assertThat(oldest.isRevoked).isFalse();
+  }
+
+  @Test
+  void lightRetryStartsWithLessThanAMinimumThatTheOldestAttemptHolds() {
+    new TestAttempt(MemoryPriority.LONG, 85);
+    TestAttempt light = new TestAttempt(MemoryPriority.LIGHT, 0);
+
+    CompletableFuture<QueryMemory> admission = light.memory.requestAdmission(16 * MEBIBYTE);
+    loop.advanceMillis(3_000);
+    assertThat(admission).isNotDone();
+    loop.advanceMillis(2_000);
+    assertThat(admission).isCompleted();
+  }
+
+  @Test
+  void idleCursorLosesItsShareOfTheTenantLimitOnlyToARequestThatNeedsIt() {
+    quota = new MemoryQuota(10 * MEBIBYTE);
+    TestAttempt cursor = new TestAttempt(MemoryPriority.CLIENT_BLOCKED, 8);
+    assertThat(new TestAttempt(MemoryPriority.LIGHT, 0).memory.tryAdmit(MEBIBYTE)).isTrue();
+    loop.advanceMillis(3_000);
+    assertThat(cursor.isAborted).isFalse();
+
+    CompletableFuture<QueryMemory> admission =
+        new TestAttempt(MemoryPriority.LIGHT, 0).memory.requestAdmission(4 * MEBIBYTE);
+    loop.advanceMillis(2_500);
+    assertThat(List.of(cursor.isRevoked, cursor.isAborted)).containsExactly(true, true);
+    cursor.endAttempt();
+    assertThat(admission).isCompleted();
   }
 
   @Test
