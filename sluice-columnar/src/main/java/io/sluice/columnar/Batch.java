@@ -12,6 +12,9 @@ public final class Batch {
   /** The most rows that an operator emits at once. A column of them fits in the L1 cache. */
   public static final int MAX_ROW_COUNT = 2048;
 
+  /** A vector's object and the header of its array. */
+  public static final int VECTOR_OVERHEAD_BYTES = 80;
+
   /** The size at which a producer of long values ends a batch before {@link #MAX_ROW_COUNT}. */
   public static final int TARGET_BYTE_COUNT = 256 * 1024;
 
@@ -128,9 +131,9 @@ public final class Batch {
     return getRetainedBytes() + OBJECT_BYTES * (columns.length + 1L);
   }
 
-  /** Returns the bytes that the vectors' own arrays occupy. */
+  /** Returns the bytes that the vectors and their own arrays occupy. */
   public long getRetainedBytes() {
-    long byteCount = 0;
+    long byteCount = (long) VECTOR_OVERHEAD_BYTES * columns.length;
     for (ColumnVector column : columns) {
       byteCount += column.getRetainedBytes();
     }

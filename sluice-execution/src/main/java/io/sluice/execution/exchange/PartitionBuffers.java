@@ -168,6 +168,7 @@ final class PartitionBuffers {
   private PartitionBuilder prepareBuilder(int partition, int rowCount) {
     PartitionBuilder builder = builders[partition];
     if (builder == null) {
+      memory.reserve((long) Batch.VECTOR_OVERHEAD_BYTES * dictionaries.length);
       builder = new PartitionBuilder(definition.types(), dictionaries);
       builders[partition] = builder;
     } else if (builder.getRowCount() + rowCount > Batch.MAX_ROW_COUNT) {
@@ -182,15 +183,17 @@ final class PartitionBuffers {
   private long flushIfFull(int target, long flushBytes) {
     long usedBytes = 0;
     long retainedBytes = 0;
+    long overheadBytes = 0;
     for (int partition = target; partition < builders.length; partition += targetCount) {
       PartitionBuilder builder = builders[partition];
       if (builder != null) {
         usedBytes += builder.getUsedBytes();
         retainedBytes += builder.viewBatch().getRetainedBytes();
+        overheadBytes += (long) Batch.VECTOR_OVERHEAD_BYTES * dictionaries.length;
       }
     }
     // Capacity far beyond the share remains after skewed or large batches, and is given up.
-    boolean oversized = retainedBytes > 4 * flushBytes;
+    boolean oversized = retainedBytes - overheadBytes > 4 * flushBytes;
     if (usedBytes < flushBytes && !oversized) {
       return retainedBytes;
     }

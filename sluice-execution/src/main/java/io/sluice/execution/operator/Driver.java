@@ -3,6 +3,7 @@ package io.sluice.execution.operator;
 import io.sluice.columnar.Batch;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.io.Clock;
+import io.sluice.runtime.memory.MemoryAccount;
 import io.sluice.runtime.scheduler.Quantum;
 import io.sluice.runtime.scheduler.Task;
 import io.sluice.runtime.scheduler.TaskHandle;
@@ -27,6 +28,9 @@ public final class Driver implements Task, OperatorContext {
   /** The runs after a very wide row in which operators may still copy, hash or encode it. */
   private static final int WIDE_ROW_RUN_COUNT = 64;
 
+  /** The objects that an operator has for one column, whatever its rows. */
+  private static final int BYTES_PER_COLUMN = 256;
+
   private final OperatorTree tree;
   private final QueryContext query;
   private final InstanceId instanceId;
@@ -50,6 +54,9 @@ public final class Driver implements Task, OperatorContext {
 
   /** The permission to advance a source of an overdrawn attempt once; null if none is requested. */
   private @Nullable CompletableFuture<?> continuation;
+
+  /** Holds {@link #BYTES_PER_COLUMN} while the operators are open. */
+  private @Nullable MemoryAccount columnMemory;
 
   private boolean opened;
   private int remainingLongRunCount;
@@ -185,6 +192,9 @@ public final class Driver implements Task, OperatorContext {
     scanFilters = null;
     splitters = null;
     QueryException closeFailure = closeOperators(0);
+    if (columnMemory != null) {
+      columnMemory.releaseAll();
+    }
     hasEnded = true;
     listener.handleInstanceEnd(this, failure != null ? failure : closeFailure);
     return TaskStatus.FINISHED;
@@ -199,6 +209,10 @@ public final class Driver implements Task, OperatorContext {
         if (profile != null) {
           profile.recordFlags(position);
         }
+      }
+      if (!cancelled) {
+        columnMemory = createMemoryAccount();
+        columnMemory.reserve(BYTES_PER_COLUMN * tree.getColumnCount());
       }
     }
   }

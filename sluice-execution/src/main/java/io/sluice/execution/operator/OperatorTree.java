@@ -14,11 +14,14 @@ public final class OperatorTree {
   private final int[] parents;
   private final int[][] inputs;
   private final int[] subtreeEnds;
+  private final long columnCount;
 
   /** Compiles each node under {@code root} with {@code compiler}, and puts {@code sink} on top. */
   public OperatorTree(
       OperatorFactory sink, PlanNode root, Function<PlanNode, OperatorFactory> compiler) {
-    int operatorCount = listNodes(root).size() + 1;
+    List<PlanNode> nodes = listNodes(root);
+    int operatorCount = nodes.size() + 1;
+    columnCount = nodes.stream().mapToLong(node -> node.getOutputTypes().size()).sum();
     factories = new OperatorFactory[operatorCount];
     parents = new int[operatorCount];
     inputs = new int[operatorCount][];
@@ -37,6 +40,11 @@ public final class OperatorTree {
 
   public int getOperatorCount() {
     return factories.length;
+  }
+
+  /** Returns the sum of the operators' output columns. */
+  long getColumnCount() {
+    return columnCount;
   }
 
   OperatorFactory getFactory(int position) {

@@ -67,6 +67,7 @@ public final class SluiceNode implements AutoCloseable {
   private SluiceNode(NodeOptions options, ArrayDeque<AutoCloseable> resources) throws IOException {
     this.options = options;
     this.resources = resources;
+    LOGGER.atInfo().addKeyValue("node_id", options.getNodeId()).log("node starting");
     resources.push(lockStateDirectory(options.stateDirectory));
     Files.deleteIfExists(options.stateDirectory.resolve(ABORT_DRAIN_FILE_NAME));
     if (options.common.hasQueryLog && options.role.isCoordinator()) {

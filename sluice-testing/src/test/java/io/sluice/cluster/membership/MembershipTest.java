@@ -54,6 +54,26 @@ class MembershipTest {
   }
 
   @Test
+  void addsUpPausesThatFollowEachOther() {
+    FailureDetector detector = new FailureDetector();
+    for (int pauseCount = 1; pauseCount <= 3; pauseCount++) {
+      assertThat(detector.isIntermittent()).isFalse();
+      detector.recordProbe();
+      for (int tick = 0; tick < 60; tick++) {
+        detector.recordTick();
+      }
+      detector.recordAnswer();
+      detector.recordTick();
+    }
+    assertThat(detector.isIntermittent()).isTrue();
+
+    for (int tick = 0; tick < 40; tick++) {
+      detector.recordTick();
+    }
+    assertThat(detector.isIntermittent()).isFalse();
+  }
+
+  @Test
   void suspectsLaterAfterASlowRoundTripButNotAfterAPause() {
     FailureDetector detector = new FailureDetector();
     assertThat(countTicksToSuspicion(detector, 10)).isEqualTo(6);

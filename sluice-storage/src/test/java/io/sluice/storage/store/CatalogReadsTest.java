@@ -1,0 +1,72 @@
+package io.sluice.storage.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class CatalogReadsTest {
+  private static final List<Integer> FILES = IntStream.range(0, 200).boxed().toList();
+
+  @Test
+  void boundsTheReadsOfStalledTablesAndServesAnotherOne() {
+    int stalledTableCount = CatalogReads.BASE_PERMIT_COUNT + 8;
+    CompletableFuture<Boolean> stallEnd = new CompletableFuture<>();
+    Semaphore stalledTables = new Semaphore(0);
+    AtomicInteger startedCount = new AtomicInteger();
+    try (ExecutorService refreshes = Executors.newVirtualThreadPerTaskExecutor()) {
+      try {
+        for (int table = 0; table < stalledTableCount; table++) {
+          refreshes.execute(() ->
+              FILES.stream()
+                  .gather(
+                      CatalogReads.mapReads(
+                          96,
+                          file -> {
+                            startedCount.incrementAndGet();
+                            stalledTables.release(file == 0 ? 1 : 0);
+                            return stallEnd.join();
+                          }))
+                  .forEach(_ -> {}));
+        }
+        stalledTables.acquireUninterruptibly(stalledTableCount);
+
+        assertThat(FILES.stream().gather(CatalogReads.mapReads(96, file -> file))).isEqualTo(FILES);
+        assertThat(startedCount)
+            .hasValueLessThanOrEqualTo(stalledTableCount + CatalogReads.EXTRA_PERMIT_COUNT);
+      } finally {
+        stallEnd.complete(true);
+      }
+    }
+  }
+
+  @Test
+  void throwsTheFirstFailureOnceNoReadIsRunning() {
+    IllegalStateException failure = new IllegalStateException("expected by the test");
+    AtomicInteger runningCount = new AtomicInteger();
+
+    assertThatThrownBy(() ->
+            FILES.stream()
+                .gather(
+                    CatalogReads.mapReads(
+                        96,
+                        file -> {
+                          if (file == 100) {
+                            throw failure;
+                          }
+                          runningCount.incrementAndGet();
+                          Thread.yield();
+                          return runningCount.decrementAndGet();
+                        }))
+                .toList())
+        .isSameAs(failure);
+    assertThat(runningCount).hasValue(0);
+  }
+}
