@@ -383,7 +383,9 @@ public final class MemoryArbitrator {
   }
 
   private static ReservationKind selectKind(MemoryRequest<?> request, MemoryPriority priority) {
-    return request instanceof MemoryRequest.Admission && priority != MemoryPriority.LIGHT
+    return request instanceof MemoryRequest.Admission admission
+            && !admission.isReduced
+            && priority != MemoryPriority.LIGHT
         ? ReservationKind.DEFERRABLE
         : ReservationKind.QUEUED;
   }

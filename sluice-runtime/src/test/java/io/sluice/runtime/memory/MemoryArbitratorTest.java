@@ -223,7 +223,7 @@ class MemoryArbitratorTest {
   @Test
   void lightRetryStartsWithLessThanAMinimumThatTheOldestAttemptHolds() {
     new TestAttempt(MemoryPriority.LONG, 85);
-    TestAttempt light = new TestAttempt(MemoryPriority.LIGHT, 0);
+    TestAttempt light = new TestAttempt(MemoryPriority.SHORT, 0);
 
     CompletableFuture<QueryMemory> admission = light.memory.requestAdmission(16 * MEBIBYTE);
     loop.advanceMillis(3_000);
