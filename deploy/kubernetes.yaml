@@ -90,7 +90,8 @@ spec:
         - name: data
           persistentVolumeClaim: {claimName: sluice-data, readOnly: true}
         - name: state
-          emptyDir: {sizeLimit: 2Gi}
+          # A quarter of SLUICE_MAX_SPILL_SIZE for unread results, and 2Gi for the logs.
+          emptyDir: {sizeLimit: 12Gi}
 ---
 apiVersion: apps/v1
 kind: StatefulSet

@@ -25,7 +25,7 @@ TENANT_COUNT, ROWS_PER_TENANT = 100, 10_000
 AMOUNTS = np.random.default_rng(1).integers(1 << 40, size=(TENANT_COUNT, ROWS_PER_TENANT))
 # Without the optimizing compiler, workers are ready soon.
 OPTIONS = ("--workers", "3", "--coordinators", "2", "--failure-domain", "a,b,c", "--threads", "1", "--memory", "256MB",
-           "--session-drain-timeout=40s", "--java-options=-XX:TieredStopAtLevel=1")
+           "--java-options=-XX:TieredStopAtLevel=1")
 
 
 def run_queries(cluster: Cluster, secrets: Path, stop_event: threading.Event) -> list[str]:

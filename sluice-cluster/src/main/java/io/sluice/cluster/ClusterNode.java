@@ -212,6 +212,11 @@ public final class ClusterNode implements AutoCloseable {
     node.startDraining();
   }
 
+  /** See {@link Node#announceStop}. */
+  public void announceStop() {
+    node.announceStop();
+  }
+
   /** See {@link Node#refuseQueries}. */
   public void refuseQueries() {
     node.refuseQueries();

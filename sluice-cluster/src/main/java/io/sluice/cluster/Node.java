@@ -44,6 +44,7 @@ public final class Node implements NodeMonitor {
   private final @Nullable Coordinator coordinator;
   private final @Nullable Worker worker;
   private volatile Supplier<List<ConfigStatus>> configStatuses = List::of;
+  private volatile boolean isStopping;
 
   /**
    * Starts a node, which joins its coordinators in the background.
@@ -161,7 +162,13 @@ public final class Node implements NodeMonitor {
 
   /** Reports that the node is not ready, and stops taking attempts. Running ones continue. */
   public void startDraining() {
+    announceStop();
     sessions.startDraining();
+  }
+
+  /** Makes a coordinator report that it is not ready, while its worker still takes attempts. */
+  public void announceStop() {
+    isStopping = true;
   }
 
   /** Refuses further queries of clients. Those that have begun continue. */
@@ -196,16 +203,22 @@ public final class Node implements NodeMonitor {
   @Override
   public Health getHealth() {
     int fillPercent = sessions.measureUsage().getFillPercent();
+    List<String> refusedParts =
+        configStatuses.get().stream()
+            .filter(status -> status.errorMessage() != null)
+            .map(ConfigStatus::part)
+            .toList();
     if (coordinator == null) {
-      return new Health(sessions.isReady(), false, 0, fillPercent, 0);
+      return new Health(sessions.isReady(), false, 0, fillPercent, 0, refusedParts);
     }
     Health health = coordinator.getHealth();
     return new Health(
-        sessions.hasWarmedUp() && !sessions.isDraining() && health.isReady(),
+        sessions.hasWarmedUp() && !isStopping && health.isReady(),
         health.isCatalogLoaded(),
         health.activeWorkerCount(),
         fillPercent,
-        health.halvedPercent());
+        health.halvedPercent(),
+        refusedParts);
   }
 
   @Override

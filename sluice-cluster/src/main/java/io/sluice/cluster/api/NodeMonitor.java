@@ -13,13 +13,16 @@ public interface NodeMonitor {
    * @param activeWorkerCount the workers to which this coordinator sends queries
    * @param fillPercent see {@link NodeSnapshot}
    * @param halvedPercent how far each half of an upgrade has stored all units
+   * @param refusedConfigParts the parts of the shared configuration whose current files are not in
+   *     force
    */
   record Health(
       boolean isReady,
       boolean isCatalogLoaded,
       int activeWorkerCount,
       int fillPercent,
-      int halvedPercent) {}
+      int halvedPercent,
+      List<String> refusedConfigParts) {}
 
   /** One Prometheus sample. It is a counter if its name ends in {@code _total}, else a gauge. */
   record Metric(String name, String help, double value, Map<String, String> labels) {

@@ -19,10 +19,17 @@ public record UpgradeHalves(Set<Long> firstHashes) {
 
   public static UpgradeHalves fromFirstHalf(Collection<String> nodeIds) {
     return new UpgradeHalves(
-        nodeIds.stream().map(Member::computePlacementHash).collect(Collectors.toSet()));
+        nodeIds.stream()
+            .map(String::strip)
+            .filter(id -> !id.isEmpty())
+            .map(Member::computePlacementHash)
+            .collect(Collectors.toSet()));
   }
 
-  /** Returns how far each half has stored all units. It is 100 only once they have. */
+  /**
+   * Returns how far each half has stored all units. It is 100 only once they have, and only if all
+   * ids are those of workers.
+   */
   public int computeHalvedPercent(ClusterView view) {
     List<Member> workers = view.listJoinedWorkers();
     if (!isActive() || workers.isEmpty()) {
@@ -30,7 +37,11 @@ public record UpgradeHalves(Set<Long> firstHashes) {
     }
     double fillShare =
         workers.stream().mapToDouble(worker -> worker.getUsage().fillShare()).average().orElse(0);
-    return isHalved(view.workers().getMap())
+    PlacementMap map = view.workers().getMap();
+    // A misspelled id leaves its worker in the second half, although it stops with the first.
+    return map.getWorkerHashes().containsAll(firstHashes)
+            && (map.getWorkerHashes().size() == 1 || spansBothHalves(map.getWorkerHashes()))
+            && isHalved(map)
             && workers.stream().allMatch(worker -> !worker.isCatchingUp())
         ? 100
         : (int) (99 * fillShare);

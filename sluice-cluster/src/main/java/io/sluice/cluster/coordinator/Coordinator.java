@@ -220,7 +220,8 @@ public final class Coordinator implements QueryService {
         true,
         workerCount,
         100,
-        balancer.getHalves().computeHalvedPercent(view));
+        balancer.getHalves().computeHalvedPercent(view),
+        List.of());
   }
 
   public List<NodeMonitor.Metric> collectMetrics() {

@@ -206,6 +206,8 @@ final class ClusterCommand {
             .asCommandLineList()
             .getLast()
             .getCommand();
+    command.options.common.profile =
+        ClusterOptions.chooseProfile(node.role(), command.options.common);
     return node.replaceJvmOptions(command.createJvmOptions());
   }
 

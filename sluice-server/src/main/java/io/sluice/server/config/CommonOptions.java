@@ -167,14 +167,15 @@ public final class CommonOptions {
 
   /**
    * Spares clients the error of a stopping coordinator, but only if their pools replace connections
-   * within this time. It is off because any other session just delays the stop. Set it together
-   * with the pools' lifetime (journal/upgrades.md).
+   * within this time. Any other session just delays the stop, so by default only a roll or an
+   * upgrade has one (journal/upgrades.md).
    */
   @Option(
       names = "--session-drain-timeout",
       paramLabel = "DURATION",
-      description = "Part of a drain in which open sessions may start queries. Default: 0s.")
-  public Duration sessionDrainTimeout = Duration.ZERO;
+      description =
+          "Part of a drain in which open sessions may start queries. Default: 40s in `cluster roll` and `cluster upgrade`, else 0s.")
+  public @Nullable Duration sessionDrainTimeout;
 
   @Option(
       names = "--log-level",

@@ -123,6 +123,7 @@ final class RequestRouter {
       int fillPercent,
       int halvedPercent,
       int degradedPercent,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> refusedConfigParts,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String clusterId) {}
 
   private void sendHealth(boolean requiresReadiness, Response response) {
@@ -141,6 +142,7 @@ final class RequestRouter {
             health.fillPercent(),
             health.halvedPercent(),
             context.statistics().getDegradedPercent(),
+            health.refusedConfigParts(),
             System.getProperty(NodeOptions.CLUSTER_ID_PROPERTY)));
   }
 

@@ -167,8 +167,7 @@ public final class ClusterOptions {
         common.listenAddress.isAnyLocalAddress()
             ? InetAddress.getLoopbackAddress()
             : common.listenAddress;
-    CommonOptions.Profile profile =
-        role == NodeRole.COORDINATOR ? CommonOptions.Profile.STANDARD : common.profile;
+    CommonOptions.Profile profile = chooseProfile(role, common);
     return new NodeDefinition(
         nodeId,
         role,
@@ -203,6 +202,11 @@ public final class ClusterOptions {
       return SMALL_PROFILE_CAP;
     }
     return MemoryLayout.computeDefaultCap(role == NodeRole.WORKER ? workerCount : coordinatorCount);
+  }
+
+  /** A local cluster's {@code --profile} is for its many workers. */
+  public static CommonOptions.Profile chooseProfile(NodeRole role, CommonOptions common) {
+    return role == NodeRole.COORDINATOR ? CommonOptions.Profile.STANDARD : common.profile;
   }
 
   private void validateOptions() {

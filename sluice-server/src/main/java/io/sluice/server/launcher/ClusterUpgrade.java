@@ -1,5 +1,6 @@
 package io.sluice.server.launcher;
 
+import io.sluice.server.config.ConfigurationException;
 import io.sluice.server.config.DurableFiles;
 import io.sluice.server.node.SluiceNode;
 import java.io.IOException;
@@ -28,6 +29,12 @@ public record ClusterUpgrade(
   }
 
   public void upgradeCluster() throws IOException, InterruptedException {
+    try (var _ = cluster.lockMaintenance()) {
+      upgradeNodes();
+    }
+  }
+
+  private void upgradeNodes() throws IOException, InterruptedException {
     List<NodeDefinition> nodes =
         cluster.listDefinitions().stream()
             .map(upgradeDefinition)
@@ -45,21 +52,40 @@ public record ClusterUpgrade(
     List<NodeDefinition> coordinators =
         nodes.stream().filter(node -> node.role().isCoordinator()).toList();
 
-    // After an upgrade that has stopped halfway, the first half may be unable to become ready.
-    if (!Files.exists(cluster.getUpgradeMarker())) {
+    cluster.checkJvmOptions(nodes);
+    if (Files.exists(cluster.getUpgradeMarker())) {
+      // A half that does not serve may be unable to become ready, and the other must not stop
+      // first.
+      boolean isSwapped = isServing(first) && !isServing(second);
+      restartHalves(isSwapped ? second : first, isSwapped ? first : second);
+    } else {
       restart.waitUntilReady(nodes);
-      divideUnits(coordinators, first.workers);
+      try {
+        divideUnits(coordinators, first.workers);
+      } catch (ConfigurationException failure) {
+        cluster.deleteUpgradeFiles();
+        throw failure;
+      }
       Files.createFile(cluster.getUpgradeMarker());
+      restartHalves(first, second);
     }
+    restart.waitUntilRestarted(nodes);
+    cluster.deleteUpgradeFiles();
+    restart.printProgress("all nodes run this build and are ready");
+  }
+
+  private void restartHalves(Half first, Half second) throws IOException, InterruptedException {
     restart.restartGroup("first half", first.workers);
     restart.restartGroup("first half", first.coordinators);
     restart.waitUntilReady(first.listNodes());
     // The queries of draining coordinators still need workers of their own version.
     restart.restartGroup("second half", second.coordinators);
     restart.restartGroup("second half", second.workers);
-    restart.waitUntilRestarted(nodes);
-    cluster.deleteUpgradeFiles();
-    restart.printProgress("all nodes run this build and are ready");
+  }
+
+  private static boolean isServing(Half half) {
+    return half.listNodes().stream()
+        .allMatch(node -> NodeHealth.fetchHealth(node).filter(NodeHealth::isReady).isPresent());
   }
 
   private void divideUnits(List<NodeDefinition> coordinators, List<NodeDefinition> firstWorkers)

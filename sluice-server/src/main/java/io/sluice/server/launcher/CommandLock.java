@@ -16,6 +16,7 @@ import java.time.Duration;
  */
 final class CommandLock implements Closeable {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+  private static final String NODE_LOCK_NAME = "cluster.lock";
 
   private final FileChannel channel;
 
@@ -25,13 +26,19 @@ final class CommandLock implements Closeable {
 
   /** Waits for the lock of all nodes. */
   static CommandLock lockCluster(Path stateDirectory) throws IOException, InterruptedException {
-    return lockRange(stateDirectory, 0, Long.MAX_VALUE);
+    return lockRange(stateDirectory.resolve(NODE_LOCK_NAME), 0, Long.MAX_VALUE);
   }
 
   /** Waits for the lock of the node with {@code nodeId}. */
   static CommandLock lockNode(Path stateDirectory, String nodeId)
       throws IOException, InterruptedException {
-    return lockRange(stateDirectory, Integer.toUnsignedLong(nodeId.hashCode()), 1);
+    return lockRange(
+        stateDirectory.resolve(NODE_LOCK_NAME), Integer.toUnsignedLong(nodeId.hashCode()), 1);
+  }
+
+  /** Waits for the lock that a roll or an upgrade holds through all its steps. */
+  static CommandLock lockMaintenance(Path stateDirectory) throws IOException, InterruptedException {
+    return lockRange(stateDirectory.resolve("maintenance.lock"), 0, 1);
   }
 
   @Override
@@ -39,10 +46,9 @@ final class CommandLock implements Closeable {
     channel.close();
   }
 
-  private static CommandLock lockRange(Path stateDirectory, long position, long size)
+  private static CommandLock lockRange(Path file, long position, long size)
       throws IOException, InterruptedException {
-    CommandLock lock =
-        new CommandLock(FileChannel.open(stateDirectory.resolve("cluster.lock"), CREATE, WRITE));
+    CommandLock lock = new CommandLock(FileChannel.open(file, CREATE, WRITE));
     try {
       while (!lock.tryLockRange(position, size)) {
         Thread.sleep(POLL_INTERVAL);

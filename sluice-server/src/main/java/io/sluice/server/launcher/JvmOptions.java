@@ -43,6 +43,11 @@ public final class JvmOptions {
   /** The system property in which {@code bin/sluice} names the directory that holds lib/. */
   static final String BUILD_PROPERTY = "sluice.build";
 
+  /**
+   * Plans are processed recursively, up to the depth of NestingLimit. Only used pages are resident.
+   */
+  static final String STACK_SIZE_OPTION = "-Xss16m";
+
   private JvmOptions() {}
 
   static String getJavaExecutable() {
@@ -61,9 +66,7 @@ public final class JvmOptions {
         "--sun-misc-unsafe-memory-access=allow",
         "-Xmx" + layout.heapBytes() / ByteSize.MEBIBYTE + "m",
         "-XX:MaxDirectMemorySize=" + layout.directBytes(),
-        // Plans are processed recursively, up to the depth of NestingLimit. Only used pages are
-        // resident.
-        "-Xss16m",
+        STACK_SIZE_OPTION,
         "-XX:+UseCompactObjectHeaders",
         "-XX:+ExitOnOutOfMemoryError",
         "-XX:-UsePerfData",

@@ -10,10 +10,12 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -104,7 +106,9 @@ public final class LocalCluster {
       stopNodes(listNodes(), STOP_DRAIN_TIMEOUT);
     } else if (Files.exists(getDefinitionFile())) {
       try (var _ = CommandLock.lockCluster(stateDirectory)) {
-        removeNodes();
+        stopNodes(listNodes(), STOP_DRAIN_TIMEOUT);
+        checkNoUnrecordedNode();
+        Files.deleteIfExists(getDefinitionFile());
       }
     }
   }
@@ -136,9 +140,28 @@ public final class LocalCluster {
         node.checkStartable(START_TIMEOUT);
       }
       writeDefinitions(List.copyOf(definitionsById.values()));
+      for (NodeProcess node : nodes) {
+        Files.writeString(node.resolveFile(SluiceNode.ROLLING_FILE_NAME), "");
+      }
       stopNodes(nodes, definitions.getFirst().findDrainTimeout());
       definitions.forEach(LocalCluster::checkNoOtherNodeAnswers);
       var _ = startProcesses(nodes);
+    }
+  }
+
+  /** Waits until no other roll or upgrade runs, whose definitions this one would overwrite. */
+  CommandLock lockMaintenance() throws IOException, InterruptedException {
+    var _ = listDefinitions();
+    return CommandLock.lockMaintenance(stateDirectory);
+  }
+
+  /** Throws unless the JVM accepts the options of all {@code definitions}. */
+  void checkJvmOptions(List<NodeDefinition> definitions) throws IOException, InterruptedException {
+    Set<List<String>> checkedOptions = new HashSet<>();
+    for (NodeDefinition definition : definitions) {
+      if (checkedOptions.add(definition.jvmOptions())) {
+        getProcess(definition).checkJvmOptions(START_TIMEOUT);
+      }
     }
   }
 
@@ -169,6 +192,20 @@ public final class LocalCluster {
             new ConfigurationException(
                 "--node=%s is not a node of --state-directory=%s"
                     .formatted(nodeId, stateDirectory)));
+  }
+
+  private void checkNoUnrecordedNode() {
+    for (NodeProcess node : listNodes()) {
+      if (node.hasUnrecordedProcess()) {
+        throw new ConfigurationException(
+            "node %s still answers at port %d, but %s is of another `cluster start`, as after a restored backup; end the processes that have -Dsluice.pid.file below %s"
+                .formatted(
+                    node.getDefinition().nodeId(),
+                    node.getDefinition().httpPort(),
+                    getDefinitionFile(),
+                    stateDirectory));
+      }
+    }
   }
 
   private void removeNodes() throws IOException, InterruptedException {

@@ -6,6 +6,7 @@ import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
 import java.net.URISyntaxException;
+import java.util.List;
 import java.util.Optional;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -43,6 +44,10 @@ record NodeHealth(JsonNode body) {
   boolean hasWorkers(long workerCount) {
     return body.path("catalog_loaded").asBoolean(false)
         && body.path("active_worker_count").asInt(0) >= workerCount;
+  }
+
+  List<String> listRefusedConfigParts() {
+    return body.path("refused_config_parts").valueStream().map(JsonNode::asString).toList();
   }
 
   int getFillPercent() {

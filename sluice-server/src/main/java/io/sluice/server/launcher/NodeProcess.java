@@ -19,6 +19,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The process of one node of a local cluster, tracked through a pid file. */
@@ -33,6 +36,11 @@ public final class NodeProcess {
   /** Runs its arguments after a line of input, and exits if its parent ends before sending one. */
   private static final List<String> START_GATE =
       List.of("/bin/sh", "-c", "read -r line && exec \"$@\" </dev/null", "sh");
+
+  /** A second JVM with such an option would take a port, a file or the heap of the running node. */
+  private static final Pattern SHARED_RESOURCE_OPTION =
+      Pattern.compile(
+          "^(@|-agent|-javaagent|-Xrun|-Xlog|-Dcom\\.sun\\.management|-XX:(\\+AlwaysPreTouch|.*(Flight|Log|Dump|Archive.*Exit|AOT.*Output|Flags=|VMOptionsFile)))");
 
   private final NodeDefinition definition;
   private final Path directory;
@@ -126,7 +134,9 @@ public final class NodeProcess {
     Optional<ProcessHandle> process = findProcess();
     checkEnvironment(process.map(NodeProcess::readVariableNames).orElse(List.of()));
     if (process.isPresent()) {
+      checkJvmOptions(timeout);
       checkConfiguration(timeout);
+      checkReloadedConfiguration();
     }
   }
 
@@ -155,10 +165,31 @@ public final class NodeProcess {
         .toList();
   }
 
-  /**
-   * Has the node's own release validate its options and files. The node's JVM options are omitted,
-   * because they may name ports and files that the running process uses.
-   */
+  /** A start binds the views without an earlier version, and so accepts what a reload refuses. */
+  private void checkReloadedConfiguration() {
+    List<String> parts =
+        NodeHealth.fetchHealth(definition)
+            .map(NodeHealth::listRefusedConfigParts)
+            .orElse(List.of());
+    if (!parts.isEmpty()) {
+      throw new ConfigurationException(
+          "node %s is not restarted: it has refused the current files of parts=%s; see system.configuration"
+              .formatted(definition.nodeId(), parts));
+    }
+  }
+
+  /** Throws if the JVM rejects the node's options. */
+  void checkJvmOptions(Duration timeout) throws IOException, InterruptedException {
+    List<String> command = new ArrayList<>(List.of(JvmOptions.getJavaExecutable()));
+    definition.jvmOptions().stream()
+        .filter(SHARED_RESOURCE_OPTION.asPredicate().negate())
+        .forEach(command::add);
+    command.add("-version");
+    runCheck(
+        new ProcessBuilder(command).directory(new File(definition.workingDirectory())), timeout);
+  }
+
+  /** Has the node's own release validate its options and files, in a small JVM. */
   private void checkConfiguration(Duration timeout) throws IOException, InterruptedException {
     ProcessBuilder builder =
         createProcessBuilder(
@@ -168,6 +199,7 @@ public final class NodeProcess {
                 "-XX:TieredStopAtLevel=1",
                 "-XX:-UsePerfData",
                 "-Xmx1g",
+                JvmOptions.STACK_SIZE_OPTION,
                 "--add-modules=jdk.incubator.vector",
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow",
@@ -175,8 +207,22 @@ public final class NodeProcess {
                 "-cp",
                 definition.findClassPath()));
     builder.command().add("--print-jvm-options");
-    Process process = builder.redirectOutput(ProcessBuilder.Redirect.DISCARD).start();
+    runCheck(builder, timeout);
+  }
+
+  private void runCheck(ProcessBuilder builder, Duration timeout)
+      throws IOException, InterruptedException {
+    Process process = builder.redirectErrorStream(true).start();
     try {
+      // The process would block on a full pipe.
+      CompletableFuture<String> output =
+          CompletableFuture.supplyAsync(
+              () ->
+                  process
+                      .inputReader(StandardCharsets.UTF_8)
+                      .lines()
+                      .collect(Collectors.joining("\n")),
+              Thread::startVirtualThread);
       if (!process.waitFor(timeout)) {
         throw new ConfigurationException(
             "node %s is not restarted: its configuration has not loaded after %d s"
@@ -185,14 +231,20 @@ public final class NodeProcess {
       if (process.exitValue() != 0) {
         throw new ConfigurationException(
             "node %s is not restarted: it would fail to start:%n%s"
-                .formatted(
-                    definition.nodeId(),
-                    new String(process.getErrorStream().readAllBytes(), StandardCharsets.UTF_8)
-                        .strip()));
+                .formatted(definition.nodeId(), output.join().strip()));
       }
     } finally {
       process.destroyForcibly();
     }
+  }
+
+  /**
+   * Returns whether a process of another start uses the node's directory and answers at its port.
+   */
+  boolean hasUnrecordedProcess() {
+    return ProcessHandle.allProcesses()
+            .anyMatch(process -> readArguments(process.pid()).anyMatch(this::isMarker))
+        && NodeHealth.fetchFromPort(definition).isPresent();
   }
 
   /** Creates or deletes the file that makes the node end its drain, if the directory permits it. */

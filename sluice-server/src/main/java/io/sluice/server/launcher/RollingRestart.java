@@ -52,7 +52,13 @@ public final class RollingRestart {
 
   /** Restarts the workers by failure domain, and then each coordinator. */
   public void rollCluster(int maxUnavailablePercent) throws IOException, InterruptedException {
-    List<NodeDefinition> nodes = cluster.listDefinitions();
+    try (var _ = cluster.lockMaintenance()) {
+      rollNodes(cluster.listDefinitions(), maxUnavailablePercent);
+    }
+  }
+
+  private void rollNodes(List<NodeDefinition> nodes, int maxUnavailablePercent)
+      throws IOException, InterruptedException {
     List<NodeDefinition> workers = nodes.stream().filter(node -> node.role().isWorker()).toList();
     List<List<NodeDefinition>> groups =
         divideDomains(

@@ -3,6 +3,7 @@ package io.sluice.server.node;
 import io.sluice.cluster.ClusterNode;
 import io.sluice.cluster.ClusterNodeConfig;
 import io.sluice.cluster.balance.UpgradeHalves;
+import io.sluice.cluster.config.NodeRole;
 import io.sluice.cluster.config.NodeSettings;
 import io.sluice.columnar.time.ZoneDatabase;
 import io.sluice.runtime.error.QueryException;
@@ -33,6 +34,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -55,6 +57,10 @@ public final class SluiceNode implements AutoCloseable {
   /** A file of this name in a coordinator's state directory lists the first half of an upgrade. */
   public static final String UPGRADE_HALF_FILE_NAME = "upgrade-half";
 
+  /** A file of this name in the state directory marks a drain as a step of a roll or an upgrade. */
+  public static final String ROLLING_FILE_NAME = "rolling";
+
+  private static final Duration ROLLING_SESSION_TIMEOUT = Duration.ofSeconds(40);
   private static final int ABORT_POLL_INTERVAL_MILLIS = 100;
 
   private final NodeOptions options;
@@ -70,6 +76,7 @@ public final class SluiceNode implements AutoCloseable {
     LOGGER.atInfo().addKeyValue("node_id", options.getNodeId()).log("node starting");
     resources.push(lockStateDirectory(options.stateDirectory));
     Files.deleteIfExists(options.stateDirectory.resolve(ABORT_DRAIN_FILE_NAME));
+    Files.deleteIfExists(options.stateDirectory.resolve(ROLLING_FILE_NAME));
     if (options.common.hasQueryLog && options.role.isCoordinator()) {
       LogConfigurator.openQueryLog(options.stateDirectory.resolve("queries.jsonl"));
       resources.push(LogConfigurator::closeQueryLog);
@@ -133,7 +140,7 @@ public final class SluiceNode implements AutoCloseable {
       var _ = readSettings(options, liveConfig);
       if (options.common.securityDirectory != null) {
         NodeCertificates certificates =
-            NodeCertificates.loadCertificates(
+            NodeCertificates.loadWorkingCertificates(
                 new SecurityDirectory(options.common.securityDirectory));
         try (ClusterSecurity security =
             ClusterSecurity.loadSecurity(
@@ -164,7 +171,12 @@ public final class SluiceNode implements AutoCloseable {
   public void drainAndClose() {
     LOGGER.info("node draining");
     ports.startDraining();
-    cluster.startDraining();
+    if (options.role == NodeRole.BOTH) {
+      // Its open sessions may have no other worker of their protocol version.
+      cluster.announceStop();
+    } else {
+      cluster.startDraining();
+    }
     try {
       waitForDrain();
     } catch (InterruptedException _) {
@@ -182,8 +194,9 @@ public final class SluiceNode implements AutoCloseable {
   private void waitForDrain() throws InterruptedException {
     CommonOptions common = options.common;
     var drain =
-        new NodeDrain(common.drainTimeout, common.sessionDrainTimeout, common.stalledDrainTimeout);
+        new NodeDrain(common.drainTimeout, chooseSessionTimeout(), common.stalledDrainTimeout);
     BooleanSupplier isAborted = watchAbortFile();
+    boolean isWorkerDraining = options.role != NodeRole.BOTH;
     long startNanos = System.nanoTime();
     long progressCount = ports.countClientProgress();
     while (!isAborted.getAsBoolean()) {
@@ -198,13 +211,32 @@ public final class SluiceNode implements AutoCloseable {
               progressCount != previousProgressCount || !cluster.isWorkerClientBlocked());
       switch (drain.advancePhase(Duration.ofNanos(System.nanoTime() - startNanos), status)) {
         case SERVING_SESSIONS -> {}
-        case FINISHING_QUERIES -> cluster.refuseQueries();
+        case FINISHING_QUERIES -> {
+          cluster.refuseQueries();
+          if (!isWorkerDraining) {
+            isWorkerDraining = true;
+            cluster.startDraining();
+          }
+        }
         case ENDED -> {
           return;
         }
       }
       Thread.sleep(NodeDrain.POLL_INTERVAL);
     }
+  }
+
+  /** Looks for the file on another thread, so that a stalled disk cannot prolong the drain. */
+  private Duration chooseSessionTimeout() {
+    if (options.common.sessionDrainTimeout != null) {
+      return options.common.sessionDrainTimeout;
+    }
+    Path file = options.stateDirectory.resolve(ROLLING_FILE_NAME);
+    return CompletableFuture.supplyAsync(() -> Files.exists(file), startScheduler("sluice-drain"))
+            .completeOnTimeout(false, 1, TimeUnit.SECONDS)
+            .join()
+        ? ROLLING_SESSION_TIMEOUT
+        : Duration.ZERO;
   }
 
   /** Polls on another thread, so that a stalled disk cannot prolong the drain. */

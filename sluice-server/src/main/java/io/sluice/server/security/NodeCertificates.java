@@ -42,6 +42,13 @@ public record NodeCertificates(
     }
   }
 
+  /** Also throws if a node with these files cannot connect to itself. */
+  public static NodeCertificates loadWorkingCertificates(SecurityDirectory files) {
+    NodeCertificates loaded = loadCertificates(files);
+    files.checkInternalHandshake(loaded.internalServerContext, loaded.internalClientContext);
+    return loaded;
+  }
+
   /**
    * Returns the source of the current version. Changed files replace it only if a node with them
    * can connect to itself, which it cannot between the changes of a certificate and its key.
@@ -52,14 +59,9 @@ public record NodeCertificates(
     FileReloader.loadAndWatch(
         files.listCertificateFiles(),
         executor,
-        () -> {
-          NodeCertificates loaded = loadCertificates(files);
-          if (current.get() != null) {
-            files.checkInternalHandshake(
-                loaded.internalServerContext, loaded.internalClientContext);
-          }
-          current.set(loaded);
-        });
+        () ->
+            current.set(
+                current.get() == null ? loadCertificates(files) : loadWorkingCertificates(files)));
     return () -> Objects.requireNonNull(current.get());
   }
 

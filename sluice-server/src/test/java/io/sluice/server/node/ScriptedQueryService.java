@@ -308,7 +308,7 @@ public final class ScriptedQueryService implements QueryService, NodeMonitor {
 
   @Override
   public Health getHealth() {
-    return new Health(true, true, 1, 100, 0);
+    return new Health(true, true, 1, 100, 0, List.of());
   }
 
   @Override

@@ -9,6 +9,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -62,7 +63,7 @@ class CatalogReadsTest {
                             throw failure;
                           }
                           runningCount.incrementAndGet();
-                          Thread.yield();
+                          LockSupport.parkNanos(1_000_000);
                           return runningCount.decrementAndGet();
                         }))
                 .toList())

@@ -7,6 +7,7 @@ import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 
 class ExclusiveReadTest {
@@ -21,7 +22,7 @@ class ExclusiveReadTest {
             read.runRead(() -> {
               Thread thread = Thread.ofPlatform().start(waiter);
               while (thread.getState() != Thread.State.TIMED_WAITING) {
-                Thread.yield();
+                LockSupport.parkNanos(1_000_000);
               }
               throw ioError;
             }))
