@@ -279,7 +279,9 @@ public final class EvaluationContext implements CallBudget {
 
   /** Rethrows {@code exception} unless it was caused by the value of a row. */
   void rethrowResourceError(QueryException exception) {
-    if (exception.getSqlState() == SqlState.OUT_OF_MEMORY || asksForRepetition(exception)) {
+    if (exception.getSqlState() == SqlState.OUT_OF_MEMORY
+        || exception.getSqlState() == SqlState.QUERY_CANCELED
+        || asksForRepetition(exception)) {
       throw exception;
     }
   }

@@ -15,11 +15,14 @@ public final class JsonbOrder {
   /** Compares {@code left[leftStart, leftEnd)} with {@code right[rightStart, rightEnd)}. */
   public static int compareDocuments(
       byte[] left, int leftStart, int leftEnd, byte[] right, int rightStart, int rightEnd) {
-    Node leftRoot = new Node(left, leftStart, leftEnd);
-    Node rightRoot = new Node(right, rightStart, rightEnd);
+    if (Arrays.equals(left, leftStart, leftEnd, right, rightStart, rightEnd)) {
+      return 0;
+    }
+    Cursor leftRoot = new Cursor(left, leftStart, leftEnd);
+    Cursor rightRoot = new Cursor(right, rightStart, rightEnd);
     // At the top level only, an empty array precedes every other value.
     int order = Boolean.compare(rightRoot.isEmptyArray(), leftRoot.isEmptyArray());
-    return order != 0 ? order : compareNodes(leftRoot, rightRoot);
+    return order != 0 ? order : compareValues(leftRoot, rightRoot);
   }
 
   /**
@@ -48,53 +51,75 @@ public final class JsonbOrder {
     target.appendBytes(data, copiedEnd, end - copiedEnd);
   }
 
-  private static int compareNodes(Node left, Node right) {
-    if (Arrays.equals(left.data, left.start, left.end, right.data, right.start, right.end)) {
-      return 0;
-    }
+  /** Compares the next values, and moves both cursors past them. It reads each byte once. */
+  private static int compareValues(Cursor left, Cursor right) {
     int order = Integer.compare(left.getTypeRank(), right.getTypeRank());
-    if (order != 0) {
+    if (order == 0 && left.isAtContainer()) {
+      return compareItems(left, right);
+    }
+    int leftStart = left.skipValue();
+    int rightStart = right.skipValue();
+    if (order != 0
+        || Arrays.equals(
+            left.data, leftStart, left.position, right.data, rightStart, right.position)) {
       return order;
     }
-    return switch (left.data[left.start]) {
-      case '"' -> compareStrings(left.decodeString(), right.decodeString());
-      case '[', '{' -> compareItems(left, right);
-      default -> left.parseNumber().compareTo(right.parseNumber());
-    };
+    if (left.data[leftStart] != '"') {
+      return left.parseNumber(leftStart).compareTo(right.parseNumber(rightStart));
+    }
+    return JsonScanner.hasEscape(left.data, leftStart, left.position)
+            || JsonScanner.hasEscape(right.data, rightStart, right.position)
+        ? Arrays.compareUnsigned(left.decodeString(leftStart), right.decodeString(rightStart))
+        : Arrays.compareUnsigned(
+            left.data,
+            leftStart + 1,
+            left.position - 1,
+            right.data,
+            rightStart + 1,
+            right.position - 1);
   }
 
-  private static int compareStrings(Node left, Node right) {
-    return Arrays.compareUnsigned(
-        left.data, left.start, left.end, right.data, right.start, right.end);
-  }
-
-  /** The container with fewer items comes first. */
-  private static int compareItems(Node left, Node right) {
-    JsonScanner leftItems = left.openItems();
-    JsonScanner rightItems = right.openItems();
+  /** The container with fewer items comes first. The keys and values of an object alternate. */
+  private static int compareItems(Cursor left, Cursor right) {
+    left.position++;
+    right.position++;
     int order = 0;
-    while (leftItems.advanceItem()) {
-      if (!rightItems.advanceItem()) {
-        return 1;
-      }
-      if (order == 0 && left.data[left.start] == '{') {
-        order = compareNodes(left.getKey(leftItems), right.getKey(rightItems));
-      }
+    while (left.findItem() && right.findItem()) {
       if (order == 0) {
-        order = compareNodes(left.getValue(leftItems), right.getValue(rightItems));
+        order = compareValues(left, right);
+      } else {
+        left.skipValue();
+        right.skipValue();
       }
     }
-    return rightItems.advanceItem() ? -1 : order;
+    int lengthOrder = Boolean.compare(left.findItem(), right.findItem());
+    left.leaveContainer();
+    right.leaveContainer();
+    return lengthOrder != 0 ? lengthOrder : order;
   }
 
-  /** A value that is read in place, so that a comparison needs no memory for large documents. */
-  private record Node(byte[] data, int start, int end) {
+  /** Reads a document in place, so that a comparison needs no memory for large documents. */
+  private static final class Cursor {
+    final byte[] data;
+    final int end;
+    int position;
+
+    Cursor(byte[] data, int start, int end) {
+      this.data = data;
+      this.position = start;
+      this.end = end;
+    }
+
     boolean isEmptyArray() {
-      return end - start == 2 && data[start] == '[';
+      return end - position == 2 && data[position] == '[';
+    }
+
+    boolean isAtContainer() {
+      return data[position] == '[' || data[position] == '{';
     }
 
     int getTypeRank() {
-      return switch (data[start]) {
+      return switch (data[position]) {
         case 'n' -> 0;
         case '"' -> 1;
         case 'f' -> 3;
@@ -105,32 +130,55 @@ public final class JsonbOrder {
       };
     }
 
-    /** Returns the bytes of a string's characters. */
-    Node decodeString() {
-      if (!JsonScanner.hasEscape(data, start, end)) {
-        return new Node(data, start + 1, end - 1);
+    /** Moves to the next key or value of the current container, or returns false at its end. */
+    boolean findItem() {
+      while (isSeparator(data[position])) {
+        position++;
       }
-      byte[] bytes =
-          JsonTree.parseStoredString(data, start, end - start).getBytes(StandardCharsets.UTF_8);
-      return new Node(bytes, 0, bytes.length);
+      return !isClosingBracket(data[position]);
     }
 
-    BigDecimal parseNumber() {
-      return new BigDecimal(new String(data, start, end - start, StandardCharsets.US_ASCII));
+    void leaveContainer() {
+      while (findItem()) {
+        skipValue();
+      }
+      position++;
     }
 
-    JsonScanner openItems() {
-      JsonScanner scanner = new JsonScanner();
-      scanner.openDocument(data, start, end);
-      return scanner;
+    /** Moves past the next value, and returns its start. */
+    int skipValue() {
+      int start = position;
+      if (isAtContainer()) {
+        position++;
+        leaveContainer();
+      } else if (data[start] == '"') {
+        position = JsonScanner.findStringEnd(data, start, end);
+      } else {
+        do {
+          position++;
+        } while (position < end
+            && !isSeparator(data[position])
+            && !isClosingBracket(data[position]));
+      }
+      return start;
     }
 
-    Node getKey(JsonScanner items) {
-      return new Node(data, items.getKeyStart(), items.getKeyEnd());
+    /** Returns the UTF-8 bytes of the string from {@code start} to the cursor. */
+    byte[] decodeString(int start) {
+      return JsonTree.parseStoredString(data, start, position - start)
+          .getBytes(StandardCharsets.UTF_8);
     }
 
-    Node getValue(JsonScanner items) {
-      return new Node(data, items.getValueStart(), items.getValueEnd());
+    BigDecimal parseNumber(int start) {
+      return new BigDecimal(new String(data, start, position - start, StandardCharsets.US_ASCII));
+    }
+
+    private static boolean isSeparator(byte character) {
+      return character == ' ' || character == ',' || character == ':';
+    }
+
+    private static boolean isClosingBracket(byte character) {
+      return character == ']' || character == '}';
     }
   }
 }

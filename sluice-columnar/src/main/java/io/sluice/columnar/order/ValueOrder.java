@@ -10,6 +10,7 @@ import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.decimal.MutableInt128;
 import io.sluice.columnar.decimal.Numerics;
+import io.sluice.runtime.scheduler.StepCancellation;
 import java.util.Arrays;
 
 /**
@@ -17,6 +18,9 @@ import java.util.Arrays;
  * every value, NaN is greater than every number, and -0.0 equals 0.0.
  */
 public final class ValueOrder {
+  /** A comparison of arrays or documents may scan both, and a step has thousands of comparisons. */
+  private static final int MAX_UNCHECKED_BYTES = 1024;
+
   private ValueOrder() {}
 
   /**
@@ -105,6 +109,9 @@ public final class ValueOrder {
     }
     if (type.kind() == TypeKind.NUMERIC) {
       return Numerics.compareNumbers(left, leftStart, leftEnd, right, rightStart, rightEnd);
+    }
+    if (Math.max(leftEnd - leftStart, rightEnd - rightStart) > MAX_UNCHECKED_BYTES) {
+      StepCancellation.checkCancellation();
     }
     return type.kind() == TypeKind.ARRAY
         ? ArrayOrder.compareArrays(type.getElementType(), left, leftStart, right, rightStart)

@@ -136,6 +136,15 @@ public final class JsonScanner {
         && getStoredKey().equals(new String(name, StandardCharsets.UTF_8));
   }
 
+  /**
+   * Returns the position after the string at {@code start}, in a document that ends at {@code end}.
+   */
+  public static int findStringEnd(byte[] data, int start, int end) {
+    JsonScanner scanner = new JsonScanner();
+    scanner.setText(data, end);
+    return scanner.skipString(start);
+  }
+
   public static boolean hasEscape(byte[] data, int start, int end) {
     int index = start;
     for (; index < end && index <= data.length - Long.BYTES; index += Long.BYTES) {

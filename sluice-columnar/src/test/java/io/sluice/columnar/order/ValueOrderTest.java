@@ -1,15 +1,18 @@
 package io.sluice.columnar.order;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sluice.columnar.ArrayCodec;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Intervals;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.Values;
+import io.sluice.runtime.scheduler.StepCancellation;
 import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -47,6 +50,46 @@ class ValueOrderTest {
         numbers.stream().map(number -> Value.fromUnscaled(number, type)).toArray(Value[]::new);
     assertAscending(type, values);
     assertThat(Arrays.stream(values).map(Value::toUnscaled)).isEqualTo(numbers);
+  }
+
+  @Test
+  void ordersDocumentsByItemCountOfOutermostContainer() {
+    assertAscending(
+        DataType.JSONB,
+        Stream.of(
+                "[]",
+                "null",
+                "\"\\n\"",
+                "\"a\"",
+                "\"a\\\"]\"",
+                "-1",
+                "2",
+                "10.5",
+                "false",
+                "true",
+                "[[9, 9]]",
+                "[[1], 2]",
+                "[[1], 10]",
+                "[[2], 1]",
+                "[[1, 0], 0]",
+                "[{}, 0]",
+                "[0, 0, 0]",
+                "{}",
+                "{\"a\": {\"b\": \"}\", \"c\": 1}}",
+                "{\"b\": 0}",
+                "{\"a\": 0, \"b\": 0}")
+            .map(Value::fromText)
+            .toArray(Value[]::new));
+  }
+
+  @Test
+  void stopsComparingLongDocumentsAfterCancellation() {
+    Value longDocument = Value.fromText("[" + "1, ".repeat(1000) + "1]");
+    Supplier<Integer> comparison =
+        () -> ValueOrder.compareValues(DataType.JSONB, Value.fromText("[1]"), longDocument);
+    assertThat(StepCancellation.runSteps(() -> false, comparison)).isNegative();
+    assertThatThrownBy(() -> StepCancellation.runSteps(() -> true, comparison))
+        .hasMessageContaining("cancelled");
   }
 
   @Test

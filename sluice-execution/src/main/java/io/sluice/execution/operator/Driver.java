@@ -2,9 +2,11 @@ package io.sluice.execution.operator;
 
 import io.sluice.columnar.Batch;
 import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
 import io.sluice.runtime.io.Clock;
 import io.sluice.runtime.memory.MemoryAccount;
 import io.sluice.runtime.scheduler.Quantum;
+import io.sluice.runtime.scheduler.StepCancellation;
 import io.sluice.runtime.scheduler.Task;
 import io.sluice.runtime.scheduler.TaskHandle;
 import io.sluice.runtime.scheduler.TaskStatus;
@@ -181,13 +183,16 @@ public final class Driver implements Task, OperatorContext {
     QueryException failure = null;
     try {
       openOperators();
-      TaskStatus status = advanceOperators(quantum);
+      TaskStatus status =
+          StepCancellation.runSteps(() -> cancelled, () -> advanceOperators(quantum));
       if (status != TaskStatus.FINISHED) {
         return status;
       }
     } catch (RuntimeException | Error exception) {
       // Other tenants share this thread, so even an Error fails only this query.
       failure = QueryException.wrapFailure(exception);
+      // An instance is also cancelled when a LIMIT no longer needs it, and its query continues.
+      failure = cancelled && failure.getSqlState() == SqlState.QUERY_CANCELED ? null : failure;
     }
     scanFilters = null;
     splitters = null;

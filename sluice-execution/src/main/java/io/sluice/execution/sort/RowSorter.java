@@ -25,6 +25,10 @@ public final class RowSorter {
   public static final int BYTES_PER_ROW = 2 * (Integer.BYTES + Long.BYTES);
 
   private static final int STEP_ROW_COUNT = 4096;
+
+  /** The bytes that the comparisons with a pivot may scan in one step. */
+  private static final int STEP_PIVOT_BYTES = 2 << 20;
+
   private static final int MAX_RADIX_BITS = 10;
 
   /** The fixed cost of sorting some small ranges together, in rows. */
@@ -131,7 +135,8 @@ public final class RowSorter {
     int cost = 0;
     while (cost < STEP_ROW_COUNT && (pass != Pass.NONE || stackSize > 0)) {
       if (pass != Pass.NONE) {
-        cost += continuePass();
+        int rowCost = pass == Pass.LOAD_WORDS ? getPivotCost() : 1;
+        cost += rowCost * continuePass(STEP_ROW_COUNT / rowCost);
         continue;
       }
       stackSize -= RANGE_FIELD_COUNT;
@@ -140,8 +145,9 @@ public final class RowSorter {
       wordIndex = stack[stackSize + 2];
       depth = stack[stackSize + 3];
       hasScatteredWords = stack[stackSize + 4] != 0;
-      if (end - start <= STEP_ROW_COUNT) {
-        cost += sortSmallRanges() + GROUP_COST;
+      int rowCost = getPivotCost();
+      if (end - start <= STEP_ROW_COUNT / rowCost) {
+        cost += rowCost * sortSmallRanges(STEP_ROW_COUNT / rowCost) + GROUP_COST;
       } else {
         minWord = Long.MAX_VALUE;
         maxWord = Long.MIN_VALUE;
@@ -150,9 +156,19 @@ public final class RowSorter {
     }
   }
 
+  /** Returns the cost of loading one row's current word, at most half of a step. */
+  private int getPivotCost() {
+    SortWord word = sortWords[wordIndex];
+    if (!word.needsPivot() || !word.type().hasStructuralOrder() || hasScatteredWords) {
+      return 1;
+    }
+    int maxLength = store.getColumn(word.columnIndex()).getMaxLength();
+    return Math.clamp(maxLength / (STEP_PIVOT_BYTES / STEP_ROW_COUNT), 1, STEP_ROW_COUNT / 2);
+  }
+
   /** Sorts the current range and the next ones at the same word, and returns their row count. */
-  private int sortSmallRanges() {
-    int boundCount = takeSmallRanges();
+  private int sortSmallRanges(int maxRowCount) {
+    int boundCount = takeSmallRanges(maxRowCount);
     int count = 0;
     for (int bound = 0; bound < boundCount; bound += 2) {
       start = smallRanges[bound];
@@ -174,14 +190,14 @@ public final class RowSorter {
   }
 
   /** Fills {@link #smallRanges}, and returns the number of its entries. */
-  private int takeSmallRanges() {
+  private int takeSmallRanges(int maxRowCount) {
     smallRanges[0] = start;
     smallRanges[1] = end;
     int boundCount = 2;
     int rowCount = end - start;
     for (int top = stackSize - RANGE_FIELD_COUNT; top >= 0; top -= RANGE_FIELD_COUNT) {
       rowCount += stack[top + 1] - stack[top];
-      if (rowCount > STEP_ROW_COUNT
+      if (rowCount > maxRowCount
           || stack[top + 2] != wordIndex
           || stack[top + 3] != depth
           || (stack[top + 4] != 0) != hasScatteredWords) {
@@ -214,8 +230,8 @@ public final class RowSorter {
   }
 
   /** Applies the current pass to the next positions of a large range, and returns their count. */
-  private int continuePass() {
-    int count = Math.min(end - position, STEP_ROW_COUNT);
+  private int continuePass(int maxRowCount) {
+    int count = Math.min(end - position, maxRowCount);
     switch (pass) {
       case NUMBER_ROWS -> {
         for (int index = 0; index < count; index++) {

@@ -27,6 +27,9 @@ final class ElementSorter {
   /** The cost of comparing two rows, in comparisons of words. */
   private static final int ROW_COMPARISON_COST = 16;
 
+  /** The bytes of two rows that are compared at the cost of one comparison of words. */
+  private static final int BYTES_PER_COST = 8;
+
   private final ElementStore store;
   private final boolean comparesWords;
   private final StateArena arena;
@@ -88,13 +91,13 @@ final class ElementSorter {
 
   /** Works for about {@code budget} word comparisons, and returns the budget that is left. */
   long advanceSort(long budget) {
-    int cost = comparesWords ? 1 : ROW_COMPARISON_COST;
+    long cost = comparesWords ? 1 : ROW_COMPARISON_COST + store.getMeanRowBytes() / BYTES_PER_COST;
     long remainingBudget = budget;
     while (remainingBudget > 0 && !isFinished()) {
       if (copiedCount < elementCount) {
         int count = (int) Math.min(elementCount - copiedCount, remainingBudget / cost + 1);
         copyPrefixes(copiedCount + count);
-        remainingBudget -= (long) count * cost;
+        remainingBudget -= count * cost;
         continue;
       }
       if (cursor == end) {
@@ -107,7 +110,7 @@ final class ElementSorter {
       }
       int count = (int) Math.min(end - cursor, remainingBudget / cost + 1);
       partitionElements(cursor + count);
-      remainingBudget -= (long) count * cost;
+      remainingBudget -= count * cost;
       if (cursor == end) {
         finishPartition();
       }
