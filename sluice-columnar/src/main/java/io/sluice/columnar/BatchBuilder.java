@@ -1,16 +1,27 @@
 package io.sluice.columnar;
 
 import java.util.List;
+import java.util.function.Function;
 
 /** Accumulates copies of rows in flat vectors. It sets no limit on the row count. */
 public final class BatchBuilder {
+  private final Function<Layout, FlatVector> vectorFactory;
   private FlatVector[] columns;
   private int rowCount;
 
   public BatchBuilder(List<DataType> types) {
+    this(types, Layout::createVector);
+  }
+
+  /**
+   * Creates a builder whose vectors come from {@code vectorFactory}, which may reserve their
+   * growth.
+   */
+  public BatchBuilder(List<DataType> types, Function<Layout, FlatVector> vectorFactory) {
+    this.vectorFactory = vectorFactory;
     columns = new FlatVector[types.size()];
     for (int index = 0; index < columns.length; index++) {
-      columns[index] = types.get(index).createVector();
+      columns[index] = vectorFactory.apply(types.get(index).getLayout());
     }
   }
 
@@ -76,7 +87,7 @@ public final class BatchBuilder {
     Batch batch = viewBatch();
     FlatVector[] emptyColumns = new FlatVector[columns.length];
     for (int index = 0; index < columns.length; index++) {
-      emptyColumns[index] = columns[index].getLayout().createVector();
+      emptyColumns[index] = vectorFactory.apply(columns[index].getLayout());
     }
     columns = emptyColumns;
     rowCount = 0;

@@ -72,7 +72,8 @@ public final class StateArena {
   /** See {@link #createVector(DataType)}. */
   public BytesVector createBytesVector() {
     BytesVector strings = new BytesVector();
-    strings.setGrowthListener((_, addedBytes) -> reserveBytes(addedBytes));
+    strings.setGrowthListener(
+        (_, addedBytes) -> reserveGrowth(strings.getRetainedBytes(), addedBytes));
     return strings;
   }
 
@@ -205,6 +206,15 @@ public final class StateArena {
     pooledArrays.clear();
     releaseAll();
     memory = null;
+  }
+
+  /** The old array of a growing vector is alive until it is copied. */
+  private void reserveGrowth(long oldBytes, long addedBytes) {
+    reserveBytes(addedBytes);
+    if (oldBytes > Batch.TARGET_BYTE_COUNT) {
+      getMemory().reserve(oldBytes);
+      getMemory().release(oldBytes);
+    }
   }
 
   private MemoryAccount getMemory() {

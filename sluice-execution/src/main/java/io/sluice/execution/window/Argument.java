@@ -14,13 +14,13 @@ final class Argument {
   private final int columnIndex;
   private final @Nullable FlatVector constant;
 
-  Argument(Expression expression, QueryContext query) {
+  Argument(Expression expression, WindowBuffer buffer, QueryContext query) {
     if (expression instanceof Expression.ColumnReference column) {
       columnIndex = column.index();
       constant = null;
     } else {
       columnIndex = -1;
-      constant = expression.type().createVector();
+      constant = buffer.getFunctionArena().createVector(expression.type());
       constant.appendValue(ConstantContext.evaluate(expression, query));
     }
   }

@@ -34,7 +34,9 @@ final class DistributionFunction implements WindowFunction {
             ? FrameEdge.createEnd(BoundKind.CURRENT_ROW, buffer, query)
             : null;
     bucketArgument =
-        call.arguments().isEmpty() ? null : new Argument(call.arguments().getFirst(), query);
+        call.arguments().isEmpty()
+            ? null
+            : new Argument(call.arguments().getFirst(), buffer, query);
   }
 
   @Override

@@ -6,6 +6,7 @@ import io.sluice.columnar.RowSelector;
 import io.sluice.columnar.VectorRows;
 import io.sluice.execution.aggregate.grouping.GroupAssignment;
 import io.sluice.execution.operator.QueryContext;
+import io.sluice.execution.state.StateArena;
 import java.util.List;
 
 /**
@@ -24,10 +25,10 @@ final class ExcludingAggregate implements WindowFunction {
     final RowSelector[] selectors;
     long endRow;
 
-    FramePart(SlidingAggregate aggregate) {
+    FramePart(SlidingAggregate aggregate, StateArena arena) {
       this.aggregate = aggregate;
       this.states = aggregate.createStates();
-      this.selectors = RowSelector.createSelectors(states.length);
+      this.selectors = arena.createSelectors(states.length);
     }
 
     /** Makes the states include that of {@code row}; false means: suspend. */
@@ -56,7 +57,10 @@ final class ExcludingAggregate implements WindowFunction {
       QueryContext query) {
     this.parts =
         frames.stream()
-            .map(part -> new FramePart(new SlidingAggregate(aggregate, part, buffer, query)))
+            .map(part ->
+                new FramePart(
+                    new SlidingAggregate(aggregate, part, buffer, query),
+                    buffer.getFunctionArena()))
             .toList();
     this.merger = new RangeAggregator(aggregate, buffer, query);
   }

@@ -38,10 +38,11 @@ final class FrameValueFunction implements WindowFunction {
 
   FrameValueFunction(
       WindowCall call, List<FrameFinder> parts, WindowBuffer buffer, QueryContext query) {
-    this.value = new Argument(call.arguments().getFirst(), query);
+    this.value = new Argument(call.arguments().getFirst(), buffer, query);
     this.ordinal =
         new Argument(
             call.arguments().size() > 1 ? call.arguments().get(1) : Expressions.createBigint(1),
+            buffer,
             query);
     this.fromEnd = call.name().equals("last_value");
     this.parts = parts;

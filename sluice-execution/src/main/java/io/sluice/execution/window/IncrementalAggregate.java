@@ -35,8 +35,10 @@ final class IncrementalAggregate implements WindowFunction {
     this.state = state;
     this.value =
         new Argument(
-            call.arguments().isEmpty() ? Expressions.TRUE : call.arguments().getFirst(), query);
-    this.filter = call.filter() == null ? null : new Argument(call.filter(), query);
+            call.arguments().isEmpty() ? Expressions.TRUE : call.arguments().getFirst(),
+            buffer,
+            query);
+    this.filter = call.filter() == null ? null : new Argument(call.filter(), buffer, query);
     this.frames = frames;
     this.prefixSums =
         filter == null && state instanceof IncrementalSum sum ? new PrefixSums(sum) : null;

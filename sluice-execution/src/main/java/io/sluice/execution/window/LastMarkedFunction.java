@@ -27,11 +27,11 @@ final class LastMarkedFunction implements WindowFunction {
   private long markedRow = -1;
   private boolean hasNextCarried;
 
-  LastMarkedFunction(WindowCall call, QueryContext query) {
-    this.value = new Argument(call.arguments().getFirst(), query);
-    this.mark = new Argument(call.arguments().getLast(), query);
-    this.carried = call.type().createVector();
-    this.nextCarried = call.type().createVector();
+  LastMarkedFunction(WindowCall call, WindowBuffer buffer, QueryContext query) {
+    this.value = new Argument(call.arguments().getFirst(), buffer, query);
+    this.mark = new Argument(call.arguments().getLast(), buffer, query);
+    this.carried = buffer.getFunctionArena().createVector(call.type());
+    this.nextCarried = buffer.getFunctionArena().createVector(call.type());
   }
 
   @Override

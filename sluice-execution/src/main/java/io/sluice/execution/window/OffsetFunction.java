@@ -25,12 +25,15 @@ final class OffsetFunction implements WindowFunction {
 
   OffsetFunction(WindowCall call, WindowBuffer buffer, QueryContext query) {
     List<Expression> arguments = call.arguments();
-    this.value = new Argument(arguments.getFirst(), query);
+    this.value = new Argument(arguments.getFirst(), buffer, query);
     this.rowOffset =
-        new Argument(arguments.size() > 1 ? arguments.get(1) : Expressions.createBigint(1), query);
+        new Argument(
+            arguments.size() > 1 ? arguments.get(1) : Expressions.createBigint(1), buffer, query);
     this.defaultValue =
         new Argument(
-            arguments.size() > 2 ? arguments.get(2) : Expressions.createNull(call.type()), query);
+            arguments.size() > 2 ? arguments.get(2) : Expressions.createNull(call.type()),
+            buffer,
+            query);
     this.direction = call.name().equals("lag") ? -1 : 1;
     this.buffer = buffer;
     this.cursor = buffer.createCursor();

@@ -34,7 +34,9 @@ final class RangeAggregator {
 
   RangeAggregator(WindowAggregate aggregate, WindowBuffer buffer, QueryContext query) {
     this.aggregate = aggregate;
-    this.slice = new BatchBuilder(aggregate.blockTypes()).viewBatch();
+    this.slice =
+        new BatchBuilder(aggregate.blockTypes(), buffer.getFunctionArena()::createVector)
+            .viewBatch();
     this.query = query;
     this.buffer = buffer;
     this.cursor = buffer.createCursor();

@@ -1,5 +1,7 @@
 package io.sluice.execution.window;
 
+import io.sluice.columnar.Batch;
+import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
 import io.sluice.execution.aggregate.grouping.GroupAssignment;
@@ -30,6 +32,9 @@ final class SlidingAggregate implements WindowFunction {
   private static final int MAX_DIRECT_ROW_BYTES = 512;
 
   private static final int STATE_COST = 6;
+
+  /** The bytes of a state that are written and merged at the cost of 1. */
+  private static final int STATE_BYTES_PER_COST = 8;
 
   private final List<DataType> stateTypes;
   private final FrameFinder frames;
@@ -131,8 +136,8 @@ final class SlidingAggregate implements WindowFunction {
   private int mergeFrames(WindowBlock block, int startOffset) {
     int maxCount = Math.min(MERGE_ROW_COUNT, block.getRowCount() - startOffset);
     while (pendingCount < maxCount
-        && !WindowResults.isFull(pendingFronts[0])
-        && !WindowResults.isFull(pendingBacks[0])) {
+        && countStringBytes(pendingFronts) + countStringBytes(pendingBacks)
+            < Batch.TARGET_BYTE_COUNT) {
       if (!buffer.chargeCost(STATE_COST)
           || !frames.findFrame(block, startOffset + pendingCount)
           || !addFrame(block)) {
@@ -152,7 +157,9 @@ final class SlidingAggregate implements WindowFunction {
     if (end - start <= MAX_DIRECT_ROW_COUNT
         && start >= block.startRow
         && end <= block.endRow
-        && block.getByteCount() <= (long) MAX_DIRECT_ROW_BYTES * block.getRowCount()) {
+        && block.getByteCount()
+            <= (MAX_DIRECT_ROW_BYTES - merger.getAggregator().measureConstants())
+                * block.getRowCount()) {
       merger.listRows(block, start, end, pendingCount);
     } else if (!addPendingStates()) {
       return false;
@@ -182,8 +189,15 @@ final class SlidingAggregate implements WindowFunction {
       return false;
     }
     stateGroups[pendingBacks[0].getRowCount()] = pendingCount;
-    back.getAggregator().appendStates(0, 1, pendingBacks);
+    appendState(back, pendingBacks);
     return true;
+  }
+
+  /** Appends the state of {@code range}, and charges its size to the step. */
+  private void appendState(RangeAggregator range, FlatVector[] states) {
+    long previousBytes = countStringBytes(states);
+    range.getAggregator().appendStates(0, 1, states);
+    buffer.chargeCost((int) ((countStringBytes(states) - previousBytes) / STATE_BYTES_PER_COST));
   }
 
   private void moveSplit(long start) {
@@ -208,7 +222,7 @@ final class SlidingAggregate implements WindowFunction {
         return false;
       }
       front.addRows(block, row, 1);
-      front.getAggregator().appendStates(0, 1, rowStates);
+      appendState(front, rowStates);
       if (!buffer.chargeCost(STATE_COST) && row > start) {
         return false;
       }
@@ -313,6 +327,14 @@ final class SlidingAggregate implements WindowFunction {
     for (FlatVector column : states) {
       column.clear();
     }
+  }
+
+  private static long countStringBytes(FlatVector[] states) {
+    long byteCount = 0;
+    for (FlatVector column : states) {
+      byteCount += column instanceof BytesVector strings ? strings.getDataLength() : 0;
+    }
+    return byteCount;
   }
 
   private static long getRetainedBytes(FlatVector[] states) {

@@ -8,6 +8,7 @@ import io.sluice.execution.spill.SpillContext;
 import io.sluice.execution.spill.SpillFile;
 import io.sluice.execution.spill.SpillReader;
 import io.sluice.execution.spill.SpillRun;
+import io.sluice.execution.state.StateArena;
 import io.sluice.runtime.memory.MemoryAccount;
 import io.sluice.runtime.scheduler.WaitReason;
 import java.util.ArrayList;
@@ -35,6 +36,7 @@ final class WindowBuffer {
   private final OperatorContext context;
   private final MemoryAccount memory;
   private final MemoryAccount indexMemory;
+  private final StateArena functionArena;
   private final TreeMap<Long, WindowBlock> blocksByStartRow = new TreeMap<>();
   private final Set<WindowBlock> residentBlocks = new LinkedHashSet<>();
   private final List<Cursor> cursors = new ArrayList<>();
@@ -80,6 +82,9 @@ final class WindowBuffer {
     this.blockTypes = blockTypes;
     this.context = context;
     this.memory = context.createMemoryAccount();
+    this.functionArena =
+        new StateArena(
+            context.createMemoryAccount(), context.getQuery().getMemory().getPool().getPagePool());
     this.indexMemory = context.createMemoryAccount();
   }
 
@@ -117,6 +122,13 @@ final class WindowBuffer {
   void startStep() {
     remainingCost = STEP_COST;
     suspension = OperatorStatus.IN_PROGRESS;
+  }
+
+  /**
+   * Returns the arena of the functions' copies of rows and constants, which ends with the buffer.
+   */
+  StateArena getFunctionArena() {
+    return functionArena;
   }
 
   /** Counts work against the step, and returns false if the caller must suspend instead. */
@@ -178,6 +190,7 @@ final class WindowBuffer {
     closePendingRead();
     memory.releaseAll();
     indexMemory.releaseAll();
+    functionArena.releaseAll();
     if (file != null) {
       file.close();
     }

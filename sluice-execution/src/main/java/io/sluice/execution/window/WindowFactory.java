@@ -47,7 +47,7 @@ public final class WindowFactory implements OperatorFactory {
       case "dense_rank" -> (_, _) -> new RankingFunction(Position.PEER_GROUP);
       case "percent_rank", "cume_dist", "ntile" ->
           (buffer, query) -> new DistributionFunction(call, buffer, query);
-      case WindowCall.LAST_MARKED -> (_, query) -> new LastMarkedFunction(call, query);
+      case WindowCall.LAST_MARKED -> (buffer, query) -> new LastMarkedFunction(call, buffer, query);
       case "lag", "lead" -> (buffer, query) -> new OffsetFunction(call, buffer, query);
       case "first_value", "last_value", "nth_value" ->
           (buffer, query) ->

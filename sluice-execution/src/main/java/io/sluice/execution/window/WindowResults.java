@@ -73,11 +73,6 @@ final class WindowResults {
             && strings.getDataLength() + references.getStringBytes() >= Batch.TARGET_BYTE_COUNT);
   }
 
-  static boolean isFull(FlatVector vector) {
-    return vector instanceof BytesVector strings
-        && strings.getDataLength() >= Batch.TARGET_BYTE_COUNT;
-  }
-
   /** Returns the results for the offsets in {@code [start, end)}, until the next call. */
   ColumnVector readRange(int start, int end) {
     if (values.getRowCount() == 0

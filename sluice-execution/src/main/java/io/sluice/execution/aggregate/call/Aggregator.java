@@ -11,8 +11,10 @@ import io.sluice.execution.aggregate.grouping.RowFilter;
 import io.sluice.execution.operator.QueryContext;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.ColumnReference;
+import io.sluice.runtime.scheduler.StepCancellation;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +29,7 @@ public final class Aggregator {
   private @Nullable RowFilter inputFilter;
   private @Nullable RowFilter stateFilter;
   private @Nullable Map<Expression, DictionaryVector> constants;
+  private long constantBytes;
 
   Aggregator(AggregateSpec spec, Accumulator accumulator, QueryContext query) {
     this.spec = spec;
@@ -50,18 +53,34 @@ public final class Aggregator {
     if (inputFilter == null) {
       inputFilter = new RowFilter(inputs.length, accumulator.arena);
     }
-    inputFilter.selectAllRows(batch.getRowCount());
+    for (int index = 0; index < inputs.length; index++) {
+      inputs[index] = getInput(spec.inputs[index], batch);
+    }
+    int rowCount = batch.getRowCount();
+    if (constantBytes * rowCount <= Batch.TARGET_BYTE_COUNT) {
+      inputFilter.selectAllRows(rowCount);
+      addSelectedRows(inputFilter, batch, groups);
+      return;
+    }
+    // The limit on the size of an operator's input does not count constants.
+    int sliceLength = Accumulator.limitRowCount(rowCount, constantBytes);
+    for (int start = 0; start < rowCount; start += sliceLength) {
+      StepCancellation.checkCancellation();
+      int[] rows = IntStream.range(start, Math.min(rowCount, start + sliceLength)).toArray();
+      inputFilter.setRows(rows, rows.length, rowCount);
+      addSelectedRows(inputFilter, batch, groups);
+    }
+  }
+
+  private void addSelectedRows(RowFilter rows, Batch batch, GroupAssignment groups) {
     if (spec.filter != null) {
-      inputFilter.retainTrueRows(batch.getColumn(spec.filter.index()));
+      rows.retainTrueRows(batch.getColumn(spec.filter.index()));
     }
     for (Expression input : spec.strictInputs) {
-      inputFilter.retainNonNullRows(getInput(input, batch));
+      rows.retainNonNullRows(getInput(input, batch));
     }
-    if (inputFilter.getRowCount() > 0) {
-      for (int index = 0; index < inputs.length; index++) {
-        inputs[index] = getInput(spec.inputs[index], batch);
-      }
-      accumulator.addRows(inputFilter.selectColumns(inputs), inputFilter.selectGroups(groups));
+    if (rows.getRowCount() > 0) {
+      accumulator.addRows(rows.selectColumns(inputs), rows.selectGroups(groups));
     }
   }
 
@@ -86,6 +105,16 @@ public final class Aggregator {
     accumulator.appendResults(startGroup, count, target);
   }
 
+  /** Returns the size of the constant arguments, which count as a part of each row. */
+  public long measureConstants() {
+    for (Expression input : spec.inputs) {
+      if (!(input instanceof ColumnReference)) {
+        getConstant(input);
+      }
+    }
+    return constantBytes;
+  }
+
   public Accumulator getAccumulator() {
     return accumulator;
   }
@@ -94,18 +123,23 @@ public final class Aggregator {
     if (input instanceof ColumnReference column) {
       return batch.getColumn(column.index());
     }
-    if (constants == null) {
-      constants = new HashMap<>();
-    }
-    DictionaryVector constant = constants.computeIfAbsent(input, this::createConstant);
+    DictionaryVector constant = getConstant(input);
     // Nothing writes the codes, so they are all 0.
     constant.resetRows(constant.getDictionary(), batch.getRowCount());
     return constant;
   }
 
+  private DictionaryVector getConstant(Expression input) {
+    if (constants == null) {
+      constants = new HashMap<>();
+    }
+    return constants.computeIfAbsent(input, this::createConstant);
+  }
+
   private DictionaryVector createConstant(Expression expression) {
-    FlatVector value = expression.type().createVector();
+    FlatVector value = accumulator.arena.createVector(expression.type());
     value.appendValue(AggregateSpec.evaluateConstant(expression, query));
+    constantBytes += value.getUsedBytes();
     DictionaryVector constant = new DictionaryVector();
     constant.resetRows(new Dictionary(value, true), 0);
     return constant;

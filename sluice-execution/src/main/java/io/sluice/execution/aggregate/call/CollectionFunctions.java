@@ -66,7 +66,8 @@ final class CollectionFunctions {
     BiFunction<QueryContext, StateArena, Finisher> finisher =
         switch (function) {
           case STRING_AGG ->
-              (_, _) -> new StringJoiner(Expressions.isRowIndependent(call.arguments().getLast()));
+              (_, arena) ->
+                  new StringJoiner(Expressions.isRowIndependent(call.arguments().getLast()), arena);
           case ARRAY_AGG ->
               (_, _) -> new ArrayBuilder(types.getFirst(), types.getFirst().createVector());
           default -> compileJsonBuilder(call);
@@ -84,7 +85,7 @@ final class CollectionFunctions {
       Finisher builder = new LargeResultGuard(finisher.apply(query, arena), minBytesPerRow, query);
       return new HolisticAccumulator(
           new RowElements(order, arena),
-          hasEqualValues ? new DistinctFilter(builder, valueType) : builder,
+          hasEqualValues ? new DistinctFilter(builder, valueType, arena) : builder,
           call.type(),
           arena);
     };
@@ -103,7 +104,8 @@ final class CollectionFunctions {
             call.type().equals(DataType.JSONB),
             call.name().equals(AggregateCatalog.JSON_ROW_AGG),
             valueType,
-            conversion.createEvaluator(query, arena::reserveBytes));
+            conversion.createEvaluator(query, arena::reserveBytes),
+            arena);
   }
 
   private static void appendRowBytes(BytesVector source, int row, TextBuffer target) {
@@ -120,10 +122,10 @@ final class CollectionFunctions {
     private Value previous = Values.NULL;
     private long keptCount;
 
-    DistinctFilter(Finisher builder, DataType type) {
+    DistinctFilter(Finisher builder, DataType type, StateArena arena) {
       this.builder = builder;
       this.type = type;
-      this.value = type.createVector();
+      this.value = arena.createVector(type);
     }
 
     @Override
@@ -158,12 +160,14 @@ final class CollectionFunctions {
   }
 
   private static final class StringJoiner implements Finisher {
-    private final BytesVector parts = new BytesVector();
+    private final BytesVector parts;
     private final TextBuffer text = new TextBuffer();
-    private final BytesVector delimiter = new BytesVector();
+    private final BytesVector delimiter;
     private final boolean hasOneDelimiter;
 
-    StringJoiner(boolean hasOneDelimiter) {
+    StringJoiner(boolean hasOneDelimiter, StateArena arena) {
+      this.parts = arena.createBytesVector();
+      this.delimiter = arena.createBytesVector();
       this.hasOneDelimiter = hasOneDelimiter;
     }
 
@@ -260,7 +264,7 @@ final class CollectionFunctions {
     private final boolean canonical;
     private final FlatVector values;
     private final Evaluator conversion;
-    private final BytesVector key = new BytesVector();
+    private final BytesVector key;
     private final TextBuffer text = new TextBuffer();
 
     /** Whether each element after the first is on its own line. */
@@ -271,11 +275,13 @@ final class CollectionFunctions {
         boolean canonical,
         boolean wholeRows,
         DataType valueType,
-        Evaluator conversion) {
+        Evaluator conversion,
+        StateArena arena) {
+      this.key = arena.createBytesVector();
       this.startsLines = wholeRows || (!object && valueType.kind() == TypeKind.ARRAY);
       this.object = object;
       this.canonical = canonical;
-      this.values = valueType.createVector();
+      this.values = arena.createVector(valueType);
       this.conversion = conversion;
     }
 

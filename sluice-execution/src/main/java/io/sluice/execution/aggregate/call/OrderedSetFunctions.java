@@ -17,6 +17,7 @@ import io.sluice.execution.aggregate.holistic.HolisticAccumulator;
 import io.sluice.execution.aggregate.holistic.RowElements;
 import io.sluice.execution.aggregate.holistic.WordElements;
 import io.sluice.execution.sort.SortOrder;
+import io.sluice.execution.state.StateArena;
 import io.sluice.function.aggregate.AggregateFunction;
 import io.sluice.function.aggregate.PercentileSketch;
 import io.sluice.function.time.IntervalFunctions;
@@ -42,12 +43,13 @@ final class OrderedSetFunctions {
                 ? new WordElements(type, key.descending())
                 : new RowElements(order, arena),
             function == AggregateFunction.MODE
-                ? new Mode(type)
+                ? new Mode(type, arena)
                 : new Percentiles(
                     function == AggregateFunction.PERCENTILE_CONT,
                     type,
                     call.arguments().getFirst().type().kind() == TypeKind.ARRAY,
-                    AggregateSpec.evaluateConstant(call.arguments().getFirst(), query)),
+                    AggregateSpec.evaluateConstant(call.arguments().getFirst(), query),
+                    arena),
             call.type(),
             arena);
   }
@@ -65,11 +67,11 @@ final class OrderedSetFunctions {
     private long runLength;
     private long rowCount;
 
-    Mode(DataType type) {
+    Mode(DataType type, StateArena arena) {
       this.type = type;
-      this.best = type.createVector();
-      this.openRun = type.createVector();
-      this.nextValue = type.createVector();
+      this.best = arena.createVector(type);
+      this.openRun = arena.createVector(type);
+      this.nextValue = arena.createVector(type);
     }
 
     @Override
@@ -144,6 +146,9 @@ final class OrderedSetFunctions {
 
   /** One fraction, or an array of them. */
   private static final class Percentiles implements Finisher {
+    /** A fraction's object, its two ranks and three fixed-width values, per byte of its element. */
+    private static final int BYTES_PER_FRACTION_BYTE = 12;
+
     private final boolean continuous;
     private final boolean returnsArray;
     private final List<Value> fractions;
@@ -155,14 +160,19 @@ final class OrderedSetFunctions {
     private final long[] ranks;
     private long rowCount;
 
-    Percentiles(boolean continuous, DataType type, boolean isArray, Value argument) {
+    Percentiles(
+        boolean continuous, DataType type, boolean isArray, Value argument, StateArena arena) {
+      arena.reserveBytes(
+          isArray && !argument.isNull()
+              ? (long) BYTES_PER_FRACTION_BYTE * argument.toBytes().length
+              : 0);
       this.continuous = continuous;
       this.returnsArray = isArray && !argument.isNull();
       this.fractions =
           returnsArray ? ArrayCodec.decodeArray(DataType.DOUBLE, argument) : List.of(argument);
-      this.selected = type.createVector();
+      this.selected = arena.createVector(type);
       this.ranks = new long[2 * fractions.size()];
-      this.results = type.createVector();
+      this.results = arena.createVector(type);
       for (Value fraction : fractions) {
         if (!fraction.isNull()) {
           PercentileSketch.checkFraction(fraction.toDouble());

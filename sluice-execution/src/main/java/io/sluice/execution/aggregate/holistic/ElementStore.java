@@ -29,6 +29,11 @@ public sealed interface ElementStore permits WordElements, PairElements, RowElem
   /** Returns the mean size of a row. */
   long getMeanRowBytes();
 
+  /** Returns the length of an element's variable-length values. */
+  default long countStringBytes(long element) {
+    return 0;
+  }
+
   /**
    * Returns the columns of spilled elements, and the order that equals {@link #compareElements}.
    */

@@ -11,8 +11,10 @@ import io.sluice.columnar.LittleEndian;
 import io.sluice.execution.aggregate.accumulator.Accumulator;
 import io.sluice.execution.aggregate.grouping.GroupAssignment;
 import io.sluice.execution.state.StateArena;
+import io.sluice.runtime.scheduler.StepCancellation;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A function of all rows of a group, in sorted order. Each group has a list of elements, and its
@@ -35,6 +37,7 @@ public final class HolisticAccumulator extends Accumulator {
   private final FlatVector results;
   private long[] batchElements = {};
   private long resultBytes;
+  private @Nullable BatchBuilder stateRows;
 
   /** {@link #results} holds this range of groups. Work may have started on the next one. */
   private int preparedStart;
@@ -143,11 +146,14 @@ public final class HolisticAccumulator extends Accumulator {
       appendWords(startGroup, count, target);
       return;
     }
-    BatchBuilder rows = new BatchBuilder(store.getColumnTypes());
+    if (stateRows == null) {
+      stateRows = new BatchBuilder(store.getColumnTypes(), arena::createVector);
+    }
     for (int group = startGroup; group < startGroup + count; group++) {
       int byteCount = 0;
-      for (int start = 0; start < lists.getLength(group); start += Batch.MAX_ROW_COUNT) {
-        Batch batch = readRows(group, start, rows);
+      for (int start = 0; start < lists.getLength(group); ) {
+        Batch batch = readRows(group, start, stateRows);
+        start += batch.getRowCount();
         int batchBytes = BatchCodec.getEncodedBytes(batch);
         byte[] data = target.reserveData((long) byteCount + batchBytes);
         int offset = target.getDataLength() + byteCount;
@@ -179,6 +185,8 @@ public final class HolisticAccumulator extends Accumulator {
   @Override
   public void appendResults(int startGroup, int count, FlatVector target) {
     for (int group = startGroup; group < startGroup + count; ) {
+      // A window's frame is completed in one step, however many rows it has.
+      StepCancellation.checkCancellation();
       int preparedCount = prepareResults(group, startGroup + count - group);
       if (preparedCount > 0) {
         target.appendRange(results, group - preparedStart, preparedCount);
@@ -206,7 +214,7 @@ public final class HolisticAccumulator extends Accumulator {
     if (!sorter.isFinished()) {
       return remainingBudget;
     }
-    int end = needsAllRanks ? finishedCount + limitElementCount(length - finishedCount) : length;
+    int end = needsAllRanks ? findBatchEnd(list, finishedCount, length) : length;
     addSortedElements(list, finishedCount, end, finishedCount);
     remainingBudget -= needsAllRanks ? (long) ELEMENT_COST * (end - finishedCount) : 0;
     finishedCount = end;
@@ -253,13 +261,19 @@ public final class HolisticAccumulator extends Accumulator {
     }
   }
 
-  private int limitElementCount(int count) {
-    return limitRowCount(Math.min(count, Batch.MAX_ROW_COUNT), store.getMeanRowBytes());
+  /** Returns the end of the first batch of {@code elements[start, end)}, by their actual sizes. */
+  private int findBatchEnd(long[] elements, int start, int end) {
+    int maxEnd = start + Math.min(end - start, Batch.MAX_ROW_COUNT);
+    int batchEnd = start;
+    for (long byteCount = 0; batchEnd < maxEnd && byteCount < Batch.TARGET_BYTE_COUNT; batchEnd++) {
+      byteCount += store.countStringBytes(elements[batchEnd]);
+    }
+    return batchEnd;
   }
 
   private Batch readRows(int group, int start, BatchBuilder rows) {
-    int end = Math.min(lists.getLength(group), start + Batch.MAX_ROW_COUNT);
     long[] list = lists.getList(group);
+    int end = findBatchEnd(list, start, lists.getLength(group));
     rows.clear();
     Batch batch = rows.viewBatch();
     for (int column = 0; column < batch.getColumnCount(); column++) {

@@ -2,6 +2,7 @@ package io.sluice.execution.aggregate.holistic;
 
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.BatchBuilder;
+import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Dictionary;
@@ -45,7 +46,7 @@ public final class RowElements implements ElementStore {
   public RowElements(SortOrder order, StateArena arena) {
     this.order = order;
     this.arena = arena;
-    this.builder = new BatchBuilder(order.getTypes());
+    this.builder = new BatchBuilder(order.getTypes(), arena::createVector);
     chunks.add(builder.viewBatch());
   }
 
@@ -81,11 +82,7 @@ public final class RowElements implements ElementStore {
       prefixes[chunks.size() - 1] = new long[0];
     }
     long firstElement = (long) (chunks.size() - 1) << 32 | builder.getRowCount();
-    long retainedBytes = builder.getRetainedBytes();
-    appendRows(new Batch(rowCount, columns), elements);
-    long addedBytes = builder.getRetainedBytes() - retainedBytes;
-    arena.reserveBytes(addedBytes);
-    totalBytes += addedBytes;
+    totalBytes += appendRows(new Batch(rowCount, columns), elements);
     totalRowCount += rowCount;
     for (int row = 0; row < rowCount; row++) {
       elements[row] = firstElement + row;
@@ -134,6 +131,19 @@ public final class RowElements implements ElementStore {
   }
 
   @Override
+  public long countStringBytes(long element) {
+    Batch chunk = getChunk(element);
+    long byteCount = 0;
+    for (int column = 0; column < chunk.getColumnCount(); column++) {
+      byteCount +=
+          chunk.getColumn(column) instanceof BytesVector strings
+              ? strings.getLength((int) element)
+              : 0;
+    }
+    return byteCount;
+  }
+
+  @Override
   public SortOrder getSpillOrder() {
     return order;
   }
@@ -145,18 +155,19 @@ public final class RowElements implements ElementStore {
 
   @Override
   public void loadSpilledRows(Batch rows, long[] elements) {
-    long retainedBytes = builder.getRetainedBytes();
     builder.clear();
     storedDictionary = null;
     appendRows(rows, elements);
-    arena.reserveBytes(builder.getRetainedBytes() - retainedBytes);
     for (int row = 0; row < rows.getRowCount(); row++) {
       elements[row] = row;
     }
   }
 
-  /** Adds {@code rows} to the last chunk. {@code buffer} has an element for each of them. */
-  private void appendRows(Batch rows, long[] buffer) {
+  /**
+   * Adds {@code rows} to the last chunk, and returns its growth. {@code buffer} has an element for
+   * each of them.
+   */
+  private long appendRows(Batch rows, long[] buffer) {
     int chunk = chunks.size() - 1;
     int firstRow = builder.getRowCount();
     int endRow = firstRow + rows.getRowCount();
@@ -167,7 +178,13 @@ public final class RowElements implements ElementStore {
     }
     order.computePrefixes(rows, buffer);
     System.arraycopy(buffer, 0, prefixes[chunk], firstRow, rows.getRowCount());
+    long retainedBytes = builder.getRetainedBytes();
+    long reservedBytes = arena.getReservedBytes();
     builder.appendBatch(rows);
+    long addedBytes = builder.getRetainedBytes() - retainedBytes;
+    // The strings were reserved before they were copied.
+    arena.reserveBytes(addedBytes - (arena.getReservedBytes() - reservedBytes));
+    return addedBytes;
   }
 
   private Batch getChunk(long element) {
