@@ -6,7 +6,7 @@
 
   <groupId>io.sluice</groupId>
   <artifactId>sluice</artifactId>
-  <version>0.4.0</version>
+  <version>0.5.0</version>
   <packaging>pom</packaging>
   <description>A distributed SQL engine for multi-tenant dashboards over Parquet.</description>
 

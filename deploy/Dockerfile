@@ -1,5 +1,5 @@
 # Build from the repository's root, after bin/package:
-#   docker build --file deploy/Dockerfile --tag sluice:0.4.0 target
+#   docker build --file deploy/Dockerfile --tag sluice:0.5.0 target
 FROM eclipse-temurin:25-jdk AS unpack
 COPY sluice-*.tar.gz /tmp/sluice.tar.gz
 RUN mkdir /opt/sluice && tar -xzf /tmp/sluice.tar.gz -C /opt/sluice --strip-components 1 && rm -r /opt/sluice/bench

@@ -55,7 +55,7 @@ spec:
       securityContext: {runAsNonRoot: true, fsGroup: 10001}
       containers:
         - name: sluice
-          image: sluice:0.4.0
+          image: sluice:0.5.0
           args: [node, --role=coordinator, --memory=4GB, --threads=4]
           # Connections keep arriving until all proxies have removed the pod.
           lifecycle:
@@ -118,7 +118,7 @@ spec:
             matchLabels: {app: sluice, role: worker}
       containers:
         - name: sluice
-          image: sluice:0.4.0
+          image: sluice:0.5.0
           args: [node, --role=worker, --memory=24GB, --threads=8]
           envFrom:
             - configMapRef: {name: sluice}
