@@ -37,6 +37,7 @@ import org.apache.iceberg.exceptions.ServiceUnavailableException;
 import org.apache.iceberg.rest.HTTPClient;
 import org.apache.iceberg.rest.RESTSessionCatalog;
 import org.apache.iceberg.rest.RESTUtil;
+import org.apache.iceberg.rest.auth.AuthProperties;
 
 /**
  * One namespace of an Iceberg REST catalog, at {@code iceberg+https://host/path?namespace=NAME}.
@@ -87,8 +88,7 @@ public final class RestCatalogClient implements AutoCloseable {
       properties.putAll(RESTUtil.decodeFormData(parts[1]));
     }
     properties.put(CatalogProperties.URI, parts[0]);
-    properties.computeIfAbsent("token", _ -> System.getenv("ICEBERG_TOKEN"));
-    properties.computeIfAbsent("credential", _ -> System.getenv("ICEBERG_CREDENTIAL"));
+    addSecrets(properties, System.getenv());
     this.uri = parts[0];
     this.namespace = Namespace.of(properties.getOrDefault("namespace", "default").split("\\."));
     this.store = store;
@@ -97,6 +97,26 @@ public final class RestCatalogClient implements AutoCloseable {
       this.catalog = sendRequest(this::openCatalog);
     } catch (RuntimeException failure) {
       throw ObjectStore.createIoError(uri, failure);
+    }
+  }
+
+  /**
+   * Adds the secrets of {@code environment} unless the location names another way to authenticate.
+   */
+  static void addSecrets(Map<String, String> properties, Map<String, String> environment) {
+    String type =
+        properties.getOrDefault(AuthProperties.AUTH_TYPE, AuthProperties.AUTH_TYPE_OAUTH2);
+    if (type.equalsIgnoreCase(AuthProperties.AUTH_TYPE_SIGV4)
+        || Boolean.parseBoolean(properties.get("rest.sigv4-enabled"))) {
+      type =
+          properties.getOrDefault(
+              AuthProperties.SIGV4_DELEGATE_AUTH_TYPE, AuthProperties.AUTH_TYPE_NONE);
+    }
+    if (type.equalsIgnoreCase(AuthProperties.AUTH_TYPE_OAUTH2)
+        && !properties.containsKey("token")
+        && !properties.containsKey("credential")) {
+      properties.computeIfAbsent("token", _ -> environment.get("ICEBERG_TOKEN"));
+      properties.computeIfAbsent("credential", _ -> environment.get("ICEBERG_CREDENTIAL"));
     }
   }
 

@@ -3,6 +3,7 @@ package io.sluice.storage.store;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProviderChain;
@@ -19,6 +20,9 @@ public final class NodeCredentials implements AwsCredentialsProvider, SdkAutoClo
   private static final String PROVIDER_PROPERTY = "client.credentials-provider";
   private static final String REGION_PROPERTY = "region";
   private static final String INSTANCE_ROLE_PROPERTY = "instance-role";
+
+  private static final Map<Map<String, String>, NodeCredentials> SIGNING_CREDENTIALS =
+      new ConcurrentHashMap<>();
 
   private final TimedCredentialsProvider provider;
 
@@ -53,11 +57,21 @@ public final class NodeCredentials implements AwsCredentialsProvider, SdkAutoClo
         Boolean.toString(config.usesInstanceRole()));
   }
 
-  /** iceberg-aws calls this by name, with the properties below {@link #PROVIDER_PROPERTY}. */
-  public static NodeCredentials create(Map<String, String> properties) {
-    return new NodeCredentials(
-        Objects.requireNonNull(properties.get(REGION_PROPERTY)),
-        Boolean.parseBoolean(properties.get(INSTANCE_ROLE_PROPERTY)));
+  /**
+   * iceberg-aws calls this by name for each request, with the properties below {@link
+   * #PROVIDER_PROPERTY}. The results share their cached credentials and connections, and cannot be
+   * closed.
+   */
+  @SuppressWarnings("UnnecessaryMethodReference") // The reference hides close().
+  public static AwsCredentialsProvider create(Map<String, String> properties) {
+    NodeCredentials shared =
+        SIGNING_CREDENTIALS.computeIfAbsent(
+            Map.copyOf(properties),
+            _ ->
+                new NodeCredentials(
+                    Objects.requireNonNull(properties.get(REGION_PROPERTY)),
+                    Boolean.parseBoolean(properties.get(INSTANCE_ROLE_PROPERTY))));
+    return shared::resolveCredentials;
   }
 
   @Override

@@ -12,9 +12,12 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.iceberg.rest.RESTUtil;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -31,7 +34,9 @@ class RestCatalogClientTest {
 
   @AfterEach
   void stopServer() {
-    server.stop(0);
+    if (server != null) {
+      server.stop(0);
+    }
   }
 
   @Test
@@ -77,6 +82,31 @@ class RestCatalogClientTest {
       remainingRejectionCount.set(2);
       assertThat(client.listTableNames()).hasSize(1);
     }
+  }
+
+  @Test
+  void addsSecretsOnlyForCatalogThatUsesThem() {
+    Map.of(
+            "warehouse=a",
+            true,
+            "rest.auth.type=oauth2",
+            true,
+            "rest.auth.type=sigv4&rest.auth.sigv4.delegate-auth-type=oauth2",
+            true,
+            "rest.auth.type=sigv4",
+            false,
+            "rest.sigv4-enabled=true",
+            false,
+            "rest.auth.type=none",
+            false,
+            "token=own",
+            false)
+        .forEach((query, usesSecrets) -> {
+          Map<String, String> properties = new HashMap<>(RESTUtil.decodeFormData(query));
+          RestCatalogClient.addSecrets(
+              properties, Map.of("ICEBERG_TOKEN", "secret", "ICEBERG_CREDENTIAL", "secret"));
+          assertThat(properties.containsValue("secret")).as(query).isEqualTo(usesSecrets);
+        });
   }
 
   private RestCatalogClient connectToServer(int tokenSeconds) throws IOException {
