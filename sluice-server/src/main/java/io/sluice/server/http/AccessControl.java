@@ -10,6 +10,7 @@ import io.sluice.runtime.error.SqlState;
 import io.sluice.server.security.ClusterSecurity;
 import io.sluice.server.security.TokenVerifier;
 import io.sluice.server.security.User;
+import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.util.Base64;
 import java.util.Locale;
@@ -64,7 +65,10 @@ final class AccessControl {
     }
     return security == null
         ? CompletableFuture.completedFuture(new User(credentials.substring(0, separator), null))
-        : security.users().authenticateUser(credentials);
+        : security
+            .users()
+            .authenticateUser(
+                ((InetSocketAddress) channel.remoteAddress()).getAddress(), credentials);
   }
 
   /** Returns the origin of {@code request} if it is one of {@code --allowed-origins}. */

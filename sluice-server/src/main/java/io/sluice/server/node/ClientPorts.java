@@ -10,6 +10,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.ssl.OptionalSslHandler;
 import io.netty.handler.ssl.SslContext;
@@ -54,6 +55,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A node's HTTP port, and a coordinator's PostgreSQL port, on the node's network threads. */
 public final class ClientPorts implements AutoCloseable {
+  /**
+   * Has room for the largest token of the PostgreSQL port beside the other headers of a browser.
+   */
+  private static final int MAX_HTTP_HEADER_BYTES = 16 << 10;
+
   private static final int ACCEPT_BACKLOG = 8192;
   private static final int PARSING_THREAD_COUNT = 2;
 
@@ -251,7 +257,9 @@ public final class ClientPorts implements AutoCloseable {
               channel
                   .pipeline()
                   .addLast(
-                      new HttpRequestDecoder(), new HttpConnection(channel, http, isOverLimit));
+                      new HttpRequestDecoder(
+                          new HttpDecoderConfig().setMaxHeaderSize(MAX_HTTP_HEADER_BYTES)),
+                      new HttpConnection(channel, http, isOverLimit));
             });
   }
 

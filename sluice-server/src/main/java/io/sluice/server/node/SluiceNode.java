@@ -84,7 +84,8 @@ public final class SluiceNode implements AutoCloseable {
     ScheduledExecutorService reloadExecutor = startScheduler("sluice-reload");
     Supplier<NodeCertificates> certificates =
         options.common.securityDirectory instanceof Path directory
-            ? NodeCertificates.watchCertificates(new SecurityDirectory(directory), reloadExecutor)
+            ? NodeCertificates.watchCertificates(
+                new SecurityDirectory(directory.toAbsolutePath()), reloadExecutor)
             : null;
     LiveConfig liveConfig = new LiveConfig(options);
     resources.push(liveConfig);

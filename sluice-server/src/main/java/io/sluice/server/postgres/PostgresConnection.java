@@ -12,6 +12,7 @@ import io.sluice.server.net.SocketWriter;
 import io.sluice.server.session.ServerContext;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -128,12 +129,17 @@ public final class PostgresConnection extends ChannelInboundHandlerAdapter {
 
   /** Handles no further message, and closes the connection once {@code step} has ended. */
   void closeAfter(CompletableFuture<?> step) {
+    continueAfter(step.handle((_, _) -> true), _ -> closeConnection());
+  }
+
+  /** Handles no further message until {@code action} has run with the result of {@code step}. */
+  <T> void continueAfter(CompletableFuture<T> step, Consumer<T> action) {
     operation =
         Operation.awaitValue(
-            step.handle((_, _) -> true),
+            step,
             this::scheduleWakeUp,
-            _ -> {
-              closeConnection();
+            value -> {
+              action.accept(value);
               return Operation.COMPLETED;
             });
   }

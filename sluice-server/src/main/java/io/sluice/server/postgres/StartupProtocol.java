@@ -18,7 +18,9 @@ import io.sluice.server.security.UserDirectory;
 import io.sluice.server.security.UserFile.Account;
 import io.sluice.server.session.ServerContext;
 import io.sluice.server.session.SessionSettings;
+import java.net.InetSocketAddress;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -178,19 +180,37 @@ final class StartupProtocol {
 
   private void finishExchange(
       Login login, Account account, ScramExchange exchange, MessageBody body) {
-    String serverFinal = exchange.verifyClientFinal(body.readRemainingText());
+    String clientFinal = body.readRemainingText();
+    UserDirectory users = login.security().users();
+    String name = login.packet().user();
+    InetSocketAddress address = (InetSocketAddress) connection.getChannel().remoteAddress();
+    connection.continueAfter(
+        users.runLoginCheck(
+            address.getAddress(),
+            name,
+            () ->
+                CompletableFuture.completedFuture(
+                    verifyProof(exchange, clientFinal, name, address))),
+        serverFinal -> {
+          connection.getWriter().writeAuthentication(AUTHENTICATION_SASL_FINAL, serverFinal);
+          startSession(login.packet(), account.user(), () -> users.checkStillValid(account));
+          connection.getWriter().socket().flushOutput();
+        });
+  }
+
+  /** Returns the server's final message, or throws 28P01. */
+  private static String verifyProof(
+      ScramExchange exchange, String clientFinal, String name, InetSocketAddress address) {
+    String serverFinal = exchange.verifyClientFinal(clientFinal);
     if (serverFinal == null) {
       LOGGER
           .atInfo()
-          .addKeyValue("user", login.packet().user())
-          .addKeyValue("client_address", connection.getChannel().remoteAddress())
+          .addKeyValue("user", name)
+          .addKeyValue("client_address", address)
           .log("password authentication failed");
-      throw UserDirectory.createPasswordError(login.packet().user());
+      throw UserDirectory.createPasswordError(name);
     }
-    connection.getWriter().writeAuthentication(AUTHENTICATION_SASL_FINAL, serverFinal);
-    UserDirectory users = login.security().users();
-
-    startSession(login.packet(), account.user(), () -> users.checkStillValid(account));
+    return serverFinal;
   }
 
   private void startSession(StartupPacket packet, User user, Runnable credentialCheck) {

@@ -89,7 +89,7 @@ final class TokenKeys implements AutoCloseable {
 
   private void readKeys() {
     try {
-      keySet = JWKSet.parse(Files.readString(Path.of(location)));
+      keySet = JWKSet.parse(Files.readString(Path.of(location).toAbsolutePath()));
     } catch (IOException | ParseException e) {
       throw new ConfigurationException("cannot read --token-keys=" + location, e);
     }

@@ -10,6 +10,7 @@ import io.sluice.server.config.ConfigPart;
 import io.sluice.server.config.ConfigurationException;
 import io.sluice.server.config.FileReloader;
 import io.sluice.server.security.UserFile.Account;
+import java.net.InetAddress;
 import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.List;
@@ -20,6 +21,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -35,6 +37,10 @@ public final class UserDirectory implements AutoCloseable {
 
   private final Supplier<byte[]> secret;
   private final PauseMonitor pauses;
+  private final LoginThrottle throttle =
+      new LoginThrottle(
+          CompletableFuture.delayedExecutor(
+              LoginThrottle.FAILURE_DELAY.toNanos(), TimeUnit.NANOSECONDS, Runnable::run));
   private final Map<String, CheckedPassword> checkedPasswords = new ConcurrentHashMap<>();
   private final Semaphore checkPermits = new Semaphore(MAX_PENDING_CHECK_COUNT);
   private final ScheduledExecutorService reloadExecutor =
@@ -101,8 +107,19 @@ public final class UserDirectory implements AutoCloseable {
    * Checks {@code credentials} of the form {@code name:password}, in which both parts may contain
    * colons. Credentials that matched before are recognized at once.
    */
-  public CompletableFuture<User> authenticateUser(String credentials) {
-    return pauses.runAfterReload(() -> checkPassword(credentials));
+  public CompletableFuture<User> authenticateUser(InetAddress address, String credentials) {
+    return runLoginCheck(
+        address,
+        credentials.substring(0, credentials.indexOf(':')),
+        () -> pauses.runAfterReload(() -> checkPassword(credentials)));
+  }
+
+  /**
+   * Runs {@code check}, which fails for a wrong password, once the {@link LoginThrottle} lets it.
+   */
+  public <T> CompletableFuture<T> runLoginCheck(
+      InetAddress address, String name, Supplier<CompletableFuture<T>> check) {
+    return throttle.runCheck(address, name, check);
   }
 
   /**

@@ -67,6 +67,13 @@ class HttpApiTest {
   }
 
   @Test
+  void acceptsHeaderOfTheLargestToken() throws Exception {
+    HttpRequest.Builder request =
+        createQuery("{\"sql\": \"SELECT rows(1)\"}").header("X-Token", "t".repeat(10_000));
+    assertThat(sendRequest(request).statusCode()).isEqualTo(200);
+  }
+
+  @Test
   void streamsBatchesInSequence() throws Exception {
     List<JsonNode> lines =
         sendRequest(createQuery("{\"sql\": \"SELECT rows(50000)\"}"))

@@ -1,0 +1,11 @@
+# A token of 8 kB was refused over HTTP
+
+**Found by.** A model that tested security independently.
+
+**Symptom.** A token that the PostgreSQL port accepted got HTTP 400.
+
+**Cause.** The decoder had Netty's default of 8 kB for all headers.
+
+**Fix.** The limit is 16 kB, which holds the 10,000 bytes of the PostgreSQL port.
+
+**Test.** `HttpApiTest.acceptsHeaderOfTheLargestToken`
