@@ -2,7 +2,10 @@ package io.sluice.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sluice.cluster.api.QueryHandle;
+import io.sluice.cluster.api.QueryTimeouts;
 import io.sluice.cluster.config.NodeRole;
+import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.simulation.Simulation;
 import java.time.Duration;
@@ -222,6 +225,47 @@ class FailureHandlingTest {
     query.setReading(true);
     cluster.runUntil(query::hasEnded);
     assertThat(query.getRows()).hasSize(SimulatedCluster.ROW_COUNT);
+  }
+
+  @Test
+  void spoolsLargeChunksInADrain() {
+    RecordedQuery query =
+        startStalledQuery("SELECT repeat('x', 300000) || event_id FROM events WHERE event_id < 30");
+    List<SimulatedCluster.Incarnation> workers = listBusyWorkers();
+    assertThat(workers).isNotEmpty();
+
+    workers.forEach(process -> process.node().startDraining());
+    cluster.runUntil(() -> workers.stream().allMatch(process -> process.node().isIdle()));
+    workers.forEach(process -> process.host().crash());
+
+    query.setReading(true);
+    cluster.runUntil(query::hasEnded);
+    assertThat(query.getRows()).hasSize(30);
+  }
+
+  @Test
+  void tellsDrainingWorkerThatClientReadsWithinAChunk() {
+    cluster.getProcess("c0").host().getDisk().setFull(true);
+    RecordedQuery query = startStalledQuery("SELECT event_id, label, label, label FROM events");
+    List<Node> workers = listBusyWorkers().stream().map(process -> process.node()).toList();
+    workers.forEach(Node::startDraining);
+    simulation.runFor(Duration.ofSeconds(1));
+
+    query.recordProgress();
+    simulation.runFor(Duration.ofMillis(400));
+    assertThat(workers).isNotEmpty().noneMatch(Node::isWorkerClientBlocked);
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(workers).allMatch(Node::isWorkerClientBlocked);
+  }
+
+  @Test
+  void recordsFailedDeliveryOfFinishedQuery() {
+    QueryHandle handle = cluster.runQuery("SELECT count(*) FROM events", 0).getHandle();
+    handle.cancelQuery(new QueryException(SqlState.QUERY_CANCELED, "its portal was closed"));
+    assertThat(handle.takeSnapshot().state()).isEqualTo("finished");
+    handle.cancelQuery(QueryTimeouts.createTimeout("the client took no rows"));
+    assertThat(handle.takeSnapshot().state()).isEqualTo("failed");
+    assertThat(handle.takeSnapshot().errorMessage()).isEqualTo("the client took no rows");
   }
 
   @Test

@@ -23,6 +23,7 @@ public final class RecordedQuery implements QueryListener {
   private boolean isReading = true;
   private boolean hasEnded;
   private long checksum;
+  private long progressCount;
   private String violation;
 
   /** Creates a client that requests further chunks from {@code executor}. */
@@ -43,6 +44,16 @@ public final class RecordedQuery implements QueryListener {
         handle.requestChunk();
       });
     }
+  }
+
+  /** Reads a part of a chunk, which adds no demand. */
+  public void recordProgress() {
+    progressCount++;
+  }
+
+  @Override
+  public long countClientProgress() {
+    return progressCount;
   }
 
   public boolean hasEnded() {

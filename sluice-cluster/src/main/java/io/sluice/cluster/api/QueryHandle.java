@@ -14,7 +14,10 @@ public interface QueryHandle {
   /** Permits one more {@link QueryListener#onChunk} call. No demand stops the query's stages. */
   void requestChunk();
 
-  /** Fails the query with {@code reason} and frees its resources, unless it has ended. */
+  /**
+   * Fails the query with {@code reason} and frees its resources. Of a finished query, whose last
+   * chunks may not have left, it records only a failure that the client has not asked for.
+   */
   void cancelQuery(QueryException reason);
 
   /** Returns the query's current state and usage, without its stages. */

@@ -28,4 +28,12 @@ public interface QueryListener {
 
   /** Fails the query. It needs no demand. */
   void onError(QueryException error);
+
+  /**
+   * Returns a value that changes while the client reads, also within a chunk. It may be called at
+   * any time.
+   */
+  default long countClientProgress() {
+    return 0;
+  }
 }

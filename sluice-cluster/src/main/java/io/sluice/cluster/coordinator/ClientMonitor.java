@@ -1,5 +1,6 @@
 package io.sluice.cluster.coordinator;
 
+import io.sluice.cluster.protocol.DeliveryMessage;
 import io.sluice.runtime.io.Clock;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -14,7 +15,13 @@ import java.util.function.Consumer;
 final class ClientMonitor {
   private static final long DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+  private static final long PROGRESS_INTERVAL_NANOS = DeliveryMessage.PROGRESS_INTERVAL.toNanos();
+
   private final Clock clock;
+  private final QueryExecution execution;
+  private final MailboxTimer progressTimer;
+  private boolean isReportingProgress;
+  private long reportedProgress;
   private final MailboxTimer timer;
   private final Consumer<Boolean> listener;
   private boolean isBlocked;
@@ -28,6 +35,8 @@ final class ClientMonitor {
     this.clock = clock;
     this.timer = execution.createTimer(this::toggleState);
     this.listener = listener;
+    this.execution = execution;
+    this.progressTimer = execution.createTimer(this::reportProgress);
   }
 
   /** Records whether chunks now wait for the client's demand. */
@@ -46,8 +55,27 @@ final class ClientMonitor {
     }
   }
 
+  /** From now on, repeats the blocked state to the listener while the client reads. */
+  void startReportingProgress() {
+    if (!isReportingProgress) {
+      isReportingProgress = true;
+      reportedProgress = execution.countClientProgress();
+      progressTimer.startTimer(PROGRESS_INTERVAL_NANOS);
+    }
+  }
+
   void stopMonitor() {
     timer.cancelTimer();
+    progressTimer.cancelTimer();
+  }
+
+  private void reportProgress() {
+    long progress = execution.countClientProgress();
+    if (isBlocked && progress != reportedProgress) {
+      listener.accept(true);
+    }
+    reportedProgress = progress;
+    progressTimer.startTimer(PROGRESS_INTERVAL_NANOS);
   }
 
   private void toggleState() {

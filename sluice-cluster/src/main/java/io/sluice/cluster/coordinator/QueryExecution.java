@@ -149,7 +149,13 @@ final class QueryExecution implements QueryHandle {
 
   @Override
   public void cancelQuery(QueryException reason) {
-    mailbox.submitAction(() -> failQuery(reason));
+    mailbox.submitAction(() -> {
+      if (state != State.ENDED) {
+        failQuery(reason);
+      } else if (!QueryTimeouts.isRequestedCancellation(reason)) {
+        record.recordDeliveryFailure(request.session().redactFailure(reason));
+      }
+    });
   }
 
   @Override
@@ -210,6 +216,10 @@ final class QueryExecution implements QueryHandle {
   }
 
   /** Returns whether the listener has no chunk that it has not begun to send. */
+  long countClientProgress() {
+    return listener.countClientProgress();
+  }
+
   boolean hasFullDemand() {
     return demand >= INITIAL_DEMAND;
   }

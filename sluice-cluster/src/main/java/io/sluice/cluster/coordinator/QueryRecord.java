@@ -209,12 +209,23 @@ final class QueryRecord {
     if (error == null) {
       state = "finished";
     } else {
-      state = QueryTimeouts.isRequestedCancellation(error) ? "canceled" : "failed";
-      sqlState = error.getSqlState().getCode();
-      errorMessage = QuerySnapshot.truncateText(error.getMessage());
+      recordError(error);
     }
     getTenantCounters().recordEnd(state.equals("failed"), endNanos);
     return endNanos - startNanos;
+  }
+
+  /** Records that the result of a finished query has not reached its client. */
+  synchronized void recordDeliveryFailure(QueryException error) {
+    if (state.equals("finished")) {
+      recordError(error);
+    }
+  }
+
+  private void recordError(QueryException error) {
+    state = QueryTimeouts.isRequestedCancellation(error) ? "canceled" : "failed";
+    sqlState = error.getSqlState().getCode();
+    errorMessage = QuerySnapshot.truncateText(error.getMessage());
   }
 
   /** Returns the query's state without its stages. */

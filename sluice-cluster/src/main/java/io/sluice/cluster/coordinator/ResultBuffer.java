@@ -196,14 +196,14 @@ final class ResultBuffer {
   boolean transferChunk(Consumer<ResultChunk> receiver) {
     if (restoredChunk instanceof ResultChunk restored) {
       restoredChunk = null;
+      deferCredit(restored);
       transferBytes(restored, () -> receiver.accept(restored));
       return true;
     }
     ResultChunk chunk = spool == null || spool.isEmpty() ? chunks.poll() : null;
     if (chunk != null) {
-      int cost = AttemptControlMessage.computeCost(chunk.length());
-      takenCost += cost;
-      deferredCost += cost > 1 ? cost : 0;
+      takenCost += AttemptControlMessage.computeCost(chunk.length());
+      deferCredit(chunk);
       transferBytes(chunk, () -> receiver.accept(chunk));
     }
     return chunk != null;
@@ -226,9 +226,18 @@ final class ResultBuffer {
     deferredCost = 0;
   }
 
+  /**
+   * Returns whether further chunks belong in the spool because a large one waits in the connection.
+   * Without a spool, they get no credit.
+   */
+  boolean isSpoolingBehindLargeChunk() {
+    return spool != null && deferredCost > 0;
+  }
+
   /** Returns the new cumulative credit if half of the window is free, and otherwise 0. */
   long takeCredit() {
-    long credit = Math.max(takenCost - deferredCost, extensionCost) + windowChunkCount;
+    long credit =
+        Math.max(takenCost - (spool == null ? deferredCost : 0), extensionCost) + windowChunkCount;
     if (completion != null || credit - grantedChunkCount < Math.max(1, windowChunkCount / 2)) {
       return 0;
     }
@@ -251,6 +260,11 @@ final class ResultBuffer {
       heldBytes = 0;
       windowBytes = 0;
     }
+  }
+
+  private void deferCredit(ResultChunk chunk) {
+    int cost = AttemptControlMessage.computeCost(chunk.length());
+    deferredCost += cost > 1 ? cost : 0;
   }
 
   private void reserveBytes(long byteCount) {

@@ -74,6 +74,7 @@ final class ResultDelivery {
         .attempt()
         .getResult()
         .startSpooling(context.spoolSpace(), execution.getMailbox());
+    commitment.monitor().startReportingProgress();
     deliverResult();
   }
 
@@ -89,12 +90,10 @@ final class ResultDelivery {
           deliveredVariant = attempt.getPlacement().variant();
           execution.deliverChunk(chunk);
         };
-    while (execution.hasDemand() && result.transferChunk(receiver)) {
+    while (checkDemand(result) && result.transferChunk(receiver)) {
       // Each iteration delivers one chunk.
     }
-    if (execution.hasFullDemand()) {
-      result.returnDeferredCredit();
-    }
+
     EndMessage.Completed completion = result.findCompletion();
     if (completion != null) {
       result.transferBytes(
@@ -103,6 +102,14 @@ final class ResultDelivery {
     }
     attempt.sendResultCredit();
     monitor.recordState(result.hasChunks() || !execution.hasFullDemand());
-    result.advanceSpool(execution.hasDemand(), this::deliverResult, failureHandler);
+    result.advanceSpool(checkDemand(result), this::deliverResult, failureHandler);
+  }
+
+  /** Returns whether the client's connection may be given a further chunk of {@code result}. */
+  private boolean checkDemand(ResultBuffer result) {
+    if (execution.hasFullDemand()) {
+      result.returnDeferredCredit();
+    }
+    return execution.hasDemand() && !result.isSpoolingBehindLargeChunk();
   }
 }

@@ -52,11 +52,10 @@ final class ResultSpool {
    * told whether the write has succeeded. After a failure, nothing more is written.
    */
   void startWrite(ResultChunk chunk, Consumer<Boolean> callback) {
-    if (isBusy || hasWriteFailed || !space.tryReserveBytes(fileBytes, chunk.length())) {
+    long position = isBusy || hasWriteFailed ? -1 : allocateRange(chunk.length());
+    if (position < 0) {
       return;
     }
-    long position = fileBytes;
-    fileBytes += chunk.length();
     runOperation(
         () -> writeChunk(position, chunk),
         entry -> {
@@ -97,6 +96,23 @@ final class ResultSpool {
     }
   }
 
+  /**
+   * Returns the position for the next {@code length} bytes, or -1 if there is none. Once the file
+   * cannot grow, it is a ring that reuses what the client has read.
+   */
+  private long allocateRange(int length) {
+    long head = entries.isEmpty() ? 0 : entries.getFirst().position();
+    long tail = entries.isEmpty() ? 0 : entries.getLast().position() + entries.getLast().length();
+    if (!entries.isEmpty() && tail <= head) {
+      return tail + length <= head ? tail : -1;
+    } else if (tail + length <= fileBytes
+        || space.tryReserveBytes(fileBytes, tail + length - fileBytes)) {
+      fileBytes = Math.max(fileBytes, tail + length);
+      return tail;
+    }
+    return length <= head ? 0 : -1;
+  }
+
   private <T> void runOperation(
       Callable<T> operation, Consumer<T> receiver, Consumer<Throwable> failureHandler) {
     isBusy = true;
@@ -131,8 +147,7 @@ final class ResultSpool {
       openFile = space.getStorage().createFile();
       file = openFile;
     }
-    // The next chunk overwrites the unused end of the array, which saves a copy.
-    openFile.writeBytes(position, ByteBuffer.wrap(chunk.data()));
+    openFile.writeBytes(position, ByteBuffer.wrap(chunk.data(), 0, chunk.length()));
     return new Entry(
         position, chunk.length(), chunk.rowCount(), chunk.checksum(), computeCrc(chunk));
   }

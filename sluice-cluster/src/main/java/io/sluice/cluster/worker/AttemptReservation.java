@@ -1,6 +1,7 @@
 package io.sluice.cluster.worker;
 
 import io.sluice.cluster.config.NodeRuntime;
+import io.sluice.cluster.protocol.DeliveryMessage;
 import io.sluice.cluster.protocol.ResourceDemand;
 import io.sluice.runtime.io.Clock;
 import io.sluice.runtime.memory.MemoryOwner;
@@ -47,6 +48,9 @@ final class AttemptReservation implements Reservation, MemoryOwner {
 
   private volatile boolean isDelivering;
   private volatile boolean isClientBlocked;
+
+  /** Until then, the client counts as reading although the attempt is blocked. */
+  private volatile long progressExpiryNanos = Long.MIN_VALUE;
 
   AttemptReservation(
       Resources resources,
@@ -128,6 +132,9 @@ final class AttemptReservation implements Reservation, MemoryOwner {
 
   /** Applies a {@link DeliveryMessage}. */
   void recordDelivery(boolean isClientBlocked) {
+    if (isClientBlocked && this.isClientBlocked) {
+      progressExpiryNanos = clock.getNanos() + 2 * DeliveryMessage.PROGRESS_INTERVAL.toNanos();
+    }
     this.isDelivering = true;
     this.isClientBlocked = isClientBlocked;
     if (isClientBlocked && quotaRequest != null) {
@@ -136,8 +143,9 @@ final class AttemptReservation implements Reservation, MemoryOwner {
     }
   }
 
-  boolean isClientBlocked() {
-    return isClientBlocked;
+  /** Returns whether the attempt is blocked by a client that has not read lately. */
+  boolean isClientStalled() {
+    return isClientBlocked && clock.getNanos() >= progressExpiryNanos;
   }
 
   @Override

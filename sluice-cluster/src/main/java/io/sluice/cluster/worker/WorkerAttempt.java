@@ -177,9 +177,9 @@ final class WorkerAttempt implements InstanceListener {
     reservation.recordDelivery(isClientBlocked);
   }
 
-  /** Returns whether the attempt cannot continue until its client reads. */
+  /** Returns whether the attempt cannot continue, because its client has stopped reading. */
   boolean waitsForClient() {
-    return reservation.isClientBlocked() && isIdle();
+    return reservation.isClientStalled() && isIdle();
   }
 
   long getTotalCpuNanos() {

@@ -2,6 +2,7 @@ package io.sluice.execution.result;
 
 import com.google.flatbuffers.FlatBufferBuilder;
 import io.sluice.columnar.BytesVector;
+import io.sluice.columnar.BytesVector.GrowthListener;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int128Vector;
 import io.sluice.columnar.Int64Vector;
@@ -25,6 +26,9 @@ import org.apache.arrow.flatbuf.RecordBatch;
 final class ArrowBatchWriter implements ColumnarEncoder.SliceWriter {
   private static final int NANOS_PER_MICRO = 1000;
 
+  /** A pair's 16 bytes in the growing builder and in the message. */
+  private static final int METADATA_BYTES_PER_PAIR = 64;
+
   /** A row count and a NULL count, or a buffer's offset and length. */
   private record Pair(long first, long second) {}
 
@@ -33,8 +37,16 @@ final class ArrowBatchWriter implements ColumnarEncoder.SliceWriter {
   private final TextBuffer body = new TextBuffer();
 
   @Override
-  public void appendSlice(List<ExportColumn> columns, int rowCount) {
+  public void appendSlice(List<ExportColumn> columns, long sliceBytes, GrowthListener listener) {
+    body.setGrowthListener(listener);
+    // With room for the NULL flags and the padding, the array of a long row need not double.
+    body.reserveBytes(sliceBytes + sliceBytes / 32 + 64L * columns.size());
     columns.forEach(this::appendColumn);
+  }
+
+  @Override
+  public long estimateTakeBytes() {
+    return body.getLength() + (long) METADATA_BYTES_PER_PAIR * (nodes.size() + buffers.size());
   }
 
   @Override

@@ -15,6 +15,7 @@ import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import org.apache.arrow.flatbuf.Block;
@@ -113,15 +114,17 @@ final class ArrowResultFile implements ResultFile {
   }
 
   @Override
-  public byte[] createTrailer(Map<String, String> endMarker) {
+  public Iterator<byte[]> createTrailer(Map<String, String> endMarker) {
     ArrowBatchWriter writer = new ArrowBatchWriter();
     writer.appendSlice(
         columns.stream()
             .map(Column::type)
             .map(type ->
-                ExportColumn.convertValues(type, type, type.createVector(), FormatSettings.DEFAULT))
+                ExportColumn.convertValues(
+                    type, type, type.createVector(), FormatSettings.DEFAULT, (_, _) -> {}))
             .toList(),
-        0);
+        0,
+        (_, _) -> {});
     byte[] marker = writer.takeMessage(0, endMarker);
     addChunk(marker, marker.length);
     ByteBuf trailer =
@@ -134,7 +137,7 @@ final class ArrowResultFile implements ResultFile {
       int footerBytes = footer.remaining();
       trailer.writeBytes(footer).writeIntLE(footerBytes).writeBytes(MAGIC);
     }
-    return ByteBufUtil.getBytes(trailer);
+    return List.of(ByteBufUtil.getBytes(trailer)).iterator();
   }
 
   @Override

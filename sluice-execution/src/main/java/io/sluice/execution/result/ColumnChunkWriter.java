@@ -37,8 +37,17 @@ final class ColumnChunkWriter {
   private static final ParquetProperties PROPERTIES =
       ParquetProperties.builder().withDictionaryPageSize(64 << 10).withPageSize(64 << 10).build();
 
-  /** A dictionary's hash table and objects take several times the size that its writer reports. */
-  private static final int BYTES_PER_ALLOCATED_BYTE = 4;
+  /**
+   * A dictionary's hash table and objects take several times the size that its writer reports. So
+   * do the copies of a page that is being compressed.
+   */
+  static final int BYTES_PER_ALLOCATED_BYTE = 4;
+
+  /**
+   * What a writer allocates for its first value and does not report: a slab of 4,096 dictionary
+   * codes, a hash table and the encoders of the levels.
+   */
+  static final int FIXED_BYTES = 20 << 10;
 
   private final TypeKind kind;
   private final Type physicalType;
@@ -137,8 +146,14 @@ final class ColumnChunkWriter {
     return dictionary == null ? metadata : metadata.setDictionary_page_offset(start);
   }
 
+  /** Returns the bytes of the pages that have ended. */
+  long getPageBytes() {
+    return dataPages.size();
+  }
+
   long estimateRetainedBytes() {
-    return 2L * dataPages.size()
+    return FIXED_BYTES
+        + 2L * dataPages.size()
         + BYTES_PER_ALLOCATED_BYTE * values.getAllocatedSize()
         + repetitionLevels.getAllocatedSize()
         + definitionLevels.getAllocatedSize();

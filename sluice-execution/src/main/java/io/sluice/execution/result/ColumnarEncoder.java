@@ -1,5 +1,6 @@
 package io.sluice.execution.result;
 
+import io.sluice.columnar.ArrayCodec;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.BytesVector.GrowthListener;
@@ -8,6 +9,7 @@ import io.sluice.columnar.DataType;
 import io.sluice.columnar.DictionaryVector;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Layout;
+import io.sluice.columnar.LittleEndian;
 import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.text.FormatSettings;
 import java.util.ArrayList;
@@ -23,12 +25,13 @@ final class ColumnarEncoder implements ChunkEncoder {
   /** With its metadata, an Arrow batch of this size is still an ordinary chunk. */
   static final int SLICE_BYTES = 48 << 10;
 
-  /** A slice is copied by its conversion, and by the writer. */
-  private static final int BYTES_PER_SLICE_BYTE = 3;
-
   /** The part of a format that turns slices into chunks. */
   interface SliceWriter {
-    void appendSlice(List<ExportColumn> columns, int rowCount);
+    /** Tells {@code listener} of its memory first; the {@code columns} have {@code sliceBytes}. */
+    void appendSlice(List<ExportColumn> columns, long sliceBytes, GrowthListener listener);
+
+    /** Returns what {@link #takeChunk} may allocate beyond {@link #getRetainedBytes}. */
+    long estimateTakeBytes();
 
     int getSlicesPerChunk();
 
@@ -71,6 +74,9 @@ final class ColumnarEncoder implements ChunkEncoder {
   @Override
   public void setGrowthListener(GrowthListener listener) {
     growthListener = listener;
+    for (int column : stringColumns) {
+      ((BytesVector) slice[column]).setGrowthListener(listener);
+    }
   }
 
   @Override
@@ -95,6 +101,7 @@ final class ColumnarEncoder implements ChunkEncoder {
   @Override
   public ResultChunk takeChunk() {
     flushSlice();
+    ExportColumn.reserveBytes(growthListener, 0, writer.estimateTakeBytes());
     ResultChunk chunk = chunkRowCount == 0 ? ResultChunk.EMPTY : writer.takeChunk(chunkRowCount);
     sliceCount = 0;
     chunkRowCount = 0;
@@ -118,24 +125,23 @@ final class ColumnarEncoder implements ChunkEncoder {
 
   private static int countFixedBytes(DataType type) {
     return switch (type.getLayout()) {
-      case BYTES -> Integer.BYTES + type.getScalarType().padding();
+      case BYTES -> Integer.BYTES + (type.kind() == TypeKind.ARRAY ? 0 : type.padding());
       case INT64 -> type.isDecimal() ? 2 * Long.BYTES : Long.BYTES;
       case INT128 -> 2 * Long.BYTES;
     };
   }
 
   private int copyRows(Batch batch, int startRow, long maxSliceBytes) {
-    long previousBytes = sliceBytes;
+
     int endRow = startRow;
     for (; endRow < batch.getRowCount() && sliceBytes < maxSliceBytes; endRow++) {
       sliceBytes += fixedRowBytes;
       for (int column : stringColumns) {
-        sliceBytes += measureString(batch.getColumn(column), endRow);
+        sliceBytes += measureString(types.get(column), batch.getColumn(column), endRow);
       }
     }
-    growthListener.prepareGrowth(
-        getChunkBytes(),
-        (int) Math.min(BYTES_PER_SLICE_BYTE * (sliceBytes - previousBytes), Integer.MAX_VALUE));
+    ExportColumn.reserveBytes(
+        growthListener, sliceBytes, (long) fixedRowBytes * (endRow - startRow));
     for (int column = 0; column < slice.length; column++) {
       slice[column].appendRange(batch.getColumn(column), startRow, endRow - startRow);
     }
@@ -143,13 +149,37 @@ final class ColumnarEncoder implements ChunkEncoder {
     return endRow;
   }
 
-  private static int measureString(ColumnVector vector, int row) {
+  /** Includes the padding of an array's elements, which are stored without it. */
+  private static long measureString(DataType type, ColumnVector vector, int row) {
     if (vector.isNull(row)) {
       return 0;
+    } else if (vector instanceof DictionaryVector encoded) {
+      return measureString(type, encoded.getDictionary().getValues(), encoded.getCodes()[row]);
     }
-    return vector instanceof DictionaryVector encoded
-        ? ((BytesVector) encoded.getDictionary().getValues()).getLength(encoded.getCodes()[row])
-        : ((BytesVector) vector).getLength(row);
+    BytesVector strings = (BytesVector) vector;
+    long padding = type.kind() == TypeKind.ARRAY ? Math.max(0, type.getScalarType().padding()) : 0;
+    return strings.getLength(row)
+        + (padding == 0
+            ? 0
+            : padding * countScalars(type, strings.getData(), strings.getOffset(row)));
+  }
+
+  /** Returns the number of innermost elements of the array at {@code offset} that are not NULL. */
+  private static long countScalars(DataType type, byte[] data, int offset) {
+    if (type.kind() != TypeKind.ARRAY) {
+      return 1;
+    }
+    long scalarCount = 0;
+    int position = offset + Integer.BYTES;
+    for (int remaining = LittleEndian.readInt(data, offset); remaining > 0; remaining--) {
+      int length = LittleEndian.readInt(data, position);
+      position += Integer.BYTES;
+      if (length != ArrayCodec.NULL_LENGTH) {
+        scalarCount += countScalars(type.getElementType(), data, position);
+        position += length;
+      }
+    }
+    return scalarCount;
   }
 
   private void flushSlice() {
@@ -160,9 +190,11 @@ final class ColumnarEncoder implements ChunkEncoder {
     for (int column = 0; column < slice.length; column++) {
       columns.add(
           ExportColumn.convertValues(
-              types.get(column), exportTypes.get(column), slice[column], settings));
+              types.get(column), exportTypes.get(column), slice[column], settings, growthListener));
     }
-    writer.appendSlice(columns, sliceRowCount);
+    long convertedBytes = columns.stream().mapToLong(ExportColumn::countBytes).sum();
+    ExportColumn.reserveBytes(growthListener, convertedBytes, 0);
+    writer.appendSlice(columns, convertedBytes, growthListener);
     for (FlatVector vector : slice) {
       vector.clear();
     }

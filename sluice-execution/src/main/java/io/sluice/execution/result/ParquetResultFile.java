@@ -6,7 +6,6 @@ import io.sluice.runtime.error.SqlState;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
@@ -14,11 +13,11 @@ import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.KeyValue;
 import org.apache.parquet.format.RowGroup;
@@ -32,18 +31,15 @@ final class ParquetResultFile implements ResultFile {
   /** The footer's length, and the magic number. */
   private static final int SUFFIX_BYTES = 8;
 
-  /** The objects of a column chunk's metadata, and its copies while the footer is built. */
-  private static final int BYTES_PER_COLUMN_CHUNK = 640;
-
-  private final List<SchemaElement> schema = new ArrayList<>();
-  private final List<List<String>> paths = new ArrayList<>();
-  private final List<RowGroup> groups = new ArrayList<>();
+  private final ParquetFooterBuilder footerBuilder;
   private long fileBytes = MAGIC.length;
 
   ParquetResultFile(List<Column> columns) {
     if (columns.isEmpty()) {
       throw QueryException.createUnsupported("a Parquet result without columns");
     }
+    List<SchemaElement> schema = new ArrayList<>();
+    List<List<String>> paths = new ArrayList<>();
     schema.add(new SchemaElement("schema").setNum_children(columns.size()));
     Set<String> names = new HashSet<>();
     for (Column column : columns) {
@@ -59,10 +55,11 @@ final class ParquetResultFile implements ResultFile {
       schema.addAll(elements);
       paths.add(elements.stream().map(SchemaElement::getName).toList());
     }
+    footerBuilder = new ParquetFooterBuilder(schema, paths);
   }
 
   static Inventory readInventory(MemorySegment file) throws IOException {
-    FileMetaData footer = readFooter(file);
+    FileMetaData footer = Util.readFileMetaData(new ByteArrayInputStream(extractFooter(file)));
     long rowCount = 0;
     long checksum = 0;
     for (RowGroup group : footer.getRow_groups()) {
@@ -80,16 +77,22 @@ final class ParquetResultFile implements ResultFile {
   }
 
   static void writeFooter(FileMetaData footer, ByteArrayOutputStream output) {
-    int start = output.size();
-    try {
-      Util.writeFileMetaData(footer, output);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+    byte[] bytes = ParquetFooterBuilder.serializeMetadata(footer);
+    output.writeBytes(bytes);
+    writeSuffix(bytes.length, output);
+  }
+
+  static void writeSuffix(long footerBytes, ByteArrayOutputStream output) {
+    if (footerBytes > Integer.MAX_VALUE) {
+      throw new QueryException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a Parquet footer of byte_count=%d exceeds the format's limit of %d"
+              .formatted(footerBytes, Integer.MAX_VALUE));
     }
     output.writeBytes(
         ByteBuffer.allocate(SUFFIX_BYTES)
             .order(ByteOrder.LITTLE_ENDIAN)
-            .putInt(output.size() - start)
+            .putInt((int) footerBytes)
             .put(MAGIC)
             .array());
   }
@@ -101,55 +104,39 @@ final class ParquetResultFile implements ResultFile {
 
   @Override
   public int addChunk(byte[] data, int length) {
-    RowGroup group;
     try {
-      group = readFooter(MemorySegment.ofArray(data).asSlice(0, length)).getRow_groups().getFirst();
+      byte[] footer = extractFooter(MemorySegment.ofArray(data).asSlice(0, length));
+      RowGroup group =
+          Util.readFileMetaData(new ByteArrayInputStream(footer)).getRow_groups().getFirst();
+      footerBuilder.addRowGroup(fileBytes, group.getNum_rows(), footer);
+      fileBytes += group.getTotal_compressed_size();
+      return (int) group.getTotal_compressed_size();
     } catch (IOException e) {
       throw new QueryException(
           SqlState.DATA_CORRUPTED, "a row group of the result has no valid footer", e);
     }
-    for (int column = 0; column < paths.size(); column++) {
-      ColumnMetaData chunk = group.getColumns().get(column).getMeta_data();
-      chunk
-          .setPath_in_schema(paths.get(column))
-          .setData_page_offset(fileBytes + chunk.getData_page_offset());
-      if (chunk.isSetDictionary_page_offset()) {
-        chunk.setDictionary_page_offset(fileBytes + chunk.getDictionary_page_offset());
-      }
-    }
-    groups.add(group.setFile_offset(fileBytes));
-    fileBytes += group.getTotal_compressed_size();
-    return (int) group.getTotal_compressed_size();
   }
 
   @Override
-  public byte[] createTrailer(Map<String, String> endMarker) {
-    ByteArrayOutputStream trailer = new ByteArrayOutputStream();
-    writeFooter(
-        new FileMetaData(1, schema, groups.stream().mapToLong(RowGroup::getNum_rows).sum(), groups)
-            .setCreated_by("sluice")
-            .setKey_value_metadata(
-                endMarker.entrySet().stream()
-                    .map(entry -> new KeyValue(entry.getKey()).setValue(entry.getValue()))
-                    .toList()),
-        trailer);
-    return trailer.toByteArray();
+  public Iterator<byte[]> createTrailer(Map<String, String> endMarker) {
+    return footerBuilder.createPieces(
+        endMarker.entrySet().stream()
+            .map(entry -> new KeyValue(entry.getKey()).setValue(entry.getValue()))
+            .toList());
   }
 
   @Override
   public long estimateRetainedBytes() {
-    return (long) BYTES_PER_COLUMN_CHUNK * paths.size() * groups.size();
+    return footerBuilder.getRetainedBytes();
   }
 
-  private static FileMetaData readFooter(MemorySegment file) throws IOException {
+  private static byte[] extractFooter(MemorySegment file) throws IOException {
     long suffixOffset = file.byteSize() - SUFFIX_BYTES;
     if (file.asSlice(suffixOffset + Integer.BYTES).mismatch(MemorySegment.ofArray(MAGIC)) >= 0) {
       throw new IOException("the Parquet file has no footer");
     }
     int length =
         file.get(ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN), suffixOffset);
-    return Util.readFileMetaData(
-        new ByteArrayInputStream(
-            file.asSlice(suffixOffset - length, length).toArray(ValueLayout.JAVA_BYTE)));
+    return file.asSlice(suffixOffset - length, length).toArray(ValueLayout.JAVA_BYTE);
   }
 }

@@ -4,6 +4,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import io.sluice.columnar.Column;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 
@@ -45,8 +46,8 @@ public interface ResultFile {
   /** Records the next chunk, and returns how many of its first bytes belong in the file. */
   int addChunk(byte[] data, int length);
 
-  /** Returns the bytes after the last chunk. */
-  byte[] createTrailer(Map<String, String> endMarker);
+  /** Returns the bytes after the last chunk, in pieces that are created as they are taken. */
+  Iterator<byte[]> createTrailer(Map<String, String> endMarker);
 
   /** Returns the memory that the recorded chunks and their part of the trailer need. */
   long estimateRetainedBytes();

@@ -2,6 +2,7 @@ package io.sluice.execution.result;
 
 import io.airlift.compress.v3.Compressor;
 import io.airlift.compress.v3.snappy.SnappyCompressor;
+import io.sluice.columnar.BytesVector.GrowthListener;
 import io.sluice.columnar.DataType;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -33,7 +34,10 @@ final class RowGroupWriter implements ColumnarEncoder.SliceWriter {
   }
 
   @Override
-  public void appendSlice(List<ExportColumn> columns, int rowCount) {
+  public void appendSlice(List<ExportColumn> columns, long sliceBytes, GrowthListener listener) {
+    long fixedBytes = sliceCount == 0 ? (long) ColumnChunkWriter.FIXED_BYTES * types.size() : 0;
+    ExportColumn.reserveBytes(
+        listener, 0, fixedBytes + ColumnChunkWriter.BYTES_PER_ALLOCATED_BYTE * sliceBytes);
     if (sliceCount++ == 0) {
       writers = types.stream().map(type -> new ColumnChunkWriter(type, compressor)).toList();
     }
@@ -47,6 +51,12 @@ final class RowGroupWriter implements ColumnarEncoder.SliceWriter {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** The pages are collected in one array, which is copied. */
+  @Override
+  public long estimateTakeBytes() {
+    return 2 * writers.stream().mapToLong(ColumnChunkWriter::getPageBytes).sum();
   }
 
   @Override

@@ -29,8 +29,9 @@ final class FileResponder extends QueryResponder {
   }
 
   @Override
-  void appendEnd(@Nullable String warning) {
+  boolean appendEnd(@Nullable String warning) {
     response.appendRows("", openFramer().frameEnd(warning), "");
+    return openFramer().isFinished();
   }
 
   private FileFramer openFramer() {

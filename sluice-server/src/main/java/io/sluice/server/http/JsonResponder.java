@@ -40,10 +40,11 @@ final class JsonResponder extends QueryResponder {
   }
 
   @Override
-  void appendEnd(@Nullable String warning) {
+  boolean appendEnd(@Nullable String warning) {
     appendSchema();
     response.appendLines(output ->
         JsonLines.writeEnd(output, stream.getRowCount(), stream.formatChecksum(), warning));
+    return true;
   }
 
   @Override

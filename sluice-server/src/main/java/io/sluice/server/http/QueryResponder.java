@@ -41,7 +41,8 @@ abstract sealed class QueryResponder permits JsonResponder, FileResponder {
   /** Appends {@code chunk}, and releases it. */
   abstract void appendChunk(ByteBuf chunk);
 
-  abstract void appendEnd(@Nullable String warning);
+  /** Appends the next piece of the end, and returns whether it was the last. */
+  abstract boolean appendEnd(@Nullable String warning);
 
   /** Appends what should leave while there are no rows. */
   void appendProgress() {}
@@ -66,9 +67,10 @@ abstract sealed class QueryResponder permits JsonResponder, FileResponder {
       if (chunk != null) {
         appendChunk(chunk.bytes());
       } else if (stream.isComplete()) {
-        appendEnd(context.getWarning());
-        response.finishStream();
-        return true;
+        if (appendEnd(context.getWarning())) {
+          response.finishStream();
+          return true;
+        }
       } else {
         appendProgress();
         response.getSocket().flushOutput();

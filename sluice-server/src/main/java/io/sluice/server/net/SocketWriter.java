@@ -8,6 +8,7 @@ import io.netty.channel.socket.DuplexChannel;
 import io.sluice.runtime.error.QueryException;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,7 +40,7 @@ public final class SocketWriter {
   private final ArrayDeque<ByteBuf> segments = new ArrayDeque<>(0);
 
   private long segmentBytes;
-  private long writtenBytes;
+  private final AtomicLong writtenBytes = new AtomicLong();
   private ByteBuf buffer = Unpooled.buffer(INITIAL_CAPACITY);
   private Runnable drainListener = () -> {};
   private boolean isWritePending;
@@ -91,7 +92,7 @@ public final class SocketWriter {
   public void flushOutput() {
     while (!isWritePending && countUnsentBytes() > 0) {
       int length = (int) Math.min(countUnsentBytes(), limits.getMaxWriteBytes());
-      writtenBytes += length;
+      writtenBytes.addAndGet(length);
       ChannelFuture write = channel.writeAndFlush(takeBytes(length));
       if (!write.isSuccess()) {
         isWritePending = true;
@@ -133,9 +134,12 @@ public final class SocketWriter {
     }
   }
 
-  /** Returns the bytes that have been passed to the socket, which grow while the client reads. */
+  /**
+   * Returns the bytes that have been passed to the socket, which grow while the client reads. Any
+   * thread may call this.
+   */
   public long getWrittenBytes() {
-    return writtenBytes;
+    return writtenBytes.get();
   }
 
   public boolean isClosing() {

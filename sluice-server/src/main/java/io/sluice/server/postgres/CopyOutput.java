@@ -12,6 +12,9 @@ interface CopyOutput {
   /** Returns the CopyData for the chunk {@code input}, which stays the caller's. */
   ByteBuf convertRows(ByteBuf input, int rowCount);
 
-  /** Writes what follows the rows, and CopyDone. */
-  void endCopy();
+  /**
+   * Writes the next piece of what follows the rows. After the last, writes CopyDone and returns
+   * true.
+   */
+  boolean endCopy();
 }

@@ -109,13 +109,14 @@ final class CopyWriter implements CopyOutput {
 
   /** Writes the binary format's trailer, and CopyDone. */
   @Override
-  public void endCopy() {
+  public boolean endCopy() {
     if (isBinary) {
       int start = beginData(writer.socket().getBuffer());
       writer.socket().getBuffer().writeShort(-1);
       writer.endMessage(start);
     }
     writer.writeEmptyMessage('c');
+    return true;
   }
 
   /** As in PostgreSQL, the binary header shares the first row's message. ADBC depends on that. */

@@ -38,11 +38,14 @@ final class FileCopyWriter implements CopyOutput {
   }
 
   @Override
-  public void endCopy() {
+  public boolean endCopy() {
     writer
         .socket()
         .appendRetained(wrapPiece(Objects.requireNonNull(framer).frameEnd(context.getWarning())));
-    writer.writeEmptyMessage('c');
+    if (framer.isFinished()) {
+      writer.writeEmptyMessage('c');
+    }
+    return framer.isFinished();
   }
 
   private static ByteBuf wrapPiece(ByteBuf piece) {

@@ -102,10 +102,12 @@ final class Portal {
       outlastsTransaction = false;
       context.getSnapshot().releaseSnapshot();
     }
-    if (rows != null && !rows.getStream().isComplete()) {
+    if (rows != null && !rows.getStream().isClosed()) {
       cancelQuery(
           new QueryException(
               SqlState.QUERY_CANCELED, "canceling statement because its portal was closed"));
+    }
+    if (rows != null) {
       rows.releaseChunk();
     }
   }

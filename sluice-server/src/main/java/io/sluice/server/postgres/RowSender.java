@@ -86,8 +86,8 @@ final class RowSender {
         return Progress.WAITING;
       }
       if (chunkRowCount == 0 && !takeChunk(writer)) {
-        if (copyWriter != null && stream.isComplete()) {
-          copyWriter.endCopy();
+        if (copyWriter != null && stream.isComplete() && !copyWriter.endCopy()) {
+          continue;
         }
         return stream.isComplete() ? Progress.END_OF_RESULT : Progress.WAITING;
       }

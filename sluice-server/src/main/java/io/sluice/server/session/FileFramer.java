@@ -5,6 +5,7 @@ import io.netty.buffer.Unpooled;
 import io.sluice.execution.result.ResultFile;
 import io.sluice.execution.result.ResultFormat;
 import io.sluice.runtime.error.QueryException;
+import java.util.Iterator;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -25,6 +26,7 @@ public final class FileFramer {
   private final ResultFile file;
   private final boolean hasFooter;
   private boolean isHeaderSent;
+  private @Nullable Iterator<byte[]> trailerPieces;
 
   /** Creates the framer of a stream whose columns are known, or throws and cancels the query. */
   public FileFramer(ResultStream stream, ResultFormat format) {
@@ -35,6 +37,7 @@ public final class FileFramer {
       stream.cancelQuery(e);
       throw e;
     }
+    stream.deferClose();
     this.hasFooter = format.protocol() != ResultFormat.Protocol.ARROW;
   }
 
@@ -51,23 +54,40 @@ public final class FileFramer {
     return piece;
   }
 
-  /** Returns the last piece of a complete stream. The caller releases it. */
+  /**
+   * Returns the next piece of a complete stream's trailer, which the caller releases. The last one
+   * makes {@link #isFinished} true.
+   */
   public ByteBuf frameEnd(@Nullable String warning) {
+    if (trailerPieces == null) {
+      trailerPieces = file.createTrailer(createEndMarker(warning));
+    }
+    try {
+      byte[] bytes = trailerPieces.next();
+      ByteBuf trailer = stream.allocateBuffer(bytes.length).writeBytes(bytes);
+      ByteBuf piece = Unpooled.wrappedBuffer(takePendingBytes(), trailer);
+      if (isFinished()) {
+        stream.closeStream(null);
+      }
+      return piece;
+    } catch (QueryException e) {
+      stream.cancelQuery(e);
+      throw e;
+    }
+  }
+
+  public boolean isFinished() {
+    return trailerPieces != null && !trailerPieces.hasNext();
+  }
+
+  private Map<String, String> createEndMarker(@Nullable String warning) {
     Map<String, String> marker = new TreeMap<>();
     marker.put(ResultFile.ROW_COUNT_KEY, Long.toString(stream.getRowCount()));
     marker.put(ResultFile.CHECKSUM_KEY, stream.formatChecksum());
     if (warning != null) {
       marker.put(ResultFile.WARNING_KEY, warning);
     }
-    byte[] trailer = file.createTrailer(marker);
-    ByteBuf pendingBytes = takePendingBytes();
-    try {
-      return Unpooled.wrappedBuffer(
-          pendingBytes, stream.allocateBuffer(trailer.length).writeBytes(trailer));
-    } catch (QueryException e) {
-      pendingBytes.release();
-      throw e;
-    }
+    return marker;
   }
 
   /** Returns the header, or the remainder of the previous chunk. */

@@ -5,6 +5,7 @@ import io.netty.util.concurrent.Future;
 import io.sluice.server.net.ClientWaits;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,8 @@ final class ReadTimer {
   private final ClientWaits waits;
   private final Runnable expiryAction;
   private @Nullable Future<?> timer;
+  private volatile LongSupplier progressSource = () -> 0;
+  private final AtomicLong startCount = new AtomicLong();
   private long lastProgress;
   private int idleTickCount;
 
@@ -34,6 +37,8 @@ final class ReadTimer {
   /** Starts the timer unless it runs. Each change of {@code progress} resets it. */
   void startTimer(LongSupplier progress) {
     if (timer == null) {
+      progressSource = progress;
+      startCount.incrementAndGet();
       lastProgress = progress.getAsLong();
       idleTickCount = 0;
       waits.startWait();
@@ -41,6 +46,14 @@ final class ReadTimer {
           eventLoop.scheduleWithFixedDelay(
               () -> handleTick(progress.getAsLong()), tickNanos, tickNanos, TimeUnit.NANOSECONDS);
     }
+  }
+
+  /**
+   * Returns a value that changes while a client that has had to be waited for reads. Any thread may
+   * call this.
+   */
+  long countProgress() {
+    return startCount.get() + progressSource.getAsLong();
   }
 
   void stopTimer() {

@@ -77,6 +77,7 @@ public final class ResultStream implements QueryListener {
   private long checksum;
   private boolean isComplete;
   private boolean isClosed;
+  private boolean isCloseDeferred;
   private long reservedBytes;
   private ByteBuf withheldBytes = Unpooled.EMPTY_BUFFER;
 
@@ -144,7 +145,9 @@ public final class ResultStream implements QueryListener {
       }
     } else if (!isProducing) {
       isComplete = true;
-      closeStream(null);
+      if (!isCloseDeferred) {
+        closeStream(null);
+      }
     }
     return chunk;
   }
@@ -168,6 +171,16 @@ public final class ResultStream implements QueryListener {
       throw e;
     }
     reservedBytes += byteCount;
+  }
+
+  /** Keeps the complete stream open and reserved until {@link #closeStream}, for a trailer. */
+  void deferClose() {
+    isCloseDeferred = true;
+  }
+
+  /** Returns whether the query's outcome is recorded, and nothing is left to cancel. */
+  public boolean isClosed() {
+    return isClosed;
   }
 
   /** Owns {@code bytes} until {@link #takeWithheldBytes}, and releases them if the query fails. */
@@ -209,6 +222,11 @@ public final class ResultStream implements QueryListener {
   /** Declares that the client has taken rows. */
   public void stopReadTimer() {
     readTimer.stopTimer();
+  }
+
+  @Override
+  public long countClientProgress() {
+    return readTimer.countProgress();
   }
 
   /** Stops the query and drops its unread rows. Later polls throw {@code reason}. */
@@ -308,7 +326,7 @@ public final class ResultStream implements QueryListener {
                 + Durations.formatDuration(readTimeout)));
   }
 
-  private void closeStream(@Nullable QueryException failure) {
+  void closeStream(@Nullable QueryException failure) {
     stopReadTimer();
     if (!isClosed && handle != null) {
       observer.recordOutcome(handle, rowCount, failure);
