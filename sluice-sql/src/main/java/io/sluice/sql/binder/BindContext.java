@@ -11,9 +11,12 @@ import io.sluice.sql.budget.PlanningBudget;
 import io.sluice.sql.catalog.VisibleCatalog;
 import io.sluice.sql.logical.ColumnAllocator;
 import io.sluice.sql.logical.LogicalPlan;
+import io.sluice.sql.parser.Identifiers;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -34,6 +37,7 @@ final class BindContext {
   private final ViewBinder views = new ViewBinder(this);
   private final ColumnAllocator allocator = new ColumnAllocator();
   private final IdentityHashMap<NamedQuery, Integer> withQueryIds = new IdentityHashMap<>();
+  private final Set<String> storedNames = new HashSet<>();
   private final Map<ColumnReference, Expression> mergedColumns = new HashMap<>();
   private final Set<NamedQuery> activeWithQueries =
       Collections.newSetFromMap(new IdentityHashMap<>());
@@ -84,6 +88,20 @@ final class BindContext {
     types.copyDeclaredType(source, column);
 
     return column;
+  }
+
+  /** Notes the column names of a stored table or a view that the statement reads. */
+  void declareStoredNames(List<String> names) {
+    storedNames.addAll(names);
+  }
+
+  /**
+   * Returns whether {@code spelling} has capital letters that the statement itself has chosen, as
+   * in {@code AS "Day"}. PostgreSQL distinguishes such a name from {@code day}, so a match without
+   * regard to case must not silently replace an exact one.
+   */
+  boolean isQuotedAlias(String spelling) {
+    return !storedNames.contains(spelling) && !Identifiers.foldCase(spelling).equals(spelling);
   }
 
   /** Notes that {@code column} of a join with USING has {@code value}. */

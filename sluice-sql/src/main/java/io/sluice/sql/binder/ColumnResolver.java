@@ -220,12 +220,10 @@ final class ColumnResolver {
 
   /** Throws if {@code schemaName.tableName} may denote another table than the nearest one. */
   void checkSchema(String schemaName, String tableName) {
-    List<Scope> scopes = new ArrayList<>(List.of(block.scope()));
-    if (block.environment().outerScope() instanceof OuterScope outerScope) {
-      outerScope.collectScopes(scopes);
-    }
     List<Scope.Table> tables =
-        scopes.stream().flatMap(scope -> Stream.ofNullable(scope.findTable(tableName))).toList();
+        listScopes().stream()
+            .flatMap(scope -> Stream.ofNullable(scope.findTable(tableName)))
+            .toList();
     String nearestSchema = tables.isEmpty() ? schemaName : tables.getFirst().schemaName();
     if (nearestSchema == null ? tables.size() > 1 : !nearestSchema.equals(schemaName)) {
       throw new QueryException(
@@ -238,6 +236,27 @@ final class ColumnResolver {
                       : "in schema \"" + nearestSchema + "\"",
                   schemaName));
     }
+  }
+
+  /** Throws if the nearest match of {@code name} is a quoted alias that hides an exact one. */
+  private void checkQuotedAlias(String name) {
+    List<String> spellings =
+        listScopes().stream()
+            .flatMap(scope -> scope.listMatches(null, name).stream())
+            .map(Scope.Field::name)
+            .toList();
+    if (spellings.contains(name) && binder.getContext().isQuotedAlias(spellings.getFirst())) {
+      throw Scope.createAliasError(name, spellings.getFirst(), "that of an enclosing query");
+    }
+  }
+
+  /** Returns the scopes of this query level and of the enclosing ones, the innermost first. */
+  private List<Scope> listScopes() {
+    List<Scope> scopes = new ArrayList<>(List.of(block.scope()));
+    if (block.environment().outerScope() instanceof OuterScope outerScope) {
+      outerScope.collectScopes(scopes);
+    }
+    return scopes;
   }
 
   static QueryException createMissingTableError(String tableName) {
@@ -255,6 +274,9 @@ final class ColumnResolver {
   /** Resolves {@code [tableName.]name}, which is a part of {@code path}, or returns null. */
   private @Nullable Expression findColumn(
       @Nullable String tableName, String name, ColumnName path) {
+    if (tableName == null && block.environment().outerScope() != null) {
+      checkQuotedAlias(name);
+    }
     if (block.scope().findField(tableName, name) instanceof Scope.Field field) {
       return readColumn(field.column(), path);
     }

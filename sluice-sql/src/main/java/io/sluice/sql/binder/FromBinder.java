@@ -150,6 +150,7 @@ final class FromBinder {
   }
 
   private FromItem nameRelation(Relation relation, String schemaName, NamedTable named) {
+    context.declareStoredNames(relation.names());
     FromItem item = applyAlias(relation, named.parts().getLast(), named.alias());
     return named.alias() == null
         ? new FromItem(item.plan(), item.scope().withSchema(schemaName))

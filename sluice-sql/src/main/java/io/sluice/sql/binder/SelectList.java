@@ -19,9 +19,12 @@ import io.sluice.sql.parser.Identifiers;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -85,6 +88,9 @@ final class SelectList {
 
   /** Binds a GROUP BY key, in which a name prefers an input column to an item. */
   Expression bindGroupingKey(ExpressionNode node) {
+    if (node instanceof ColumnName name && name.parts().size() == 1) {
+      checkQuotedAlias(name.parts().getFirst());
+    }
     return isInputName(node)
         ? block.createBinder(Clause.GROUP_BY).bindTyped(node)
         : bindKey(node, Clause.GROUP_BY, "GROUP BY");
@@ -119,29 +125,57 @@ final class SelectList {
     return !listNamedItems(name).isEmpty();
   }
 
-  /**
-   * Returns the indexes of the items that {@code name} denotes in a clause that prefers items. An
-   * item whose name differs in case precedes an input column only if it inherits that name.
-   */
+  /** Throws if an input's quoted alias would hide another value whose alias is {@code name}. */
+  private void checkQuotedAlias(String name) {
+    if (block.scope().findField(null, name) instanceof Scope.Field input
+        && block.environment().context().isQuotedAlias(input.name())
+        && aliasedItems.stream()
+            .filter(index -> names.get(index).equals(name))
+            .anyMatch(index ->
+                !(nodes.get(index) instanceof ColumnName item
+                    && Identifiers.foldCase(item.parts().getLast()).equals(name)))) {
+      throw Scope.createAliasError(name, input.name(), "an item of the select list");
+    }
+  }
+
+  /** Returns the indexes of the items that {@code name} denotes in a clause that prefers items. */
   private List<Integer> listNamedItems(String name) {
-    List<Scope.Field> inputs = block.scope().listMatches(null, name);
-    return Identifiers.listMatches(
-            name, IntStream.range(0, names.size()).boxed().toList(), names::get)
-        .stream()
-        .filter(index ->
-            names.get(index).equals(name)
-                || inputs.isEmpty()
-                || (!aliasedItems.get(index) && !hasSibling(inputs, names.get(index))))
+    List<Integer> indexes = IntStream.range(0, names.size()).boxed().toList();
+    return Identifiers.listMatches(name, indexes, names::get).stream()
+        .filter(index -> names.get(index).equals(name) || precedesColumns(index, name))
         .toList();
   }
 
-  /** Returns whether the table of one of {@code fields} has another column {@code spelling}. */
-  private boolean hasSibling(List<Scope.Field> fields, String spelling) {
+  /**
+   * Returns whether an item whose name differs from {@code name} in case precedes the columns that
+   * match it. One that inherits a stored name does, as it would in lower case.
+   */
+  private boolean precedesColumns(int index, String name) {
+    List<Scope.Field> inputs = block.scope().listMatches(null, name);
+    String spelling = names.get(index);
+    if (!aliasedItems.get(index) && !block.environment().context().isQuotedAlias(spelling)) {
+      return !hasBothSpellings(name, spelling);
+    }
+    if (inputs.isEmpty()) {
+      return !(block.environment().outerScope() instanceof OuterScope outerScope)
+          || outerScope.findOwner(null, name) == null;
+    }
+    return !aliasedItems.get(index)
+        && inputs.stream().allMatch(input -> input.name().equals(spelling));
+  }
+
+  /** Returns whether one FROM item has both names, which then denote different columns. */
+  private boolean hasBothSpellings(String name, String spelling) {
+    Set<Optional<String>> tableNames = listTableNames(name);
+    tableNames.retainAll(listTableNames(spelling));
+    return !tableNames.isEmpty();
+  }
+
+  private Set<Optional<String>> listTableNames(String columnName) {
     return block.scope().fields().stream()
-        .filter(other -> other.name().equals(spelling) && !fields.contains(other))
-        .anyMatch(other ->
-            fields.stream()
-                .anyMatch(field -> Objects.equals(field.tableName(), other.tableName())));
+        .filter(field -> field.name().equals(columnName))
+        .map(field -> Optional.ofNullable(field.tableName()))
+        .collect(Collectors.toCollection(HashSet::new));
   }
 
   /**
