@@ -35,6 +35,9 @@ final class ExtractTask implements ColdTask {
   /** No reply to another request renews this, and it includes the retry on a second worker. */
   private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(15);
 
+  /** After such a wait without an extract, the scan would wait as long for each other chunk. */
+  private static final Duration MAX_FUTILE_WAIT = Duration.ofSeconds(5);
+
   private final SegmentCache cache;
   private final ColdTenantScan scan;
   private final GroupView view;
@@ -46,6 +49,8 @@ final class ExtractTask implements ColdTask {
 
   /** Set until the request is sent. The task runs only once it is granted. */
   private ExtractPermits.@Nullable Permit permit;
+
+  private long requestNanos;
 
   /** Both are set from the request until its reply is consumed. */
   private @Nullable MemoryGrant grant;
@@ -88,6 +93,10 @@ final class ExtractTask implements ColdTask {
       return;
     }
     byte[] extract = reply.join().orElseGet(() -> new byte[0]);
+    if (extract.length == 0
+        && cache.getClock().getNanos() - requestNanos > MAX_FUTILE_WAIT.toNanos()) {
+      scan.avoidsPeers = true;
+    }
     // The slices are a copy of the extract.
     if (!read.isIntact(extract) || !tryReserve(grant, 2L * extract.length)) {
       streamFiles(output);
@@ -169,14 +178,12 @@ final class ExtractTask implements ColdTask {
     try {
       grant = output.takeGrant(grantBytes);
       if (grant != null) {
+        requestNanos = cache.getClock().getNanos();
         reply =
             cache
                 .getLoader()
                 .requestExtract(
-                    read.request(),
-                    deadlineNanos - cache.getClock().getNanos(),
-                    REPLY_TIMEOUT,
-                    () -> scan.avoidsPeers = true);
+                    read.request(), deadlineNanos - cache.getClock().getNanos(), REPLY_TIMEOUT);
         output.addTaskAfter(reply, this);
       }
     } finally {

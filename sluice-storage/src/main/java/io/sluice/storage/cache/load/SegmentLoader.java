@@ -111,21 +111,16 @@ public final class SegmentLoader {
   }
 
   /**
-   * Asks the decoder of a chunk for rows that a query waits for. After {@code timeout}, it runs
-   * {@code timeoutAction} and ends without an extract. Does not block.
+   * Asks the decoder of a chunk for rows that a query waits for. After {@code timeout}, it ends
+   * without an extract. Does not block.
    */
   public CompletableFuture<Optional<byte[]>> requestExtract(
-      ExtractRequest request, long slackNanos, Duration timeout, Runnable timeoutAction) {
+      ExtractRequest request, long slackNanos, Duration timeout) {
     scannedExtractCount.increment();
     CompletableFuture<Optional<byte[]>> reply =
         countRequest(peers.sendScanRequest(request, slackNanos)).copy();
     Timer.Timeout expiry =
-        timer.scheduleAction(
-            timeout.toNanos(),
-            () -> {
-              timeoutAction.run();
-              reply.complete(Optional.empty());
-            });
+        timer.scheduleAction(timeout.toNanos(), () -> reply.complete(Optional.empty()));
     return reply.whenComplete((_, _) -> expiry.cancel());
   }
 
