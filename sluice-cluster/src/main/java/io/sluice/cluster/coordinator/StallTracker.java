@@ -15,12 +15,14 @@ final class StallTracker {
   /** Work of this duration without a wait is progress. */
   private static final long MIN_PROGRESS_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  private long startNanos;
   private long lastWorkNanos;
   private long workNanos;
   private long endedWaitNanos;
   private boolean hasProgressed;
 
   void recordStart(long nowNanos) {
+    startNanos = nowNanos;
     lastWorkNanos = nowNanos;
   }
 
@@ -37,6 +39,10 @@ final class StallTracker {
       endedWaitNanos = 0;
       hasProgressed = true;
     }
+  }
+
+  long computeAgeNanos(long nowNanos) {
+    return nowNanos - startNanos;
   }
 
   boolean hasProgressed() {

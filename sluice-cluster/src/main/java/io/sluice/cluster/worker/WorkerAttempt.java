@@ -79,8 +79,8 @@ final class WorkerAttempt implements InstanceListener {
   private final ScanInputs scanInputs;
   private final @Nullable ResultSender resultSender;
 
-  /** Written by the setup, and read when {@code openCount} reaches 0. */
-  private @Nullable QueryExchanges exchanges;
+  /** Written by the setup. */
+  private volatile @Nullable QueryExchanges exchanges;
 
   /** Confined to the thread that handles the session's probes. */
   private long reportedCpuNanos;
@@ -221,6 +221,10 @@ final class WorkerAttempt implements InstanceListener {
     if (cpuNanos != reportedCpuNanos || !(stallDetector.isStalled() || mayWaitForExtracts())) {
       if (reportedCpuNanos < PROFILING_THRESHOLD_NANOS && cpuNanos >= PROFILING_THRESHOLD_NANOS) {
         startProfiles();
+        if (exchanges instanceof QueryExchanges opened) {
+          // A stage that sends only at its end would learn of a cut only then, in each attempt.
+          opened.probeLinks();
+        }
       }
       reportedCpuNanos = cpuNanos;
 

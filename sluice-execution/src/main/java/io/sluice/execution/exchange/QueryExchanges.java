@@ -52,6 +52,7 @@ public final class QueryExchanges implements AutoCloseable {
   private final Consumer<QueryException> failureHandler;
   private final List<Ends> endsByStage = new ArrayList<>();
   private final List<InstanceId> instances = new ArrayList<>();
+  private final List<FrameSender> senders = new ArrayList<>();
   private final AtomicBoolean closed = new AtomicBoolean();
 
   QueryExchanges(
@@ -91,6 +92,11 @@ public final class QueryExchanges implements AutoCloseable {
     if (instance.stageId() < definitions.size()) {
       getOutput(instance).addProducer(driver.getWaker());
     }
+  }
+
+  /** See {@link FrameSender#probeLinks}. */
+  public void probeLinks() {
+    senders.forEach(FrameSender::probeLinks);
   }
 
   /** Releases buffers and streams. Call it after the last instance has ended. Idempotent. */
@@ -277,7 +283,9 @@ public final class QueryExchanges implements AutoCloseable {
       return null;
     }
     ChannelEnd end = createEnd(id, consumers, ownIndex, () -> 2 * getBufferBytes());
-    return service.getStreams().openSender(end, query.getTaskGroup()::getPriority);
+    FrameSender sender = service.getStreams().openSender(end, query.getTaskGroup()::getPriority);
+    senders.add(sender);
+    return sender;
   }
 
   private ChannelEnd createEnd(

@@ -22,7 +22,9 @@ record FlowMessage(Kind kind, StreamId streamId, long offset) implements StreamM
     /** To a node: its allowance is now as many bytes as the offset. The stream is irrelevant. */
     EXTENSION,
     /** To a sender: the receiver has verified the stream. No result waits for this. */
-    VERIFIED
+    VERIFIED,
+    /** To a receiver, which ignores it: opens the link before the stream's first frame. */
+    PROBE
   }
 
   @Override

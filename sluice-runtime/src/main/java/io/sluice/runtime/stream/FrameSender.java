@@ -77,6 +77,17 @@ public final class FrameSender extends Endpoint implements AutoCloseable {
   }
 
   /** Drops the unsent frames. An unfinished stream never ends at its receiver. Idempotent. */
+  /** Opens the links of all unfinished streams, so that a cut shows before they are needed. */
+  public void probeLinks() {
+    synchronized (this) {
+      if (!stopped) {
+        openPeers.stream()
+            .forEach(peerIndex -> deferFlowMessage(FlowMessage.Kind.PROBE, peerIndex, 0));
+      }
+    }
+    runDeferredCalls();
+  }
+
   @Override
   public void close() {
     synchronized (this) {

@@ -102,6 +102,7 @@ public final class StreamService {
           scheduleExpiry();
         }
       }
+      case PROBE -> {}
       case EXTENSION -> allowances.handleExtension(sender, message.offset());
       case ALLOWANCE -> allowances.handleReturn(sender, message.offset());
     }
