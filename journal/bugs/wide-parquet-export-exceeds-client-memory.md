@@ -9,6 +9,7 @@
 **Fix.** It keeps each row group's metadata compressed, and sends the footer in pieces of 64 kB as the socket takes them. The result stays
 open until the last piece. The memory still grows with the export, by under 16 bytes for each column chunk: a footer must list them all, and
 the length of a result is not known at its first byte.
+Ten times the export, with a footer of 40 MB, completed on the same coordinator.
 
 **Cost.** Each row group's metadata is compressed once and parsed twice; not measured.
 
