@@ -2,7 +2,6 @@
 
 - **Found by.** A model that tested the SQL layer independently.
 - **Symptom.** After the first fix of names, `SELECT "Day" FROM sales, LATERAL (SELECT ... AS "Day") labels ORDER BY day` sorted by the label, unlike PostgreSQL and release 0.4.0.
-- **Cause.** Capitals that a statement had chosen were treated like those of a Parquet column. The same changed the meaning of valid statements in subqueries, `GROUP BY` and `NATURAL JOIN`.
-- **Fix.** The binder records the stored names that a statement reads. Any other name with capitals yields to an exact input column in `ORDER BY` and `DISTINCT ON`. In the other three places both readings are plausible, so they are error `42702`.
-- **Cost.** Those statements must qualify the name, rename the alias, or write `USING`.
+- **Cause.** An item without an alias of its own was taken to have a stored name, although a subquery had chosen its capitals.
+- **Fix.** The binder records the stored names that a statement reads. An item with any other capitals yields to an exact input column in `ORDER BY` and `DISTINCT ON`.
 - **Test.** `names.test`.

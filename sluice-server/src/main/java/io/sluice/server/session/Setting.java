@@ -6,6 +6,7 @@ import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.server.config.Durations;
 import io.sluice.sql.PlannerSettings;
+import io.sluice.sql.catalog.CatalogSettings;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -91,7 +92,13 @@ public record Setting(
         "on",
         text -> acceptOneOf("on").apply(normalizeBoolean(text)));
 
-    define("search_path", "\"$user\", public", value -> value);
+    define(
+        "search_path",
+        "\"$user\", public",
+        value -> {
+          var _ = CatalogSettings.parseSearchPath(value);
+          return value;
+        });
 
     // Settings that clients commonly send and that have no effect.
     define("role", "none", acceptOneOf("none"));

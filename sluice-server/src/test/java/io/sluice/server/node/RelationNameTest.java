@@ -33,6 +33,7 @@ class RelationNameTest {
     Path views = Files.createDirectory(directory.resolve("views"));
     Files.writeString(views.resolve("DailyOrders.sql"), "TABLE orders");
     Files.writeString(views.resolve("sales.DailyOrders.sql"), "TABLE orders");
+    Files.writeString(views.resolve("sales.Secrets.sql"), "TABLE secrets");
     Files.writeString(views.resolve("marked.sql"), "\uFEFFTABLE DailyOrders");
     node =
         new TestNode(
@@ -52,6 +53,8 @@ class RelationNameTest {
           TABLE DailyOrders | public
           TABLE sales.DailyOrders | sales
           TABLE marked | public
+          TABLE sales.secrets | public
+          SELECT concat('secrets'::regclass, ' ', 'sales.orders'::regclass) | "Secrets" sales."Orders"
           SET search_path = sales, public; TABLE orders | sales
           SET search_path = sales, public; TABLE dailyorders | sales
           SET search_path = sales, public; SELECT 'orders'::regclass = 'sales."Orders"'::regclass | t
@@ -79,6 +82,8 @@ class RelationNameTest {
           SET search_path = 'sales, public'; TABLE orders | does not exist
           SELECT (SELECT sales.orders.origin FROM items orders) FROM sales.orders | need aliases
           WITH orders AS (TABLE items) SELECT (SELECT public.orders.* FROM orders) FROM public.orders | need aliases
+          SELECT set_config('search_path', '"sales,public', false) | not a list of names
+          SELECT set_config('search_path', 'sales,', false) | not a list of names
           SET sluice.tenant = 1; TABLE secrets | has no tenant column
           """)
   void refusesNameWithoutOneReadableMatch(String sql, String message) throws SQLException {

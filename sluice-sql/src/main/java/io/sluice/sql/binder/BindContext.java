@@ -95,11 +95,7 @@ final class BindContext {
     storedNames.addAll(names);
   }
 
-  /**
-   * Returns whether {@code spelling} has capital letters that the statement itself has chosen, as
-   * in {@code AS "Day"}. PostgreSQL distinguishes such a name from {@code day}, so a match without
-   * regard to case must not silently replace an exact one.
-   */
+  /** Returns whether the statement itself has chosen the capitals, as in {@code AS "Day"}. */
   boolean isQuotedAlias(String spelling) {
     return !storedNames.contains(spelling) && !Identifiers.foldCase(spelling).equals(spelling);
   }

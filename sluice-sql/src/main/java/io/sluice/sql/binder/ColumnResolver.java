@@ -238,18 +238,6 @@ final class ColumnResolver {
     }
   }
 
-  /** Throws if the nearest match of {@code name} is a quoted alias that hides an exact one. */
-  private void checkQuotedAlias(String name) {
-    List<String> spellings =
-        listScopes().stream()
-            .flatMap(scope -> scope.listMatches(null, name).stream())
-            .map(Scope.Field::name)
-            .toList();
-    if (spellings.contains(name) && binder.getContext().isQuotedAlias(spellings.getFirst())) {
-      throw Scope.createAliasError(name, spellings.getFirst(), "that of an enclosing query");
-    }
-  }
-
   /** Returns the scopes of this query level and of the enclosing ones, the innermost first. */
   private List<Scope> listScopes() {
     List<Scope> scopes = new ArrayList<>(List.of(block.scope()));
@@ -274,9 +262,6 @@ final class ColumnResolver {
   /** Resolves {@code [tableName.]name}, which is a part of {@code path}, or returns null. */
   private @Nullable Expression findColumn(
       @Nullable String tableName, String name, ColumnName path) {
-    if (tableName == null && block.environment().outerScope() != null) {
-      checkQuotedAlias(name);
-    }
     if (block.scope().findField(tableName, name) instanceof Scope.Field field) {
       return readColumn(field.column(), path);
     }

@@ -261,14 +261,6 @@ final class JoinBinder {
       if (!findUsingField(left.scope(), commonName, "left").name().equals(name)) {
         throw Scope.createAmbiguityError(commonName);
       }
-      String rightName = findUsingField(right.scope(), commonName, "right").name();
-      if (!rightName.equals(name)
-          && (context.isQuotedAlias(name) || context.isQuotedAlias(rightName))) {
-        throw new QueryException(
-            SqlState.AMBIGUOUS_COLUMN,
-            "NATURAL JOIN may or may not pair the columns \"%s\" and \"%s\"; write USING or ON"
-                .formatted(name, rightName));
-      }
       names.add(commonName);
     }
     return names;

@@ -133,14 +133,6 @@ record Scope(List<Field> fields, Map<String, Table> tables) {
     return matches.isEmpty() ? null : matches.getFirst();
   }
 
-  /** Returns the error for a {@code name} that matches {@code alias} and an exact {@code other}. */
-  static QueryException createAliasError(String name, String alias, String other) {
-    return new QueryException(
-        SqlState.AMBIGUOUS_COLUMN,
-        "column reference \"%s\" is ambiguous: it may be the column \"%s\" or %s; qualify it or rename one"
-            .formatted(name, alias, other));
-  }
-
   static QueryException createAmbiguityError(String name) {
     return new QueryException(
         SqlState.AMBIGUOUS_COLUMN, "column reference \"" + name + "\" is ambiguous");

@@ -88,9 +88,6 @@ final class SelectList {
 
   /** Binds a GROUP BY key, in which a name prefers an input column to an item. */
   Expression bindGroupingKey(ExpressionNode node) {
-    if (node instanceof ColumnName name && name.parts().size() == 1) {
-      checkQuotedAlias(name.parts().getFirst());
-    }
     return isInputName(node)
         ? block.createBinder(Clause.GROUP_BY).bindTyped(node)
         : bindKey(node, Clause.GROUP_BY, "GROUP BY");
@@ -123,19 +120,6 @@ final class SelectList {
 
   boolean hasItem(String name) {
     return !listNamedItems(name).isEmpty();
-  }
-
-  /** Throws if an input's quoted alias would hide another value whose alias is {@code name}. */
-  private void checkQuotedAlias(String name) {
-    if (block.scope().findField(null, name) instanceof Scope.Field input
-        && block.environment().context().isQuotedAlias(input.name())
-        && aliasedItems.stream()
-            .filter(index -> names.get(index).equals(name))
-            .anyMatch(index ->
-                !(nodes.get(index) instanceof ColumnName item
-                    && Identifiers.foldCase(item.parts().getLast()).equals(name)))) {
-      throw Scope.createAliasError(name, input.name(), "an item of the select list");
-    }
   }
 
   /** Returns the indexes of the items that {@code name} denotes in a clause that prefers items. */

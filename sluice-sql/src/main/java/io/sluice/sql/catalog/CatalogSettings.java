@@ -1,6 +1,8 @@
 package io.sluice.sql.catalog;
 
 import io.sluice.columnar.Column;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
 import io.sluice.sql.parser.Identifiers;
 import io.sluice.sql.session.SessionContext;
 import java.util.ArrayList;
@@ -26,9 +28,10 @@ public record CatalogSettings(
   private static final List<String> DEFAULT_SEARCH_PATH = List.of(VisibleCatalog.DATA_SCHEMA);
   private static final Pattern SCHEMA_NAME = Pattern.compile("(?!pg_)[a-z_][a-z0-9_]{0,62}");
 
-  /** An item of a list of names. Group 1 is the content of a quoted one. */
+  /** An item of a list of names, with its comma. Group 1 is a quoted name, and group 2 another. */
   private static final Pattern SEARCH_PATH_ITEM =
-      Pattern.compile("\\s*+\"((?:[^\"]++|\"\")*+)\"|[^,]++");
+      Pattern.compile(
+          "\\G\\s*+(?:\"((?:[^\"]++|\"\")*+)\"|([^\\s,\"][^\\s,]*+))\\s*+(?:,(?!\\z)|\\z)");
 
   /** Creates settings with only the default schema. */
   public CatalogSettings(Set<String> sharedTables, Map<String, View> views) {
@@ -49,17 +52,31 @@ public record CatalogSettings(
       return DEFAULT_SEARCH_PATH;
     }
     List<String> searchPath = new ArrayList<>();
-    for (Matcher item = SEARCH_PATH_ITEM.matcher(setting); item.find(); ) {
-      String name =
-          item.group(1) != null
-              ? item.group(1).replace("\"\"", "\"")
-              : Identifiers.foldCase(item.group().strip());
+    for (String name : parseSearchPath(setting)) {
       String schema = name.equals("$user") ? session.user() : name;
       if (hasSchema(schema) && !searchPath.contains(schema)) {
         searchPath.add(schema);
       }
     }
     return searchPath;
+  }
+
+  /** Returns the names in a value of {@code search_path}, or throws 22023 if it is no list. */
+  public static List<String> parseSearchPath(String setting) {
+    List<String> names = new ArrayList<>();
+    int end = 0;
+    for (Matcher item = SEARCH_PATH_ITEM.matcher(setting); item.find(); end = item.end()) {
+      names.add(
+          item.group(1) != null
+              ? item.group(1).replace("\"\"", "\"")
+              : Identifiers.foldCase(item.group(2)));
+    }
+    if (end < setting.length() && !setting.isBlank()) {
+      throw new QueryException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "search_path=%s is not a list of names that commas separate".formatted(setting));
+    }
+    return names;
   }
 
   boolean hasSchema(String name) {

@@ -2,6 +2,7 @@ package io.sluice.sql.catalog;
 
 import io.sluice.columnar.Column;
 import io.sluice.columnar.PostgresType;
+import io.sluice.function.string.QuotingFunctions;
 import io.sluice.plan.catalog.CatalogMetadata;
 import io.sluice.plan.catalog.TableMetadata;
 import io.sluice.runtime.error.QueryException;
@@ -14,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
@@ -52,8 +54,8 @@ public final class VisibleCatalog {
   private @Nullable List<CatalogTable> readableViews;
   private final List<String> sessionSearchPath;
 
-  /** The schema of the view being bound, or null outside views. */
-  private @Nullable String viewSchema;
+  /** The view being bound, or null outside views. */
+  private @Nullable View currentView;
 
   /** Derives a view's columns, or returns null if a session with {@code catalog} cannot read it. */
   @FunctionalInterface
@@ -113,12 +115,12 @@ public final class VisibleCatalog {
    * tables.
    */
   public <T> T runInView(View view, Supplier<T> binder) {
-    String outerSchema = viewSchema;
-    viewSchema = findSchema(view);
+    View outerView = currentView;
+    currentView = view;
     try {
       return binder.get();
     } finally {
-      viewSchema = outerSchema;
+      currentView = outerView;
     }
   }
 
@@ -146,7 +148,7 @@ public final class VisibleCatalog {
               ? null
               : table != null && table.getStoredName().equals(storedName)
                   ? views.get(storedName)
-                  : views.get(findSpelling(schema, storedName, views.keySet()));
+                  : views.get(findSpelling(schema, storedName, listOtherViewNames()));
       if (view != null && hasTable) {
         throw new QueryException(
             SqlState.CONFIG_FILE_ERROR, "\"" + view.name() + "\" names both a table and a view");
@@ -227,7 +229,19 @@ public final class VisibleCatalog {
   /** Returns the display name of each object of an identifier type such as {@code regclass}. */
   public Map<Long, String> mapOidsToNames(String identifierType) {
     Map<Long, String> names = new LinkedHashMap<>();
-    mapNamesToOids(identifierType).forEach((name, oid) -> names.putIfAbsent(oid, name));
+    if (identifierType.equals("regclass")) {
+      Set<Long> unqualifiedOids = Set.copyOf(listOidsOnSearchPath());
+      assignOids()
+          .forEach((oid, table) ->
+              names.put(
+                  oid,
+                  (unqualifiedOids.contains(oid)
+                          ? ""
+                          : QuotingFunctions.quoteIdentifier(table.schemaName()) + ".")
+                      + QuotingFunctions.quoteIdentifier(table.name())));
+    } else {
+      mapNamesToOids(identifierType).forEach((name, oid) -> names.putIfAbsent(oid, name));
+    }
     return names;
   }
 
@@ -294,7 +308,9 @@ public final class VisibleCatalog {
   private List<String> listSchemas(List<String> parts) {
     if (parts.size() == 1) {
       return addSystemSchema(
-          viewSchema == null ? sessionSearchPath : listViewSchemas(viewSchema, parts.getFirst()));
+          currentView == null
+              ? sessionSearchPath
+              : listViewSchemas(findSchema(currentView), parts.getFirst()));
     }
     boolean isInDatabase =
         parts.size() == 2 || (parts.size() == 3 && parts.getFirst().equals(DATABASE_NAME));
@@ -357,6 +373,13 @@ public final class VisibleCatalog {
                 || dataTables.containsKey(table.getName())
                 || table.getColumns().isEmpty())
         .map(TableMetadata::getName)
+        .toList();
+  }
+
+  /** A view matches its own name only exactly, since that reference is an error. */
+  private List<String> listOtherViewNames() {
+    return views.keySet().stream()
+        .filter(name -> currentView == null || !name.equals(currentView.name()))
         .toList();
   }
 
