@@ -1,8 +1,12 @@
 package io.sluice.storage.iceberg;
 
 import io.sluice.runtime.error.QueryException;
+import io.sluice.storage.source.FileOverlay;
+import io.sluice.storage.store.StoredObject;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
@@ -20,8 +24,9 @@ import org.jspecify.annotations.Nullable;
  * Keeps the input files of a compaction in one table's listings while workers load its output. Not
  * thread-safe.
  *
- * <p>A {@code replace} commit changes no rows. If only appends follow it, the files of its parent
- * and of those appends therefore hold exactly the rows of the current snapshot.
+ * <p>A {@code replace} commit changes no rows. While its files and their deletes stay as they are,
+ * the files of its parent and the later ones therefore hold exactly the rows of the current
+ * snapshot.
  */
 public final class CompactionDelay {
   /** Fewer rows are loaded before their snapshot is published. */
@@ -67,7 +72,8 @@ public final class CompactionDelay {
     listedVersion = version;
     listedSnapshot = metadata.currentSnapshot();
     List<IcebergFile> files = lister.apply(metadata.currentSnapshot());
-    if (compaction == null) {
+    if (compaction == null || !containsUnchangedFiles(files, compaction.filesAfter())) {
+      compaction = null;
       return new Listing(files, List.of());
     }
     listingCount++;
@@ -142,6 +148,14 @@ public final class CompactionDelay {
     return DataOperations.REPLACE.equals(snapshot.operation())
         && PropertyUtil.propertyAsLong(snapshot.summary(), SnapshotSummary.ADDED_RECORDS_PROP, 0)
             >= MIN_ROW_COUNT;
+  }
+
+  /** A commit that calls itself an append may still remove files or add delete files. */
+  private static boolean containsUnchangedFiles(List<IcebergFile> files, List<IcebergFile> others) {
+    Map<StoredObject, FileOverlay> overlaysByObject = new HashMap<>();
+    files.forEach(file -> overlaysByObject.put(file.object(), file.overlay()));
+    return others.stream()
+        .allMatch(other -> other.overlay().equals(overlaysByObject.get(other.object())));
   }
 
   private static Stream<IcebergFile> subtractFiles(
