@@ -1,5 +1,8 @@
 package io.sluice.storage.source;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.text.TextFormatter;
@@ -7,7 +10,8 @@ import io.sluice.columnar.text.TextParser;
 import io.sluice.runtime.error.QueryException;
 import java.math.BigDecimal;
 import java.net.URLDecoder;
-import java.nio.charset.StandardCharsets;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
@@ -46,8 +50,6 @@ public final class HivePartitions {
 
   /** A fixed precision keeps the type, and so the cached column, when a larger value arrives. */
   private static final int SHORT_DECIMAL_PRECISION = 18;
-
-  private static final int REPLACEMENT_CHARACTER = 0xFFFD;
 
   private HivePartitions() {}
 
@@ -210,9 +212,15 @@ public final class HivePartitions {
     if (element.indexOf('%') < 0) {
       return element;
     }
-    String escaped = STRAY_PERCENT.matcher(element).replaceAll("%25").replace("+", "%2B");
-    String decoded = URLDecoder.decode(escaped, StandardCharsets.UTF_8);
-    // Escapes that are not UTF-8 would all decode to the replacement character.
-    return decoded.indexOf(REPLACEMENT_CHARACTER) < 0 ? decoded : element;
+    // In ISO 8859-1, each character stands for one byte of the name.
+    String bytes = new String(element.getBytes(UTF_8), ISO_8859_1);
+    String escaped = STRAY_PERCENT.matcher(bytes).replaceAll("%25").replace("+", "%2B");
+    byte[] decoded = URLDecoder.decode(escaped, ISO_8859_1).getBytes(ISO_8859_1);
+    try {
+      return UTF_8.newDecoder().decode(ByteBuffer.wrap(decoded)).toString();
+    } catch (CharacterCodingException _) {
+      // Escapes that are not UTF-8 would all decode to the replacement character.
+      return element;
+    }
   }
 }
