@@ -29,5 +29,5 @@ CPU time to decode the 14 columns of one file of the dashboard's events, alterna
 
 ## Limits and next step
 
-A query that prunes the only contradicting row group decodes nothing, and is wrong until another read finds the value. A coordinator learns only from a worker that has decoded it.
+A query that prunes the only contradicting row group decodes nothing, and is wrong until another read finds the value. [That now concerns only the tenant and time columns](unverified-bound-loses-rows.md). A coordinator learns only from a worker that has decoded it.
 An unaudited writer's table is read in full for each cold tenant. Measuring the bounds of the tenant and time columns once for each such file would restore that pruning without trust.

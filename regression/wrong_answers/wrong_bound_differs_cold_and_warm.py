@@ -1,4 +1,4 @@
-"""After a read has contradicted a footer's bound, no coordinator uses that writer's statistics for the table.
+"""A wrong bound of an ordinary column loses no row. After a read has contradicted it, no coordinator uses that writer's statistics for the table.
 
 CONTROL=1 leaves the bounds correct.
 """
@@ -13,6 +13,7 @@ from harness import IS_CONTROL, Cluster, create_temp_directory, run_check
 ROW_COUNT = 200_000
 OUTLIER = 987_654_321_987
 EXPECTED_RESULTS = (
+    (0, "SELECT count(*) FROM events WHERE amount > 1000", ROW_COUNT // 4),
     (0, "SELECT max(amount) FROM events", OUTLIER),
     (0, "SELECT count(*) FROM events WHERE amount > 1000", ROW_COUNT // 4),
     # The second coordinator learns of the contradiction from a scan that does not read the column.

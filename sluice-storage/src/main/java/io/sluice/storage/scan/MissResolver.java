@@ -421,6 +421,8 @@ final class MissResolver {
               files.data(),
               CachedColumn.listIndexes(columns),
               tenantFilter,
+              rowGroup ->
+                  context.conditions().findExcludingPosition(files.data().getIndex(), rowGroup),
               files.deletedRows(),
               budget,
               context.memory().getMaxBytes());

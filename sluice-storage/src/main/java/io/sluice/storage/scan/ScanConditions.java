@@ -5,7 +5,6 @@ import io.sluice.plan.ScanPredicate;
 import io.sluice.storage.segment.EncodedColumn;
 import io.sluice.storage.segment.Interval;
 import io.sluice.storage.segment.RowFilter;
-import io.sluice.storage.source.ColumnBounds;
 import io.sluice.storage.source.ColumnConstraint;
 import io.sluice.storage.source.Int64Range;
 import io.sluice.storage.source.RowGroupIndex;
@@ -117,17 +116,19 @@ public final class ScanConditions {
                 0));
   }
 
-  /** Clears the row groups whose statistics rule out every row. */
+  /** Clears the row groups whose trusted or verified statistics rule out every row. */
   void pruneRowGroups(RowGroupIndex index, BitSet rowGroups) {
+    constraints.forEach(constraint -> index.pruneRowGroups(constraint, rowGroups));
+  }
+
+  /** Returns the position of a column whose statistics rule out every row, or -1. */
+  int findExcludingPosition(RowGroupIndex index, int rowGroup) {
     for (ColumnConstraint constraint : constraints) {
-      ColumnBounds bounds =
-          index.getBounds(index.getLayout().getColumnIndex(constraint.getColumn()));
-      for (int rowGroup = 0; rowGroup < index.getRowGroupCount(); rowGroup++) {
-        if (rowGroups.get(rowGroup) && !constraint.mayMatchRun(bounds, rowGroup)) {
-          rowGroups.clear(rowGroup);
-        }
+      if (index.claimsNoMatch(constraint, rowGroup)) {
+        return findPosition(constraint.getColumn());
       }
     }
+    return -1;
   }
 
   public int findPosition(Column column) {

@@ -3,13 +3,16 @@ package io.sluice.storage.segment;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Layout;
 import io.sluice.columnar.Value;
+import io.sluice.runtime.error.QueryException;
 import io.sluice.storage.source.RowGroupIndex;
 import io.sluice.storage.source.SourceData;
 import io.sluice.storage.source.SourceReader;
+import io.sluice.storage.source.VerifiedChunks;
 import io.sluice.storage.store.MemoryBudget;
 import io.sluice.storage.store.ScopedBudget;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -51,11 +54,13 @@ public final class RowGroupStream implements AutoCloseable {
   private final SourceReader tenantReader;
 
   private final @Nullable Predicate<Value> tenantFilter;
+  private final IntUnaryOperator excludingPositionFinder;
   private final ScopedBudget selectorBudget;
   private @Nullable Selector selector;
   private int nextRow;
   private int endRow;
   private int maxChunkRowCount;
+  private int excludingPosition;
 
   /**
    * The selected rows before {@link #nextRow}; those from {@link #nextSelected} are not read yet.
@@ -76,15 +81,22 @@ public final class RowGroupStream implements AutoCloseable {
     }
   }
 
-  /** Creates a stream of the rows whose tenant passes {@code tenantFilter}, if there is one. */
+  /**
+   * Creates a stream of the rows whose tenant passes {@code tenantFilter}, if there is one.
+   *
+   * @param excludingPositionFinder gives the position of a column whose statistics exclude a row
+   *     group, or -1. Only that column is then decoded, which verifies them.
+   */
   public RowGroupStream(
       SourceData data,
       int[] columnIndexes,
       @Nullable Predicate<Value> tenantFilter,
+      IntUnaryOperator excludingPositionFinder,
       RoaringBitmap deletedRows,
       MemoryBudget budget,
       long maxQueryBytes) {
     this.deletedRows = deletedRows;
+    this.excludingPositionFinder = excludingPositionFinder;
     this.index = data.getIndex();
     this.columnIndexes = columnIndexes;
 
@@ -110,9 +122,17 @@ public final class RowGroupStream implements AutoCloseable {
   /** Queues {@code rowGroups}, which follow every row group that the stream has been given. */
   public void addRowGroups(BitSet rowGroups) {
     queuedRowGroups.or(rowGroups);
-    reader.announceReads(rowGroups, columnIndexes);
+    BitSet candidates = new BitSet();
+    for (int rowGroup : rowGroups.stream().toArray()) {
+      int position = excludingPositionFinder.applyAsInt(rowGroup);
+      candidates.set(rowGroup, position < 0);
+      BitSet announced = new BitSet();
+      announced.set(rowGroup);
+      reader.announceReads(
+          announced, position < 0 ? columnIndexes : new int[] {columnIndexes[position]});
+    }
     if (tenantFilter != null) {
-      openSelector(tenantFilter).cursor().announceRowGroups(rowGroups);
+      openSelector(tenantFilter).cursor().announceRowGroups(candidates);
     }
   }
 
@@ -137,6 +157,11 @@ public final class RowGroupStream implements AutoCloseable {
         nextRow = index.getFirstRow(rowGroup);
         endRow = index.getFirstRow(rowGroup + 1);
         maxChunkRowCount = Integer.MAX_VALUE;
+        excludingPosition = excludingPositionFinder.applyAsInt(rowGroup);
+      }
+      if (excludingPosition >= 0) {
+        verifyExcludedRows();
+        return null;
       }
       Selection selection =
           tenantFilter == null ? selectAll() : selectTenants(openSelector(tenantFilter));
@@ -222,6 +247,20 @@ public final class RowGroupStream implements AutoCloseable {
                   index.getLayout(), tenant -> filter.test(tenant) ? 0 : -1, selectorBudget));
     }
     return selector;
+  }
+
+  private void verifyExcludedRows() {
+    int stepEnd = nextRow + Math.min(MAX_STEPS_PER_CHUNK * stepRowCount, endRow - nextRow);
+    try {
+      while (nextRow < stepEnd) {
+        nextRow += cursors[excludingPosition].readRows(nextRow, stepEnd - nextRow).getRowCount();
+      }
+    } catch (QueryException failure) {
+      if (!VerifiedChunks.preventsVerification(failure)) {
+        throw failure;
+      }
+      nextRow = endRow;
+    }
   }
 
   private Selection selectAll() {

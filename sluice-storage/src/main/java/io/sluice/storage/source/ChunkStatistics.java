@@ -16,8 +16,25 @@ import java.util.stream.IntStream;
  * @param nullCount -1 if unknown
  * @param distinctCount an estimate, or -1 if unknown
  * @param byteCount the uncompressed size in the file
+ * @param needsVerification whether only a footer states the bounds and the NULL count, so that they
+ *     exclude no row unless {@link VerifiedChunks} has the chunk
  */
-record ChunkStatistics(Value min, Value max, long nullCount, long distinctCount, long byteCount) {
+record ChunkStatistics(
+    Value min,
+    Value max,
+    long nullCount,
+    long distinctCount,
+    long byteCount,
+    boolean needsVerification) {
+  static final ChunkStatistics UNKNOWN = new ChunkStatistics(Values.NULL, Values.NULL, -1, -1, 0);
+
+  ChunkStatistics(Value min, Value max, long nullCount, long distinctCount, long byteCount) {
+    this(min, max, nullCount, distinctCount, byteCount, false);
+  }
+
+  ChunkStatistics withoutVerification() {
+    return new ChunkStatistics(min, max, nullCount, distinctCount, byteCount);
+  }
 
   static ChunkStatistics describeConstant(Value value, int rowCount) {
     return new ChunkStatistics(value, value, value.isNull() ? rowCount : 0, 1, 0);

@@ -110,7 +110,8 @@ sealed interface ColumnBinding {
             TypeConversion.convertBound(chunk.max(), leaf.getDataType(), type),
             chunk.nullCount(),
             chunk.distinctCount(),
-            chunk.uncompressedBytes());
+            chunk.uncompressedBytes(),
+            true);
       }
       long byteCount = 0;
       for (ParquetField.Primitive leaf : field.listLeaves()) {

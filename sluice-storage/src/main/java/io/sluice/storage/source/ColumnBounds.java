@@ -14,6 +14,7 @@ public final class ColumnBounds {
   private final FlatVector maxes;
   private final BitSet mayHaveNulls = new BitSet();
   private final BitSet hasOnlyNulls = new BitSet();
+  private final BitSet needsVerification = new BitSet();
 
   ColumnBounds(DataType type, int capacity) {
     this.type = type;
@@ -26,6 +27,7 @@ public final class ColumnBounds {
   void appendRun(ChunkStatistics statistics, long rowCount) {
     mayHaveNulls.set(getRunCount(), statistics.nullCount() != 0);
     hasOnlyNulls.set(getRunCount(), statistics.nullCount() == rowCount);
+    needsVerification.set(getRunCount(), statistics.needsVerification());
     mins.appendValue(statistics.min());
     maxes.appendValue(statistics.max());
   }
@@ -44,6 +46,7 @@ public final class ColumnBounds {
       int offset = joined.getRunCount();
       part.mayHaveNulls.stream().forEach(run -> joined.mayHaveNulls.set(offset + run));
       part.hasOnlyNulls.stream().forEach(run -> joined.hasOnlyNulls.set(offset + run));
+      part.needsVerification.stream().forEach(run -> joined.needsVerification.set(offset + run));
       joined.mins.appendRange(part.mins, 0, part.getRunCount());
       joined.maxes.appendRange(part.maxes, 0, part.getRunCount());
     }
@@ -70,6 +73,11 @@ public final class ColumnBounds {
 
   public boolean hasOnlyNulls(int run) {
     return hasOnlyNulls.get(run);
+  }
+
+  /** See {@link ChunkStatistics#needsVerification}. */
+  boolean needsVerification(int run) {
+    return needsVerification.get(run);
   }
 
   public boolean isKnown(int run) {
@@ -131,8 +139,10 @@ public final class ColumnBounds {
     int minRun = -1;
     int maxRun = -1;
     boolean coversNulls = false;
+    boolean coversUnverified = false;
     for (int run = start; run < end; run++) {
       coversNulls |= source.mayHaveNulls(run);
+      coversUnverified |= source.needsVerification(run);
       if (source.hasOnlyNulls(run)) {
         continue;
       }
@@ -148,6 +158,7 @@ public final class ColumnBounds {
     }
     mayHaveNulls.set(getRunCount(), coversNulls);
     hasOnlyNulls.set(getRunCount(), minRun < 0);
+    needsVerification.set(getRunCount(), coversUnverified);
     mins.appendValue(minRun < 0 ? Values.NULL : source.mins.getValue(minRun));
     maxes.appendValue(maxRun < 0 ? Values.NULL : source.maxes.getValue(maxRun));
   }

@@ -83,6 +83,11 @@ public final class ColumnConstraint {
 
   /** Returns false only if no row of {@code run} satisfies the constraint. */
   public boolean mayMatchRun(ColumnBounds bounds, int run) {
+    return bounds.needsVerification(run) || mayMatchVerifiedRun(bounds, run);
+  }
+
+  /** The same, provided that the statistics of {@code run} are right. */
+  boolean mayMatchVerifiedRun(ColumnBounds bounds, int run) {
     if (comparison == Comparison.IS_NULL) {
       return bounds.mayHaveNulls(run);
     }

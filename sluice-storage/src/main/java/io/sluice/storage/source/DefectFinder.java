@@ -1,6 +1,5 @@
 package io.sluice.storage.source;
 
-import io.sluice.columnar.Values;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.storage.parquet.ParquetField;
@@ -18,8 +17,6 @@ import java.util.stream.IntStream;
 
 /** Describes what cannot be read of a table's files under one schema. */
 public record DefectFinder(FileBinder binder) {
-  private static final ChunkStatistics UNKNOWN =
-      new ChunkStatistics(Values.NULL, Values.NULL, -1, -1, 0);
 
   /**
    * Returns the defects of a file that has a footer, which is read only if there are any, or if a
@@ -75,7 +72,8 @@ public record DefectFinder(FileBinder binder) {
       Map<Integer, FileDefect.ValueRange> ranges,
       QueryException failure) {
     List<ChunkStatistics> statistics =
-        new ArrayList<>(Collections.nCopies(binder.layout().columns().size(), UNKNOWN));
+        new ArrayList<>(
+            Collections.nCopies(binder.layout().columns().size(), ChunkStatistics.UNKNOWN));
     ranges.forEach((index, range) ->
         statistics.set(index, new ChunkStatistics(range.min(), range.max(), -1, -1, 0)));
     binder
@@ -117,7 +115,7 @@ public record DefectFinder(FileBinder binder) {
     return Arrays.stream(bindings)
         .map(binding ->
             switch (binding) {
-              case ColumnBinding.MapEntry _, ColumnBinding.JsonPart _ -> UNKNOWN;
+              case ColumnBinding.MapEntry _, ColumnBinding.JsonPart _ -> ChunkStatistics.UNKNOWN;
               case ColumnBinding.Constant constant -> describeConstant(constant);
               case ColumnBinding.Stored stored -> summarizeChunks(stored, footer.rowGroups());
             })
@@ -127,9 +125,13 @@ public record DefectFinder(FileBinder binder) {
   private static ChunkStatistics describeConstant(ColumnBinding.Constant constant) {
     return constant.defect() == null
         ? ChunkStatistics.describeConstant(constant.value(), 1)
-        : UNKNOWN;
+        : ChunkStatistics.UNKNOWN;
   }
 
+  /**
+   * The result needs no verification: a scan that it admits still reads the file, and fails on a
+   * row that contradicts it.
+   */
   private static ChunkStatistics summarizeChunks(
       ColumnBinding.Stored binding, List<RowGroup> rowGroups) {
     ColumnBounds bounds = new ColumnBounds(binding.field().type(), rowGroups.size());

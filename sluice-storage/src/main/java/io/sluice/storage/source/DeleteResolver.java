@@ -159,13 +159,31 @@ final class DeleteResolver implements MemoryBudget, AutoCloseable {
     createReader().readBatches(object, footer.rowGroups(), bindings, (_, _, _) -> {});
   }
 
-  /** Reads only the row groups whose statistics admit a key. */
   private RoaringBitmap findEqualRows(
       StoredObject object,
       List<RowGroup> rowGroups,
       List<ColumnBinding> bindings,
       int boundedColumnCount,
       List<EqualityKeys> keySets) {
+    try {
+      return readEqualRows(object, rowGroups, bindings, boundedColumnCount, keySets, true);
+    } catch (QueryException failure) {
+      if (!VerifiedChunks.preventsVerification(failure)) {
+        throw failure;
+      }
+      return readEqualRows(object, rowGroups, bindings, boundedColumnCount, keySets, false);
+    }
+  }
+
+  /** Reads the row groups whose statistics admit a key, and if requested the unverified ones. */
+  private RoaringBitmap readEqualRows(
+      StoredObject object,
+      List<RowGroup> rowGroups,
+      List<ColumnBinding> bindings,
+      int boundedColumnCount,
+      List<EqualityKeys> keySets,
+      boolean verifiesChunks) {
+    VerifiedChunks verifiedChunks = footers.getVerifiedChunks();
     List<RowGroup> candidates = new ArrayList<>();
     List<Integer> firstRows = new ArrayList<>();
     int rowCount = 0;
@@ -173,7 +191,14 @@ final class DeleteResolver implements MemoryBudget, AutoCloseable {
       List<ChunkStatistics> statistics =
           bindings.stream()
               .limit(boundedColumnCount)
-              .map(binding -> binding.getStatistics(rowGroup))
+              .map(binding -> {
+                ChunkStatistics stated = binding.getStatistics(rowGroup);
+                return !verifiesChunks
+                        || !stated.needsVerification()
+                        || verifiedChunks.containsChunk(object, rowGroup, binding)
+                    ? stated
+                    : ChunkStatistics.UNKNOWN;
+              })
               .toList();
       if (keySets.stream().anyMatch(keys -> keys.mayMatchChunks(statistics))) {
         candidates.add(rowGroup);
@@ -199,6 +224,9 @@ final class DeleteResolver implements MemoryBudget, AutoCloseable {
                   }
                 }
               });
+    }
+    for (RowGroup rowGroup : candidates) {
+      bindings.forEach(binding -> verifiedChunks.addChunk(object, rowGroup, binding));
     }
     return rows;
   }

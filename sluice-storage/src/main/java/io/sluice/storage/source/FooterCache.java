@@ -30,6 +30,7 @@ public final class FooterCache {
   private final TransientMemory parseMemory;
   private final TransientMemory openMemory;
   private final ContradictionRegistry contradictions = new ContradictionRegistry();
+  private final VerifiedChunks verifiedChunks = new VerifiedChunks();
 
   public FooterCache(ObjectStore store, MemoryPool pool) {
     this.store = store;
@@ -52,6 +53,10 @@ public final class FooterCache {
 
   ContradictionRegistry getContradictions() {
     return contradictions;
+  }
+
+  VerifiedChunks getVerifiedChunks() {
+    return verifiedChunks;
   }
 
   SharedInstances<BoundRanges.Key, BoundRanges> getBoundRanges() {

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class ParquetSource implements SourceData {
   private final ObjectStore store;
   private final ContradictionRegistry contradictions;
+  private final VerifiedChunks verifiedChunks;
   private final String tableLocation;
   private final TableLayout layout;
   private final BoundRanges ranges;
@@ -33,6 +34,24 @@ final class ParquetSource implements SourceData {
 
   /** Binders are equal only if they number their derived columns alike. */
   record Key(FileBinder binder, List<RowGroupRange> ranges) {}
+
+  private record FooterStatistics(
+      List<BoundRowGroup> rowGroups, TableLayout layout, VerifiedChunks verifiedChunks)
+      implements RowGroupIndex.StatisticsProvider {
+    @Override
+    public ChunkStatistics getStatistics(int rowGroup, int columnIndex) {
+      return rowGroups.get(rowGroup).getStatistics(layout, columnIndex);
+    }
+
+    @Override
+    public boolean isVerified(int rowGroup, int columnIndex) {
+      BoundRowGroup bound = rowGroups.get(rowGroup);
+      return verifiedChunks.containsChunk(
+          bound.file().range().object(),
+          bound.rowGroup(),
+          bound.file().getBinding(layout, columnIndex));
+    }
+  }
 
   /**
    * Returns the instance that is in use on this node, or else blocks to read the footers of {@code
@@ -55,6 +74,7 @@ final class ParquetSource implements SourceData {
   private ParquetSource(FileBinder binder, List<RowGroupRange> unbound, FooterCache footers) {
     this.store = footers.getStore();
     this.contradictions = footers.getContradictions();
+    this.verifiedChunks = footers.getVerifiedChunks();
     this.tableLocation = binder.location();
     this.layout = binder.layout();
     this.ranges =
@@ -68,7 +88,7 @@ final class ParquetSource implements SourceData {
         new RowGroupIndex(
             layout,
             rowGroups.stream().mapToInt(bound -> bound.rowGroup().rowCount()).toArray(),
-            (rowGroup, column) -> rowGroups.get(rowGroup).getStatistics(layout, column));
+            new FooterStatistics(rowGroups, layout, verifiedChunks));
     this.retainedBytes = ranges.retainedBytes() + index.estimateRetainedBytes();
   }
 
@@ -144,10 +164,22 @@ final class ParquetSource implements SourceData {
               _ -> bound.file().getBinding(layout, columnIndex).createReader(openFile, fileBudget));
       reader.openRowGroup(bound.rowGroup());
       return new ColumnCursor() {
+        /** Skipped rows are not checked, so it reaches 0 only without them. */
+        private int uncheckedRowCount = bound.rowGroup().rowCount();
+
         @Override
         public ColumnVector readRows(int maxRowCount) {
-          return contradictions.runDecoder(
-              tableLocation, bound.file().writerHash(), () -> reader.readRows(maxRowCount));
+          ColumnVector values =
+              contradictions.runDecoder(
+                  tableLocation, bound.file().writerHash(), () -> reader.readRows(maxRowCount));
+          uncheckedRowCount -= values.getRowCount();
+          if (uncheckedRowCount == 0) {
+            verifiedChunks.addChunk(
+                bound.file().range().object(),
+                bound.rowGroup(),
+                bound.file().getBinding(layout, columnIndex));
+          }
+          return values;
         }
 
         @Override

@@ -55,6 +55,11 @@ public final class RowGroupIndex {
   @FunctionalInterface
   interface StatisticsProvider {
     ChunkStatistics getStatistics(int rowGroup, int columnIndex);
+
+    /** Returns whether all of the chunk's rows are known to satisfy its statistics. */
+    default boolean isVerified(int rowGroup, int columnIndex) {
+      return false;
+    }
   }
 
   RowGroupIndex(TableLayout layout, int[] rowCounts, StatisticsProvider provider) {
@@ -163,6 +168,28 @@ public final class RowGroupIndex {
       return getDerivedStatistics(columnIndex).bounds();
     }
     return requireNonNull(bounds[columnIndex], "row group bounds of the column were dropped");
+  }
+
+  /** Clears those of {@code rowGroups} in which no row satisfies {@code constraint}. */
+  public void pruneRowGroups(ColumnConstraint constraint, BitSet rowGroups) {
+    int column = layout.getColumnIndex(constraint.getColumn());
+    ColumnBounds runs = getBounds(column);
+    for (int next = rowGroups.nextSetBit(0); next >= 0; next = rowGroups.nextSetBit(next + 1)) {
+      if (!constraint.mayMatchVerifiedRun(runs, next)
+          && (!runs.needsVerification(next)
+              || (provider != null && provider.isVerified(next, column)))) {
+        rowGroups.clear(next);
+      }
+    }
+  }
+
+  /**
+   * Returns whether {@code rowGroup} has no row that satisfies {@code constraint}, provided that
+   * its statistics are right. A read of the constraint's column fails if they are not.
+   */
+  public boolean claimsNoMatch(ColumnConstraint constraint, int rowGroup) {
+    return !constraint.mayMatchVerifiedRun(
+        getBounds(layout.getColumnIndex(constraint.getColumn())), rowGroup);
   }
 
   public ColumnBounds getTenantBounds() {
@@ -349,15 +376,17 @@ public final class RowGroupIndex {
     return rowCount / probeCount / getRowCount();
   }
 
-  private static ColumnSummary collectColumn(
+  /** Placement and cold scans depend on the bounds of tenants and times before any row is read. */
+  private ColumnSummary collectColumn(
       int column, int[] rowCounts, StatisticsProvider provider, ColumnBounds target) {
     long nullCount = 0;
     long maxDistinctCount = 0;
     long summedDistinctCount = 0;
     long byteCount = 0;
+    boolean isTrusted = column == layout.tenantColumnIndex() || column == layout.timeColumnIndex();
     for (int rowGroup = 0; rowGroup < rowCounts.length; rowGroup++) {
       ChunkStatistics chunk = provider.getStatistics(rowGroup, column);
-      target.appendRun(chunk, rowCounts[rowGroup]);
+      target.appendRun(isTrusted ? chunk.withoutVerification() : chunk, rowCounts[rowGroup]);
       long distinctCount = chunk.distinctCount() < 0 ? rowCounts[rowGroup] : chunk.distinctCount();
       nullCount += Math.max(0, chunk.nullCount());
       maxDistinctCount = Math.max(maxDistinctCount, distinctCount);

@@ -82,7 +82,11 @@ public final class TableDefects {
               .computeIfAbsent(
                   constraint.getColumn().findBaseColumn().name(),
                   _ -> buildBounds(group.defects(), constraint.getColumn().findBaseColumn()));
-      candidates = candidates.filter(index -> constraint.mayMatchRun(bounds, index));
+      // The statistics of a column say nothing about its parts, unless it is NULL.
+      candidates =
+          candidates.filter(index ->
+              (constraint.getColumn().selectsPart() && !bounds.hasOnlyNulls(index))
+                  || constraint.mayMatchRun(bounds, index));
     }
     int index = candidates.findFirst().orElse(-1);
     if (index >= 0) {

@@ -21,6 +21,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -129,6 +130,25 @@ class IcebergTableTest extends CatalogFixture {
         UNION ALL (%1$s LIMIT 100)\
         """
             .formatted(ROWS));
+  }
+
+  @Test
+  void findsWrongBoundThatExcludesKeyOfEqualityDelete() throws Exception {
+    createTable(2, PartitionSpec.unpartitioned());
+    Path data = appendFile("a", "SELECT unnest([1, 1234567]) AS id", "", "FIELD_IDS {id: 1}");
+    byte[] content = Files.readAllBytes(data);
+    int trailerStart = content.length - 2 * Integer.BYTES;
+    ByteBuffer words = ByteBuffer.wrap(content).order(ByteOrder.LITTLE_ENDIAN);
+    for (int offset = trailerStart - words.getInt(trailerStart); offset < trailerStart; offset++) {
+      if (words.getInt(offset) == 1234567) {
+        words.putInt(offset, 1);
+      }
+    }
+    Files.write(data, content);
+    Path keys = files.writeFile("t/data/keys.parquet", "SELECT 1234567 AS id", "FIELD_IDS {id: 1}");
+    table.newRowDelta().addDeletes(describeDeletes(keys).ofEqualityDeletes(1).build()).commit();
+    assertFailure(
+        () -> refreshAndScan(openCatalog(), "name"), SqlState.INDEX_CORRUPTED, "contradicts");
   }
 
   @Test

@@ -104,6 +104,17 @@ class FooterParserTest extends CatalogFixture {
     assertThat(refreshAndScan(catalog, "item", "item=a")).containsExactly("a");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1000, 300_000})
+  void findsWrongBoundThatExcludesFileFromFirstScan(int rowCount) throws Exception {
+    writeFile(
+        "SELECT id AS item, id %% 3 AS tenant_id FROM range(%d) t(id)".formatted(rowCount),
+        footer -> getStatistics(footer).setMax_value(getStatistics(footer).getMin_value()));
+    RefreshingCatalog catalog = openCatalog();
+    reportContradiction(catalog, "item=5", "tenant_id=2");
+    assertThat(refreshAndScan(catalog, "item", "item=5", "tenant_id=2")).containsExactly("5");
+  }
+
   @Test
   void reportsContradictionToEachCatalogOfOnlyThatTable() throws Exception {
     writeFile(
