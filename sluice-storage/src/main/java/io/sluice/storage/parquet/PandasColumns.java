@@ -28,8 +28,12 @@ final class PandasColumns {
   /** Null for another library. */
   private @Nullable Version fastparquetRelease;
 
-  PandasColumns(String json) {
-    if (json.contains("timedelta64") || json.contains("fastparquet")) {
+  /** Also true if an unknown release has appended to another library's file. */
+  private final boolean hasFastparquetChunks;
+
+  PandasColumns(String json, boolean hasFastparquetChunks) {
+    this.hasFastparquetChunks = hasFastparquetChunks;
+    if (hasFastparquetChunks || json.contains("timedelta64") || json.contains("fastparquet")) {
       try {
         parseMetadata(JsonMapper.shared().readTree(json));
       } catch (RuntimeException _) {
@@ -66,6 +70,14 @@ final class PandasColumns {
           ? interval.withUnsupportedFeature(describeAmbiguity(name, otherUnit, "microseconds"))
           : interval;
     }
+    if (leaf.type().conversion() == Conversion.INT96_TO_MICROS
+        && (fastparquetRelease != null || hasFastparquetChunks)
+        && !numpyType.isEmpty()
+        && !numpyType.startsWith("datetime64[ns")) {
+      // Every release splits the integers of any unit as if they were nanoseconds.
+      return leaf.withUnsupportedFeature(
+          describeAmbiguity(name, "the unit of " + numpyType, "nanoseconds"));
+    }
     return mayBeDividedTimestamp(leaf, numpyType)
         ? leaf.withUnsupportedFeature(
             describeAmbiguity(name, "thousands of seconds", "milliseconds"))
@@ -77,9 +89,10 @@ final class PandasColumns {
     return (kind == TypeKind.TIMESTAMP || kind == TypeKind.TIMESTAMPTZ)
         && leaf.type().conversion() == Conversion.MILLIS_TO_MICROS
         && (numpyType.startsWith("datetime64[s") || numpyType.equals(CATEGORICAL))
-        && fastparquetRelease != null
-        && fastparquetRelease.compareTo(FIRST_DIVIDED_TIMESTAMPS) >= 0
-        && fastparquetRelease.compareTo(FIRST_REPAIRED_TIMESTAMPS) < 0;
+        && (fastparquetRelease == null
+            ? hasFastparquetChunks
+            : fastparquetRelease.compareTo(FIRST_DIVIDED_TIMESTAMPS) >= 0
+                && fastparquetRelease.compareTo(FIRST_REPAIRED_TIMESTAMPS) < 0);
   }
 
   private static String describeAmbiguity(String name, String storedUnit, String declaredUnit) {

@@ -90,19 +90,12 @@ enum StatisticsPolicy {
     return UNAUDITED;
   }
 
-  /**
-   * fastparquet keeps {@code created_by} when it appends, but is the only audited writer that gives
-   * a chunk a list of metadata. The rewriter of parquet-mr copies the chunks of any writer.
-   */
+  /** The rewriter of parquet-mr copies the chunks of any writer. */
   private boolean mayHaveOtherWriter(FileMetaData metadata) {
     return Objects.requireNonNullElse(metadata.getKey_value_metadata(), List.<KeyValue>of())
             .stream()
             .anyMatch(entry -> entry.getKey().equals("original.created.by"))
-        || (this != FASTPARQUET
-            && metadata.getRow_groups().stream()
-                .flatMap(rowGroup -> rowGroup.getColumns().stream())
-                .anyMatch(chunk ->
-                    chunk.isSetMeta_data() && chunk.getMeta_data().isSetKey_value_metadata()));
+        || (this != FASTPARQUET && WriterConventions.hasFastparquetChunks(metadata));
   }
 
   boolean acceptsNullCount(Nesting nesting) {

@@ -60,6 +60,17 @@ final class WriterConventions {
     return SparkType.parseSchema(getEntry("org.apache.spark.sql.parquet.row.metadata"));
   }
 
+  /**
+   * fastparquet keeps {@code created_by} when it appends, but is the only audited writer that gives
+   * a chunk a list of metadata.
+   */
+  static boolean hasFastparquetChunks(FileMetaData metadata) {
+    return metadata.getRow_groups().stream()
+        .flatMap(rowGroup -> rowGroup.getColumns().stream())
+        .anyMatch(
+            chunk -> chunk.isSetMeta_data() && chunk.getMeta_data().isSetKey_value_metadata());
+  }
+
   /** In a required column, fastparquet stores NaT as the least int64, below its lower bound. */
   boolean mayStoreNotATime(ParquetField.Primitive leaf) {
     return isFastparquet
