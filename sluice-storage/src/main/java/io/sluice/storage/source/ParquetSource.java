@@ -164,7 +164,7 @@ final class ParquetSource implements SourceData {
               _ -> bound.file().getBinding(layout, columnIndex).createReader(openFile, fileBudget));
       reader.openRowGroup(bound.rowGroup());
       return new ColumnCursor() {
-        /** Skipped rows are not checked, so it reaches 0 only without them. */
+        // Skipped rows are not checked, so it reaches 0 only without them.
         private int uncheckedRowCount = bound.rowGroup().rowCount();
 
         @Override
