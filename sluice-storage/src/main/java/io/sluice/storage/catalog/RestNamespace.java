@@ -1,6 +1,8 @@
 package io.sluice.storage.catalog;
 
 import io.sluice.storage.iceberg.RestCatalogClient;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.apache.iceberg.TableMetadata;
@@ -19,11 +21,20 @@ record RestNamespace(String namePrefix, RestCatalogClient client) implements Tab
 
   @Override
   public Supplier<TableState> createReader(String name, TableContext context) {
-    IcebergTable table = new IcebergTable(context, false, client.computeCredentialScope(name));
+
     Supplier<TableMetadata> loader =
         client.createLoader(
             name, context.footers().getParseMemory(), context.reservation()::setMetadataBytes);
-    return () -> table.refreshState(loader.get());
+    // It has one entry. The files that are known under another scope would keep that one.
+    Map<String, IcebergTable> tablesByScope = new HashMap<>();
+    return () -> {
+      TableMetadata metadata = loader.get();
+      String scope = client.computeCredentialScope(metadata);
+      tablesByScope.keySet().retainAll(Set.of(scope));
+      return tablesByScope
+          .computeIfAbsent(scope, _ -> new IcebergTable(context, false, scope))
+          .refreshState(metadata);
+    };
   }
 
   @Override

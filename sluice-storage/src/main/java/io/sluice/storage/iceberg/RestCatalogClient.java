@@ -1,5 +1,6 @@
 package io.sluice.storage.iceberg;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.storage.store.CredentialRegistry;
@@ -66,6 +67,10 @@ public final class RestCatalogClient implements AutoCloseable {
   private final Namespace namespace;
   private final RoutingObjectStore store;
   private final String namePrefix;
+
+  @GuardedBy("scopesByTable")
+  private final Map<String, String> scopesByTable = new HashMap<>();
+
   private final Map<String, Instant> renewalTimesByTable = new ConcurrentHashMap<>();
   private final Map<String, String> properties = new HashMap<>();
   private final SessionCatalog.SessionContext session = SessionCatalog.SessionContext.createEmpty();
@@ -129,7 +134,7 @@ public final class RestCatalogClient implements AutoCloseable {
       for (String name : Set.copyOf(renewalTimesByTable.keySet())) {
         if (!names.contains(name)) {
           renewalTimesByTable.remove(name);
-          store.getCredentials().removeCredentials(computeCredentialScope(name));
+          removeCredentials(name);
         }
       }
       return names;
@@ -191,18 +196,42 @@ public final class RestCatalogClient implements AutoCloseable {
                   return parsed.metadata();
                 }),
             credentials -> {
-              store
-                  .getCredentials()
-                  .setCredentials(computeCredentialScope(tableName), credentials.credentials());
+              registerCredentials(tableName, credentials);
               renewalTimesByTable.put(tableName, credentials.renewalTime());
             },
             () -> callCatalog(current -> current.loadTable(session, identifier)));
     return ((HasTableOperations) table).operations().current();
   }
 
-  /** Returns the scope that the files of {@code tableName} need to be read with its credentials. */
-  public String computeCredentialScope(String tableName) {
-    return CredentialRegistry.computeScope(namePrefix + tableName);
+  /**
+   * Returns the scope that the files of {@code metadata} need to be read with their credentials.
+   */
+  public String computeCredentialScope(TableMetadata metadata) {
+    return computeCredentialScope(TableCredentials.identifyTable(metadata));
+  }
+
+  private String computeCredentialScope(String tableIdentity) {
+    return CredentialRegistry.computeScope(namePrefix + tableIdentity);
+  }
+
+  private void registerCredentials(String tableName, TableCredentials reply) {
+    String scope = computeCredentialScope(reply.tableIdentity());
+    synchronized (scopesByTable) {
+      if (!scope.equals(scopesByTable.get(tableName))) {
+        removeCredentials(tableName);
+        scopesByTable.put(tableName, scope);
+      }
+      store.getCredentials().setCredentials(scope, reply.credentials());
+    }
+  }
+
+  private void removeCredentials(String tableName) {
+    synchronized (scopesByTable) {
+      if (scopesByTable.remove(tableName) instanceof String scope
+          && !scopesByTable.containsValue(scope)) {
+        store.getCredentials().retireCredentials(scope);
+      }
+    }
   }
 
   private <T> T callCatalog(Function<RESTSessionCatalog, T> call) {

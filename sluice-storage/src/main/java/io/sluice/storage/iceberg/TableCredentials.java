@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.rest.credentials.Credential;
 import org.apache.iceberg.rest.responses.LoadTableResponse;
 
@@ -17,7 +18,7 @@ import org.apache.iceberg.rest.responses.LoadTableResponse;
  * @param renewalTime from then on, the table is requested without its entity tag, because a reply
  *     with status 304 has no new credentials
  */
-record TableCredentials(CredentialSet credentials, Instant renewalTime) {
+record TableCredentials(String tableIdentity, CredentialSet credentials, Instant renewalTime) {
   private static final Duration MAX_RENEWAL_INTERVAL = Duration.ofMinutes(1);
   private static final String EXPIRATION_PROPERTY = "s3.session-token-expires-at-ms";
 
@@ -40,8 +41,16 @@ record TableCredentials(CredentialSet credentials, Instant renewalTime) {
                 expirationMillis -> (Long.parseLong(expirationMillis) - now.toEpochMilli()) / 2)
             .reduce(MAX_RENEWAL_INTERVAL.toMillis(), Math::min);
     return new TableCredentials(
+        identifyTable(reply.tableMetadata()),
         new CredentialSet(credentials),
         credentials.isEmpty() ? Instant.MAX : now.plusMillis(intervalMillis));
+  }
+
+  /**
+   * A name can pass to another table, and a table that is registered from a copy keeps its UUID.
+   */
+  static String identifyTable(TableMetadata metadata) {
+    return metadata.uuid() + " " + metadata.location();
   }
 
   private static Optional<VendedCredential> parseCredential(Map<String, String> config) {

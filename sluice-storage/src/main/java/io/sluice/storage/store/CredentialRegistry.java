@@ -16,8 +16,9 @@ import java.util.function.Predicate;
  * them from the coordinators. Thread-safe.
  */
 public final class CredentialRegistry {
-  private static final int MAX_REMOTE_SCOPE_COUNT = 512;
+  private static final int MAX_CACHED_SCOPE_COUNT = 512;
   private static final Duration REMOTE_LIFETIME = Duration.ofMinutes(1);
+  private static final Duration RETIRED_LIFETIME = Duration.ofHours(1);
 
   /** The other nodes that know credentials. */
   @FunctionalInterface
@@ -30,17 +31,24 @@ public final class CredentialRegistry {
   private final Cache<String, CredentialSet> remoteCredentials =
       Caffeine.newBuilder()
           .executor(Runnable::run)
-          .maximumSize(MAX_REMOTE_SCOPE_COUNT)
+          .maximumSize(MAX_CACHED_SCOPE_COUNT)
           .expireAfterWrite(REMOTE_LIFETIME)
+          .build();
+
+  private final Cache<String, CredentialSet> retiredCredentials =
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .maximumSize(MAX_CACHED_SCOPE_COUNT)
+          .expireAfterWrite(RETIRED_LIFETIME)
           .build();
 
   private volatile RemoteSource remoteSource = (_, _) -> Optional.empty();
 
   /**
-   * Returns the scope of the catalog's table {@code qualifiedName}, which is equal on all nodes.
+   * Returns the scope of the table that {@code tableIdentity} tells from all others, on any node.
    */
-  public static String computeScope(String qualifiedName) {
-    byte[] bytes = qualifiedName.getBytes(StandardCharsets.UTF_8);
+  public static String computeScope(String tableIdentity) {
+    byte[] bytes = tableIdentity.getBytes(StandardCharsets.UTF_8);
     return LocalVersion.formatHash(VectorHasher.computeFingerprint(bytes, 0, bytes.length));
   }
 
@@ -52,13 +60,20 @@ public final class CredentialRegistry {
     localCredentials.put(scope, credentials);
   }
 
-  public void removeCredentials(String scope) {
-    localCredentials.remove(scope);
+  /**
+   * Keeps the credentials of a table that has left its catalog for a while, for its open snapshots.
+   */
+  public void retireCredentials(String scope) {
+    if (localCredentials.get(scope) instanceof CredentialSet credentials) {
+      retiredCredentials.put(scope, credentials);
+      localCredentials.remove(scope);
+    }
   }
 
   /** Returns what this node has received from the catalog. Asks no other node. */
   public Optional<CredentialSet> findLocalCredentials(String scope) {
-    return Optional.ofNullable(localCredentials.get(scope));
+    return Optional.ofNullable(localCredentials.get(scope))
+        .or(() -> Optional.ofNullable(retiredCredentials.getIfPresent(scope)));
   }
 
   CredentialSet findCredentials(String scope) {
