@@ -76,7 +76,6 @@ public final class FrameSender extends Endpoint implements AutoCloseable {
     completionListener = listener;
   }
 
-  /** Drops the unsent frames. An unfinished stream never ends at its receiver. Idempotent. */
   /** Opens the links of all unfinished streams, so that a cut shows before they are needed. */
   public void probeLinks() {
     synchronized (this) {
@@ -88,6 +87,7 @@ public final class FrameSender extends Endpoint implements AutoCloseable {
     runDeferredCalls();
   }
 
+  /** Drops the unsent frames. An unfinished stream never ends at its receiver. Idempotent. */
   @Override
   public void close() {
     synchronized (this) {
