@@ -152,6 +152,12 @@ public final class Fragment implements MergingAggregation.Factory {
     return cache.getBenefit(definition);
   }
 
+  /** Includes the group filter, which is no part of the definition. */
+  long estimatePlanBytes() {
+    return (groupFilter == null ? definition : FragmentDefinition.internDefinition(node))
+        .estimateRetainedBytes();
+  }
+
   PlanNode.Aggregate getNode() {
     return node;
   }

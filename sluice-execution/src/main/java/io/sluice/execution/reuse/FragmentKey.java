@@ -36,12 +36,17 @@ record FragmentKey(
   }
 
   long estimateRetainedBytes() {
-    long byteCount = definition.estimateRetainedBytes();
-    for (Value parameter : parameters) {
-      byteCount += BYTES_PER_OBJECT + (parameter instanceof Value.Bytes(byte[] b) ? b.length : 0);
-    }
+    long byteCount = definition.estimateRetainedBytes() + estimateRetainedBytes(parameters);
     for (List<Split.Version> versions : joinedVersions) {
       byteCount += (long) BYTES_PER_OBJECT * versions.size();
+    }
+    return byteCount;
+  }
+
+  static long estimateRetainedBytes(List<Value> values) {
+    long byteCount = 0;
+    for (Value value : values) {
+      byteCount += BYTES_PER_OBJECT + (value instanceof Value.Bytes(byte[] b) ? b.length : 0);
     }
     return byteCount;
   }

@@ -43,8 +43,11 @@ public final class Precomputer {
   private static final long LOWEST_PRIORITY_CPU_NANOS = Duration.ofHours(1).toNanos();
   private static final int MEMORY_SHARE_DIVISOR = 16;
 
-  /** Accounts retain their compiled fragments outside the pool. */
+  /** Accounts retain their compiled fragments and their parameters outside the pool. */
   private static final int POOL_BYTES_PER_ACCOUNT = 2 << 20;
+
+  /** So the plans and parameters of all accounts take at most a 32nd of the pool's size. */
+  private static final int MAX_DESCRIPTION_BYTES = POOL_BYTES_PER_ACCOUNT / 32;
 
   /**
    * Passes credit to the other owners of a fragment's rows, which call {@link #addRemoteCredit}.
@@ -137,8 +140,11 @@ public final class Precomputer {
       boolean isLocal) {
     Key key = new Key(fragmentKey, new Scope(description.tableId(), description.tenant()));
     if (!segments.hasDiskTier()
-        || (accounts.size() >= pool.getCapacityBytes() / POOL_BYTES_PER_ACCOUNT
-            && !accounts.containsKey(key))) {
+        || (!accounts.containsKey(key)
+            && (accounts.size() >= pool.getCapacityBytes() / POOL_BYTES_PER_ACCOUNT
+                || fragment.estimatePlanBytes()
+                        + FragmentKey.estimateRetainedBytes(description.parameters())
+                    > MAX_DESCRIPTION_BYTES))) {
       return;
     }
     long nanos = states.getClock().getNanos();

@@ -80,7 +80,12 @@ final class StateKey {
   }
 
   long estimateRetainedBytes() {
-    return fragment.estimateRetainedBytes() + (long) BYTES_PER_SPAN * spans.size();
+    long byteCount = fragment.estimateRetainedBytes() + (long) BYTES_PER_SPAN * spans.size();
+    for (Rows rows : spans) {
+      // The entry of a base state may be evicted before this one.
+      byteCount += rows.runIdentity() instanceof StateKey base ? base.estimateRetainedBytes() : 0;
+    }
+    return byteCount;
   }
 
   @Override

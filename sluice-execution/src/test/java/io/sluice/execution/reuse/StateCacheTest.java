@@ -3,6 +3,7 @@ package io.sluice.execution.reuse;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.columnar.DataType;
+import io.sluice.columnar.Value;
 import io.sluice.columnar.text.FormatSettings;
 import io.sluice.expression.DictionaryMapping;
 import io.sluice.runtime.memory.CacheMemory;
@@ -128,6 +129,28 @@ class StateCacheTest {
     assertThat(cache.getReservedBytes()).isZero();
     cache.replaceResult(createKey(1), mapping, "1", PartIds.NONE, startErasureCount);
     assertThat(cache.getReservedBytes()).isZero();
+  }
+
+  @Test
+  void chargesAnEntryForTheParametersOfItsBaseKey() {
+    int parameterBytes = 100_000;
+    FragmentKey outer = createKey(1).getFragmentKey();
+    var inner =
+        new FragmentKey(
+            outer.definition(),
+            -1,
+            List.of(new Value.Bytes(new byte[parameterBytes])),
+            outer.settings(),
+            List.of());
+    var baseRows = new StateKey.Rows(new StateKey(inner, 0, List.of()), 0, 0, 0);
+
+    cache.addResult(
+        new StateKey(outer, 0, List.of(baseRows)),
+        new PartialState(List.of(), 1 << 20, 0, 100, false),
+        "1",
+        PartIds.NONE);
+
+    assertThat(cache.getReservedBytes()).isGreaterThan(parameterBytes);
   }
 
   /** Requests a state over each of {@code sourceRowCounts} in each round. */
