@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.cluster.api.SessionState;
 import io.sluice.cluster.config.NodeRole;
+import io.sluice.cluster.config.QueryLimits;
 import io.sluice.execution.operator.FastPath;
 import io.sluice.runtime.memory.CacheMemory;
 import java.nio.file.Path;
@@ -344,6 +345,30 @@ class CachedResultsTest {
             "c0", SimulatedCluster.createSession("0", 0, 0), "TABLE system.partial_results");
     cluster.runUntil(restricted::hasEnded);
     assertThat(restricted.getRows()).isEmpty();
+  }
+
+  /** Tenant 1 has 12,000 events, and there are at most 3,000 users. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          12000 | SELECT count(DISTINCT weight) FROM e
+          15000 | SELECT sum(amount + version) FROM e JOIN users USING (user_id)
+          """)
+  void countsNoRowTwiceAgainstTheScanLimit(long maxRowCount, String statement) {
+    long noLimit = QueryLimits.NO_LIMIT;
+    SimulatedCluster cluster =
+        new SimulatedCluster(1)
+            .setCatalog(new ChangingCatalog(new Random(1)).getCatalog())
+            .setLimits(
+                new QueryLimits(Duration.ofMinutes(1), noLimit, maxRowCount, noLimit, noLimit))
+            .setRowsPerPartition(100_000)
+            .startNodes(1, 0);
+    for (int execution = 0; execution < 12; execution++) {
+      checkStatement(
+          cluster, statement, "tenant_id = 1", "event_time >= '1970-01-01T00:09'", () -> {});
+    }
   }
 
   @Test

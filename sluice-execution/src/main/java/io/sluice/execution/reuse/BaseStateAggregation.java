@@ -193,14 +193,15 @@ final class BaseStateAggregation implements MergingAggregation {
     int groupCount = part.rowCount() - nextRow;
     groupCount = topGroupFilter == null ? groupCount : topGroupFilter.limitGroupCount(groupCount);
     selection.resetToRange(nextRow, groupCount);
-    if (topGroupFilter != null) {
+    // A touched group is incomplete here, and its result may be out of range without the rest.
+    if (touchedParts.get(partIndex)) {
+      base.retainRows(part, false, selection);
+    }
+    if (topGroupFilter != null && selection.getRowCount() > 0) {
       int selectedCount =
           topGroupFilter.selectRows(
-              computeColumn(part, topGroupFilter.getColumnIndex()), groupCount);
+              computeColumn(part, topGroupFilter.getColumnIndex()), selection.getRowCount());
       selection.retainIndexes(topGroupFilter.getRows(), selectedCount);
-    }
-    if (selection.getRowCount() > 0 && touchedParts.get(partIndex)) {
-      base.retainRows(part, false, selection);
     }
     nextRow += groupCount;
     if (nextRow == part.rowCount()) {

@@ -4,11 +4,8 @@ import io.sluice.columnar.Batch;
 import io.sluice.execution.aggregate.MergingAggregation;
 import io.sluice.execution.aggregate.StateBatch;
 import io.sluice.execution.aggregate.TopGroupFilter;
-import io.sluice.execution.operator.Operator;
 import io.sluice.execution.operator.OperatorContext;
 import io.sluice.execution.operator.OperatorStatus;
-import io.sluice.execution.projection.ExpressionOperators;
-import io.sluice.expression.CompiledExpression;
 import io.sluice.runtime.scheduler.WaitReason;
 import org.jspecify.annotations.Nullable;
 
@@ -24,9 +21,6 @@ final class ReusingAggregateOperator implements MergingAggregation {
   private boolean hasPlannedTasks;
   private boolean hasMergedStates;
 
-  /** Applies the group filter to the groups of a base state, of which a top-N has dropped most. */
-  private @Nullable Operator outputFilter;
-
   ReusingAggregateOperator(Fragment fragment, StateCache cache, OperatorContext context) {
     this.fragment = fragment;
     this.cache = cache;
@@ -36,17 +30,7 @@ final class ReusingAggregateOperator implements MergingAggregation {
 
   @Override
   public OperatorStatus advance() {
-    if (outputFilter != null) {
-      OperatorStatus filterStatus = outputFilter.advance();
-      if (filterStatus != OperatorStatus.NEEDS_INPUT) {
-        return filterStatus;
-      }
-    }
     OperatorStatus status = aggregation.advance();
-    if (status == OperatorStatus.HAS_OUTPUT && outputFilter != null) {
-      outputFilter.addInput(aggregation.getOutput());
-      return OperatorStatus.IN_PROGRESS;
-    }
     if (hasMergedStates || status != OperatorStatus.NEEDS_INPUT) {
       return status;
     }
@@ -60,11 +44,6 @@ final class ReusingAggregateOperator implements MergingAggregation {
       }
       hasPlannedTasks = true;
       aggregation = planned;
-      if (aggregation instanceof BaseStateAggregation
-          && fragment.getGroupFilter() instanceof CompiledExpression predicate) {
-        outputFilter =
-            ExpressionOperators.createFilter(context, predicate, fragment.getNode().types().size());
-      }
       if (topGroupFilter != null) {
         aggregation.setTopGroupFilter(topGroupFilter);
       }
@@ -98,7 +77,7 @@ final class ReusingAggregateOperator implements MergingAggregation {
 
   @Override
   public Batch getOutput() {
-    return (outputFilter == null ? aggregation : outputFilter).getOutput();
+    return aggregation.getOutput();
   }
 
   /** No other query may wait for one that waits for its client. */
@@ -114,9 +93,6 @@ final class ReusingAggregateOperator implements MergingAggregation {
   public void close() {
     try {
       closeRunner();
-      if (outputFilter != null) {
-        outputFilter.close();
-      }
     } finally {
       aggregation.close();
     }

@@ -51,7 +51,7 @@ final class TaskRunner {
   private final TableScan scan;
   private final TaskQueue queue;
   private final List<Runnable> unpinActions = new ArrayList<>(0);
-  private @Nullable StateFilter filter;
+  private final @Nullable StateFilter filter;
   private final Deque<StateTask> deferredTasks = new ArrayDeque<>(0);
 
   /** Keeps the scan open, and with it the rows of the tasks. */
@@ -188,9 +188,11 @@ final class TaskRunner {
     recordReuse(fragment, state);
     StateArena arena =
         new StateArena(context.createMemoryAccount(), query.getMemory().getPool().getPagePool());
-    if (BaseState.tryDivideState(
-            fragment, state, createReader(), cache, context.getInstanceId().localCount(), arena)
-        instanceof BaseState base) {
+    // A group that the filter excludes must not get a result, whose computation may fail.
+    if (filter == null
+        && BaseState.tryDivideState(
+                fragment, state, createReader(), cache, context.getInstanceId().localCount(), arena)
+            instanceof BaseState base) {
       OuterSubtraction subtraction =
           fragment.findOuterAggregation() instanceof OuterAggregation outer
                   && !base.dividesPairs()
@@ -200,8 +202,6 @@ final class TaskRunner {
       aggregation =
           new BaseStateAggregation(
               fragment.getAggregation(), aggregation, base, subtraction, arena, query);
-      // The operator filters the results instead, of which a top-N drops most first.
-      filter = null;
     } else {
       getReader().addState(state);
     }
@@ -212,7 +212,7 @@ final class TaskRunner {
     PartialState state = cache.findState(task.key());
     if (state != null) {
       if (state.isRejected()) {
-        skipTask(task);
+        skipUnstartedTask(task);
       } else {
         reuseState(task.fragment(), state);
       }
@@ -220,7 +220,7 @@ final class TaskRunner {
     }
     if (!cache.getBudget().hasCredit()) {
       ReuseOutcome.BUDGET_EXHAUSTED.recordOutcome(context);
-      skipTask(task);
+      skipUnstartedTask(task);
       return null;
     }
     PendingState claim = new PendingState(query.getTaskGroup(), new CompletableFuture<>());
@@ -229,6 +229,8 @@ final class TaskRunner {
     if (other != null) {
       endRunningTask();
       deferredTasks.add(task);
+    } else {
+      countScannedRows(task);
     }
     return other;
   }
@@ -240,7 +242,7 @@ final class TaskRunner {
     }
     if (other.owner().getPriority() > query.getTaskGroup().getPriority()) {
       // Waiting would give this query the other's lower priority.
-      skipTask(deferredTasks.removeLast());
+      skipUnstartedTask(deferredTasks.removeLast());
       return OperatorStatus.IN_PROGRESS;
     }
     var _ = other.completion().thenRun(context.getWaker()::wake);
@@ -328,6 +330,19 @@ final class TaskRunner {
     }
     benefit.recordComputation(cost);
     cache.getBudget().recordComputation(cost);
+  }
+
+  /**
+   * Counts what the query would scan without reuse. That excludes a second scan after a rejection,
+   * and the joined tables, which the plan's own joins read.
+   */
+  private void countScannedRows(StateTask task) {
+    inputs.addScannedRows(Span.countRows(task.scannedSpans()));
+  }
+
+  private void skipUnstartedTask(StateTask task) {
+    countScannedRows(task);
+    skipTask(task);
   }
 
   /** Passes the input of {@code task} to the aggregation without computing its state. */

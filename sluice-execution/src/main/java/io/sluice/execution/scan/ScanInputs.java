@@ -95,7 +95,7 @@ public final class ScanInputs {
     return Math.clamp(rowCount / rowsPerReader, 1, threadCount);
   }
 
-  void addScannedRows(long rowCount) {
+  public void addScannedRows(long rowCount) {
     scannedRowCount.addAndGet(rowCount);
   }
 }

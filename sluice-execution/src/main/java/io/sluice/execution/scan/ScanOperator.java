@@ -40,7 +40,10 @@ final class ScanOperator implements Operator {
   private final ScanOperatorFactory factory;
   private final OperatorContext context;
 
-  /** Null if the stage's instances share the scan. */
+  /**
+   * Null if the stage's instances share the scan. An own scan may repeat rows, so its creator
+   * counts those that the query scans.
+   */
   private final @Nullable TableScan ownScan;
 
   private @Nullable Reader reader;
@@ -92,6 +95,7 @@ final class ScanOperator implements Operator {
     private final List<SubstringFilter> substringFilters;
     private final @Nullable ResidualFilter residualFilter;
     private final boolean isDescending;
+    private final boolean countsRows;
     private final TableScan scan;
     private final MorselCursor cursor;
     private final MemoryAccount memory;
@@ -113,6 +117,7 @@ final class ScanOperator implements Operator {
       QueryContext query = context.getQuery();
       this.context = context;
       this.inputs = inputs;
+      this.countsRows = ownScan == null;
       this.gate = ownScan != null ? new ReaderGate(1, 1) : inputs.getGate(node.scanId());
       this.decoder = new ColumnDecoder(node.columns(), inputs.getDictionaryVersions());
 
@@ -247,7 +252,7 @@ final class ScanOperator implements Operator {
         nextRow = endRow;
         return;
       }
-      inputs.addScannedRows(endRow - nextRow);
+      inputs.addScannedRows(countsRows ? endRow - nextRow : 0);
       long missingBytes = decoder.estimateBufferBytes(endRow - nextRow) - decoderBytes;
       if (missingBytes > 0) {
         memory.reserve(missingBytes);

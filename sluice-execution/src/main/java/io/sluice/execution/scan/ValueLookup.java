@@ -111,7 +111,9 @@ final class ValueLookup {
   }
 
   private boolean isScatteredIdentifier(EncodedColumn encoded) {
-    if (!column.type().hasBitwiseEquality()
+    // A sorted column is searched instead, so the disk tier may have read only some of its blocks.
+    if (encoded.isSorted()
+        || !column.type().hasBitwiseEquality()
         || encoded.getMaxDistinctCount() < BLOCK_ROW_COUNT
         || !DictionaryDomain.hasShortValues(encoded)) {
       return false;
