@@ -26,6 +26,7 @@ import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -273,7 +274,7 @@ public final class DiskTier implements AutoCloseable {
   public synchronized void reclaimSpace() {
     if (!hasFreeSpace()) {
       files.values().stream()
-          .filter(file -> file.countLiveBytes() < file.getSize() / 8 * 7)
+          .filter(DiskTier::repaysRewrite)
           .max(Comparator.comparingLong(file -> file.getSize() - file.countLiveBytes()))
           .ifPresent(file -> replaceFile(file, file.listGroupIds()::contains));
     }
@@ -327,6 +328,49 @@ public final class DiskTier implements AutoCloseable {
     if (isSweep || !releasedIds.isEmpty()) {
       deleteDictionaries(id -> (isSweep || releasedIds.contains(id)) && !index.hasColumns(id));
     }
+  }
+
+  /**
+   * Forgets the records that pass {@code filter}, and frees their space and that of the
+   * dictionaries that only they used. Writers wait for one file at a time. Returns false if none
+   * has passed.
+   */
+  public boolean tryRemoveRecords(Predicate<RecordKey> filter) {
+    boolean hasRemoved = false;
+    for (LogFile file : List.copyOf(files.values())) {
+      hasRemoved |= tryRemoveRecords(file, filter);
+    }
+    if (hasRemoved) {
+      Set<Integer> releasedIds = index.takeReleasedIds();
+      deleteDictionaries(id -> releasedIds.contains(id) && !index.hasColumns(id));
+    }
+    return hasRemoved;
+  }
+
+  private synchronized boolean tryRemoveRecords(LogFile file, Predicate<RecordKey> filter) {
+    if (files.get(file.getStartPosition()) != file) {
+      return false;
+    }
+    long previousBytes = file.countLiveBytes();
+    try {
+      file.visitRecords((key, extent) -> {
+        if (filter.test(key)) {
+          forgetRecord(key.groupId(), key.computeHash(), extent);
+        }
+      });
+    } catch (IOException failure) {
+      discardFile(file, failure);
+      return true;
+    }
+    boolean hasRemoved = file.countLiveBytes() < previousBytes;
+    if (hasRemoved && repaysRewrite(file)) {
+      replaceFile(file, file.listGroupIds()::contains);
+    }
+    return hasRemoved;
+  }
+
+  private static boolean repaysRewrite(LogFile file) {
+    return file.countLiveBytes() < file.getSize() / 8 * 7;
   }
 
   private List<LogFile> listFilesOfGroups(LongPredicate groupIds) {

@@ -11,6 +11,7 @@ import io.sluice.storage.segment.SegmentKey;
 import io.sluice.storage.source.TableLayout;
 import java.util.Arrays;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Identifies a record of the {@link DiskTier}.
@@ -42,7 +43,7 @@ public record RecordKey(long groupId, byte[] name) {
     return createKey(groupId, Kind.PARTS, _ -> {});
   }
 
-  /** Identifies the location id of the group's table. */
+  /** Identifies the location id of the group's table, and the placement key of its shard. */
   public static RecordKey forTable(long groupId) {
     return createKey(groupId, Kind.TABLE, _ -> {});
   }
@@ -82,6 +83,13 @@ public record RecordKey(long groupId, byte[] name) {
             input.readLong(), WirePrimitives.readText(input), TableLayout.decodeType(input)),
         SegmentKey.decode(input),
         input.readInt());
+  }
+
+  /** Returns the segment of a column or of source rows, and null for any other record. */
+  public @Nullable SegmentKey findSegmentKey() {
+    return name[0] == Kind.COLUMN.ordinal() || name[0] == Kind.SOURCE_ROWS.ordinal()
+        ? SegmentKey.decode(Unpooled.wrappedBuffer(name).skipBytes(1))
+        : null;
   }
 
   /** Returns whether this is the key of any column of a segment. */

@@ -95,8 +95,8 @@ final class MissResolver {
   /** Delivers the rows of {@code miss}, or schedules the tasks that do. */
   void resolveMiss(GroupMiss miss, ColdTask.Output output) {
     if (miss.listsTenants()
-        && joinFill(miss)
-        && readGroup(() -> planExtracts(miss)) instanceof List<ColdTask> tasks) {
+        && readGroup(() -> joinFill(miss) ? planExtracts(miss) : null)
+            instanceof List<ColdTask> tasks) {
       output.addTasks(tasks);
       return;
     }
@@ -115,12 +115,16 @@ final class MissResolver {
 
   /** Adds the scan's columns to the disk fill, and returns whether that will store the rows. */
   private boolean joinFill(GroupMiss miss) {
-    if (!loader.usesPeers(group, LoadCause.DEMAND)
-        || !cache.hasDiskTier()
+    if (!cache.hasDiskTier()
         || group.isSmall()
         || group.isMergedFromSmallParts()
         || view.hasAbsentParts()
         || columns.stream().anyMatch(CachedColumn::isDerived)) {
+      return false;
+    }
+    // Every plan for such a group needs its footers, and the choice of peers uses them if open.
+    var _ = group.openData();
+    if (!loader.usesPeers(group, LoadCause.DEMAND)) {
       return false;
     }
     if (!cache.getDiskFill().hasHotColumns(view.getManifest(), columns)) {

@@ -2,36 +2,39 @@ package io.sluice.storage.scan;
 
 import io.sluice.runtime.memory.MemoryGrant;
 import io.sluice.storage.cache.SegmentCache;
+import io.sluice.storage.cache.group.CachedColumn;
+import io.sluice.storage.cache.group.FileGroup;
 import io.sluice.storage.cache.group.Segment;
 import io.sluice.storage.cache.load.LoadCause;
 import io.sluice.storage.cache.load.LoadOutcome;
 import io.sluice.storage.cache.load.SegmentLoad;
 import io.sluice.storage.segment.Interval;
+import io.sluice.storage.segment.SegmentKey;
+import java.util.BitSet;
 import java.util.List;
 
 /**
- * Loads a segment whose record was lost after a scan had read some of it, and delivers the
- * remaining rows. A stream could not find those, because it has the rows in another order.
+ * Loads the columns of a segment whose records were lost after a scan had read some of it, and has
+ * the remaining rows delivered. A stream could not find those, because it has the rows in another
+ * order.
  */
 final class RepairTask implements ColdTask {
+  private final ColdReads coldReads;
   private final SegmentCache cache;
   private final StoredReadPlan.Read read;
   private final Interval rows;
-  private final SegmentLoad load;
+  private final boolean loadsAllColumns;
 
   /** The memory for which the next attempt waits. It doubles with each refusal. */
   private long requiredBytes;
 
-  RepairTask(SegmentCache cache, StoredReadPlan.Read read, Interval rows) {
-    this.cache = cache;
+  RepairTask(
+      ColdReads coldReads, StoredReadPlan.Read read, Interval rows, boolean loadsAllColumns) {
+    this.loadsAllColumns = loadsAllColumns;
+    this.coldReads = coldReads;
+    this.cache = coldReads.getContext().cache();
     this.read = read;
     this.rows = rows;
-    this.load =
-        SegmentLoad.forKeys(
-            read.miss().view().getGroup(),
-            List.of(read.entry().key()),
-            read.miss().pinner().columns(),
-            read.entry().rowCount());
   }
 
   @Override
@@ -42,7 +45,24 @@ final class RepairTask implements ColdTask {
     }
     // The load reserves that memory for the cache.
     grant.close();
+    FileGroup group = read.miss().view().getGroup();
+    List<SegmentKey> keys = List.of(read.entry().key());
+    List<CachedColumn> columns = read.miss().pinner().columns();
+    // All columns of a wide segment may exceed the pool.
+    List<CachedColumn> lostColumns =
+        columns.stream()
+            .filter(
+                column -> !cache.getLoader().isOnDisk(group, keys, new BitSet(), List.of(column)))
+            .toList();
+    boolean isPartial =
+        !loadsAllColumns && !lostColumns.isEmpty() && lostColumns.size() < columns.size();
+    SegmentLoad load =
+        SegmentLoad.forKeys(
+            group, keys, isPartial ? lostColumns : columns, read.entry().rowCount());
     switch (cache.getLoader().loadSegments(load, LoadCause.DEMAND)) {
+      case LoadOutcome.Loaded(var segments) when isPartial ->
+          output.addTasks(
+              List.of(new StoredReadTask(coldReads, read, rows, List.copyOf(segments))));
       case LoadOutcome.Loaded(var segments) -> {
         try {
           if (!tryDeliverRows(output)) {

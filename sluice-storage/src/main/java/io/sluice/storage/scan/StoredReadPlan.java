@@ -69,6 +69,10 @@ final class StoredReadPlan implements ColdTask {
     }
   }
 
+  ColdReads getColdReads() {
+    return reads;
+  }
+
   /** Returns the reads of the next tenant, in the scan's order, or null if none is left. */
   synchronized @Nullable Deque<Read> pollReads() {
     Map.Entry<Scope, Deque<Read>> next = readsByScope.pollFirstEntry();

@@ -4,6 +4,7 @@ import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.runtime.memory.MemoryGrant;
 import io.sluice.storage.cache.group.CachedColumn;
+import io.sluice.storage.cache.group.Segment;
 import io.sluice.storage.cache.load.StoredSegment;
 import io.sluice.storage.disk.ReadBuffer;
 import io.sluice.storage.segment.EncodedColumn;
@@ -24,6 +25,9 @@ final class StoredReadTask implements ColdTask {
   /** A buffer takes at most one part in this many of the query's memory limit. */
   private static final int BUFFER_LIMIT_DIVISOR = 32;
 
+  /** A record rarely moves twice during one read, and one that is lost is not found again. */
+  private static final int MAX_REOPEN_COUNT = 3;
+
   private final ScanContext context;
   private final StoredReadPlan plan;
 
@@ -35,6 +39,14 @@ final class StoredReadTask implements ColdTask {
 
   /** Keeps the tenant's dictionaries in memory for its next segment. */
   private @Nullable StoredSegment previousSegment;
+
+  /** Pinned, with the columns of the first read that a {@link RepairTask} has loaded. */
+  private List<Segment> repairedSegments = List.of();
+
+  /**
+   * The rows that remained at that repair. If they still do, another partial one would not help.
+   */
+  private @Nullable Interval repairedRows;
 
   /** The remaining rows of the first read, or null if none has been delivered. */
   private @Nullable Interval remainingRows;
@@ -66,6 +78,21 @@ final class StoredReadTask implements ColdTask {
     segment = location.segment();
   }
 
+  /**
+   * Creates the task that reads {@code rows} of {@code read}, and takes over the segments' pins.
+   */
+  StoredReadTask(
+      ColdReads coldReads,
+      StoredReadPlan.Read read,
+      Interval rows,
+      List<Segment> repairedSegments) {
+    this(coldReads.getContext(), new StoredReadPlan(coldReads, List.of(), 1));
+    reads.add(read);
+    remainingRows = rows;
+    this.repairedSegments = repairedSegments;
+    this.repairedRows = rows;
+  }
+
   @Override
   public boolean isDiskRead() {
     return true;
@@ -90,11 +117,16 @@ final class StoredReadTask implements ColdTask {
         new ReadBuffer(context.memory().getPool().getPagePool(), grant, bufferBytes);
     try {
       while (buffer.hasRoom() && hasNextRead()) {
-        if (!tryReadWindow(reads.element(), buffer, output)) {
+        if (!tryReadCurrentRecords(reads.element(), buffer, output)) {
           releaseBuffers();
           if (remainingRows != null) {
             output.addTasks(
-                List.of(new RepairTask(context.cache(), reads.remove(), remainingRows)));
+                List.of(
+                    new RepairTask(
+                        plan.getColdReads(),
+                        reads.remove(),
+                        remainingRows,
+                        remainingRows.equals(repairedRows))));
           } else {
             plan.addSourceMiss(reads.remove());
           }
@@ -129,11 +161,13 @@ final class StoredReadTask implements ColdTask {
 
   @Override
   public boolean hasBuffers() {
-    return segment != null || previousSegment != null;
+    return segment != null || previousSegment != null || !repairedSegments.isEmpty();
   }
 
   @Override
   public void releaseBuffers() {
+    repairedSegments.forEach(Segment::releasePin);
+    repairedSegments = List.of();
     Stream.of(segment, previousSegment)
         .filter(Objects::nonNull)
         .forEach(StoredSegment::releaseReference);
@@ -156,6 +190,22 @@ final class StoredReadTask implements ColdTask {
   private void finishTask(Output output) {
     releaseBuffers();
     output.addTasks(plan.finishTask());
+  }
+
+  /**
+   * Like {@link #tryReadWindow}, but looks the records up again after a failure. A compaction of
+   * the log moves them, and a new generation of a dictionary replaces them.
+   */
+  private boolean tryReadCurrentRecords(
+      StoredReadPlan.Read read, ReadBuffer buffer, Output output) {
+    for (int reopenCount = 0; !tryReadWindow(read, buffer, output); reopenCount++) {
+      if (segment == null || reopenCount == MAX_REOPEN_COUNT) {
+        return false;
+      }
+      segment.releaseReference();
+      segment = null;
+    }
+    return true;
   }
 
   /**

@@ -197,9 +197,13 @@ class DiskTierTest {
 
     assertThat(groupIds).hasSize((int) (POOL_BYTES / 64 / Long.BYTES / partCount));
     assertThat(group.findDiskTier().listGroupIds()).isEqualTo(groupIds);
-    assertThat(groups.tryAddGroup(group.getId(), 0, group.getParts())).isFalse();
+    assertThat(
+            groups.tryAddGroup(group.getId(), group.getTable().getDefinition(), group.getParts()))
+        .isFalse();
     group.findDiskTier().deleteGroups(groupIds::contains);
-    assertThat(groups.tryAddGroup(group.getId(), 0, group.getParts())).isTrue();
+    assertThat(
+            groups.tryAddGroup(group.getId(), group.getTable().getDefinition(), group.getParts()))
+        .isTrue();
     assertThat(groups.findGroups(_ -> true)).containsExactly(group.getId());
   }
 

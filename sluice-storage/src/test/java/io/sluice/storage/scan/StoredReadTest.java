@@ -11,25 +11,32 @@ import io.sluice.runtime.memory.MemoryAccount;
 import io.sluice.storage.DuckDbFiles;
 import io.sluice.storage.StorageConfig;
 import io.sluice.storage.TestWorker;
+import io.sluice.storage.cache.group.CachedTable;
 import io.sluice.storage.catalog.TableSnapshot;
 import io.sluice.storage.disk.DiskTier;
 import io.sluice.storage.disk.ReadBuffer;
+import io.sluice.storage.disk.RecordKey;
 import io.sluice.storage.segment.ColumnBuffer;
 import io.sluice.storage.segment.DictionaryDomain;
 import io.sluice.storage.segment.EncodedColumn;
 import io.sluice.storage.segment.Interval;
 import io.sluice.storage.segment.RowSelection;
+import io.sluice.storage.segment.SegmentKey;
 import io.sluice.storage.source.ColumnConstraint;
 import io.sluice.storage.source.Int64Range;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -47,6 +54,7 @@ class StoredReadTest {
   private static final int TENANT_COUNT = 11;
   private static final int TENANT_ROW_COUNT = 100_000;
   private static final int MAX_STEP_COUNT = 100_000;
+  private static final RecordKey FILLER_KEY = RecordKey.forFragment(new byte[] {1});
 
   @TempDir static Path dataDirectory;
   @TempDir static Path filledDirectory;
@@ -171,6 +179,59 @@ class StoredReadTest {
     }
     finishScans(List.of(reader));
     assertThat(worker.getCache().getReadBytes()).isPositive();
+  }
+
+  /** All columns of a wider segment would exceed the pool. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void loadsOnlyLostColumnsIfRecordsMoveWithinASegment(boolean losesColumn) throws IOException {
+    ScanReader reader = startScanBesideFiller();
+    CachedTable cached =
+        worker.getCache().getTable(TestWorker.listManifests(table).getFirst().table());
+    SegmentKey tenant =
+        new SegmentKey.Tenant(Value.fromLong(reader.ids.nextSetBit(0) / TENANT_ROW_COUNT));
+
+    compactLog(
+        cached.listGroups().stream()
+            .filter(_ -> losesColumn)
+            .map(group -> group.createRecordKey(tenant, cached.getColumn(3)).computeHash())
+            .collect(Collectors.toSet()));
+
+    finishScans(List.of(reader));
+    assertThat(worker.getCache().getReadBytes() > 0).isEqualTo(losesColumn);
+    assertThat(cached.listGroups())
+        .noneMatch(group -> group.hasColumn(tenant, cached.getColumn(5)));
+  }
+
+  /** Appends a large record to the only file of the log, and starts a worker and a scan. */
+  private ScanReader startScanBesideFiller() throws IOException {
+    worker.getStorage().close();
+    Path fillerDirectory = cacheDirectory.resolve("filler");
+    try (DiskTier tier = new DiskTier(fillerDirectory, 1 << 30, worker.getPool(), false)) {
+      tier.writeRecord(FILLER_KEY, DiskTier.NO_DICTIONARY, ByteBuffer.allocate(16 << 20));
+    }
+    assertThat(listFiles(cacheDirectory)).hasSize(1);
+    Files.write(
+        listFiles(cacheDirectory).getFirst(),
+        Files.readAllBytes(listFiles(fillerDirectory).getFirst()),
+        StandardOpenOption.APPEND);
+    worker = startWorker(cacheDirectory, 3 * POOL_BYTES);
+    return startScan();
+  }
+
+  /** Moves all records but the filler and those of {@code lostHashes} to a new file. */
+  private void compactLog(Set<Long> lostHashes) throws IOException {
+    List<Path> previousFiles = listFiles(cacheDirectory);
+    var _ =
+        getDiskTier()
+            .tryRemoveRecords(key ->
+                key.computeHash() == FILLER_KEY.computeHash()
+                    || lostHashes.contains(key.computeHash()));
+    assertThat(listFiles(cacheDirectory)).doesNotContainAnyElementsOf(previousFiles);
+  }
+
+  private DiskTier getDiskTier() {
+    return worker.getCache().streamTables().findFirst().orElseThrow().getResources().diskTier();
   }
 
   @Test

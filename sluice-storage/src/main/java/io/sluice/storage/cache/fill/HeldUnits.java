@@ -20,6 +20,7 @@ public final class HeldUnits {
   private final CacheResources resources;
   private final Ownership ownership;
   private final BackgroundQueue steps;
+  private final ReleasedUnits releasedUnits;
 
   @GuardedBy("this")
   private OwnedRows.Units held = OwnedRows.Units.createEmpty();
@@ -35,6 +36,7 @@ public final class HeldUnits {
     this.resources = resources;
     this.ownership = ownership;
     this.steps = steps;
+    this.releasedUnits = new ReleasedUnits(resources, ownership, preloader);
   }
 
   /** Sets the owned rows and queues their loads, so that no new unit appears to have none. */
@@ -43,6 +45,7 @@ public final class HeldUnits {
     OwnedRows previous = ownership.getRows();
     if (ownership.setRows(rows)) {
       held = held.intersectUnits(rows.listAllUnits());
+      releasedUnits.scheduleDeletion();
       if (!hadRows) {
         preloader.resetProgress();
       }

@@ -175,10 +175,7 @@ public final class GroupWriter implements AutoCloseable {
         || !group
             .getResources()
             .storedGroups()
-            .tryAddGroup(
-                group.getId(),
-                group.getTable().getDefinition().getLocationId(),
-                group.getParts())) {
+            .tryAddGroup(group.getId(), group.getTable().getDefinition(), group.getParts())) {
       return false;
     }
     for (int bucket = 0; bucket < TenantBuckets.COUNT; bucket++) {

@@ -21,6 +21,7 @@ import io.sluice.storage.segment.RowSource;
 import io.sluice.storage.segment.SegmentBuilder;
 import io.sluice.storage.segment.SegmentKey;
 import io.sluice.storage.source.FooterCache;
+import io.sluice.storage.source.RowGroupIndex;
 import io.sluice.storage.store.ExclusiveRead;
 import io.sluice.storage.store.StallMonitor;
 import java.time.Duration;
@@ -157,7 +158,7 @@ public final class SegmentLoader {
     return new SharedDeleteReader(this::sendRequest, peerCount, footers);
   }
 
-  /** Returns whether loads of {@code group} take their rows from other workers. */
+  /** Returns whether loads of {@code group} take their rows from other workers. Does not block. */
   public boolean usesPeers(FileGroup group, LoadCause cause) {
     boolean isCheap = group.isSmall() && group.getParts().size() <= MAX_CHEAP_PART_COUNT;
     return peerCount > 1
@@ -178,7 +179,8 @@ public final class SegmentLoader {
         && group.hasLargeParts()
         && steps.isFillingMemory()
         && !isRemote(group)
-        && group.openData().getIndex().isClustered();
+        && group.findIndex() instanceof RowGroupIndex index
+        && index.isClustered();
   }
 
   static boolean isRemote(FileGroup group) {

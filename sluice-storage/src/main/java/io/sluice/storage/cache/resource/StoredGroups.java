@@ -6,6 +6,8 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.storage.disk.DiskTier;
 import io.sluice.storage.disk.RecordKey;
 import io.sluice.storage.source.FilePart;
+import io.sluice.storage.source.Shard;
+import io.sluice.storage.source.TableDefinition;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
@@ -40,9 +42,9 @@ public final class StoredGroups {
   @GuardedBy("this")
   private final Map<Long, long[]> partIdsByGroup = new HashMap<>();
 
-  /** The location ids of the groups' tables, unless their records are lost. */
+  /** The location id of each group's table, and then its shard's placement key, if it has one. */
   @GuardedBy("this")
-  private final Map<Long, Long> tableIdsByGroup = new HashMap<>();
+  private final Map<Long, long[]> tableIdsByGroup = new HashMap<>();
 
   /** The part ids of the largest group that begins with each part. */
   @GuardedBy("this")
@@ -70,7 +72,7 @@ public final class StoredGroups {
         } else {
           putGroup(
               groupId,
-              diskTier.readRecord(RecordKey.forTable(groupId), budget, ByteBuffer::getLong),
+              diskTier.readRecord(RecordKey.forTable(groupId), budget, StoredGroups::decodeIds),
               partIds);
         }
       }
@@ -86,16 +88,21 @@ public final class StoredGroups {
   }
 
   /** Records a group of {@code parts}, and returns whether its segments may be stored. Blocks. */
-  public boolean tryAddGroup(long groupId, long tableId, List<FilePart> parts) {
+  public boolean tryAddGroup(long groupId, TableDefinition table, List<FilePart> parts) {
     RecordKey key = RecordKey.forParts(groupId);
     if (diskTier != null && !(hasGroup(groupId) && diskTier.hasRecord(key))) {
       if (!hasGroup(groupId) && !tryMakeRoom(diskTier)) {
         return false;
       }
+      long[] tableIds =
+          table.getLayout().findShard() instanceof Shard shard
+              ? new long[] {table.getLocationId(), shard.getPlacementKey()}
+              : new long[] {table.getLocationId()};
       long[] partIds = parts.stream().mapToLong(FilePart::id).toArray();
-      diskTier.writeRecord(RecordKey.forTable(groupId), DiskTier.NO_DICTIONARY, encodeIds(tableId));
+      diskTier.writeRecord(
+          RecordKey.forTable(groupId), DiskTier.NO_DICTIONARY, encodeIds(tableIds));
       diskTier.writeRecord(key, DiskTier.NO_DICTIONARY, encodeIds(partIds));
-      putGroup(groupId, tableId, partIds);
+      putGroup(groupId, tableIds, partIds);
     }
     return true;
   }
@@ -132,12 +139,18 @@ public final class StoredGroups {
   /** Returns the parts of the groups whose tables have the location ids {@code tableIds}. */
   public synchronized long[] listPartIds(LongPredicate tableIds) {
     LongStream.Builder partIds = LongStream.builder();
-    for (Map.Entry<Long, Long> entry : tableIdsByGroup.entrySet()) {
-      if (tableIds.test(entry.getValue())) {
+    for (Map.Entry<Long, long[]> entry : tableIdsByGroup.entrySet()) {
+      if (tableIds.test(entry.getValue()[0])) {
         Arrays.stream(requireNonNull(partIdsByGroup.get(entry.getKey()))).forEach(partIds);
       }
     }
     return partIds.build().toArray();
+  }
+
+  /** Returns the placement key of the shard whose rows a group has, or null. */
+  public synchronized @Nullable Long findShardKey(long groupId) {
+    long[] tableIds = tableIdsByGroup.get(groupId);
+    return tableIds == null || tableIds.length == 1 ? null : tableIds[1];
   }
 
   /** Deletes the records of {@code groupIds}. Blocks. */
@@ -177,9 +190,9 @@ public final class StoredGroups {
     return BYTES_PER_GROUP + (long) Long.BYTES * partIds.length;
   }
 
-  private synchronized void putGroup(long groupId, @Nullable Long tableId, long[] partIds) {
-    if (tableId != null) {
-      tableIdsByGroup.put(groupId, tableId);
+  private synchronized void putGroup(long groupId, long @Nullable [] tableIds, long[] partIds) {
+    if (tableIds != null) {
+      tableIdsByGroup.put(groupId, tableIds);
     }
     if (partIdsByGroup.putIfAbsent(groupId, partIds) == null) {
       retainedBytes += estimateBytes(partIds);
@@ -203,7 +216,7 @@ public final class StoredGroups {
     return partIds != null;
   }
 
-  private static ByteBuffer encodeIds(long... ids) {
+  private static ByteBuffer encodeIds(long[] ids) {
     ByteBuffer content =
         ByteBuffer.allocate(Long.BYTES * ids.length).order(ByteOrder.LITTLE_ENDIAN);
     content.asLongBuffer().put(ids);

@@ -18,6 +18,7 @@ import io.sluice.storage.cache.group.ManifestView;
 import io.sluice.storage.cache.group.OwnedRows;
 import io.sluice.storage.cache.group.RetainedDictionaries;
 import io.sluice.storage.cache.group.Segment;
+import io.sluice.storage.cache.load.LoadCause;
 import io.sluice.storage.cache.resource.CacheResources;
 import io.sluice.storage.catalog.MemoryCatalog;
 import io.sluice.storage.catalog.RefreshingCatalog;
@@ -128,6 +129,48 @@ class ClusterFillTest {
     assertThat(sourceBytes).isLessThan(fileBytes * 13 / 10);
     TestWorker.assertSameRows(worker.readTable(table), expectedRows);
     assertThat(sumSourceBytes()).isEqualTo(sourceBytes);
+  }
+
+  @Test
+  void deletesTheUnitsThatItHasGivenUp() throws Exception {
+    startCluster("tenant_id, event_time");
+    TestWorker worker = workers.getFirst();
+    loadUnits(worker, selectUnits(0), selectUnits(1));
+    worker.runOperations();
+    long previousBytes = worker.getCache().getDiskBytes();
+    loadUnits(workers.get(1), selectUnits(0), OwnedRows.Units.createEmpty());
+    workers.get(1).runOperations();
+    long expectedBytes = workers.get(1).getCache().getDiskBytes();
+
+    loadUnits(worker, selectUnits(0), OwnedRows.Units.createEmpty());
+    worker.runOperations();
+
+    assertThat(previousBytes).isGreaterThan(expectedBytes * 3 / 2);
+    assertThat(worker.getCache().getDiskBytes()).isBetween(expectedBytes, expectedBytes * 5 / 4);
+    TestWorker.assertSameRows(worker.readTable(table), expectedRows);
+  }
+
+  @Test
+  void choosesTheSourceOfALoadWithoutOpeningFiles() throws Exception {
+    startCluster("tenant_id, event_time");
+    SegmentCache cache = workers.getFirst().getCache();
+    cache.setOwnership(new OwnedRows(TenantBuckets.selectAllBuckets(), new BitSet()));
+    cache.openColdScan();
+    cache.closeColdScan();
+    List<Manifest> manifests = TestWorker.listManifests(table);
+    cache.getPreloader().addTargets(manifests, BitSet.valueOf(new long[] {0b1111}));
+    cache.getDiskFill().updateTarget(manifests.getFirst(), BitSet.valueOf(new long[] {1}), 1);
+    cache.getDiskFill().startFill(manifests.getFirst().key(), TenantBuckets.selectAllBuckets());
+    FileGroup group =
+        cache
+            .getTable(manifests.getFirst().table())
+            .openManifestView(manifests.getFirst())
+            .views()
+            .getFirst()
+            .getGroup();
+    Files.delete(directory.resolve("data/events/a.parquet"));
+
+    assertThat(cache.getLoader().usesPeers(group, LoadCause.DEMAND)).isTrue();
   }
 
   @ParameterizedTest
