@@ -156,8 +156,8 @@ class RewriteEquivalenceTest {
     assertThat(
             explainQuery(
                 "WITH w AS (TABLE documents) SELECT * FROM (TABLE w) d WHERE body IS NOT NULL ORDER BY id LIMIT 1"))
-        .containsOnlyOnce("::jsonb")
-        .containsSubsequence("::jsonb", "RankFilter");
+        .containsSubsequence("::jsonb", "Limit", "try(", "RankFilter")
+        .doesNotContainPattern("(?s)RankFilter.*::jsonb");
     assertRewrite(
         "body->'plan'", "SELECT copy ->> 'plan' FROM (SELECT body, body AS copy FROM documents) d");
   }
