@@ -16,6 +16,7 @@ EXPECTED_BY_QUERY = {
     "SELECT item.payload::text FROM named_fields": '{"value": 1, "metadata": 2}',
     "SELECT payload::text FROM deep_objects": '{"a": ' * MAX_DEPTH + "7" + "}" * MAX_DEPTH,
     "SELECT payload::text FROM deep_arrays": "[" * MAX_DEPTH + "7" + "]" * MAX_DEPTH,
+    "SELECT payload::text FROM int96_value": '"1970-01-01T00:00:00+00:00"',
     "SELECT length(payload -> 'a' ->> 'a') FROM deep_objects": 7 * (MAX_DEPTH - 2) + 1,
 }
 
@@ -36,7 +37,7 @@ def write_table(directory: Path, columns: dict[str, object], **spark_types: obje
     directory.mkdir()
     entry = json.dumps(describe_spark_struct(**spark_types), separators=(",", ":"))
     table = pa.table(columns, metadata={"org.apache.spark.sql.parquet.row.metadata": entry})
-    with pq.ParquetWriter(directory / "0.parquet", table.schema, store_schema=False) as writer:
+    with pq.ParquetWriter(directory / "0.parquet", table.schema, store_schema=False, use_deprecated_int96_timestamps=True) as writer:
         writer.add_key_value_metadata(table.schema.metadata)
         writer.write_table(table)
 
@@ -51,7 +52,7 @@ def find_violations() -> list[str]:
         write_table(data / "plain_struct", {"variant": ["a"], "setting": [{"value": "dark", "metadata": "api"}]},
                     variant="string", setting=describe_spark_struct(value="string", metadata="string"))
         write_table(data / "named_fields", {"item": create_struct(payload=create_variant(named_fields))}, item=describe_spark_struct(payload="variant"))
-        for name, typed_value in (("deep_objects", objects), ("deep_arrays", arrays),
+        for name, typed_value in (("deep_objects", objects), ("deep_arrays", arrays), ("int96_value", pa.array([0], pa.timestamp("us"))),
                                   ("unsigned_value", pa.nulls(1, pa.uint32())), ("fixed_value", pa.nulls(1, pa.binary(4)))):
             write_table(data / name, {"payload": create_variant(typed_value)}, payload="variant")
         with Cluster(data, "--workers", "1") as cluster:

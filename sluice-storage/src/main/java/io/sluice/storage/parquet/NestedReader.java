@@ -6,6 +6,7 @@ import io.sluice.columnar.ArrayCodec;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.ColumnVector;
+import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.Layout;
@@ -23,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.apache.parquet.format.Type;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -218,8 +220,13 @@ final class NestedReader implements ColumnReader {
       return untyped;
     }
     return switch (typed) {
+      // Spark 4.0 may shred a timestamp with time zone as INT96, which has no annotation.
       case FieldProjection.Scalar scalar when untyped == null ->
-          variants.convertScalar(scalar.type(), readValue(scalar));
+          variants.convertScalar(
+              scalar.field().type().physicalType() == Type.INT96
+                  ? DataType.TIMESTAMPTZ
+                  : scalar.type(),
+              readValue(scalar));
       case FieldProjection.Repeated list when untyped == null && list.key() == null -> {
         List<Object> elements = new ArrayList<>();
         for (boolean hasNext = startElements(list); hasNext; hasNext = hasNextElement(list)) {

@@ -53,11 +53,10 @@ final class PrimitiveTypes {
     };
   }
 
-  /** Returns whether the specification of shredded variants has a scalar for the leaf's values. */
+  /** Returns whether a variant has a scalar for the values of the leaf {@code element}. */
   static boolean isVariantType(SchemaElement element) {
     LogicalType logical = getLogicalType(element);
     return switch (element.getType()) {
-      case INT96 -> false;
       case FIXED_LEN_BYTE_ARRAY -> logical.isSetDECIMAL() || logical.isSetUUID();
       default ->
           !logical.isSetJSON()
