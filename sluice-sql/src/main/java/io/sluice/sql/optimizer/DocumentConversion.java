@@ -118,8 +118,7 @@ final class DocumentConversion {
   /** Rewrites {@code node}, whose inputs are already rewritten. */
   private LogicalPlan rewriteNode(LogicalPlan node) {
     if (node instanceof Project project) {
-      return new Project(
-          project.input(), project.assignments().stream().map(this::rewriteAssignment).toList());
+      return rewriteProject(project);
     }
     if (storedByDocument.isEmpty()) {
       return node;
@@ -153,7 +152,21 @@ final class DocumentConversion {
     return PlanRewriter.mapExpressions(rewritten, this::rewriteExpression);
   }
 
-  /** A copy of a document, or a document in a struct, is passed on as stored text too. */
+  /** A copy of a document of the input shares its stored column. That of an outer row cannot. */
+  private LogicalPlan rewriteProject(Project project) {
+    List<Assignment<Expression>> assignments = new ArrayList<>();
+    for (Assignment<Expression> assignment : project.assignments()) {
+      if (findStoredValue(assignment.value()) instanceof ColumnReference stored
+          && project.input().getOutputs().contains(stored)) {
+        storedByDocument.put(assignment.column(), stored);
+      } else {
+        assignments.add(rewriteAssignment(assignment));
+      }
+    }
+    return Plans.addProject(project.input(), assignments);
+  }
+
+  /** A document of an outer row or in a struct is passed on as stored text too. */
   private Assignment<Expression> rewriteAssignment(Assignment<Expression> assignment) {
     if (findStoredValue(assignment.value()) instanceof Expression stored) {
       return new Assignment<>(allocateStoredColumn(assignment.column()), rewriteExpression(stored));
