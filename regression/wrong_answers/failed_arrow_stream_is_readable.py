@@ -35,13 +35,13 @@ def download_with_http_1_0(cluster: Cluster) -> bytes | None:
     return content if headers.split()[1] == b"200" else None
 
 
-def download_with_copy(cluster: Cluster) -> bytes | None:
+def download_with_copy(cluster: Cluster, format_name: str) -> bytes | None:
     content = bytearray()
     with (cluster.connect() as connection, contextlib.suppress(psycopg.errors.DivisionByZero),
-          connection.cursor().copy(f"COPY ({QUERY}) TO STDOUT (FORMAT arrow)") as copy):
+          connection.cursor().copy(f"COPY ({QUERY}) TO STDOUT (FORMAT {format_name})") as copy):
         for block in copy:
             content += block
-    return bytes(content) or None
+    return bytes(content).removeprefix(b"ARROW1\0\0") or None
 
 
 READERS: dict[str, Callable[[bytes], Sized]] = {
@@ -64,7 +64,8 @@ def find_violations() -> list[str]:
         (directory / "data/events").mkdir(parents=True)
         pq.write_table(pa.table({"n": range(ROW_COUNT)}), directory / "data/events/part.parquet")
         with Cluster(directory / "data", "--workers", "1", "--memory", "512MB") as cluster:
-            contents = {"HTTP/1.0": download_with_http_1_0(cluster), "COPY": download_with_copy(cluster)}
+            contents = {"HTTP/1.0": download_with_http_1_0(cluster), "COPY": download_with_copy(cluster, "arrow"),
+                        "the stream within arrow_file": download_with_copy(cluster, "arrow_file")}
     return [f"{client}: {reader} read row_count={row_count}, {expected_row_count=} (None is an error)"
             for client, content in contents.items() for reader in READERS
             if (row_count := count_readable_rows(content, reader)) != expected_row_count]

@@ -6,6 +6,7 @@ import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import java.time.ZoneOffset;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -19,6 +20,16 @@ class SessionStateTest {
     assertThat(redacted.getSqlState()).isEqualTo(state);
     assertThat(redacted.getMessage()).doesNotContain("worker-1", "10.0.0.1");
     assertThat(createSession(false).redactFailure(failure)).isSameAs(failure);
+  }
+
+  @Test
+  void hidesReasonOfCatalog() {
+    String refusal = "the Iceberg catalog refuses table \"events\"";
+    QueryException failure =
+        new QueryException(
+            SqlState.INSUFFICIENT_PRIVILEGE,
+            refusal + ": role \"reader\": no s3://lake/tenant_id=2");
+    assertThat(createSession(true).redactFailure(failure)).hasMessage(refusal);
   }
 
   private static SessionState createSession(boolean isBound) {

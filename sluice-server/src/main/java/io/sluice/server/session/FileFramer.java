@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * Frames the chunks of a stream as the pieces of an Arrow or Parquet file.
  *
  * <p>Arrow's stream readers accept an end of input between two messages, and some accept one within
- * a message's prefix or body. Each piece of such a stream therefore ends within the metadata of a
- * message, whose remainder leaves only with the next piece.
+ * a message's prefix or body. They also read the stream within an Arrow file. Each Arrow piece
+ * therefore ends within the metadata of a message, whose remainder leaves only with the next piece.
  */
 public final class FileFramer {
   /** An Arrow message's continuation marker and metadata length, and one byte of its metadata. */
@@ -24,7 +24,7 @@ public final class FileFramer {
 
   private final ResultStream stream;
   private final ResultFile file;
-  private final boolean hasFooter;
+  private final boolean isArrow;
   private boolean isHeaderSent;
   private @Nullable Iterator<byte[]> trailerPieces;
 
@@ -38,7 +38,7 @@ public final class FileFramer {
       throw e;
     }
     stream.deferClose();
-    this.hasFooter = format.protocol() != ResultFormat.Protocol.ARROW;
+    this.isArrow = format.protocol() != ResultFormat.Protocol.PARQUET;
   }
 
   /** Returns the next piece, which retains {@code chunk}. The caller releases both. */
@@ -46,7 +46,7 @@ public final class FileFramer {
     long previousBytes = file.estimateRetainedBytes();
     int length = file.addChunk(chunk.array(), chunk.readableBytes());
     stream.reserveBytes(file.estimateRetainedBytes() - previousBytes);
-    int sentLength = hasFooter ? length : ARROW_LEADING_BYTES;
+    int sentLength = isArrow ? ARROW_LEADING_BYTES : length;
     ByteBuf piece = Unpooled.wrappedBuffer(takePendingBytes(), chunk.retainedSlice(0, sentLength));
     if (sentLength < length) {
       stream.withholdBytes(chunk.retainedSlice(sentLength, length - sentLength));

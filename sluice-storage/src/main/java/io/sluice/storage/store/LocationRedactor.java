@@ -1,7 +1,6 @@
 package io.sluice.storage.store;
 
 import io.sluice.runtime.error.QueryException;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Removes file locations from errors. A location can name another tenant. */
@@ -11,12 +10,17 @@ public final class LocationRedactor {
       Pattern.compile(
           "(?s)\\b(file|read|table|lists|in|location) \"(/|file:|[a-z0-9]+://).*\"([^:\"]*)(:.*)?");
 
+  /** A catalog's own reason can name any location, role or host. */
+  private static final Pattern CATALOG_REASON =
+      Pattern.compile("(?s)(the Iceberg catalog refuses table \".*?\"): .*");
+
   private LocationRedactor() {}
 
   public static QueryException redactFailure(QueryException failure) {
-    Matcher matcher = LOCATION.matcher(failure.getMessage());
-    return matcher.find()
-        ? new QueryException(failure.getSqlState(), matcher.replaceFirst("$1 (location hidden)$3"))
-        : failure;
+    String message = CATALOG_REASON.matcher(failure.getMessage()).replaceFirst("$1");
+    message = LOCATION.matcher(message).replaceFirst("$1 (location hidden)$3");
+    return message.equals(failure.getMessage())
+        ? failure
+        : new QueryException(failure.getSqlState(), message);
   }
 }
