@@ -3,6 +3,6 @@
 - **Found by.** A model that tested memory use independently.
 - **Symptom.** `OutOfMemoryError` before a port was open, with 256 MB.
 - **Cause.** Each table started 96 reads at once, each with a thread, a request and a buffer.
-- **Fix.** `CatalogReads` bounds the reads of all refreshes: 32 first reads of a stream, in order of arrival, and 192 further ones. One semaphore for all was rejected, because [stalled tables](stalled-objects-take-all-s3-connections.md) would hold it.
-- **Cost.** One table still gets 96 reads, and many tables share 224. Not measured.
+- **Fix.** `CatalogReads` bounds the reads of all refreshes to 240. A plain semaphore was rejected, because [stalled tables](stalled-objects-take-all-s3-connections.md) would hold it.
+- **Cost.** One table still gets 96 reads, and many tables share 240. Not measured.
 - **Test.** `regression/crashes/many_s3_tables_exhaust_coordinator_heap.py`; `CatalogReadsTest`.

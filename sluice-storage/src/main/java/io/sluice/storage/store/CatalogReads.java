@@ -16,19 +16,18 @@ import java.util.stream.Gatherer;
  * Bounds the concurrent reads of all refreshes in the process, so that neither their memory nor
  * their connections grow with the number of tables, and no table takes them from another.
  *
- * <p>A stream's first read takes a <em>base permit</em>, in order of arrival, and returns it if it
- * stalls. Further reads never wait: they take <em>extra permits</em> while their stream has fewer
- * than remain free. Thread-safe.
+ * <p>A stream's first read waits for a permit, in order of arrival, and returns it if it stalls.
+ * Further reads never wait: they take permits while their stream has fewer than remain free beyond
+ * a reserve for first reads. Thread-safe.
  */
 public final class CatalogReads {
-  /** Both kinds together leave some of the connections of {@link S3ObjectStore}. */
-  static final int BASE_PERMIT_COUNT = 32;
+  /** Leaves some of the connections of {@link S3ObjectStore}. */
+  static final int PERMIT_COUNT = 240;
 
-  static final int EXTRA_PERMIT_COUNT = 192;
-  private static final long STALL_MILLIS = 1000;
+  private static final int RESERVED_PERMIT_COUNT = 48;
+  private static final long STALL_MILLIS = 5000;
 
-  private static final Semaphore BASE_PERMITS = new Semaphore(BASE_PERMIT_COUNT, true);
-  private static final Semaphore EXTRA_PERMITS = new Semaphore(EXTRA_PERMIT_COUNT);
+  private static final Semaphore PERMITS = new Semaphore(PERMIT_COUNT, true);
   private static final AtomicLong ENDED_COUNT = new AtomicLong();
 
   private CatalogReads() {}
@@ -59,6 +58,11 @@ public final class CatalogReads {
     return ENDED_COUNT.get();
   }
 
+  /** Counts a read, also one that needs no permit because its refresh runs it alone. */
+  static void recordEnd() {
+    ENDED_COUNT.incrementAndGet();
+  }
+
   private record Read<R>(Thread thread, CompletableFuture<R> result) {}
 
   /** The reads of one stream whose results it has not passed on. */
@@ -70,18 +74,18 @@ public final class CatalogReads {
     boolean tryStartRead(Supplier<R> reader) {
       CompletableFuture<Boolean> permitEnd = new CompletableFuture<>();
       if (reads.isEmpty()) {
-        BASE_PERMITS.acquireUninterruptibly();
+        PERMITS.acquireUninterruptibly();
         var _ =
             permitEnd
                 .completeOnTimeout(false, STALL_MILLIS, TimeUnit.MILLISECONDS)
-                .thenRun(BASE_PERMITS::release);
-      } else if (extraCount.get() < EXTRA_PERMITS.availablePermits()
-          && EXTRA_PERMITS.tryAcquire()) {
+                .thenRun(PERMITS::release);
+      } else if (extraCount.get() < PERMITS.availablePermits() - RESERVED_PERMIT_COUNT
+          && PERMITS.tryAcquire()) {
         extraCount.incrementAndGet();
         var _ =
             permitEnd.thenRun(() -> {
               extraCount.decrementAndGet();
-              EXTRA_PERMITS.release();
+              PERMITS.release();
             });
       } else {
         return false;
@@ -94,7 +98,7 @@ public final class CatalogReads {
             } catch (Throwable failure) {
               result.completeExceptionally(failure);
             } finally {
-              ENDED_COUNT.incrementAndGet();
+              recordEnd();
               permitEnd.complete(true);
             }
           });

@@ -256,6 +256,7 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
               .anyMatch(each -> each.key() == null || each.size() == null || each.eTag() == null)) {
         throw SdkClientException.create("the reply is not a complete ListObjectsV2 result");
       }
+      CatalogReads.recordEnd();
       return page;
     } catch (SdkException | UncheckedIOException failure) {
       throw failure instanceof S3Exception response && isAccessDenied(response)

@@ -18,7 +18,7 @@ class CatalogReadsTest {
 
   @Test
   void boundsTheReadsOfStalledTablesAndServesAnotherOne() {
-    int stalledTableCount = CatalogReads.BASE_PERMIT_COUNT + 8;
+    int stalledTableCount = 40;
     CompletableFuture<Boolean> stallEnd = new CompletableFuture<>();
     Semaphore stalledTables = new Semaphore(0);
     AtomicInteger startedCount = new AtomicInteger();
@@ -40,8 +40,7 @@ class CatalogReadsTest {
         stalledTables.acquireUninterruptibly(stalledTableCount);
 
         assertThat(FILES.stream().gather(CatalogReads.mapReads(96, file -> file))).isEqualTo(FILES);
-        assertThat(startedCount)
-            .hasValueLessThanOrEqualTo(stalledTableCount + CatalogReads.EXTRA_PERMIT_COUNT);
+        assertThat(startedCount).hasValueLessThanOrEqualTo(CatalogReads.PERMIT_COUNT);
       } finally {
         stallEnd.complete(true);
       }
