@@ -21,7 +21,7 @@ public final class PlacementMapFile {
   private static final Logger LOGGER = LoggerFactory.getLogger(PlacementMapFile.class);
 
   /** Must change with the encoding of {@link PlacementMap}. */
-  private static final long FORMAT_VERSION = 2;
+  private static final long FORMAT_VERSION = 3;
 
   private final Path path;
 

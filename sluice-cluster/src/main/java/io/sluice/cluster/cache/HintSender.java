@@ -127,8 +127,12 @@ public final class HintSender implements AutoCloseable {
       for (HotColumnsMessage report = reports.poll(); report != null; report = reports.poll()) {
         planner.addHotColumns(report, snapshot);
       }
+      CacheHint changes = planner.planChanges(snapshot, view, lastRoundNanos);
+      if (changes.partIds().length > 0) {
+        catalog.removeParts(partId -> CacheSweeper.containsId(changes.partIds(), partId));
+      }
       sendHints(
-          planner.planChanges(snapshot, view, lastRoundNanos),
+          changes,
           view.members().stream()
               .filter(member -> member.getDescription().role().isWorker())
               .toList());

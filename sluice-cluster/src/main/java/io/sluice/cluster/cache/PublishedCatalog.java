@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,6 +81,11 @@ public final class PublishedCatalog implements Catalog {
   @Override
   public void distrustWriter(StatisticsContradiction contradiction) {
     source.distrustWriter(contradiction);
+  }
+
+  @Override
+  public void removeParts(LongPredicate partIds) {
+    source.removeParts(partIds);
   }
 
   @Override

@@ -266,6 +266,7 @@ public final class SegmentCache {
             0,
             () -> {
               eraser.removeDerivedValues(partIds);
+              resources.footers().removeParts(partIds);
               Set<Long> groupIds = resources.storedGroups().findGroups(partIds);
               tables.deleteStoredGroups(groupIds);
               if (!groupIds.isEmpty()) {

@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
 
 /**
  * The tables of a data location. The default methods suit tables that never change. Thread-safe.
@@ -38,6 +39,9 @@ public interface Catalog {
 
   /** Notes that workers may have cached {@code splits} after their files had left the catalog. */
   default void reportLateRead(List<Split> splits) {}
+
+  /** Forgets the values of {@code partIds}, which have left their tables. */
+  default void removeParts(LongPredicate partIds) {}
 
   /** Returns the status of each table that is refreshed, by name. */
   default Map<String, TableStatus> getTableStatuses() {

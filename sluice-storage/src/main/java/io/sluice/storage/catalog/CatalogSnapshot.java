@@ -8,6 +8,7 @@ import io.sluice.plan.catalog.CatalogMetadata;
 import io.sluice.storage.source.ColumnConstraint;
 import io.sluice.storage.source.ShardKeys;
 import io.sluice.storage.source.TableDefects;
+import io.sluice.storage.source.TableDefinition;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -89,10 +90,10 @@ public final class CatalogSnapshot implements CatalogMetadata {
   }
 
   public ShardKeys collectShardKeys() {
-    Map<Long, Integer> indexes = new HashMap<>();
+    Map<TableDefinition, Integer> indexes = new HashMap<>();
     shardKeyIndexes.forEach((name, index) ->
-        indexes.put(requireNonNull(tablesByName.get(name)).getDefinitionId(), index));
-    return new ShardKeys(indexes);
+        indexes.put(requireNonNull(tablesByName.get(name)).getDefinition(), index));
+    return ShardKeys.fromIndexes(indexes);
   }
 
   @Override

@@ -28,6 +28,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -169,6 +170,11 @@ public final class RefreshingCatalog implements Catalog, AutoCloseable {
   @Override
   public void distrustWriter(StatisticsContradiction contradiction) {
     trackers.values().forEach(tracker -> tracker.distrustWriter(contradiction));
+  }
+
+  @Override
+  public void removeParts(LongPredicate partIds) {
+    footers.removeParts(partIds);
   }
 
   @Override

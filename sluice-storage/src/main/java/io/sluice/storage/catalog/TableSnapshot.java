@@ -109,12 +109,12 @@ public final class TableSnapshot implements TableMetadata {
 
   /** Returns whether the table has files, and its definition has {@code tableId}. */
   public boolean hasDefinition(long tableId) {
-    return !summaries.isEmpty() && getDefinitionId() == tableId;
+    return !summaries.isEmpty() && getDefinition().getId() == tableId;
   }
 
-  /** Returns the id of the definition of a table that has files. */
-  long getDefinitionId() {
-    return summaries.getFirst().getManifest().table().getId();
+  /** Returns the definition of a table that has files. */
+  TableDefinition getDefinition() {
+    return summaries.getFirst().getManifest().table();
   }
 
   @Override

@@ -83,6 +83,7 @@ public final class DiskTier implements AutoCloseable {
   private final LongAdder readBytes = new LongAdder();
   private final LongAdder readNanos = new LongAdder();
   private final LongAdder readCount = new LongAdder();
+  private volatile @Nullable TemporaryFiles temporaryFiles;
 
   @GuardedBy("this")
   private @Nullable LogFile openFile;
@@ -167,6 +168,10 @@ public final class DiskTier implements AutoCloseable {
   /** Returns the path for a file that is no part of the log, and that the next start deletes. */
   public Path resolveTemporaryFile(String name) {
     return directory.resolve(name + EXTENSION);
+  }
+
+  public void setTemporaryFiles(TemporaryFiles sharingFiles) {
+    this.temporaryFiles = sharingFiles;
   }
 
   /** Returns whether more records fit without displacing any, with room left for merges. */
@@ -467,12 +472,21 @@ public final class DiskTier implements AutoCloseable {
   /** A dictionary's first records are older than its columns, so they outlive their file. */
   private synchronized void enforceCapacity() {
     for (var oldest = files.firstEntry();
-        oldest != null && usedBytes.get() > capacityBytes;
+        oldest != null && !tryFitTemporaryFiles();
         oldest = files.firstEntry()) {
       LogFile file = oldest.getValue();
       boolean keepsDictionaries = file.countGroupBytes(RecordKey.NO_GROUP) < file.getSize() * 3 / 4;
       replaceFile(file, groupId -> keepsDictionaries && groupId == RecordKey.NO_GROUP);
     }
+  }
+
+  /** Returns whether the log and the temporary files that cannot be deleted fit together. */
+  private boolean tryFitTemporaryFiles() {
+    if (!(temporaryFiles instanceof TemporaryFiles sharing)) {
+      return getFreeBytes() >= 0;
+    }
+    sharing.shrinkFiles(getFreeBytes());
+    return sharing.getUsedBytes() <= getFreeBytes();
   }
 
   /** Appends the current records of {@code keptGroupIds} again, and deletes {@code file}. */

@@ -160,7 +160,11 @@ public record FileBinder(
     // Statistics decide which row groups are read for a segment.
     untrustedWriters.forEach(output::writeLong);
     ShardFilter filter = layout.shardFilter();
-    ShardFilter.encode(output, filter);
+    // The key column counts by its identity below, since a change of other columns moves it.
+    output.writeBoolean(filter != null);
+    if (filter != null) {
+      filter.shard().encode(output);
+    }
     for (int index :
         new int[] {
           layout.tenantColumnIndex(),

@@ -12,6 +12,7 @@ import io.sluice.storage.parquet.ParquetFooter;
 import io.sluice.storage.store.ObjectStore;
 import io.sluice.storage.store.StoredObject;
 import io.sluice.storage.store.TransientMemory;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,10 +22,21 @@ import org.jspecify.annotations.Nullable;
 public final class FooterCache {
   private static final int CAPACITY_DIVISOR = 16;
 
+  private static final class Entry {
+    final ParquetFooter footer;
+
+    /** One of the file's parts, which all leave together. Null if none has been opened. */
+    volatile @Nullable Long partId;
+
+    Entry(ParquetFooter footer) {
+      this.footer = footer;
+    }
+  }
+
   private final ObjectStore store;
   private final MemoryPool pool;
   private final CacheMemory memory;
-  private final Cache<StoredObject, ParquetFooter> footers;
+  private final Cache<StoredObject, Entry> footers;
   private final SharedInstances<BoundRanges.Key, BoundRanges> boundRanges = new SharedInstances<>();
   private final SharedInstances<ParquetSource.Key, ParquetSource> sources = new SharedInstances<>();
   private final TransientMemory parseMemory;
@@ -41,7 +53,7 @@ public final class FooterCache {
         Caffeine.newBuilder()
             .executor(Runnable::run)
             .maximumWeight(pool.getCapacityBytes() / CAPACITY_DIVISOR)
-            .weigher((StoredObject _, ParquetFooter footer) -> getWeight(footer))
+            .weigher((StoredObject _, Entry entry) -> getWeight(entry.footer))
             .removalListener(this::releaseFooter)
             .build();
     this.memory = pool.registerCache((_, _) -> evictAll());
@@ -83,23 +95,40 @@ public final class FooterCache {
 
   /** Returns the footer of {@code object}, blocking while it is read. */
   public ParquetFooter getFooter(StoredObject object) {
-    ParquetFooter footer = footers.getIfPresent(object);
-    if (footer == null) {
-      try (ParquetFile file = new ParquetFile(object, store.openObject(object))) {
-        footer = file.readFooter(parseMemory);
-      }
-      if (memory.tryReserve(getWeight(footer))) {
-        footers.put(object, footer);
-      }
+    if (footers.getIfPresent(object) instanceof Entry cached) {
+      return cached.footer;
+    }
+    ParquetFooter footer;
+    try (ParquetFile file = new ParquetFile(object, store.openObject(object))) {
+      footer = file.readFooter(parseMemory);
+    }
+    if (memory.tryReserve(getWeight(footer))) {
+      footers.put(object, new Entry(footer));
     }
     return footer;
   }
 
+  /** Records that the file {@code object} has the part {@code partId}. */
+  void recordPart(StoredObject object, long partId) {
+    if (footers.getIfPresent(object) instanceof Entry cached) {
+      cached.partId = partId;
+    }
+  }
+
+  /**
+   * Removes the footers of {@code partIds}, since their bounds are values of deleted rows. Also
+   * removes those without a known part, such as the footers of delete files.
+   */
+  public void removeParts(LongPredicate partIds) {
+    footers
+        .asMap()
+        .values()
+        .removeIf(entry -> !(entry.partId instanceof Long id) || partIds.test(id));
+  }
+
   private void releaseFooter(
-      @Nullable StoredObject unusedObject,
-      @Nullable ParquetFooter footer,
-      RemovalCause unusedCause) {
-    memory.release(getWeight(requireNonNull(footer)));
+      @Nullable StoredObject unusedObject, @Nullable Entry entry, RemovalCause unusedCause) {
+    memory.release(getWeight(requireNonNull(entry).footer));
   }
 
   long evictAll() {

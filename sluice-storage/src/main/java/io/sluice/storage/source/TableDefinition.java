@@ -181,12 +181,16 @@ public final class TableDefinition {
 
   /** Opens the stored rows of {@code parts}. This blocks while it reads footers. */
   public SourceData openParts(List<FilePart> parts, FooterCache footers) {
-    return binder == null
-        ? InlineSource.openParts(layout, parts)
-        : ParquetSource.openRanges(
-            binder,
-            parts.stream().map(part -> decodeRange(part).withDeletes(List.of())).toList(),
-            footers);
+    if (binder == null) {
+      return InlineSource.openParts(layout, parts);
+    }
+    List<RowGroupRange> ranges =
+        parts.stream().map(part -> decodeRange(part).withDeletes(List.of())).toList();
+    SourceData data = ParquetSource.openRanges(binder, ranges, footers);
+    for (int index = 0; index < parts.size(); index++) {
+      footers.recordPart(ranges.get(index).object(), parts.get(index).id());
+    }
+    return data;
   }
 
   /** Returns the rows that its delete files remove from each of {@code parts}. Blocks. */

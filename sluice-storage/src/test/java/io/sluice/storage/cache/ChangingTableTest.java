@@ -344,7 +344,7 @@ class ChangingTableTest {
                   new OwnedRows(
                       drawUnits(),
                       drawUnits(),
-                      new ShardKeys(Map.of(definition.getId(), SHARD_KEY_INDEX))));
+                      ShardKeys.fromIndexes(Map.of(definition, SHARD_KEY_INDEX))));
       default ->
           checkScan(
               snapshots.get(snapshots.size() - 1 - random.nextInt(Math.min(snapshots.size(), 6))));

@@ -15,7 +15,6 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
@@ -36,7 +35,7 @@ final class CachedChunk extends CacheItem {
   /** Further columns become hot, and a load that has got no memory is repeated. */
   private static final Duration CONSUMED_RETENTION_TIME = Duration.ofMinutes(1);
 
-  private final Lock lock = new ReentrantLock();
+  private final ReentrantLock lock = new ReentrantLock();
   private final long[] partIds;
   private final @Nullable ChunkSpool spool;
   private final Consumer<CachedChunk> onEviction;
@@ -61,7 +60,7 @@ final class CachedChunk extends CacheItem {
     this.partIds = parts.stream().mapToLong(FilePart::id).toArray();
     this.onEviction = onEviction;
     this.spool = spool;
-    this.store = new ChunkStore(spool);
+    this.store = new ChunkStore(spool, this::discardIdleBlocks);
     this.decoded = new DecodedChunk(store);
   }
 
@@ -132,6 +131,18 @@ final class CachedChunk extends CacheItem {
     }
   }
 
+  /** Deletes the file unless the chunk is being read. A later request decodes it again. */
+  private void discardIdleBlocks() {
+    if (!lock.isHeldByCurrentThread() && lock.tryLock()) {
+      try {
+        discardBlocks();
+        setSpoolPin(false);
+      } finally {
+        lock.unlock();
+      }
+    }
+  }
+
   @GuardedBy("lock")
   private Duration getRetentionTime() {
     if (isObsolete || spool == null || !store.isSpooled() || spool.isOverLimit()) {
@@ -198,7 +209,7 @@ final class CachedChunk extends CacheItem {
   @GuardedBy("lock")
   private void discardBlocks() {
     store.deleteFile();
-    store = new ChunkStore(null);
+    store = new ChunkStore(null, () -> {});
     decoded = new DecodedChunk(store);
   }
 }

@@ -1,9 +1,14 @@
 package io.sluice.storage.cache.export;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.storage.disk.DiskTier;
+import io.sluice.storage.disk.TemporaryFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -12,7 +17,7 @@ import org.slf4j.LoggerFactory;
  * The files of decoded chunks, in the space that the disk tier does not use yet. They let workers
  * request a chunk minutes apart, and still have it decoded once. Thread-safe.
  */
-final class ChunkSpool {
+final class ChunkSpool implements TemporaryFiles {
   private static final Logger LOGGER = LoggerFactory.getLogger(ChunkSpool.class);
 
   private final DiskTier diskTier;
@@ -21,13 +26,38 @@ final class ChunkSpool {
   private final AtomicLong pinnedBytes = new AtomicLong();
   private final AtomicLong lastFileNumber = new AtomicLong();
 
+  /** The oldest first, each with the action that deletes it unless its chunk is in use. */
+  @GuardedBy("this")
+  private final SequencedMap<Path, Runnable> discardActions = new LinkedHashMap<>();
+
   ChunkSpool(DiskTier diskTier, long maxPinnedBytes) {
     this.maxPinnedBytes = maxPinnedBytes;
     this.diskTier = diskTier;
+    diskTier.setTemporaryFiles(this);
   }
 
-  Path createPath() {
-    return diskTier.resolveTemporaryFile("chunk-" + lastFileNumber.incrementAndGet());
+  synchronized Path createPath(Runnable discardAction) {
+    Path path = diskTier.resolveTemporaryFile("chunk-" + lastFileNumber.incrementAndGet());
+    discardActions.put(path, discardAction);
+    return path;
+  }
+
+  @Override
+  public long getUsedBytes() {
+    return usedBytes.get();
+  }
+
+  @Override
+  public void shrinkFiles(long maxBytes) {
+    if (usedBytes.get() > maxBytes) {
+      listDiscardActions().stream()
+          .takeWhile(_ -> usedBytes.get() > maxBytes)
+          .forEach(Runnable::run);
+    }
+  }
+
+  private synchronized List<Runnable> listDiscardActions() {
+    return List.copyOf(discardActions.values());
   }
 
   /** Returns whether a chunk may pin {@code byteCount} bytes of memory, and counts them if so. */
@@ -63,11 +93,14 @@ final class ChunkSpool {
 
   /** Deletes a file for which {@code byteCount} bytes are reserved. Blocks. */
   void deleteFile(Path path, long byteCount) {
-    usedBytes.addAndGet(-byteCount);
+    synchronized (this) {
+      discardActions.remove(path);
+    }
     try {
       Files.deleteIfExists(path);
     } catch (IOException failure) {
       LOGGER.warn("cannot delete a cache file: " + failure);
     }
+    usedBytes.addAndGet(-byteCount);
   }
 }

@@ -28,6 +28,7 @@ final class ChunkStore implements DecodedChunk.BlockStore {
   private static final int BYTES_PER_ARRAY = 96;
 
   private final @Nullable ChunkSpool spool;
+  private final Runnable discardAction;
   private final NavigableMap<Long, byte[]> arraysByPosition = new ConcurrentSkipListMap<>();
   private @Nullable Path path;
   private @Nullable RandomAccessFile file;
@@ -35,7 +36,9 @@ final class ChunkStore implements DecodedChunk.BlockStore {
   private long fileBytes;
   private long retainedBytes;
 
-  ChunkStore(@Nullable ChunkSpool spool) {
+  /** The spool runs {@code discardAction} on any thread when it needs the file's space. */
+  ChunkStore(@Nullable ChunkSpool spool, Runnable discardAction) {
+    this.discardAction = discardAction;
     this.spool = spool;
   }
 
@@ -91,10 +94,11 @@ final class ChunkStore implements DecodedChunk.BlockStore {
     }
   }
 
-  /** Deletes the closed file. This is the last call. */
+  /** Deletes the closed file. No block is read afterwards. Idempotent. */
   void deleteFile() {
     if (spool != null && path != null) {
       spool.deleteFile(path, fileBytes);
+      path = null;
     }
   }
 
@@ -103,7 +107,7 @@ final class ChunkStore implements DecodedChunk.BlockStore {
       return false;
     }
     fileBytes += byteCount;
-    path = path == null ? spool.createPath() : path;
+    path = path == null ? spool.createPath(discardAction) : path;
     try {
       // Closing the stream would close the file.
       OutputStream output =

@@ -12,8 +12,10 @@ import io.sluice.storage.cache.load.LoadCause;
 import io.sluice.storage.cache.load.LoadOutcome;
 import io.sluice.storage.cache.load.SegmentLoad;
 import io.sluice.storage.cache.load.SegmentLoader;
+import io.sluice.storage.cache.load.SegmentWriter;
 import io.sluice.storage.disk.DiskTier;
 import io.sluice.storage.segment.CopyPendingException;
+import io.sluice.storage.segment.SegmentKey;
 import io.sluice.storage.segment.SourceChunk;
 import io.sluice.storage.source.Manifest;
 import java.time.Duration;
@@ -171,17 +173,37 @@ final class FillBatch {
     stalledPlanCount = missingBytes < minMissingBytes ? 0 : stalledPlanCount + 1;
     minMissingBytes = Math.min(minMissingBytes, missingBytes);
     if (loads.isEmpty() || stalledPlanCount > MAX_STALLED_PLAN_COUNT) {
+      if (!loads.isEmpty()) {
+        LOGGER.warn(
+            "the disk fill omits estimated_bytes={} whose loads keep failing", missingBytes);
+      }
       loads.clear();
       item = null;
     }
   }
 
   private void runLoad(SegmentLoad load) {
-    if (!load.group().isRetired()
-        && loader.loadSegments(load, LoadCause.OVERFLOW)
-            instanceof LoadOutcome.Loaded(var segments)) {
+    if (load.group().isRetired()) {
+      return;
+    }
+    LoadOutcome outcome = loader.loadSegments(load, LoadCause.OVERFLOW);
+    if (outcome instanceof LoadOutcome.Loaded(var segments)) {
       dictionaries.retainDictionaries(segments);
       segments.forEach(Segment::releaseLoadPin);
+    } else if (outcome instanceof LoadOutcome.Refused) {
+      evictSegments(load);
+    }
+  }
+
+  /** A load pins its segments with all their columns, so those of earlier loads can block it. */
+  private static void evictSegments(SegmentLoad load) {
+    FileGroup group = load.group();
+    SegmentWriter.writeSegments(group, load.keys());
+    for (SegmentKey key : load.keys()) {
+      if (group.tryPinSegment(key, List.of()) instanceof Segment segment) {
+        segment.releasePin();
+        group.getResources().queue().evictItem(segment);
+      }
     }
   }
 }

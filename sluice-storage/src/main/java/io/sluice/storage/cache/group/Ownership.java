@@ -45,7 +45,7 @@ public final class Ownership {
       buckets.set(shard.getBucket(), units.shards().contains(shard));
     } else if (table.getLayout().tenantColumnIndex() >= 0) {
       buckets.or(units.buckets());
-      if (!current.shardKeys().indexesByTableId().containsKey(table.getId())) {
+      if (current.shardKeys().findKeyIndex(table) < 0) {
         units.shards().forEach(shard -> buckets.set(shard.getBucket()));
       }
     }
@@ -61,8 +61,8 @@ public final class Ownership {
   /** Returns the shards of the undivided {@code table} that this worker owns, first or second. */
   Stream<ShardFilter> listShards(TableDefinition table) {
     OwnedRows current = rows;
-    Integer keyIndex = current.shardKeys().indexesByTableId().get(table.getId());
-    return keyIndex == null
+    int keyIndex = current.shardKeys().findKeyIndex(table);
+    return keyIndex < 0
         ? Stream.empty()
         : Stream.concat(current.first().shards().stream(), current.second().shards().stream())
             .map(shard -> new ShardFilter(shard, keyIndex));

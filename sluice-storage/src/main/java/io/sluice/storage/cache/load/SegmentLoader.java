@@ -287,9 +287,13 @@ public final class SegmentLoader {
             || usesPeers(group, cause);
     List<SegmentLoad> loads =
         SegmentLoad.divideEntries(group, entries, columns, isByBucket, maxScratchBytes);
-    return cause.isBackground() && usesPeers(group, cause)
-        ? loads.stream().flatMap(load -> load.divideColumns(maxSliceBytes).stream()).toList()
-        : loads;
+    boolean usesSlices = cause.isBackground() && usesPeers(group, cause);
+    if (!usesSlices && cause != LoadCause.OVERFLOW) {
+      return loads;
+    }
+    // The disk tier gets a segment even if all its columns together exceed the pool.
+    long maxBytes = usesSlices ? maxSliceBytes : maxScratchBytes;
+    return loads.stream().flatMap(load -> load.divideColumns(maxBytes).stream()).toList();
   }
 
   /** Plans the loads of those segments of {@code buckets} that lack any of {@code columns}. */

@@ -416,8 +416,8 @@ class ClusterFillTest {
     SegmentCache cache = workers.getFirst().getCache();
     loadUnits(workers.getFirst(), selectUnits(0), NO_UNITS);
     ShardKeys keys =
-        new ShardKeys(
-            Map.of(TestWorker.listManifests(table).getFirst().table().getId(), SHARD_KEY_INDEX));
+        ShardKeys.fromIndexes(
+            Map.of(TestWorker.listManifests(table).getFirst().table(), SHARD_KEY_INDEX));
 
     cache.setOwnership(new OwnedRows(selectUnits(1), selectUnits(0), keys));
 
@@ -651,7 +651,7 @@ class ClusterFillTest {
 
   private void loadUnits(TestWorker worker, OwnedRows.Units first, OwnedRows.Units second) {
     List<Manifest> manifests = TestWorker.listManifests(table);
-    ShardKeys keys = new ShardKeys(Map.of(manifests.getFirst().table().getId(), SHARD_KEY_INDEX));
+    ShardKeys keys = ShardKeys.fromIndexes(Map.of(manifests.getFirst().table(), SHARD_KEY_INDEX));
     worker.getCache().setOwnership(new OwnedRows(first, second, keys));
     worker.getCache().getPreloader().addTargets(manifests, BitSet.valueOf(new long[] {0b1111}));
     worker.runOperationsWithoutTimers();
