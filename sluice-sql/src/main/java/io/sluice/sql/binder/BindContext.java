@@ -90,12 +90,12 @@ final class BindContext {
     return column;
   }
 
-  /** Notes the column names of a stored table or a view that the statement reads. */
+  /** Notes the column names of a stored table that the statement reads. */
   void declareStoredNames(List<String> names) {
     storedNames.addAll(names);
   }
 
-  /** Returns whether the statement itself has chosen the capitals, as in {@code AS "Day"}. */
+  /** Returns whether SQL text, and no file, has chosen the capitals, as in {@code AS "Day"}. */
   boolean isQuotedAlias(String spelling) {
     return !storedNames.contains(spelling) && !Identifiers.foldCase(spelling).equals(spelling);
   }

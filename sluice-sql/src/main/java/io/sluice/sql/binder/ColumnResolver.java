@@ -17,13 +17,15 @@ import io.sluice.sql.ast.ExpressionNode.Star;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Resolves column names, and the fields of structs, which are JSON objects. Each query level is
  * searched as {@link Scope#listMatches} does before the enclosing one. A name denotes a whole row
- * only if no level has such a column.
+ * only if no level has such a column. A quoted alias in another case matches only if nothing else
+ * does, so that it changes no statement that PostgreSQL accepts.
  */
 final class ColumnResolver {
   private record WholeRow(Scope.Table table, List<Scope.Field> fields, int position) {}
@@ -124,7 +126,8 @@ final class ColumnResolver {
         switch (node) {
           case Star star when star.qualifier().size() == 1 -> star.qualifier().getFirst();
           case ColumnName(List<String> parts, _)
-              when parts.size() == 1 && !isColumnName(parts.getFirst()) ->
+              when parts.size() == 1
+                  && !isColumnName(parts.getFirst(), binder.getContext()::isQuotedAlias) ->
               parts.getFirst();
           default -> null;
         };
@@ -253,31 +256,47 @@ final class ColumnResolver {
   }
 
   /** Returns whether the unqualified {@code name} is a column or a select item at any level. */
-  private boolean isColumnName(String name) {
-    return !block.scope().listMatches(null, name).isEmpty()
+  private boolean isColumnName(String name, Predicate<String> exactOnly) {
+    return !block.scope().listMatches(null, name, exactOnly).isEmpty()
         || block.itemAliases().hasItem(name)
-        || findOuterOwner(null, name) != null;
+        || findOuterOwner(null, name, exactOnly) != null;
+  }
+
+  /**
+   * Returns whether {@code name} is an input column, a table, or anything of an enclosing query.
+   */
+  boolean hasMatchBesideAliases(String name) {
+    Predicate<String> isAlias = binder.getContext()::isQuotedAlias;
+    return !block.scope().listMatches(null, name, isAlias).isEmpty()
+        || findOuterOwner(null, name, isAlias) != null
+        || findScope(name) != null;
   }
 
   /** Resolves {@code [tableName.]name}, which is a part of {@code path}, or returns null. */
   private @Nullable Expression findColumn(
       @Nullable String tableName, String name, ColumnName path) {
-    if (block.scope().findField(tableName, name) instanceof Scope.Field field) {
+    Predicate<String> exactOnly =
+        (tableName == null && (hasMatchBesideAliases(name) || block.itemAliases().hasItem(name)))
+            ? binder.getContext()::isQuotedAlias
+            : Scope.NO_SPELLING;
+    if (block.scope().findField(tableName, name, exactOnly) instanceof Scope.Field field) {
       return readColumn(field.column(), path);
     }
     if (tableName == null && block.itemAliases().hasItem(name)) {
       return block.itemAliases().bindItem(binder, name, path.position());
     }
     return (tableName == null || !block.scope().containsTable(tableName))
-            && findOuterOwner(tableName, name) instanceof OuterScope owner
-            && owner.captureName(tableName, name, path.position()) instanceof ColumnReference column
+            && findOuterOwner(tableName, name, exactOnly) instanceof OuterScope owner
+            && owner.captureName(tableName, name, exactOnly, path.position())
+                instanceof ColumnReference column
         ? readColumn(column, path)
         : null;
   }
 
-  private @Nullable OuterScope findOuterOwner(@Nullable String tableName, String name) {
+  private @Nullable OuterScope findOuterOwner(
+      @Nullable String tableName, String name, Predicate<String> exactOnly) {
     OuterScope outerScope = block.environment().outerScope();
-    return outerScope == null ? null : outerScope.findOwner(tableName, name);
+    return outerScope == null ? null : outerScope.findOwner(tableName, name, exactOnly);
   }
 
   /** Returns the innermost scope that has {@code tableName}, or null. */

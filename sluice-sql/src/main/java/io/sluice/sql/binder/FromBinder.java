@@ -143,14 +143,12 @@ final class FromBinder {
           new LogicalPlan.Filter(
               plan, Expressions.createPredicate(FunctionNames.EQUAL, column, tenant));
     }
-    return nameRelation(
-        new Relation(plan, columns, table.columns().stream().map(Column::name).toList()),
-        table.schemaName(),
-        named);
+    List<String> names = table.columns().stream().map(Column::name).toList();
+    context.declareStoredNames(names);
+    return nameRelation(new Relation(plan, columns, names), table.schemaName(), named);
   }
 
   private FromItem nameRelation(Relation relation, String schemaName, NamedTable named) {
-    context.declareStoredNames(relation.names());
     FromItem item = applyAlias(relation, named.parts().getLast(), named.alias());
     return named.alias() == null
         ? new FromItem(item.plan(), item.scope().withSchema(schemaName))

@@ -243,18 +243,20 @@ final class JoinBinder {
         null);
   }
 
-  /** Two spellings of one name are common too, unless one of them has an exact counterpart. */
+  /** Two spellings of a name are common too, unless one is a quoted alias or has an exact match. */
   private List<String> listCommonNames() {
     List<String> leftNames = listNames(left.scope());
     Set<String> rightNames = Set.copyOf(listNames(right.scope()));
     Set<String> unpairedNames = new HashSet<>(rightNames);
     leftNames.forEach(unpairedNames::remove);
+    unpairedNames.removeIf(context::isQuotedAlias);
     Set<String> foldedNames =
         unpairedNames.stream().map(Identifiers::foldCase).collect(Collectors.toSet());
     List<String> names = new ArrayList<>();
     for (String name : leftNames) {
       String folded = Identifiers.foldCase(name);
-      if (!rightNames.contains(name) && !foldedNames.contains(folded)) {
+      if (!rightNames.contains(name)
+          && (context.isQuotedAlias(name) || !foldedNames.contains(folded))) {
         continue;
       }
       String commonName = rightNames.contains(name) ? name : folded;
@@ -278,7 +280,7 @@ final class JoinBinder {
   }
 
   static Scope.Field findUsingField(Scope scope, String name, String side) {
-    Scope.Field field = scope.findField(null, name);
+    Scope.Field field = scope.findField(null, name, Scope.NO_SPELLING);
     if (field == null) {
       throw new QueryException(
           SqlState.UNDEFINED_COLUMN,

@@ -8,6 +8,7 @@ import io.sluice.runtime.error.SqlState;
 import io.sluice.sql.ast.ExpressionNode.FunctionCall;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** An enclosing query's scope as one subquery sees it. Records the columns that it hands out. */
@@ -26,18 +27,20 @@ final class OuterScope {
   }
 
   /** Returns the innermost scope that has {@code tableName} or, without one, {@code name}. */
-  @Nullable OuterScope findOwner(@Nullable String tableName, String name) {
+  @Nullable OuterScope findOwner(
+      @Nullable String tableName, String name, Predicate<String> exactOnly) {
     boolean isOwner =
         tableName != null
             ? scope.containsTable(tableName)
-            : !scope.listMatches(null, name).isEmpty()
+            : !scope.listMatches(null, name, exactOnly).isEmpty()
                 || (binder != null && binder.getBlock().itemAliases().hasItem(name));
-    return isOwner ? this : parent == null ? null : parent.findOwner(tableName, name);
+    return isOwner ? this : parent == null ? null : parent.findOwner(tableName, name, exactOnly);
   }
 
   /** Resolves a name that this scope owns. Returns null if its table has no such column. */
-  @Nullable ColumnReference captureName(@Nullable String tableName, String name, int position) {
-    if (scope.findField(tableName, name) instanceof Scope.Field field) {
+  @Nullable ColumnReference captureName(
+      @Nullable String tableName, String name, Predicate<String> exactOnly, int position) {
+    if (scope.findField(tableName, name, exactOnly) instanceof Scope.Field field) {
       return captureField(field);
     }
     if (tableName != null || binder == null) {

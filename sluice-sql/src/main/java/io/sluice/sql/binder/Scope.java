@@ -9,12 +9,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The columns that a FROM clause or a part of it makes visible, in the order of {@code *}. */
 record Scope(List<Field> fields, Map<String, Table> tables) {
   static final Scope EMPTY = new Scope(List.of(), Map.of());
+
+  /** Lets every spelling match without regard to case. */
+  static final Predicate<String> NO_SPELLING = _ -> false;
 
   /** What a table's name means as a value. */
   enum RowKind {
@@ -119,14 +123,20 @@ record Scope(List<Field> fields, Map<String, Table> tables) {
         : List.of();
   }
 
-  /** Returns the fields that {@code [tableName.]name} denotes; several make it ambiguous. */
-  List<Field> listMatches(@Nullable String tableName, String name) {
-    return Identifiers.listMatches(name, listFields(tableName), Field::name);
+  /**
+   * Returns the fields that {@code [tableName.]name} denotes; several make it ambiguous.
+   *
+   * @param exactOnly selects the spellings that do not match without regard to case
+   */
+  List<Field> listMatches(@Nullable String tableName, String name, Predicate<String> exactOnly) {
+    return Identifiers.listMatches(name, listFields(tableName), Field::name).stream()
+        .filter(field -> field.name.equals(name) || !exactOnly.test(field.name))
+        .toList();
   }
 
-  /** Returns the only field that {@code [tableName.]name} denotes, or null if there is none. */
-  @Nullable Field findField(@Nullable String tableName, String name) {
-    List<Field> matches = listMatches(tableName, name);
+  /** Returns the only one of {@link #listMatches}, or null if there is none. */
+  @Nullable Field findField(@Nullable String tableName, String name, Predicate<String> exactOnly) {
+    List<Field> matches = listMatches(tableName, name, exactOnly);
     if (matches.size() > 1) {
       throw createAmbiguityError(name);
     }

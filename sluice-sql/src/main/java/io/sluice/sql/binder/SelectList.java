@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -108,9 +109,15 @@ final class SelectList {
   }
 
   private boolean isInputName(ExpressionNode node) {
-    return node instanceof ColumnName name
-        && (name.parts().size() > 1
-            || !block.scope().listMatches(null, name.parts().getFirst()).isEmpty());
+    if (!(node instanceof ColumnName(List<String> parts, _))) {
+      return false;
+    }
+    Predicate<String> exactOnly =
+        names.contains(parts.getFirst())
+            ? block.environment().context()::isQuotedAlias
+            : Scope.NO_SPELLING;
+    return parts.size() > 1
+        || !block.scope().listMatches(null, parts.getFirst(), exactOnly).isEmpty();
   }
 
   /** Returns whether {@code name} denotes an item in a clause that prefers input columns. */
@@ -135,17 +142,13 @@ final class SelectList {
    * match it. One that inherits a stored name does, as it would in lower case.
    */
   private boolean precedesColumns(int index, String name) {
-    List<Scope.Field> inputs = block.scope().listMatches(null, name);
     String spelling = names.get(index);
     if (!aliasedItems.get(index) && !block.environment().context().isQuotedAlias(spelling)) {
       return !hasBothSpellings(name, spelling);
     }
-    if (inputs.isEmpty()) {
-      return !(block.environment().outerScope() instanceof OuterScope outerScope)
-          || outerScope.findOwner(null, name) == null;
-    }
-    return !aliasedItems.get(index)
-        && inputs.stream().allMatch(input -> input.name().equals(spelling));
+    return !new ColumnResolver(block.createBinder(Clause.SELECT)).hasMatchBesideAliases(name)
+        && (!aliasedItems.get(index)
+            || block.scope().listMatches(null, name, Scope.NO_SPELLING).isEmpty());
   }
 
   /** Returns whether one FROM item has both names, which then denote different columns. */
