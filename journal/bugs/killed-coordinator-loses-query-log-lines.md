@@ -11,4 +11,5 @@ clients, with a healthy worker and disk, none of 4,313 answered queries lacked i
 their queries, and a log write that blocked never returned to its caller, which would stop all clients of that network thread. A line at
 each query's start would have the same choice between blocking and loss.
 
-**Test.** `regression/operation/query_log_undercounts_usage.py` failed with that build, and `QueryLogTest` did not end.
+**Test.** `regression/operation/killed_coordinator_omits_running_query.py` is expected to fail.
+`regression/operation/query_log_undercounts_usage.py` failed with that build, and `QueryLogTest` did not end.

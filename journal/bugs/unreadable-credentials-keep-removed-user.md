@@ -12,5 +12,6 @@ and a `users.json` that was briefly absent from S3 closed every session, includi
 An expiry after a timeout would only postpone that outage. The failures that lasted without a cause or a report are fixed: polls that ended,
 endless replies, pauses and relative paths. A token's `exp` bounds its exposure.
 
-**Test.** `regression/connections/token_keys_rotate_at_url.py` and `shared_config_reaches_all_nodes.py` require the previous version, and
+**Test.** `regression/lost_changes/invalid_users_file_keeps_removed_user.py` is expected to fail.
+`regression/connections/token_keys_rotate_at_url.py` and `shared_config_reaches_all_nodes.py` require the previous version, and
 failed with that build.
