@@ -57,6 +57,16 @@ final class AggregateFunctionTest {
     "var_pop, Infinity, NaN",
     "corr, 1/2;2/4;3/6;NULL/1, 1",
     "corr, 1/2;1/4, NULL",
+    "var_pop, 1e200, 0",
+    "var_pop, 1e200;Infinity, NaN",
+    "var_samp, 1.7976931348623157e308;1.7976931348623157e308;1.7976931348623157e308, 0",
+    "stddev_pop, 1e200;-1e200, 1e+200",
+    "stddev_pop, 1.7976931348623157e308;-1.7976931348623157e308, 1.7976931348623157e+308",
+    "covar_pop, 1e308/2;1e308/6, 0",
+    "corr, 1e200/-1e300;3e200/-2e300, -1",
+    "regr_slope, 2e200/1e200;4e200/2e200;0/0, 2",
+    "regr_intercept, 1e300/1e200;1e300/2e200, 1e+300",
+    "regr_avgx, 1/1e308;2/1e308, 1e+308",
     "covar_pop, 1/2;3/6, 2",
     "covar_samp, 1/2;3/6, 4",
     "regr_slope, 3/1;5/2;7/3, 2",
@@ -78,6 +88,8 @@ final class AggregateFunctionTest {
     assertThat(computeInAnyOrder("sum", WIDE_DECIMAL, MAX_DECIMAL + ";1"))
         .isEqualTo("1" + "0".repeat(38));
     assertOutOfRange(() -> computeInAnyOrder("sum", DOUBLE, "1e308;1e308"));
+    assertOutOfRange(() -> computeInAnyOrder("var_pop", DOUBLE, "1e200;-1e200"));
+    assertOutOfRange(() -> computeInAnyOrder("stddev_samp", DOUBLE, "1.7e308;-1.7e308"));
   }
 
   @Test

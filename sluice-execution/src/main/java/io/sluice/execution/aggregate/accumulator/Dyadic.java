@@ -49,6 +49,13 @@ record Dyadic(BigInteger mantissa, int exponent) {
         getMagnitudeExponent() - divisor.getMagnitudeExponent());
   }
 
+  /** Returns the square root of the quotient, even if the quotient itself overflows a double. */
+  double computeRootOfQuotient(Dyadic divisor) {
+    int rootExponent = Math.max(0, getMagnitudeExponent() - divisor.getMagnitudeExponent()) / 2;
+    double scaledQuotient = divideToDouble(divisor.multiply(fromLong(1, 2 * rootExponent)));
+    return Math.scalb(Math.sqrt(scaledQuotient), rootExponent);
+  }
+
   private int getMagnitudeExponent() {
     return exponent + mantissa.abs().bitLength();
   }

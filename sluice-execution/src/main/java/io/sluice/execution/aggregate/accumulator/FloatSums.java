@@ -43,6 +43,9 @@ final class FloatSums {
 
   private static final int MAX_EXPONENT = 848;
 
+  /** Any two doubles that are divided by two to this power have a finite product. */
+  private static final int FACTOR_SCALE_EXPONENT = 600;
+
   /** The encoding is the exponent, the length of any superaccumulator, both limbs, and then it. */
   private static final int ENCODED_BYTES = 2 * Integer.BYTES + 2 * Long.BYTES;
 
@@ -122,6 +125,18 @@ final class FloatSums {
     for (int part = 0; part < totals.getPartCount(); part++) {
       addLimbs(totals.getGroup(part), highSums[part], lowSums[part]);
     }
+  }
+
+  /** Adds the exact product of two finite values whose rounded product is infinite. */
+  void addOverflowingProduct(int group, double left, double right) {
+    // Both magnitudes exceed 1, so neither the scaled factors nor their product underflow.
+    double scaledLeft = Math.scalb(left, -FACTOR_SCALE_EXPONENT);
+    double scaledRight = Math.scalb(right, -FACTOR_SCALE_EXPONENT);
+    double product = scaledLeft * scaledRight;
+    Superaccumulator remainder = getRemainder(group);
+    remainder.addScaledDouble(product, 2 * FACTOR_SCALE_EXPONENT);
+    remainder.addScaledDouble(
+        Math.fma(scaledLeft, scaledRight, -product), 2 * FACTOR_SCALE_EXPONENT);
   }
 
   /** Returns 0, or else the infinity or canonical NaN that is the sum. */

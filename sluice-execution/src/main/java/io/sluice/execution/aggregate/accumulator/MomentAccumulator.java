@@ -66,8 +66,8 @@ public final class MomentAccumulator extends FloatAccumulator {
   @Override
   void appendResult(int group, long rowCount, Int64Vector target) {
     switch (function) {
-      case REGR_AVGX -> target.appendDouble(computeQuotient(sums[X], group, rowCount));
-      case REGR_AVGY -> target.appendDouble(computeQuotient(sums[Y], group, rowCount));
+      case REGR_AVGX -> target.appendDouble(computeMean(sums[X], group, rowCount));
+      case REGR_AVGY -> target.appendDouble(computeMean(sums[Y], group, rowCount));
       case REGR_SXX -> appendComoment(group, X, X, 1, target);
       case REGR_SYY -> appendComoment(group, Y, Y, 1, target);
       case REGR_SXY -> appendComoment(group, X, Y, 1, target);
@@ -77,6 +77,13 @@ public final class MomentAccumulator extends FloatAccumulator {
           appendComoment(group, Y, Y, function.getDegreesOfFreedom(rowCount), target);
       default -> appendRegression(group, target);
     }
+  }
+
+  /** Returns the value of {@code avg}, even if the sum overflows a double. */
+  private static double computeMean(FloatSums sum, int group, long rowCount) {
+    return sum.getNonFiniteSum(group) == 0 && Double.isInfinite(sum.roundFiniteSum(group))
+        ? checkFinite(sum.getFiniteSum(group).divideToDouble(Dyadic.fromLong(rowCount, 0)))
+        : computeQuotient(sum, group, rowCount);
   }
 
   private void addProducts(int sumIndex, long[] left, long[] right, GroupAssignment groups) {
@@ -92,10 +99,30 @@ public final class MomentAccumulator extends FloatAccumulator {
       errors[row] = doubleToRawLongBits(Math.fma(leftValue, rightValue, -product));
       errorBits |= errors[row];
     }
+    // The error of an infinite product has every bit of the exponent set.
+    if (!Double.isFinite(longBitsToDouble(errorBits))) {
+      addOverflowingProducts(sums[sumIndex], left, right, groups);
+    }
     sums[sumIndex].addValues(products, groups);
     // The products of integers and of short fractions are exact.
     if (errorBits != 0) {
       sums[sumIndex + 1].addValues(errors, groups);
+    }
+  }
+
+  /** Adds the products that overflow to {@code sum} exactly, and zeroes their buffer entries. */
+  private void addOverflowingProducts(
+      FloatSums sum, long[] left, long[] right, GroupAssignment groups) {
+    for (int row = 0; row < groups.getRowCount(); row++) {
+      double leftValue = longBitsToDouble(left[row]);
+      double rightValue = longBitsToDouble(right[row]);
+      if (Double.isInfinite(longBitsToDouble(products[row]))
+          && Double.isFinite(leftValue)
+          && Double.isFinite(rightValue)) {
+        sum.addOverflowingProduct(groups.getGroupIds()[row], leftValue, rightValue);
+        products[row] = 0;
+        errors[row] = 0;
+      }
     }
   }
 
@@ -107,10 +134,13 @@ public final class MomentAccumulator extends FloatAccumulator {
     } else {
       Dyadic scale =
           Dyadic.fromLong(counts.getCount(group), 0).multiply(Dyadic.fromLong(divisor, 0));
-      double result = checkFinite(computeScaledComoment(group, left, right).divideToDouble(scale));
+      Dyadic comoment = computeScaledComoment(group, left, right);
+      double result =
+          function.isDeviation()
+              ? comoment.computeRootOfQuotient(scale)
+              : comoment.divideToDouble(scale);
       // A product that underflows is inexact, which can leave -0. Adding 0 removes that sign.
-      result += 0.0;
-      target.appendDouble(function.isDeviation() ? Math.sqrt(result) : result);
+      target.appendDouble(checkFinite(result) + 0.0);
     }
   }
 

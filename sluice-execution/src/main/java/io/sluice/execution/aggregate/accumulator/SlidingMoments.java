@@ -33,7 +33,6 @@ public final class SlidingMoments {
   private long outlierCount;
   private Dyadic outlierSum = Dyadic.ZERO;
   private Dyadic outlierSquareSum = Dyadic.ZERO;
-  private long overflowedSquareCount;
 
   // NaN counts as both infinities.
   private long positiveInfinityCount;
@@ -53,7 +52,6 @@ public final class SlidingMoments {
     rowCount = 0;
     nonZeroCount = 0;
     outlierCount = 0;
-    overflowedSquareCount = 0;
     positiveInfinityCount = 0;
     negativeInfinityCount = 0;
   }
@@ -92,8 +90,7 @@ public final class SlidingMoments {
               ? Double.NaN
               : positiveInfinityCount > 0 ? Double.POSITIVE_INFINITY : Double.NEGATIVE_INFINITY);
     } else if (hasSquares) {
-      double variance = computeVariance(divisor);
-      target.appendDouble(function.isDeviation() ? Math.sqrt(variance) : variance);
+      target.appendDouble(computeDispersion(divisor));
     } else {
       target.appendDouble(function == AggregateFunction.AVG ? roundSum() / divisor : roundSum());
     }
@@ -108,9 +105,9 @@ public final class SlidingMoments {
     return sum.isNegative() ? -rounded : rounded;
   }
 
-  private double computeVariance(long divisor) {
+  /** Returns the variance, or its square root for a standard deviation. */
+  private double computeDispersion(long divisor) {
     if (outlierCount > 0) {
-      checkFinite(overflowedSquareCount > 0 ? Double.POSITIVE_INFINITY : 0);
       Dyadic count = Dyadic.fromLong(rowCount, 0);
       Dyadic exactSum = getExactSum();
       Dyadic scaled =
@@ -119,14 +116,21 @@ public final class SlidingMoments {
               .add(outlierSquareSum)
               .multiply(count)
               .subtract(exactSum.multiply(exactSum));
-      return scaled.getSign() < 0
-          ? 0
-          : checkFinite(scaled.divideToDouble(count.multiply(Dyadic.fromLong(divisor, 0))));
+      if (scaled.getSign() < 0) {
+        return 0;
+      }
+      Dyadic scale = count.multiply(Dyadic.fromLong(divisor, 0));
+      return checkFinite(
+          function.isDeviation()
+              ? scaled.computeRootOfQuotient(scale)
+              : scaled.divideToDouble(scale));
     }
     magnitude.setMagnitude(sum);
     comoment.setProduct(squareSum, rowCount);
     comoment.subtractSquare(magnitude);
-    return Math.scalb(comoment.roundToDouble() / ((double) rowCount * divisor), 2 * unitExponent);
+    double variance =
+        Math.scalb(comoment.roundToDouble() / ((double) rowCount * divisor), 2 * unitExponent);
+    return function.isDeviation() ? Math.sqrt(variance) : variance;
   }
 
   private Dyadic getExactSum() {
@@ -143,8 +147,9 @@ public final class SlidingMoments {
     outlierCount += sign;
     outlierSum = outlierSum.add(convertToDyadic(sign * value));
     double square = value * value;
-    if (Double.isInfinite(square)) {
-      overflowedSquareCount += sign;
+    if (hasSquares && Double.isInfinite(square)) {
+      outlierSquareSum =
+          outlierSquareSum.add(convertToDyadic(sign * value).multiply(convertToDyadic(value)));
     } else if (hasSquares) {
       outlierSquareSum =
           outlierSquareSum

@@ -39,8 +39,13 @@ final class Superaccumulator {
       nonFiniteSum += value;
       return;
     }
+    addScaledDouble(value, 0);
+  }
+
+  /** Adds {@code value * 2^scaleExponent}, where {@code value} is finite. */
+  void addScaledDouble(double value, int scaleExponent) {
     int exponent = Math.max(Math.getExponent(value), Double.MIN_EXPONENT) - FRACTION_BITS;
-    addTerm((long) Math.scalb(value, -exponent), exponent);
+    addTerm((long) Math.scalb(value, -exponent), exponent + scaleExponent);
   }
 
   /** Adds {@code mantissa * 2^exponent}. */
