@@ -47,42 +47,56 @@ final class QueryEndpoint {
     requestBytes = RequestSizes.estimateJsonBytes(content);
     connection.awaitValue(
         gateway.runParser(user.getMemoryOwner(), requestBytes, () -> QueryBody.parseBody(content)),
-        body ->
-            runStep(
-                response,
-                () -> {
-                  response.setFormat(body.format());
-                  requestBytes += RequestSizes.estimateStatementBytes(body.sql());
-                  connection.reserveRequestBytes(user.getMemoryOwner(), requestBytes);
-                  SessionSettings settings = resolveSettings(user, body.settings());
-                  awaitStep(
-                      gateway.splitStatements(settings.getState(), body.sql()),
-                      response,
-                      statements -> startStatement(settings, statements, body, response));
-                }));
+        body -> splitStatements(user, body, response));
   }
 
-  /** Runs {@code step}, whose failure is that of the statement and not an HTTP error. */
-  private static void runStep(Response response, Runnable step) {
+  private void splitStatements(User user, QueryBody body, Response response) {
+    response.setFormat(body.format());
+    SessionSettings settings;
     try {
-      step.run();
+      requestBytes += RequestSizes.estimateStatementBytes(body.sql());
+      connection.reserveRequestBytes(user.getMemoryOwner(), requestBytes);
+      settings = resolveSettings(user, body.settings());
     } catch (QueryException e) {
-      response.sendQueryError(e);
+      refuseStatement(resolveSettings(user, Map.of()).getState(), body, response, e);
+      return;
     }
+    SessionState state = settings.getState();
+    awaitStep(
+        gateway.splitStatements(state, body.sql()),
+        state,
+        body,
+        response,
+        statements -> startStatement(settings, statements, body, response));
   }
 
-  private <T> void awaitStep(CompletableFuture<T> step, Response response, Consumer<T> next) {
+  /** Records and sends {@code error}, which is that of the statement and not an HTTP error. */
+  private void refuseStatement(
+      SessionState state, QueryBody body, Response response, QueryException error) {
+    gateway.recordRefusal(state, body.sql(), error);
+    response.sendQueryError(error);
+  }
+
+  /** Runs {@code next} after {@code step}, whose own failure the gateway has recorded. */
+  private <T> void awaitStep(
+      CompletableFuture<T> step,
+      SessionState state,
+      QueryBody body,
+      Response response,
+      Consumer<T> next) {
     connection.awaitValue(
         step.handle((_, _) -> step),
-        completed ->
-            runStep(
-                response,
-                () -> {
-                  if (completed.isCompletedExceptionally()) {
-                    throw QueryException.wrapFailure(completed.exceptionNow());
-                  }
-                  next.accept(completed.resultNow());
-                }));
+        completed -> {
+          if (completed.isCompletedExceptionally()) {
+            response.sendQueryError(QueryException.wrapFailure(completed.exceptionNow()));
+            return;
+          }
+          try {
+            next.accept(completed.resultNow());
+          } catch (QueryException e) {
+            refuseStatement(state, body, response, e);
+          }
+        });
   }
 
   SessionSettings resolveSettings(User user, Map<String, String> options) {
@@ -137,6 +151,8 @@ final class QueryEndpoint {
                           ? failure.getCause()
                           : failure));
             }),
+        state,
+        body,
         response,
         description -> bindParameters(state, query, body, description.parameterTypes(), response));
   }
@@ -157,6 +173,8 @@ final class QueryEndpoint {
     awaitStep(
         gateway.runStatementParser(
             state, body.sql(), parsingBytes, () -> body.bindParameters(types, state.timeZone())),
+        state,
+        body,
         response,
         parameters -> startQuery(state, query, parameters, response));
   }

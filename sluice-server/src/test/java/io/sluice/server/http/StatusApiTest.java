@@ -1,11 +1,13 @@
 package io.sluice.server.http;
 
 import static io.sluice.server.node.TestNode.runStatement;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sluice.server.node.TestNode;
 import java.net.URI;
+import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -17,6 +19,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -45,6 +48,31 @@ class StatusApiTest {
             .readTree(fetchPath("/v1/status?state=failed&search=DROPPED").body())
             .get("queries");
     assertThat(queries.findValuesAsString("sqlstate")).containsExactly("42703");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          SHOW unknown_setting                    | {}                         | 42704
+          SET application_name = refused_name     | {}                         | 0A000
+          SELECT 1 AS first_statement; SELECT 2   | {}                         | 42601
+          SELECT 1 AS invalid_setting             | {"statement_timeout": "x"} | 22023
+          SELEKT syntax_error                     | {}                         | 42601
+          """)
+  void listsRefusedHttpStatementOnce(String sql, String settings, String expectedSqlState)
+      throws Exception {
+    String body = "{\"sql\": \"%s\", \"settings\": %s}".formatted(sql, settings);
+    assertThat(
+            sendRequest(createRequest("/v1/query").POST(HttpRequest.BodyPublishers.ofString(body)))
+                .body())
+        .contains(expectedSqlState);
+    JsonNode queries =
+        JsonMapper.shared()
+            .readTree(fetchPath("/v1/status?search=" + URLEncoder.encode(sql, UTF_8)).body())
+            .get("queries");
+    assertThat(queries.findValuesAsString("sqlstate")).containsExactly(expectedSqlState);
   }
 
   @Test
@@ -91,9 +119,17 @@ class StatusApiTest {
   }
 
   private static HttpResponse<String> fetchPath(String path) throws Exception {
-    URI uri = URI.create("http://127.0.0.1:" + node.getPorts().getHttpPort() + path);
+    return sendRequest(createRequest(path));
+  }
+
+  private static HttpRequest.Builder createRequest(String path) {
+    return HttpRequest.newBuilder(
+        URI.create("http://127.0.0.1:" + node.getPorts().getHttpPort() + path));
+  }
+
+  private static HttpResponse<String> sendRequest(HttpRequest.Builder request) throws Exception {
     try (HttpClient client = HttpClient.newHttpClient()) {
-      return client.send(HttpRequest.newBuilder(uri).build(), HttpResponse.BodyHandlers.ofString());
+      return client.send(request.build(), HttpResponse.BodyHandlers.ofString());
     }
   }
 }
