@@ -132,7 +132,7 @@ public final class ThreadPoolIoExecutor implements IoExecutor, AutoCloseable {
       levels.add(new ArrayDeque<>());
     }
     for (int index = 0; index < threadCount; index++) {
-      Thread.ofPlatform().name("sluice-io-" + index).daemon().start(this::runOperations);
+      Thread.ofPlatform().name("sluice-io-" + index).daemon().start(() -> runOperations(false));
       Thread.ofPlatform()
           .name("sluice-light-io-" + index)
           .daemon()
@@ -203,8 +203,10 @@ public final class ThreadPoolIoExecutor implements IoExecutor, AutoCloseable {
     watchdogSignal.release();
   }
 
-  private void runOperations() {
-    KernelScheduling.lowerPriority();
+  private void runOperations(boolean inheritsPriority) {
+    if (!inheritsPriority) {
+      KernelScheduling.lowerPriority();
+    }
     try {
       boolean open = true;
       while (open) {
@@ -269,10 +271,14 @@ public final class ThreadPoolIoExecutor implements IoExecutor, AutoCloseable {
   private synchronized void detachRun(Run run) {
     if (detachedCount < MAX_DETACHED_COUNT && removeRun(run)) {
       detachedCount++;
+      boolean inheritsPriority = run.thread.equals(Thread.currentThread());
       Thread.ofPlatform()
           .name(run.thread.getName())
           .daemon()
-          .start(run.isForeground ? this::runOverdueOperations : this::runOperations);
+          .start(
+              run.isForeground
+                  ? this::runOverdueOperations
+                  : () -> runOperations(inheritsPriority));
     }
   }
 
