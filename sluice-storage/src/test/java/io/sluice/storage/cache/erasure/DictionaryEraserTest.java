@@ -79,7 +79,16 @@ class DictionaryEraserTest {
   /** The damage makes the worker rebuild the dictionary, and so hides its earlier records. */
   @Test
   void erasesDamagedDictionaryRecords() throws Exception {
-    Set<Long> deletedIds = loadTablesAndDeleteFile(startWorker("first", true), DELETED_PREFIX);
+    TestWorker first = startWorker("first", true);
+    Set<Long> deletedIds = loadTablesAndDeleteFile(first, DELETED_PREFIX);
+    // These rows keep the log file from being rewritten without its obsolete records.
+    try (DuckDbFiles files = new DuckDbFiles(directory)) {
+      files.writeFile(
+          "data/large/a.parquet",
+          "SELECT 1 AS tenant_id, (hash(i) >> 1)::BIGINT AS number FROM range(60000) t(i)");
+    }
+    first.readTable(first.getStorage().openCatalog("tenant_id").getSnapshot().findTable("large"));
+    first.runOperations();
     try (Stream<Path> paths = Files.walk(directory.resolve("first"))) {
       for (Path path : paths.filter(Files::isRegularFile).toList()) {
         String content = Files.readString(path, StandardCharsets.ISO_8859_1);
