@@ -1,5 +1,7 @@
 package io.sluice.storage.cache;
 
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
 import io.sluice.runtime.io.Clock;
 import io.sluice.runtime.io.IoExecutor;
 import io.sluice.runtime.io.Timer;
@@ -275,10 +277,20 @@ public final class SegmentCache {
             });
   }
 
-  /** Starts removing the parts that {@code view} masks, because their files cannot be read. */
-  public void deleteAbsentParts(GroupView view) {
-    deleteParts(
-        view.listParts(true).stream().map(FilePart::id).collect(Collectors.toSet())::contains);
+  /**
+   * Starts removing the parts that {@code view} masks and whose file {@code failure} shows to be
+   * gone. Another masked part may only be newer than the view's snapshot.
+   */
+  public void deleteVanishedParts(GroupView view, QueryException failure) {
+    if (failure.getSqlState() == SqlState.UNDEFINED_FILE) {
+      TableDefinition table = view.getGroup().getTable().getDefinition();
+      deleteParts(
+          view.listParts(true).stream()
+                  .filter(part -> table.concernsPart(failure, part))
+                  .map(FilePart::id)
+                  .collect(Collectors.toSet())
+              ::contains);
+    }
   }
 
   /** Starts loading {@code columns} of all owned tenants of a manifest into free memory. */

@@ -155,6 +155,7 @@ final class DirectoryListing<S extends ReadOutcome> {
       }
     } finally {
       previousPass = null;
+      context.reservation().releaseDirectoryBytes();
     }
   }
 
@@ -245,7 +246,12 @@ final class DirectoryListing<S extends ReadOutcome> {
       return null;
     } finally {
       previousPass = null;
+      context.reservation().releaseDirectoryBytes();
     }
+  }
+
+  void reserveDirectoryBytes(long totalBytes) {
+    context.reservation().reserveDirectoryBytes(totalBytes);
   }
 
   QueryException createTimeoutError(long elapsedNanos) {
@@ -472,6 +478,11 @@ final class DirectoryListing<S extends ReadOutcome> {
     @Override
     public void visitHidden(String location) {
       ForeignFormats.checkHiddenEntry(location);
+    }
+
+    @Override
+    public void reserveDirectoryBytes(long totalBytes) {
+      DirectoryListing.this.reserveDirectoryBytes(totalBytes);
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.sluice.storage.catalog;
 import io.netty.buffer.ByteBufUtil;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
+import io.sluice.runtime.memory.MemoryAccount;
 import io.sluice.runtime.memory.MemoryPool;
 import io.sluice.runtime.memory.PinnedMemory;
 import io.sluice.storage.source.FileSchema;
@@ -30,6 +31,7 @@ final class FileReservation {
   /** The size and the tenant and time bounds of each row group after a file's first. */
   private static final int BYTES_PER_ROW_GROUP = 96;
 
+  private static final int DIRECTORY_STEP_BYTES = 16 << 10;
   private static final int BYTES_PER_DELETE = 160;
   private static final int BYTES_PER_BOUND = 96;
   private static final int BYTES_PER_SUMMARY = 512;
@@ -39,7 +41,15 @@ final class FileReservation {
 
   private final String tableLocation;
   private final PinnedMemory memory;
+  private final ReservationGroup group;
+
+  /**
+   * Held only during a listing, so it does not reduce the number of files that the catalog holds.
+   */
+  private final MemoryAccount directoryMemory;
+
   private final SchemaSet schemas = new SchemaSet();
+  private long reservedBytes;
   private long fileCount;
   private long rowGroupCount;
   private long deleteCount;
@@ -48,7 +58,9 @@ final class FileReservation {
   private long metadataBytes;
   private long longLocationBytes;
 
-  FileReservation(String tableLocation, MemoryPool pool) {
+  FileReservation(String tableLocation, MemoryPool pool, ReservationGroup group) {
+    this.group = group;
+    this.directoryMemory = pool.createQueryMemory().createAccount();
     this.tableLocation = tableLocation;
     this.memory = new PinnedMemory(pool);
   }
@@ -125,6 +137,25 @@ final class FileReservation {
     schemas.retainSchemas(retained);
   }
 
+  /** Grows the memory of the running listing's directories to at least {@code totalBytes}. */
+  synchronized void reserveDirectoryBytes(long totalBytes) {
+    long missingBytes = totalBytes - directoryMemory.getReservedBytes();
+    if (missingBytes > 0 && !directoryMemory.tryReserve(missingBytes + DIRECTORY_STEP_BYTES)) {
+      throw new QueryException(
+          SqlState.OUT_OF_MEMORY,
+          "no memory to list table \"%s\" at this --memory: its directories take over byte_count=%d"
+              .formatted(tableLocation, totalBytes));
+    }
+  }
+
+  synchronized void releaseDirectoryBytes() {
+    directoryMemory.releaseAll();
+  }
+
+  ReservationGroup getGroup() {
+    return group;
+  }
+
   synchronized void releaseMemory() {
     retainFooters(Stream.empty());
     metadataBytes = 0;
@@ -140,12 +171,12 @@ final class FileReservation {
             + schemas.getByteCount()
             + Math.max(0, rowGroupCount - newFileCount) * BYTES_PER_ROW_GROUP
             + metadataBytes;
-    if (!memory.tryResize(
+    long totalBytes =
         newFileCount * BYTES_PER_FILE
             + longLocationBytes
             + newDeleteCount * BYTES_PER_DELETE
-            + columnBytes,
-        memory.getLimitBytes() / HEADROOM_DIVISOR)) {
+            + columnBytes;
+    if (!memory.tryResize(totalBytes, memory.getLimitBytes() / HEADROOM_DIVISOR)) {
       throw new QueryException(
           SqlState.OUT_OF_MEMORY,
           ("no memory for table \"%s\" with file_count=%d, applied_delete_count=%d, column_metadata_bytes=%d: at this --memory,"
@@ -158,6 +189,8 @@ final class FileReservation {
                   memory.getLimitBytes()
                       / (BYTES_PER_FILE + longLocationBytes / Math.max(1, newFileCount))));
     }
+    group.recordGrowth(this, totalBytes - reservedBytes);
+    reservedBytes = totalBytes;
     fileCount = newFileCount;
     deleteCount = newDeleteCount;
     boundCount = newBoundCount;

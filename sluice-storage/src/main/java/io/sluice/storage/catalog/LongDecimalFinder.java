@@ -17,9 +17,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
- * Searches the decimals between short bounds for one that a double cannot hold. That can take
- * hours, so it runs in the background, and each refresh takes what has been found. The final result
- * depends only on the files. Not thread-safe.
+ * Searches the numbers without bounds, and the decimals between short ones, for one that a double
+ * cannot hold. That can take hours, so it runs in the background, and each refresh takes what has
+ * been found. The final result depends only on the files. Not thread-safe.
  */
 final class LongDecimalFinder {
   /** A refresh waits for this much reading, which suffices for a small table. */
@@ -109,7 +109,7 @@ final class LongDecimalFinder {
       try {
         BitSet exactLeaves =
             NullColumnProbe.findExactLeaves(
-                object, foldedNames, true, () -> countRows(Batch.MAX_ROW_COUNT), footers);
+                object, foldedNames, () -> countRows(Batch.MAX_ROW_COUNT), footers);
         exactLeavesByObject.put(object, exactLeaves);
         if (!exactLeaves.isEmpty()) {
           hasNewValue.set(true);

@@ -4,6 +4,7 @@ import io.sluice.storage.source.FilePart;
 import io.sluice.storage.source.Manifest;
 import io.sluice.storage.source.RowGroupIndex;
 import io.sluice.storage.source.TableDefinition;
+import io.sluice.storage.store.CatalogReads;
 import io.sluice.storage.store.StoredObject;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -11,7 +12,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -79,8 +80,9 @@ final class ManifestPacker {
     }
   }
 
-  private final TableDefinition table;
-  private final Function<List<FilePart>, RowGroupIndex> indexReader;
+  private TableDefinition table;
+  private final BiFunction<TableDefinition, List<FilePart>, RowGroupIndex> indexReader;
+  private final int concurrentReadCount;
   private final long targetWeight;
   private final Map<StoredObject, FileEntry> entries = new HashMap<>();
   private final Map<Long, OpenManifest> openManifests = new LinkedHashMap<>();
@@ -90,7 +92,11 @@ final class ManifestPacker {
 
   private int listingNumber;
 
-  ManifestPacker(TableDefinition table, Function<List<FilePart>, RowGroupIndex> indexReader) {
+  ManifestPacker(
+      TableDefinition table,
+      BiFunction<TableDefinition, List<FilePart>, RowGroupIndex> indexReader,
+      int concurrentReadCount) {
+    this.concurrentReadCount = concurrentReadCount;
     this.table = table;
     this.indexReader = indexReader;
     this.targetWeight =
@@ -99,8 +105,34 @@ final class ManifestPacker {
             : UNCLUSTERED_TARGET_WEIGHT;
   }
 
-  long getTableId() {
-    return table.getId();
+  /**
+   * Keeps the manifests and their statistics under the definition {@code next}, so that a new
+   * column needs no footer. Returns false if they do not suit it; the packer is then of no further
+   * use.
+   */
+  boolean tryChangeTable(TableDefinition next) {
+    if (next.getId() == table.getId()) {
+      return true;
+    } else if (next.getRowOrderId() != table.getRowOrderId()) {
+      return false;
+    }
+    TableDefinition previous = table;
+    table = next;
+    for (OpenManifest openManifest : openManifests.values()) {
+      openManifest.members.replaceAll(
+          member -> createMember(member.entry(), member.firstRowGroup(), member.endRowGroup()));
+      if (openManifest.openBytes > 0) {
+        openManifest.openBytes =
+            openManifest.members.stream().mapToLong(this::estimateOpenBytes).sum();
+      }
+      if (openManifest.members.size() > 1 && openManifest.openBytes > 2L * MAX_OPEN_BYTES) {
+        return false;
+      }
+      openManifest.summary = null;
+      openManifest.index =
+          openManifest.index == null ? null : openManifest.index.translateIndex(previous, next);
+    }
+    return true;
   }
 
   /**
@@ -129,6 +161,10 @@ final class ManifestPacker {
     }
     unpacked.forEach(this::addFile);
     manifestCountListener.accept(openManifests.size());
+    openManifests.values().stream()
+        .filter(openManifest -> openManifest.index == null)
+        .gather(CatalogReads.mapReads(concurrentReadCount, this::summarizeOpenManifest))
+        .forEach(_ -> {});
     return openManifests.values().stream().map(this::summarizeOpenManifest).toList();
   }
 
@@ -263,11 +299,11 @@ final class ManifestPacker {
       List<FilePart> parts = openManifest.members.stream().map(Member::part).toList();
       RowGroupIndex index = openManifest.index;
       if (index == null) {
-        index = indexReader.apply(parts);
+        index = indexReader.apply(table, parts);
       } else if (openManifest.indexedCount < parts.size()) {
         index =
             index.appendIndex(
-                indexReader.apply(parts.subList(openManifest.indexedCount, parts.size())));
+                indexReader.apply(table, parts.subList(openManifest.indexedCount, parts.size())));
       }
       if (!index.isClustered()) {
         divideLargeMember(openManifest);

@@ -7,6 +7,7 @@ import io.sluice.storage.parquet.ParquetField;
 import io.sluice.storage.source.FileSchema;
 import io.sluice.storage.source.NullColumnProbe;
 import io.sluice.storage.store.CatalogReads;
+import io.sluice.storage.store.ObjectStore;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -181,18 +182,12 @@ final class NullColumnResolver {
     try {
       Set<ParquetField> nullFields =
           NullColumnProbe.findNullFields(file.object(), foldedNames, context.footers());
-      BitSet exactLeaves =
-          mayHaveExactValues(schema)
-              ? NullColumnProbe.findExactLeaves(
-                  file.object(), floatingPointNames, false, () -> {}, context.footers())
-              : new BitSet();
-      return nullFields.isEmpty() && exactLeaves.isEmpty()
+      return nullFields.isEmpty()
           ? file
-          : new TableFile.Parsed(
-              summary, schema.withNullFields(nullFields).withExactLeaves(exactLeaves));
+          : new TableFile.Parsed(summary, schema.withNullFields(nullFields));
     } catch (QueryException failure) {
       TableFile.rethrowRefusal(failure);
-      if (TableFile.isTransient(failure)) {
+      if (TableFile.isTransient(failure) && !ObjectStore.isDenial(failure)) {
         throw failure;
       }
       // The column keeps its type, and the queries that need it fail.

@@ -66,6 +66,7 @@ public final class RefreshingCatalog implements Catalog, AutoCloseable {
   private final String tenantColumn;
   private final PhysicalDesign design;
   private final FooterCache footers;
+  private final ReservationGroup reservations = new ReservationGroup();
   private final MemoryPool pool;
   private final Clock clock;
   private final List<RefreshTask> listingTasks;
@@ -366,7 +367,7 @@ public final class RefreshingCatalog implements Catalog, AutoCloseable {
 
   private TableTracker createTracker(String name, TableNamespace namespace, String localName) {
     String location = namespace.getTableLocation(localName);
-    FileReservation reservation = new FileReservation(location, pool);
+    FileReservation reservation = new FileReservation(location, pool, reservations);
     TimeColumnSelector timeColumn = new TimeColumnSelector(design.timeColumns().get(name));
     TableAssembler assembler =
         new TableAssembler(name, location, tenantColumn, timeColumn, footers);
@@ -382,7 +383,7 @@ public final class RefreshingCatalog implements Catalog, AutoCloseable {
     return new TableTracker(
         name,
         context,
-        namespace.createReader(localName, context),
+        () -> namespace.createReader(localName, context),
         this::publishSnapshot,
         this::getPausedNanos);
   }

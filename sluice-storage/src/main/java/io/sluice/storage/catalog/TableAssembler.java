@@ -4,9 +4,12 @@ import io.sluice.columnar.Column;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.storage.source.FieldIdentity;
 import io.sluice.storage.source.FileBinder;
+import io.sluice.storage.source.FilePart;
 import io.sluice.storage.source.FooterCache;
+import io.sluice.storage.source.RowGroupIndex;
 import io.sluice.storage.source.TableDefinition;
 import io.sluice.storage.source.TableLayout;
+import io.sluice.storage.store.ObjectStore;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 final class TableAssembler {
   /** A smaller table is one segment: filtering it costs less than a segment for each bucket. */
   private static final int MIN_CLUSTERED_ROW_COUNT = 8192;
+
+  /** Local footers have no latency to hide, and parsing them occupies other tables' threads. */
+  private static final int CONCURRENT_REMOTE_MANIFEST_READS = 32;
 
   private final String name;
   private final String location;
@@ -57,7 +63,7 @@ final class TableAssembler {
     TableDefinition table =
         TableDefinition.defineFileTable(
             new FileBinder(layout, location, identities, untrustedWriters));
-    if (packer == null || packer.getTableId() != table.getId()) {
+    if (packer == null || !packer.tryChangeTable(table)) {
       packer = createPacker(table);
     }
     List<ManifestSummary> byTime =
@@ -78,7 +84,28 @@ final class TableAssembler {
   }
 
   private ManifestPacker createPacker(TableDefinition table) {
-    return new ManifestPacker(table, parts -> table.openParts(parts, footers).getIndex());
+    return new ManifestPacker(
+        table, this::readIndex, table.isRemote(footers) ? CONCURRENT_REMOTE_MANIFEST_READS : 1);
+  }
+
+  /**
+   * A file that was readable may since have been archived. Workers may still have its rows, and
+   * otherwise fail only the scans that need it.
+   */
+  private RowGroupIndex readIndex(TableDefinition table, List<FilePart> parts) {
+    try {
+      return table.openParts(parts, footers).getIndex();
+    } catch (QueryException failure) {
+      if (!ObjectStore.isDenial(failure)) {
+        throw failure;
+      }
+      return table.indexPartitions(parts);
+    }
+  }
+
+  /** Forgets all files. */
+  void clearManifests() {
+    packer = null;
   }
 
   /** Builds a snapshot whose scans fail with {@code failure}. */

@@ -117,6 +117,13 @@ final class TableStateBuilder {
     return state;
   }
 
+  /** Forgets all files. */
+  void clearFiles() {
+    defectsByFile = new IdentityHashMap<>();
+    publishedScopes = null;
+    assembler.clearManifests();
+  }
+
   /** Makes later states ignore the writer's statistics, if the table is this one. Thread-safe. */
   void distrustWriter(StatisticsContradiction contradiction) {
     if (contradiction.tableHash() == StatisticsContradiction.hashTable(location)) {

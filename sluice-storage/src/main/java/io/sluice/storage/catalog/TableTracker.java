@@ -30,16 +30,24 @@ final class TableTracker {
    */
   private static final int REFRESH_TIME_FACTOR = 3;
 
+  /** A table that does not fit is read anew each time, so it waits for a multiple of that time. */
+  private static final int REFUSAL_DELAY_FACTOR = 4;
+
   private static final Logger LOGGER = LoggerFactory.getLogger(TableTracker.class);
 
   private final String name;
   private final TableContext context;
-  private final Supplier<TableState> reader;
+  private final Supplier<Supplier<TableState>> readerFactory;
   private final Runnable changeListener;
   private final LongSupplier pausedNanos;
   private final RefreshTask task;
   private volatile TableState state = TableState.EMPTY;
   private volatile boolean isClosed;
+
+  /** Only the running refresh uses these two. */
+  private Supplier<TableState> reader;
+
+  private long nextAttemptNanos;
 
   @GuardedBy("this")
   private RefreshTiming lastSuccess;
@@ -72,12 +80,14 @@ final class TableTracker {
   TableTracker(
       String name,
       TableContext context,
-      Supplier<TableState> reader,
+      Supplier<Supplier<TableState>> readerFactory,
       Runnable changeListener,
       LongSupplier pausedNanos) {
     this.name = name;
     this.context = context;
-    this.reader = reader;
+    this.readerFactory = readerFactory;
+    this.reader = readerFactory.get();
+    this.nextAttemptNanos = context.clock().getNanos();
     this.changeListener = changeListener;
     this.pausedNanos = pausedNanos;
     this.lastSuccess = new RefreshTiming(context.clock().getNanos(), 0, 0);
@@ -170,9 +180,13 @@ final class TableTracker {
   private void refreshState() {
     if (isClosed) {
       context.reservation().releaseMemory();
+      context.reservation().getGroup().finishRefresh(context.reservation(), true);
       return;
     }
     long startNanos = context.clock().getNanos();
+    if (startNanos - nextAttemptNanos < 0) {
+      return;
+    }
     long startPausedNanos = pausedNanos.getAsLong();
     TableState nextState = null;
     QueryException failure = null;
@@ -187,14 +201,28 @@ final class TableTracker {
         new RefreshTiming(startNanos, startPausedNanos, activeNanos), nextState, failure)) {
       changeListener.run();
     }
+    boolean isRefused = failure != null && failure.getSqlState() == SqlState.OUT_OF_MEMORY;
+    if (isRefused) {
+      // The table answers no query, so the others may have its memory.
+      reader = readerFactory.get();
+      context.stateBuilder().clearFiles();
+      context.reservation().releaseMemory();
+      nextAttemptNanos = startNanos + REFUSAL_DELAY_FACTOR * activeNanos;
+    }
+    context.reservation().getGroup().finishRefresh(context.reservation(), isRefused);
   }
 
   private TableState readState() {
+    ReservationGroup group = context.reservation().getGroup();
     for (int attemptCount = 1; ; attemptCount++) {
+      long releaseCount = group.getReleaseCount();
       try {
         return reader.get();
       } catch (QueryException failure) {
-        if (failure.getSqlState() != SqlState.UNDEFINED_FILE || attemptCount == MAX_ATTEMPT_COUNT) {
+        if (attemptCount == MAX_ATTEMPT_COUNT
+            || !(failure.getSqlState() == SqlState.UNDEFINED_FILE
+                || (failure.getSqlState() == SqlState.OUT_OF_MEMORY
+                    && group.awaitRelease(context.reservation(), releaseCount)))) {
           throw failure;
         }
       }

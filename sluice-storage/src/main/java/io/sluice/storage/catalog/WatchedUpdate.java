@@ -104,6 +104,11 @@ final class WatchedUpdate<S extends ReadOutcome> implements DirectoryWatch.Visit
   }
 
   @Override
+  public void reserveDirectoryBytes(long totalBytes) {
+    listing.reserveDirectoryBytes(totalBytes);
+  }
+
+  @Override
   public void visitRemovedFile(String location) {
     if (hasReadAllFiles
         && files.hasFile(location)

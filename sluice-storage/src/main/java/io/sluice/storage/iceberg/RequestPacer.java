@@ -21,12 +21,22 @@ final class RequestPacer {
   private static final Duration DECREASE_INTERVAL = Duration.ofSeconds(1);
 
   private static final double MIN_REQUESTS_PER_SECOND = 2;
+
+  /** While a server accepts nothing, requests serve only to notice its return. */
+  private static final double OUTAGE_REQUESTS_PER_SECOND = 1;
+
   private static final double DECREASE_FACTOR = 0.8;
 
   /** Each success adds this to the rate, which thus grows by 5% a second while requests wait. */
   private static final double PROBING_INCREMENT = 0.05;
 
-  /** A server that has refused every request has shown no limit, so the rate recovers quickly. */
+  /**
+   * A server shows a limit by throttling again within this time, and accepting requests in between.
+   * A first refusal may follow idle time, whose few successes say nothing about a limit.
+   */
+  private static final Duration LIMIT_LIFETIME = Duration.ofSeconds(8);
+
+  /** Without a known limit, the rate recovers quickly. */
   private static final double RECOVERY_INCREMENT = 2;
 
   private final LongSupplier clock;
@@ -44,20 +54,20 @@ final class RequestPacer {
   private double requestsPerSecond = Double.POSITIVE_INFINITY;
 
   @GuardedBy("this")
-  private double rateIncrement;
+  private boolean hasLimit;
+
+  @GuardedBy("this")
+  private long lastDecreaseNanos;
 
   @GuardedBy("this")
   private long lastStartNanos;
-
-  @GuardedBy("this")
-  private long nextDecreaseNanos;
 
   /** Creates a pacer whose {@code clock} and {@code sleeper} use nanoseconds. */
   RequestPacer(LongSupplier clock, LongConsumer sleeper) {
     this.clock = clock;
     this.sleeper = sleeper;
     this.lastStartNanos = clock.getAsLong();
-    this.nextDecreaseNanos = lastStartNanos;
+    this.lastDecreaseNanos = lastStartNanos - LIMIT_LIFETIME.toNanos();
   }
 
   /** Blocks until the first attempt of a request may start, and returns that time. */
@@ -86,7 +96,7 @@ final class RequestPacer {
   synchronized void recordSuccess() {
     removeOldSuccesses();
     successNanos.add(clock.getAsLong());
-    requestsPerSecond += rateIncrement;
+    requestsPerSecond += hasLimit && hasRecentDecrease() ? PROBING_INCREMENT : RECOVERY_INCREMENT;
   }
 
   /**
@@ -94,15 +104,25 @@ final class RequestPacer {
    * startNanos}.
    */
   synchronized void recordThrottling(long startNanos) {
-    if (startNanos - nextDecreaseNanos >= 0) {
+    if (startNanos - lastDecreaseNanos >= DECREASE_INTERVAL.toNanos()) {
       removeOldSuccesses();
+      boolean hasAccepted =
+          !successNanos.isEmpty() && successNanos.getLast() - lastDecreaseNanos > 0;
       double acceptedRate = (double) successNanos.size() / MEASUREMENT_WINDOW.toSeconds();
       requestsPerSecond =
-          Math.max(
-              MIN_REQUESTS_PER_SECOND, DECREASE_FACTOR * Math.min(requestsPerSecond, acceptedRate));
-      rateIncrement = successNanos.isEmpty() ? RECOVERY_INCREMENT : PROBING_INCREMENT;
-      nextDecreaseNanos = clock.getAsLong() + DECREASE_INTERVAL.toNanos();
+          hasAccepted
+              ? Math.max(
+                  MIN_REQUESTS_PER_SECOND,
+                  DECREASE_FACTOR * Math.min(requestsPerSecond, acceptedRate))
+              : OUTAGE_REQUESTS_PER_SECOND;
+      hasLimit = hasAccepted && hasRecentDecrease();
+      lastDecreaseNanos = clock.getAsLong();
     }
+  }
+
+  @GuardedBy("this")
+  private boolean hasRecentDecrease() {
+    return clock.getAsLong() - lastDecreaseNanos < LIMIT_LIFETIME.toNanos();
   }
 
   /** Returns the remaining delay in nanoseconds, and records a start if it is not positive. */

@@ -20,8 +20,10 @@ import io.sluice.storage.segment.ChunkRead;
 import io.sluice.storage.segment.FileRowSource;
 import io.sluice.storage.segment.RowGroupStream;
 import io.sluice.storage.segment.SegmentKey;
+import io.sluice.storage.source.FilePart;
 import io.sluice.storage.source.RowGroupIndex;
 import io.sluice.storage.source.Shard;
+import io.sluice.storage.store.ObjectStore;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -29,6 +31,7 @@ import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.PrimitiveIterator;
 import java.util.Queue;
 import java.util.Set;
@@ -301,7 +304,10 @@ final class MissResolver {
         .collect(Collectors.toCollection(LinkedHashSet::new));
   }
 
-  /** Gives each load the requests that it satisfies. A tenant without rows belongs to none. */
+  /**
+   * Gives each load the requests that it satisfies. The others, such as those of a tenant without
+   * rows, are looked up again and else streamed.
+   */
   private List<ColdTask> divideMiss(Plan plan, GroupMiss miss) {
     Map<SegmentKey, List<SegmentRequest>> requestsByKey =
         miss.requests().stream()
@@ -309,9 +315,15 @@ final class MissResolver {
     List<ColdTask> tasks = new ArrayList<>();
     for (SegmentLoad load : plan.loads()) {
       GroupMiss part = new GroupMiss(view, pinner);
-      load.keys()
-          .forEach(key -> part.requests().addAll(requestsByKey.getOrDefault(key, List.of())));
+      for (SegmentKey key : load.keys()) {
+        part.requests().addAll(Objects.requireNonNullElse(requestsByKey.remove(key), List.of()));
+      }
       tasks.add(output -> runLoad(load, plan.cause(), part, output));
+    }
+    GroupMiss uncovered = new GroupMiss(view, pinner, new ArrayList<>(), miss.buckets());
+    requestsByKey.values().forEach(uncovered.requests()::addAll);
+    if (!uncovered.listBuckets().isEmpty()) {
+      tasks.add(output -> deliverRuns(uncovered, output));
     }
     return tasks;
   }
@@ -331,7 +343,8 @@ final class MissResolver {
             // Repeating a load whose files do not answer would make each waiter wait for its own
             // timeout.
             if (end.join().orElse(null) instanceof QueryException failure
-                && !view.hasAbsentParts()) {
+                && !view.hasAbsentParts()
+                && !concernsOnlySomeFiles(failure)) {
               throw failure;
             }
             resumeLoad(load, cause, miss, next);
@@ -378,8 +391,8 @@ final class MissResolver {
       return reader.get();
     } catch (QueryException failure) {
       if (view.hasAbsentParts()) {
-        cache.deleteAbsentParts(view);
-      } else if (!BAD_DATA_STATES.contains(failure.getSqlState())) {
+        cache.deleteVanishedParts(view, failure);
+      } else if (!concernsOnlySomeFiles(failure)) {
         throw failure;
       }
       return null;
@@ -387,8 +400,30 @@ final class MissResolver {
   }
 
   private List<ColdTask> planStreams(GroupMiss miss) {
-    GroupView.OpenFiles files = view.openFiles();
+    GroupView.OpenFiles files;
+    try {
+      files = view.openFiles();
+    } catch (QueryException failure) {
+      if (!concernsOnlySomeFiles(failure)) {
+        throw failure;
+      }
+      List<FilePart> parts = view.listParts(false);
+      List<FilePart> neededParts =
+          findRowGroups(miss, group.getTable().getDefinition().indexPartitions(parts)).stream()
+              .mapToObj(parts::get)
+              .toList();
+      if (neededParts.size() == parts.size()) {
+        throw failure;
+      } else if (neededParts.isEmpty()) {
+        return List.of();
+      }
+      files = view.openFiles(neededParts);
+    }
     return planStreams(miss, files, findRowGroups(miss, files.data().getIndex()));
+  }
+
+  private static boolean concernsOnlySomeFiles(QueryException failure) {
+    return BAD_DATA_STATES.contains(failure.getSqlState()) || ObjectStore.isDenial(failure);
   }
 
   private BitSet findRowGroups(GroupMiss miss, RowGroupIndex index) {

@@ -5,6 +5,7 @@ import io.sluice.runtime.error.SqlState;
 import io.sluice.storage.parquet.ParquetField;
 import io.sluice.storage.parquet.ParquetFooter;
 import io.sluice.storage.parquet.RowGroup;
+import io.sluice.storage.store.ObjectStore;
 import io.sluice.storage.store.StoredObject;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Describes what cannot be read of a table's files under one schema. */
 public record DefectFinder(FileBinder binder) {
@@ -36,11 +38,7 @@ public record DefectFinder(FileBinder binder) {
     List<ChunkStatistics> statistics = null;
     for (int index = 0; index < bindings.length; index++) {
       if (bindings[index] instanceof ColumnBinding.Constant constant && constant.defect() != null) {
-        statistics =
-            statistics != null
-                ? statistics
-                : summarizeColumns(
-                    bindings, binder.dropUntrustedStatistics(footers.getFooter(object)));
+        statistics = statistics != null ? statistics : summarizeColumns(bindings, object, footers);
         if (isDeleteKey(overlay, index)) {
           return List.of(
               new FileDefect(
@@ -85,8 +83,8 @@ public record DefectFinder(FileBinder binder) {
 
   /** Reads the columns in which, according to an untrusted writer, a leaf has only NULLs. */
   private FileSchema verifySchema(StoredObject object, FileSchema schema, FooterCache footers) {
-    ParquetFooter footer = footers.getFooter(object);
-    if (binder.trustsWriter(footer)) {
+    ParquetFooter footer = tryReadFooter(object, footers);
+    if (footer == null || binder.trustsWriter(footer)) {
       return schema;
     }
     List<ParquetField.Member> members = schema.root().members();
@@ -110,14 +108,29 @@ public record DefectFinder(FileBinder binder) {
                 && deletes.columnIndexes().contains(columnIndex));
   }
 
-  private static List<ChunkStatistics> summarizeColumns(
-      ColumnBinding[] bindings, ParquetFooter footer) {
+  private static @Nullable ParquetFooter tryReadFooter(StoredObject object, FooterCache footers) {
+    try {
+      return footers.getFooter(object);
+    } catch (QueryException failure) {
+      if (!ObjectStore.isDenial(failure)) {
+        throw failure;
+      }
+      return null;
+    }
+  }
+
+  private List<ChunkStatistics> summarizeColumns(
+      ColumnBinding[] bindings, StoredObject object, FooterCache footers) {
+    ParquetFooter footer = tryReadFooter(object, footers);
     return Arrays.stream(bindings)
         .map(binding ->
             switch (binding) {
               case ColumnBinding.MapEntry _, ColumnBinding.JsonPart _ -> ChunkStatistics.UNKNOWN;
               case ColumnBinding.Constant constant -> describeConstant(constant);
-              case ColumnBinding.Stored stored -> summarizeChunks(stored, footer.rowGroups());
+              case ColumnBinding.Stored stored ->
+                  footer == null
+                      ? ChunkStatistics.UNKNOWN
+                      : summarizeChunks(stored, binder.dropUntrustedStatistics(footer).rowGroups());
             })
         .toList();
   }

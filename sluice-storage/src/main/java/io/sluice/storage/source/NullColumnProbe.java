@@ -53,21 +53,16 @@ public final class NullColumnProbe implements MemoryBudget {
    * Returns the indexes of the leaves of the columns among {@code foldedNames} that have a value
    * that a double cannot hold, although their bounds do not show it. Blocks.
    *
-   * @param hasBounds selects the leaves that have bounds, or else those that lack them
    * @param batchListener runs after each batch of rows
    */
   public static BitSet findExactLeaves(
-      StoredObject object,
-      Set<String> foldedNames,
-      boolean hasBounds,
-      Runnable batchListener,
-      FooterCache footers) {
+      StoredObject object, Set<String> foldedNames, Runnable batchListener, FooterCache footers) {
     ParquetFooter footer = footers.getFooter(object);
     BitSet exactLeaves = new BitSet();
     footer.schema().members().stream()
         .filter(member -> foldedNames.contains(FileSchema.foldName(member.name())))
         .flatMap(member -> member.field().listLeaves().stream())
-        .filter(leaf -> mayExceedDouble(leaf, footer) && hasBounds != lacksBounds(leaf, footer))
+        .filter(leaf -> mayExceedDouble(leaf, footer))
         .forEach(leaf -> {
           FieldProjection values =
               new FieldProjection.Scalar(
@@ -97,13 +92,6 @@ public final class NullColumnProbe implements MemoryBudget {
           }
         });
     return exactLeaves;
-  }
-
-  private static boolean lacksBounds(ParquetField.Primitive leaf, ParquetFooter footer) {
-    return streamChunks(leaf, footer)
-        .anyMatch(chunk ->
-            chunk.nullCount() != chunk.valueCount()
-                && (chunk.min().isNull() || chunk.max().isNull()));
   }
 
   /** Returns whether only a read can tell which other types the column {@code field} fits. */

@@ -2,6 +2,7 @@ package io.sluice.storage.source;
 
 import static java.util.Objects.requireNonNull;
 
+import io.sluice.columnar.Column;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Layout;
@@ -10,6 +11,7 @@ import io.sluice.columnar.order.ValueOrder;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntConsumer;
@@ -126,6 +128,40 @@ public final class RowGroupIndex {
       }
     }
     return new RowGroupIndex(layout, firstRows, retained, summaries);
+  }
+
+  /**
+   * Returns the index of the same rows in {@code next}, which has the row order of {@code
+   * previous}. It has no bounds of a stored column that has changed. Returns null if that would
+   * lose partition values.
+   */
+  public @Nullable RowGroupIndex translateIndex(TableDefinition previous, TableDefinition next) {
+    List<Column> columns = next.getLayout().columns();
+    Map<Long, Integer> indexesById = new HashMap<>();
+    Map<String, Integer> indexesByName = new HashMap<>();
+    for (int index = 0; index < bounds.length; index++) {
+      indexesById.put(previous.computeColumnId(layout.getColumn(index)), index);
+      indexesByName.put(FileSchema.foldName(layout.getColumn(index).name()), index);
+    }
+    @Nullable ColumnBounds[] nextBounds = new ColumnBounds[columns.size()];
+    ColumnSummary[] nextSummaries = new ColumnSummary[columns.size()];
+    for (int index = 0; index < columns.size(); index++) {
+      Column column = columns.get(index);
+      if (indexesById.get(next.computeColumnId(column)) instanceof Integer same) {
+        nextBounds[index] = bounds[same];
+        nextSummaries[index] = summaries[same];
+      } else if (indexesByName.get(FileSchema.foldName(column.name())) instanceof Integer changed) {
+        ColumnBounds known = summaries[changed].bounds();
+        if (known.isKnown(0) && !known.needsVerification(0)) {
+          return null;
+        }
+        nextSummaries[index] = summaries[changed].withoutBounds(column.type());
+      } else {
+        nextSummaries[index] =
+            ColumnSummary.describeAbsentColumn(column.type(), getRowCount(), next.hasFieldIds());
+      }
+    }
+    return new RowGroupIndex(next.getLayout(), firstRows, nextBounds, nextSummaries);
   }
 
   public TableLayout getLayout() {

@@ -10,6 +10,7 @@ import io.sluice.columnar.BatchCodec;
 import io.sluice.columnar.Column;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.VectorHasher;
+import io.sluice.runtime.error.QueryException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
@@ -168,6 +169,11 @@ public final class TableDefinition {
     return new FilePart(partId, partId, batch.getRowCount(), encoded.array());
   }
 
+  /** Returns whether a new name can stand for stored values or a default, and not only for NULL. */
+  boolean hasFieldIds() {
+    return binder != null && !binder.identities().isEmpty();
+  }
+
   public boolean isRemote(FooterCache footers) {
     return binder != null && footers.getStore().isRemote(binder.location());
   }
@@ -191,6 +197,29 @@ public final class TableDefinition {
       footers.recordPart(ranges.get(index).object(), parts.get(index).id());
     }
     return data;
+  }
+
+  /** Returns an index that has only the partition values of {@code parts}, and reads no footer. */
+  public RowGroupIndex indexPartitions(List<FilePart> parts) {
+    List<Map<Integer, ColumnBinding.Constant>> partitions =
+        parts.stream()
+            .map(this::decodeRange)
+            .map(range -> requireNonNull(binder).bindPartitions(range.object(), range.overlay()))
+            .toList();
+    return new RowGroupIndex(
+        layout,
+        parts.stream().mapToInt(FilePart::rowCount).toArray(),
+        (part, column) ->
+            partitions.get(part).get(column) instanceof ColumnBinding.Constant constant
+                    && constant.defect() == null
+                ? ChunkStatistics.describeConstant(constant.value(), parts.get(part).rowCount())
+                : ChunkStatistics.UNKNOWN);
+  }
+
+  /** Returns whether {@code failure} names the file of {@code part}. */
+  public boolean concernsPart(QueryException failure, FilePart part) {
+    return binder != null
+        && failure.getMessage().contains('"' + decodeRange(part).object().location() + '"');
   }
 
   /** Returns the rows that its delete files remove from each of {@code parts}. Blocks. */

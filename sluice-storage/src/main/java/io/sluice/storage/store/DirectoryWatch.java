@@ -64,6 +64,7 @@ public final class DirectoryWatch implements AutoCloseable {
 
   private @Nullable PathComponents rootComponents;
   private long scannedEntryCount;
+  private long directoryBytes;
   private boolean isRootMissing;
 
   /** Receives a file again after each change, and possibly without one. */
@@ -225,6 +226,7 @@ public final class DirectoryWatch implements AutoCloseable {
 
   private void forgetDirectory(String location, int watchDescriptor) {
     visitor.visitRemovedDirectory(location);
+    directoryBytes -= LocalListing.estimateDirectoryBytes(location);
     if (directoriesByWatch.get(watchDescriptor) instanceof List<String> locations) {
       locations.remove(location);
     }
@@ -246,6 +248,8 @@ public final class DirectoryWatch implements AutoCloseable {
     }
     checkName(location);
     if (status.isDirectory()) {
+      directoryBytes += LocalListing.estimateDirectoryBytes(location);
+      visitor.reserveDirectoryBytes(directoryBytes);
       directories.add(status);
     } else if (status.isRegularFile() || status.isDanglingLink()) {
       LocalListing.visitFile(volume, visitor, status, ListingPass.UNKNOWN_TIME);

@@ -24,6 +24,9 @@ public interface ListingVisitor {
   /** Receives a hidden file or directory, at least once. Its content is not listed. */
   default void visitHidden(String location) {}
 
+  /** Receives the memory that the listing needs for its directories, before it grows. May throw. */
+  default void reserveDirectoryBytes(long totalBytes) {}
+
   /** Receives an entry that was removed while it was being listed. */
   default void visitVanished(String location) {}
 

@@ -1,5 +1,6 @@
 package io.sluice.storage.store;
 
+import io.netty.buffer.ByteBufUtil;
 import io.sluice.runtime.io.Clock;
 import io.sluice.storage.store.ListingPass.Change;
 import java.io.IOException;
@@ -38,6 +39,9 @@ final class LocalListing {
   /** Linux stamps files with a clock that lags by up to this time. */
   private static final Duration CLOCK_TICK = Duration.ofMillis(10);
 
+  /** A directory's status, path and entries in the maps of a pass or a watch. */
+  private static final int BYTES_PER_DIRECTORY = 448;
+
   private final LocalVolume volume;
   private final Path root;
   private final @Nullable Tree previous;
@@ -45,9 +49,11 @@ final class LocalListing {
   private final long startNanos = getEpochNanos() - CLOCK_TICK.toNanos();
   private final List<Directory> directories = new ArrayList<>();
   private Change change = Change.NONE_KNOWN;
+  private long directoryBytes;
 
   /** The directories of a finished pass. */
-  record Tree(Map<Path, Directory> directoriesByPath, long startNanos, long endNanos)
+  record Tree(
+      Map<Path, Directory> directoriesByPath, long startNanos, long endNanos, long byteCount)
       implements ListingPass.Continuation {}
 
   /** A directory with its status from before its entries were read. */
@@ -106,11 +112,16 @@ final class LocalListing {
     }
     Map<Path, Directory> directoriesByPath = HashMap.newHashMap(directories.size());
     directories.forEach(directory -> directoriesByPath.put(directory.status.path(), directory));
-    Tree tree = new Tree(directoriesByPath, startNanos, getEpochNanos());
+    Tree tree = new Tree(directoriesByPath, startNanos, getEpochNanos(), directoryBytes);
     // A file server stamps files with its own clock.
     return volume.isNetwork()
         ? new ListingPass(change, ListingPass.UNKNOWN_TIME, ListingPass.UNKNOWN_TIME, tree)
         : new ListingPass(change, startNanos, tree.endNanos(), tree);
+  }
+
+  /** A path has its bytes and its string. */
+  static long estimateDirectoryBytes(String location) {
+    return BYTES_PER_DIRECTORY + 2L * ByteBufUtil.utf8Bytes(location);
   }
 
   /** File times come from the operating system's clock. */
@@ -186,6 +197,8 @@ final class LocalListing {
     if (status == null) {
       visitor.visitVanished(location);
     } else if (status.isDirectory()) {
+      directoryBytes += estimateDirectoryBytes(location);
+      visitor.reserveDirectoryBytes(directoryBytes + (previous == null ? 0 : previous.byteCount()));
       parent.subdirectories.add(entry.path());
       Directory child =
           new Directory(status, parent.status, Math.max(parent.arrivalNanos, findArrival(status)));

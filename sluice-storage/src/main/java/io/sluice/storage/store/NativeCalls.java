@@ -13,6 +13,7 @@ import java.lang.invoke.MethodHandle;
 /** Calls of Linux's C library. The first argument of each receives its {@code errno}. */
 final class NativeCalls {
   static final int ENOENT = 2;
+  static final int EACCES = 13;
   static final int EWOULDBLOCK = 11;
   static final int CLOSE_ON_EXEC = 0x8_0000;
 

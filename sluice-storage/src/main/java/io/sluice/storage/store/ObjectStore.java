@@ -2,9 +2,11 @@ package io.sluice.storage.store;
 
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
+import java.nio.file.AccessDeniedException;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /**
  * A source of immutable objects. Thread-safe. Failures are {@link QueryException}s that name the
@@ -93,6 +95,14 @@ public interface ObjectStore {
   static QueryException createIoError(String location, Exception cause) {
     return new QueryException(
         SqlState.IO_ERROR, "could not read \"%s\": %s".formatted(location, cause), cause);
+  }
+
+  /** Returns whether the store has refused to read one object, as it does for an archived one. */
+  static boolean isDenial(QueryException failure) {
+    return failure.getSqlState() == SqlState.IO_ERROR
+        && (failure.getCause() instanceof AccessDeniedException
+            || (failure.getCause() instanceof S3Exception response
+                && S3ObjectStore.isAccessDenied(response)));
   }
 
   static QueryException createAccessError(String location, Exception cause) {

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -46,6 +47,9 @@ final class PathDescriptor implements AutoCloseable {
         int errorNumber = NativeCalls.getErrorNumber(callState);
         if (errorNumber == NativeCalls.EWOULDBLOCK) {
           throw new LeaseException();
+        } else if (errorNumber == NativeCalls.EACCES) {
+          throw new AccessDeniedException(
+              path.toString(), null, NativeCalls.describeError(errorNumber));
         }
         throw errorNumber == NativeCalls.ENOENT
             ? new NoSuchFileException(path.toString())

@@ -33,6 +33,7 @@ import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
+import software.amazon.awssdk.services.s3.model.EncodingType;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
@@ -236,7 +237,10 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
     return pages;
   }
 
-  /** The SDK accepts a reply without a body, which would look like an empty prefix. */
+  /**
+   * XML cannot hold every character of a key, so the server encodes them and the SDK decodes them.
+   * The SDK accepts a reply without a body, which would look like an empty prefix.
+   */
   private ListObjectsV2Response listPage(String location, ListObjectsV2Request request) {
     try {
       ListObjectsV2Response page =
@@ -245,7 +249,10 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
               null,
               identity ->
                   client.listObjectsV2(
-                      request.toBuilder().overrideConfiguration(identity).build()));
+                      request.toBuilder()
+                          .encodingType(EncodingType.URL)
+                          .overrideConfiguration(identity)
+                          .build()));
       if ((page.isTruncated() == null
               && page.name() == null
               && !page.hasContents()
@@ -265,7 +272,7 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
     }
   }
 
-  private static boolean isAccessDenied(S3Exception failure) {
+  static boolean isAccessDenied(S3Exception failure) {
     return failure.statusCode() == UNAUTHORIZED
         || (failure.statusCode() == HttpStatusCode.FORBIDDEN
             && !"RequestTimeTooSkewed".equals(failure.awsErrorDetails().errorCode()));

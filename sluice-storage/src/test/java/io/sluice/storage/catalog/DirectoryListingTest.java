@@ -240,7 +240,8 @@ class DirectoryListingTest extends CatalogFixture implements ObjectStore {
     for (int index = 0; index < FILE_COUNT; index++) {
       addFile();
     }
-    FileReservation reservation = new FileReservation("/t", worker.getPool());
+    FileReservation reservation =
+        new FileReservation("/t", worker.getPool(), new ReservationGroup());
     DirectoryListing<Outcome> listing =
         new DirectoryListing<>(
             new TableContext("/t", "tenant_id", null, null, worker, reservation, null), this);

@@ -72,7 +72,8 @@ class LargeDirectoryListingTest extends CatalogFixture {
   }
 
   private DirectoryListing<Outcome> createListing() {
-    FileReservation reservation = new FileReservation("t", worker.getPool());
+    FileReservation reservation =
+        new FileReservation("t", worker.getPool(), new ReservationGroup());
     return new DirectoryListing<>(
         new TableContext(table.toString(), "tenant_id", null, null, worker, reservation, null),
         store);

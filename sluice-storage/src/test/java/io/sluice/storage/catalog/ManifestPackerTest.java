@@ -38,10 +38,11 @@ class ManifestPackerTest {
   private final ManifestPacker packer =
       new ManifestPacker(
           TableDefinition.defineFileTable(new FileBinder(LAYOUT, "/data/t", List.of())),
-          parts -> {
+          (_, parts) -> {
             openedPartCount += parts.size();
             return INDEX;
-          });
+          },
+          1);
 
   @Test
   void dividesLargeFileIntoManifestsOfOnePart() {

@@ -37,6 +37,36 @@ class SchemaMemoryTest extends CatalogFixture {
     assertThat(refreshAndScan(catalog, "id")).containsExactly("0");
   }
 
+  @Test
+  void leavesMemoryOfRefusedTableToOthers() throws Exception {
+    writeFiles("own%d");
+    worker = new TestWorker(directory.toString(), 8 << 20);
+    RefreshingCatalog catalog = openCatalog();
+    assertFailure(
+        () -> catalog.getSnapshot().selectSplits("t", List.of(), List.of()),
+        SqlState.OUT_OF_MEMORY,
+        "no memory for table");
+    PinnedMemory others = new PinnedMemory(worker.getPool());
+    assertThat(others.tryResize(others.getLimitBytes())).isTrue();
+  }
+
+  @Test
+  void refusesDirectoriesThatDoNotFitUntilTheyLeave() throws Exception {
+    files.writeFile("t/a.parquet", "SELECT 1 AS id");
+    for (int index = 0; index < 8000; index++) {
+      Files.createDirectories(directory.resolve("t/empty/" + "x".repeat(240) + index));
+    }
+    worker = new TestWorker(directory.toString(), 8 << 20);
+    RefreshingCatalog catalog = openCatalog();
+    assertFailure(
+        () -> catalog.getSnapshot().selectSplits("t", List.of(), List.of()),
+        SqlState.OUT_OF_MEMORY,
+        "its directories");
+    Files.move(directory.resolve("t/empty"), directory.resolve(".empty"));
+    assertThat(refreshAndScan(catalog, "id")).containsExactly("1");
+    assertThat(worker.getPool().getQueryBytes()).isZero();
+  }
+
   /** Concurrent reads also reach this state if the first file in the listing is parsed last. */
   @Test
   void releasesSchemaOfRefreshInWhichNoReadSucceeded() throws Exception {

@@ -28,11 +28,19 @@ class TableTrackerTest extends CatalogFixture {
     tracker =
         new TableTracker(
             "t",
-            new TableContext("t", "tenant_id", timeColumn, null, worker, null, builder),
-            () -> {
-              refreshAction.run();
-              return state;
-            },
+            new TableContext(
+                "t",
+                "tenant_id",
+                timeColumn,
+                null,
+                worker,
+                new FileReservation("t", worker.getPool(), new ReservationGroup()),
+                builder),
+            () ->
+                () -> {
+                  refreshAction.run();
+                  return state;
+                },
             () -> {},
             () -> pausedNanos);
   }

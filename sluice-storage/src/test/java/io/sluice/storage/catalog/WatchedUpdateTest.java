@@ -53,7 +53,7 @@ class WatchedUpdateTest extends CatalogFixture {
                 null,
                 null,
                 worker,
-                new FileReservation("t", worker.getPool()),
+                new FileReservation("t", worker.getPool(), new ReservationGroup()),
                 null),
             new RoutingObjectStore(directory.toString(), null));
     assertThat(updateSizes(_ -> {})).hasSize(FILE_COUNT);

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RequestPacerTest {
@@ -34,6 +35,24 @@ class RequestPacerTest {
     sendRequests(10, 30);
     assertThat(sendRequests(20, 0).throttledCount()).isLessThan(60);
     assertThat(sendRequests(4, Integer.MAX_VALUE).acceptedCount()).isGreaterThan(300);
+  }
+
+  /** The last two successes may be those of concurrent requests, and follow a refusal. */
+  @ParameterizedTest
+  @CsvSource({"1, 0, 4", "2, 0, 4", "2, 2, 11"})
+  void recoversFromOutageThatInterruptsBurst(
+      int outageSeconds, int lateCount, int recoverySeconds) {
+    nowNanos += TimeUnit.SECONDS.toNanos(5);
+    for (int count = 0; count < 4; count++) {
+      pacer.recordSuccess();
+    }
+    pacer.recordThrottling(pacer.awaitFirstAttempt());
+    for (int count = 0; count < lateCount; count++) {
+      nowNanos++;
+      pacer.recordSuccess();
+    }
+    sendRequests(outageSeconds, 0);
+    assertThat(sendRequests(recoverySeconds, Integer.MAX_VALUE).acceptedCount()).isGreaterThan(300);
   }
 
   /** Sends requests that take 1 ms each, of which the server accepts {@code rateLimit} a second. */

@@ -80,6 +80,21 @@ class S3ObjectStoreTest {
   }
 
   @Test
+  void readsKeysThatXmlOrUrlsMustEncode() throws Exception {
+    try (DuckDbFiles files = new DuckDbFiles(directory)) {
+      Path path = files.writeFile("1.parquet", "SELECT 1 AS id");
+      List<String> names = List.of("a\u0001b", "a+b", "a b", "a%41", "ü&<");
+      for (String name : names) {
+        server.putObject("keys/t+ u/" + name + ".parquet", path);
+      }
+      TestWorker worker = createWorker("keys", "test-secret", 1 << 28);
+      TableSnapshot table =
+          worker.getStorage().openCatalog("tenant_id").getSnapshot().findTable("t+ u");
+      assertThat(worker.readTable(table)).hasSameSizeAs(names);
+    }
+  }
+
+  @Test
   void reportsRejectedCredentials() {
     assertThatThrownBy(
             () -> createWorker("scan", "wrong", 1 << 28).getStorage().openCatalog("tenant_id"))

@@ -107,6 +107,12 @@ public final class GroupView {
         deletedRows);
   }
 
+  /** Opens only {@code parts}, which are among those of the view. Blocks. */
+  public OpenFiles openFiles(List<FilePart> parts) {
+    Set<Long> partIds = parts.stream().map(FilePart::id).collect(Collectors.toSet());
+    return new GroupView(group, manifest, partIds::contains, ownDeletes).openFiles();
+  }
+
   /** Returns the mask of those of the group's {@code rows} that the view excludes, if any. */
   public @Nullable RowMask maskRows(SourceRows rows) {
     return excludedRows.isEmpty() ? null : RowMask.maskRows(rows, excludedRows);
