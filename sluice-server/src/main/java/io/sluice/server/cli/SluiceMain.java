@@ -8,6 +8,8 @@ import io.sluice.server.config.Durations;
 import io.sluice.server.config.OptionSources;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.function.Function;
@@ -83,10 +85,14 @@ public final class SluiceMain {
           return 1;
         })
         .setExecutionExceptionHandler((exception, command, _) -> {
-          if (!(exception instanceof ConfigurationException)) {
-            throw exception;
-          }
-          command.getErr().println("sluice: " + exception.getMessage());
+          String message =
+              switch (exception) {
+                case ConfigurationException e -> e.getMessage();
+                case IOException e -> "I/O error: " + e;
+                case UncheckedIOException e -> "I/O error: " + e.getCause();
+                default -> throw exception;
+              };
+          command.getErr().println("sluice: " + message);
           return 1;
         });
   }

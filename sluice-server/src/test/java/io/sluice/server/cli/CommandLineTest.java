@@ -52,6 +52,19 @@ class CommandLineTest {
   }
 
   @Test
+  void reportsIoErrorWithoutStackTrace() throws IOException {
+    Path data = Files.createDirectory(directory.resolve("data"));
+    Path stateDirectory = Files.createFile(directory.resolve("file")).resolve("state");
+    CommandResult result =
+        runCommand("cluster", "start", "--data=" + data, "--state-directory=" + stateDirectory);
+    assertThat(result.exitStatus()).isOne();
+    assertThat(result.errorOutput())
+        .startsWith("sluice: I/O error: ")
+        .contains(stateDirectory.toString())
+        .hasLineCount(1);
+  }
+
+  @Test
   void printsVerifiedResults() {
     try (TestServer server = new TestServer(_ -> {})) {
       String port = "--http-port=" + server.getHttpPort();
