@@ -15,4 +15,5 @@ await openConsole(executablePath, url, createOptions(password), async (page) => 
   assert.equal(await page.isVisible("#nodes"), false);
   await page.click("#run");
   await page.locator("#tenants tbody tr:only-child a", { hasText: /^1$/ }).waitFor();
+  assert.match(await page.textContent("#tenant-period"), /including service users/);
 });

@@ -130,7 +130,7 @@ async function checkRunawayQueries(page) {
   const link = rows.first().getByRole("link");
   const queryId = await link.innerText();
   await link.click();
-  const usage = page.locator("#stages .usage", { hasText: /[1-9][\d.]* m?s CPU/ });
+  const usage = page.locator("#stages .usage", { hasText: /ran [1-9][\d.]* m?s/ });
   await page.locator("#detail-summary", { hasText: queryId }).waitFor();
   await usage.first().waitFor();
   await page.locator("#stages .operator", { hasText: /^Filter[1-9]/ }).waitFor();

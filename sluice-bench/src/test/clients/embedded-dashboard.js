@@ -80,6 +80,13 @@ try {
   await page.locator("#chart:not(:empty)").waitFor();
   assert.equal(await page.textContent("#chart"), "DE5000US5000");
 
+  await page.route("**/sluice-token", (route) => route.fulfill({ status: 503 }), { times: 1 });
+  await page.reload();
+  await page.locator("#chart", { hasText: "the token request failed with HTTP status 503" }).waitFor();
+  await page.route("**/sluice-token", (route) => route.fulfill({ json: { url, token: createToken({ tenant: "999" }) } }), { times: 1 });
+  await page.reload();
+  await page.locator("#chart", { hasText: "No events" }).waitFor();
+
   await publishKey(secondKey);
   await assert.rejects(client.query(TENANT_SQL), { code: "28000" });
   await page.reload();

@@ -1,4 +1,5 @@
 // Shows the cluster's health, nodes and tenants.
+import { describeFailures } from "./charts.js";
 import { CounterRates } from "./counter-rates.js";
 import { createElement, createProgressBar, formatBytes, formatCount, formatMillis, formatQuantity, formatTime, showText } from "./elements.js";
 import { createLink } from "./links.js";
@@ -56,7 +57,9 @@ export function showCluster(status) {
   nodeTable.showItems(nodes);
   tenantTable.showItems(status.tenants);
   showText("node-count", `${nodes.filter(isActive).length} of ${nodes.length} active`);
-  showText("tenant-period", `most CPU time in the last ${status.tenant_window_seconds} s`);
+  // Only a tenant-bound user gets no totals. Its row has the usage to which the tenant's limits apply.
+  const tenantScope = status.totals ? "most CPU time" : "usage of all the tenant's sessions, including service users',";
+  showText("tenant-period", `${tenantScope} in the last ${status.tenant_window_seconds} s`);
 
   const workerCount = nodes.filter((node) => isActive(node) && node.role !== "coordinator").length;
   const listWorkers = (predicate) => nodes.filter((node) => node.role === "worker" && predicate(node)).map((node) => node.node_id);
@@ -67,6 +70,7 @@ export function showCluster(status) {
     ...describeProblem("Not responding:", listWorkers((node) => node.state === "suspected")),
     ...describeProblem("Slow:", listWorkers((node) => node.slow_resource)),
     ...describeProblem("Table errors (see system.tables):", Object.keys(status.table_errors)),
+    ...describeFailures(),
   ];
   const coordinatorCount = Object.keys(status.coordinator_totals).length;
   const summary = status.totals ? `${formatQuantity(coordinatorCount, "coordinator")} and ${formatQuantity(workerCount, "worker")} active` : "";

@@ -68,7 +68,7 @@ form.addEventListener("input", () => {
   typingTimer = setTimeout(refreshStatus, TYPING_DELAY_MILLIS);
 });
 main.addEventListener("click", (event) => {
-  if (!event.target.matches("a") || event.ctrlKey || event.metaKey || event.shiftKey) return;
+  if (!event.target.matches("a[data-parameter]") || event.ctrlKey || event.metaKey || event.shiftKey) return;
   event.preventDefault();
   history.pushState(null, "", createQueryString({ [event.target.dataset.parameter]: event.target.textContent }));
   applyUrl();

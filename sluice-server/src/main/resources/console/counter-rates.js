@@ -3,6 +3,9 @@
 /** Counters change with a node's heartbeats, so a rate needs several of them. */
 const WINDOW_MILLIS = 5000;
 
+/** An older sample is from before an outage or a time in which the tab was hidden. */
+const MAX_SAMPLE_AGE_MILLIS = 2 * WINDOW_MILLIS;
+
 export class CounterRates {
   #counters;
 
@@ -20,6 +23,7 @@ export class CounterRates {
    */
   addRates(nodes) {
     const time = performance.now();
+    this.#samples = this.#samples.filter((sample) => time - sample.time <= MAX_SAMPLE_AGE_MILLIS);
     while (this.#samples.length > 1 && time - this.#samples[1].time >= WINDOW_MILLIS) this.#samples.shift();
     const oldest = this.#samples[0];
     this.#samples.push({ time, nodesById: new Map(nodes.map((node) => [node.node_id, node])) });

@@ -3,6 +3,11 @@ import { resolveUrl } from "./api.js";
 import { createElement, createHeader, createRow, formatCount, formatMillis, formatQuantity } from "./elements.js";
 
 const MAX_SHOWN_ROW_COUNT = 1000;
+const CELLS_PER_PAGE = 10_000;
+
+/** These rows overflow the viewport, which can then be scrolled. */
+const MIN_PAGE_ROW_COUNT = 10;
+
 const MAX_CELL_LENGTH = 300;
 const MAX_CONTEXT_LENGTH = 60;
 const NUMERIC_TYPE = /^(smallint|integer|bigint|real|double precision|numeric\(.*\))$/;
@@ -84,7 +89,16 @@ function showRows(columns, rows) {
     className: NUMERIC_TYPE.test(column.type) ? "number" : "",
     render: (row) => (row[index] === null ? createElement("span", "muted", "NULL") : renderValue(String(row[index]))),
   }));
-  table.replaceChildren(createHeader(definitions), createElement("tbody", "", ...rows.map((row) => createRow(definitions, row))));
+  // The layout of many cells blocks the page, so a wide result grows as it is scrolled.
+  const body = createElement("tbody", "");
+  const pageRowCount = Math.max(MIN_PAGE_ROW_COUNT, Math.ceil(CELLS_PER_PAGE / Math.max(1, columns.length)));
+  const appendPage = () => body.append(...rows.slice(body.rows.length, body.rows.length + pageRowCount).map((row) => createRow(definitions, row)));
+  appendPage();
+  table.replaceChildren(createHeader(definitions), body);
+  const viewport = table.parentElement;
+  viewport.onscroll = () => {
+    if (body.isConnected && viewport.scrollTop + 2 * viewport.clientHeight >= viewport.scrollHeight) appendPage();
+  };
 }
 
 /** Shortens a long value until it is requested, because its layout blocks the page. @type {(text: string) => Node | string} */

@@ -63,7 +63,7 @@ export function createProgressBar(value, maximum) {
 /** @type {<T>(columns: Column<T>[]) => HTMLElement} */
 export function createHeader(columns) {
   const cells = columns.map(({ title, className, width }) => {
-    const cell = createElement("th", className === "number" ? className : "", title);
+    const cell = createElement("th", className?.match(/\b(number|optional)\b/g)?.join(" ") ?? "", title);
     if (width) cell.style.width = `${width}px`;
     return cell;
   });

@@ -38,13 +38,16 @@ function showQuery(query) {
   // Selected text is not updated, and must not remain from another query.
   if (shownQuery?.query_id !== query.query_id && section.contains(getSelection().anchorNode)) getSelection().empty();
   shownQuery = query;
+  // A tenant-bound user gets no worker ids.
+  const placement = query.worker_ids.length > 0 ? ` on ${formatQuantity(query.worker_ids.length, "worker")}` : "";
   const summary = [
     `user ${query.user}, tenant ${query.tenant}, on ${query.coordinator_id}`,
     `started ${query.start_time.slice(0, 10)} ${formatTime(query.start_time)} UTC`,
     `${formatMillis(query.elapsed_millis)} elapsed`,
     `${formatMillis(query.queued_millis)} queued`,
     formatQuantity(query.attempt_count, "attempt"),
-    ...(query.end_time ? [] : [`${formatBytes(query.memory_bytes)} on ${formatQuantity(query.worker_ids.length, "worker")}`]),
+    ...(query.end_time ? [] : [`${formatBytes(query.memory_bytes)}${placement}`]),
+    ...(query.scanned_row_count === null ? [] : [`${formatQuantity(query.scanned_row_count, "row")} scanned`]),
   ];
   updateChildren(document.getElementById("detail-summary"), `${query.query_id} · `, createElement("output", "status", query.state), ` · ${summary.join(" · ")}`);
   showText("detail-error", query.error_message ? `${query.sqlstate}: ${query.error_message}\n\n` : "");
@@ -78,7 +81,8 @@ function createFigures(stage) {
   const instances = listByReason(stage.instance_counts, (reason, count) => `${count} ${reason === "runnable" ? reason : `waiting for ${reason}`}`);
   const waits = listByReason(stage.wait_millis, (reason, millis) => `${reason} ${formatMillis(millis)}`);
   return [
-    createFigure("usage", `${formatQuantity(stage.output_row_count, "row")} out, ${formatMillis(stage.cpu_millis)} CPU`),
+    // Unlike a query's cpu_millis, a stage's includes the time that its threads waited for a core.
+    createFigure("usage", `${formatQuantity(stage.output_row_count, "row")} out, ran ${formatMillis(stage.cpu_millis)}`),
     createFigure(instances ? "running" : "muted", instances || "Ended"),
     createFigure("muted", waits ? `Waited: ${waits}` : "No waits"),
   ];

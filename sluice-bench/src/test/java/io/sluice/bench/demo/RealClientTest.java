@@ -178,6 +178,11 @@ class RealClientTest {
   }
 
   @Test
+  void showsFailuresAndLargeResultsInConsole() throws Exception {
+    runBrowserScript(cluster, "console-display.js", Stream.of(cluster.getHttpUrl()));
+  }
+
+  @Test
   void showsFaultsInConsoleAndRestartsKilledWorker() throws Exception {
     List<NodeProcess> nodes = cluster.getProcesses().listNodes();
     NodeProcess worker = nodes.getLast();
