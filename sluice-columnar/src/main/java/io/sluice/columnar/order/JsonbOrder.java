@@ -22,7 +22,15 @@ public final class JsonbOrder {
     Cursor rightRoot = new Cursor(right, rightStart, rightEnd);
     // At the top level only, an empty array precedes every other value.
     int order = Boolean.compare(rightRoot.isEmptyArray(), leftRoot.isEmptyArray());
-    return order != 0 ? order : compareValues(leftRoot, rightRoot);
+    if (order == 0) {
+      order = Integer.compare(leftRoot.getTypeRank(), rightRoot.getTypeRank());
+    }
+    // Nothing follows a root, so a long document is not read beyond the items of a short one.
+    return order != 0
+        ? order
+        : leftRoot.isAtContainer()
+            ? compareItems(leftRoot, rightRoot)
+            : compareValues(leftRoot, rightRoot);
   }
 
   /**
@@ -55,7 +63,10 @@ public final class JsonbOrder {
   private static int compareValues(Cursor left, Cursor right) {
     int order = Integer.compare(left.getTypeRank(), right.getTypeRank());
     if (order == 0 && left.isAtContainer()) {
-      return compareItems(left, right);
+      order = compareItems(left, right);
+      left.leaveContainer();
+      right.leaveContainer();
+      return order;
     }
     int leftStart = left.skipValue();
     int rightStart = right.skipValue();
@@ -79,7 +90,10 @@ public final class JsonbOrder {
             right.position - 1);
   }
 
-  /** The container with fewer items comes first. The keys and values of an object alternate. */
+  /**
+   * The container with fewer items comes first. The keys and values of an object alternate. The
+   * cursors stay within their containers.
+   */
   private static int compareItems(Cursor left, Cursor right) {
     left.position++;
     right.position++;
@@ -93,8 +107,6 @@ public final class JsonbOrder {
       }
     }
     int lengthOrder = Boolean.compare(left.findItem(), right.findItem());
-    left.leaveContainer();
-    right.leaveContainer();
     return lengthOrder != 0 ? lengthOrder : order;
   }
 
@@ -102,6 +114,7 @@ public final class JsonbOrder {
   private static final class Cursor {
     final byte[] data;
     final int end;
+    final JsonScanner strings = new JsonScanner();
     int position;
 
     Cursor(byte[] data, int start, int end) {
@@ -152,7 +165,7 @@ public final class JsonbOrder {
         position++;
         leaveContainer();
       } else if (data[start] == '"') {
-        position = JsonScanner.findStringEnd(data, start, end);
+        position = strings.findStringEnd(data, start, end);
       } else {
         do {
           position++;

@@ -137,12 +137,12 @@ public final class JsonScanner {
   }
 
   /**
-   * Returns the position after the string at {@code start}, in a document that ends at {@code end}.
+   * Returns the position after the string at {@code start}, in a document that ends at {@code
+   * documentEnd}.
    */
-  public static int findStringEnd(byte[] data, int start, int end) {
-    JsonScanner scanner = new JsonScanner();
-    scanner.setText(data, end);
-    return scanner.skipString(start);
+  public int findStringEnd(byte[] document, int start, int documentEnd) {
+    setText(document, documentEnd);
+    return skipString(start);
   }
 
   public static boolean hasEscape(byte[] data, int start, int end) {
