@@ -8,6 +8,7 @@ import os
 import re
 import signal
 import urllib.request
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
@@ -53,10 +54,12 @@ def count_precomputed_rows(worker: dict[str, Any]) -> int:
     return int(float(match[1])) if match else 0
 
 
-def wait_for_states(cluster: Cluster) -> list[str]:
-    """Refreshes the query until each worker has precomputed the states of nine tenths of the rows."""
+def wait_for_states(cluster: Cluster, change_table: Callable[[], None] = lambda: None) -> list[str]:
+    """Changes the table, and refreshes the query until each worker has precomputed nine tenths of its rows."""
     workers = cluster.list_nodes("worker")
     expected = [count_precomputed_rows(worker) + 0.9 * ROW_COUNT for worker in workers]
+    # A worker may precompute the new rows at once, so the counts are read first.
+    change_table()
     with cluster.connect() as connection:
 
         def has_states() -> bool:
@@ -96,8 +99,7 @@ def find_violations() -> list[str]:
             violations = wait_for_states(cluster)
             violations += check_refresh(cluster, "a jump of the window", 31)
 
-            write_file(data / "events")
-            violations += wait_for_states(cluster)
+            violations += wait_for_states(cluster, lambda: write_file(data / "events"))
             violations += check_refresh(cluster, "a rewrite", 67)
 
             for index, worker in enumerate(cluster.list_nodes("worker")):

@@ -342,12 +342,12 @@ final class MissResolver {
           next -> {
             // Repeating a load whose files do not answer would make each waiter wait for its own
             // timeout.
-            if (end.join().orElse(null) instanceof QueryException failure
-                && !view.hasAbsentParts()
-                && !concernsOnlySomeFiles(failure)) {
-              throw failure;
+            if (end.join().orElse(null) instanceof QueryException failure) {
+              handleGroupFailure(failure);
+              next.addTasks(planStreams(miss));
+            } else {
+              resumeLoad(load, cause, miss, next);
             }
-            resumeLoad(load, cause, miss, next);
           });
     } else {
       output.addTasks(planStreams(miss));
@@ -390,12 +390,17 @@ final class MissResolver {
     try {
       return reader.get();
     } catch (QueryException failure) {
-      if (view.hasAbsentParts()) {
-        cache.deleteVanishedParts(view, failure);
-      } else if (!concernsOnlySomeFiles(failure)) {
-        throw failure;
-      }
+      handleGroupFailure(failure);
       return null;
+    }
+  }
+
+  /** Throws {@code failure}, unless a stream of only the needed files may avoid it. */
+  private void handleGroupFailure(QueryException failure) {
+    if (view.hasAbsentParts()) {
+      cache.deleteVanishedParts(view, failure);
+    } else if (!concernsOnlySomeFiles(failure)) {
+      throw failure;
     }
   }
 
