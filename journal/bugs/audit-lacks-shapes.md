@@ -13,6 +13,6 @@
 - **Fix.** `StatisticsPolicy` lists types and nestings for each writer. `StatisticsAuditTest` runs in CI on files of 28 releases, with 24 types, up to 11 shapes, four distributions and five patterns of NULLs.
   It requires right statistics, and a file for each accepted shape and each end of a range of releases. Bounds that no audited writer produces, such as those of JSON, are dropped. So are the statistics of parquet-mr's rewriter, which copies other writers' chunks.
   Workers now also check the statistics of list elements, from which the table's types are inferred.
-- **Cost.** A text tenant column of Polars no longer excludes row groups, so a cold tenant reads all of its files. Not timed. Writing the audit's files took 2.5 minutes on four cores, with the tools' installation.
+- **Cost.** A text tenant column of Polars no longer excludes row groups, so a cold tenant reads all of its files. Not timed. `IS NULL` on a member of Arrow's files now reads it, and so fails on a value that the table's type cannot hold. Writing the audit's files took 2.5 minutes on four cores, with the tools' installation.
 - **Limit.** Releases between two audited ones are trusted without a run. Polars 0.19.19 is not in the audit: with pages of 1 kB, it grew to 38 GB without finishing.
 - **Tests.** `StatisticsAuditTest`, which also shows that it finds these four faults, and `FooterParserTest`.

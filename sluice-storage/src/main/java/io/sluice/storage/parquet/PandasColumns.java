@@ -72,11 +72,10 @@ final class PandasColumns {
     }
     if (leaf.type().conversion() == Conversion.INT96_TO_MICROS
         && (fastparquetRelease != null || hasFastparquetChunks)
-        && !numpyType.isEmpty()
         && !numpyType.startsWith("datetime64[ns")) {
       // Every release splits the integers of any unit as if they were nanoseconds.
       return leaf.withUnsupportedFeature(
-          describeAmbiguity(name, "the unit of " + numpyType, "nanoseconds"));
+          describeAmbiguity(name, "the unit of their data frame", "nanoseconds"));
     }
     return mayBeDividedTimestamp(leaf, numpyType)
         ? leaf.withUnsupportedFeature(
@@ -88,10 +87,10 @@ final class PandasColumns {
     TypeKind kind = leaf.getDataType().kind();
     return (kind == TypeKind.TIMESTAMP || kind == TypeKind.TIMESTAMPTZ)
         && leaf.type().conversion() == Conversion.MILLIS_TO_MICROS
-        && (numpyType.startsWith("datetime64[s") || numpyType.equals(CATEGORICAL))
         && (fastparquetRelease == null
             ? hasFastparquetChunks
-            : fastparquetRelease.compareTo(FIRST_DIVIDED_TIMESTAMPS) >= 0
+            : (numpyType.startsWith("datetime64[s") || numpyType.equals(CATEGORICAL))
+                && fastparquetRelease.compareTo(FIRST_DIVIDED_TIMESTAMPS) >= 0
                 && fastparquetRelease.compareTo(FIRST_REPAIRED_TIMESTAMPS) < 0);
   }
 
