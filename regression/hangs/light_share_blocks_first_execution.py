@@ -46,12 +46,14 @@ def find_violations() -> list[str]:
             (data / table).mkdir()
             duckdb.execute(f"""SET enable_progress_bar = false; COPY (SELECT {tenant} AS tenant_id, {format_columns(column_count)}
                 FROM range({row_count}) r(i)) TO '{data}/{table}/a.parquet'""")
+        violations = []
         # Without room for spooled results, the cursors keep their memory until they are aborted.
-        options = ["--workers", "1", "--memory", "256MB", "--max-spill-size", "1MB"]
-        with Cluster(data, *options) as cluster, contextlib.ExitStack() as stack:
-            open_cursors(cluster, stack)
-            print(f"pool_percent={cluster.run_query(POOL_PERCENT_SQL)[0][0]:.1f}")
-            return run_light_query(cluster)
+        for options in ([], ["--max-spill-size", "1MB"]):
+            with Cluster(data, "--workers", "1", "--memory", "256MB", *options) as cluster, contextlib.ExitStack() as stack:
+                open_cursors(cluster, stack)
+                print(f"{options=} pool_percent={cluster.run_query(POOL_PERCENT_SQL)[0][0]:.1f}")
+                violations += [f"{options=}: {violation}" for violation in run_light_query(cluster)]
+        return violations
 
 
 run_check(find_violations)

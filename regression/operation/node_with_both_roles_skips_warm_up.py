@@ -12,7 +12,7 @@ from pathlib import Path
 import duckdb
 import psycopg
 from harness import BASE_PORT, IS_CONTROL, SLUICE, create_temp_directory, run_check, wait_until
-from warm_up_log import read_state_times
+from warm_up_log import MIN_WARM_UP_SECONDS, measure_warm_up, read_state_times
 
 
 def start_node(stack: contextlib.ExitStack, data: Path, index: int, role: str = "both") -> subprocess.Popen:
@@ -44,8 +44,12 @@ def find_violations() -> list[str]:
                 connection.execute(f"SELECT sum(id) FROM events WHERE tenant_id = {index % 20} AND id % 1000 <> {index}")
         nodes[1].terminate()
         nodes[1].wait()
+        start_time = time.monotonic()
         start_node(stack, data, 1, "worker" if IS_CONTROL else "both")
-        assert wait_until(lambda: is_answered(1, "ready"), 240), "the restarted node did not become ready"
+        elapsed_seconds = measure_warm_up(BASE_PORT + 11, start_time, lambda: is_answered(1, "ready"))
+        print(f"{elapsed_seconds=:.1f}")
+        if elapsed_seconds < MIN_WARM_UP_SECONDS:
+            return [f"ready after {elapsed_seconds=:.1f}"]
         ready_time, log = time.time(), data / ".log-1"
         state_times = read_state_times(log)
         has_waited = "COMPILING" in state_times and state_times["READY"] <= ready_time

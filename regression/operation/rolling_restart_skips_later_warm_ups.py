@@ -5,7 +5,7 @@ CONTROL=1 restarts only the first node.
 """
 
 import contextlib
-import socket
+import functools
 import subprocess
 import time
 import urllib.request
@@ -14,7 +14,7 @@ from pathlib import Path
 import duckdb
 import psycopg
 from harness import BASE_PORT, IS_CONTROL, SLUICE, create_temp_directory, run_check, wait_until
-from warm_up_log import read_state_times
+from warm_up_log import MIN_WARM_UP_SECONDS, measure_warm_up, read_state_times
 
 NODE_COUNT = 3
 ADVICE_TIMEOUT_SECONDS = 3
@@ -46,21 +46,6 @@ def run_queries() -> None:
             connection.execute(f"SELECT sum(id) FROM events WHERE tenant_id = {index % 40} AND id % 1000 <> {index}")
 
 
-def is_port_open(port: int) -> bool:
-    with socket.socket() as connection:
-        return connection.connect_ex(("127.0.0.1", port)) == 0
-
-
-def measure_warm_up(index: int, start_time: float) -> float:
-    """Returns an upper bound of the seconds from the opening of a node's internal port to its readiness."""
-    deadline = start_time + 120
-    while (probe_time := time.monotonic()) < deadline and not is_port_open(BASE_PORT + 10 + index):
-        start_time = probe_time
-        time.sleep(0.1)
-    assert wait_until(lambda: read_page(index, "ready"), 240), f"node {index=} did not become ready"
-    return time.monotonic() - start_time
-
-
 def find_violations() -> list[str]:
     with create_temp_directory() as data, contextlib.ExitStack() as stack:
         (data / "events").mkdir()
@@ -75,7 +60,7 @@ def find_violations() -> list[str]:
                 nodes[index].wait()
                 start_time = time.monotonic()
                 nodes[index] = start_node(stack, data, index)
-                elapsed_seconds = measure_warm_up(index, start_time)
+                elapsed_seconds = measure_warm_up(BASE_PORT + 10 + index, start_time, functools.partial(read_page, index, "ready"))
                 ready_time = time.time()
                 state_times = read_state_times(data / f".log-{index}")
                 if state_times["READY"] > ready_time:
@@ -84,7 +69,7 @@ def find_violations() -> list[str]:
                 print(f"{index=} {elapsed_seconds=:.1f} {has_waited=}")
                 if has_waited or elapsed_seconds < ADVICE_TIMEOUT_SECONDS:
                     break
-            if not has_waited:
+            if not has_waited or elapsed_seconds < MIN_WARM_UP_SECONDS:
                 violations.append(f"node {index=} skipped its warm-up, and was ready after {elapsed_seconds=:.1f}")
         return violations
 

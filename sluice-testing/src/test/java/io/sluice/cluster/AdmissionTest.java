@@ -326,6 +326,41 @@ class AdmissionTest {
     assertThat(cluster.getProcess("w0").pool().getQueryBytes()).isLessThan((256L << 20) * 95 / 100);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void idleCursorsKeepAtMostAQuarterOfThePool(int tenantCount) {
+    long poolBytes = 32 << 20;
+    cluster.setResources(poolBytes, 1, 8 << 10).startNodes(1, 1);
+    List<RecordedQuery> cursors =
+        IntStream.range(0, 20)
+            .mapToObj(index -> startStalledQuery("c0", Integer.toString(index % tenantCount)))
+            .toList();
+    cluster.runUntil(() -> cursors.stream().allMatch(query -> query.getChunkCount() > 0));
+    cluster.getSimulation().runFor(Duration.ofSeconds(10));
+
+    MemoryPool pool = cluster.getProcess("w0").pool();
+    assertThat(pool.getPeakBytes()).isGreaterThan(poolBytes / 4);
+    assertThat(pool.getQueryBytes()).isLessThanOrEqualTo(poolBytes / 4);
+    assertThat(cursors).noneMatch(RecordedQuery::hasEnded);
+  }
+
+  @Test
+  void startsHeavyQueriesOnlyUpToTheShareOfTheirPriority() {
+    cluster.setResources(SMALL_POOL_BYTES, 1, 8 << 10).startNodes(1, 1);
+    cluster.runQuery(LIGHT_QUERY + 1, 0);
+    List<RecordedQuery> queries =
+        IntStream.range(0, 40)
+            .mapToObj(_ -> cluster.startQuery("c0", SESSION, HEAVY_QUERY))
+            .toList();
+    cluster.getSimulation().runFor(Duration.ofSeconds(2));
+
+    assertThat(cluster.getProcess("w0").pool().getQueryBytes())
+        .isBetween(SMALL_POOL_BYTES / 8, SMALL_POOL_BYTES / 4);
+    assertThat(queries)
+        .anyMatch(query -> query.getHandle().takeSnapshot().state().equals("queued"));
+    assertThat(cluster.runQuery(LIGHT_QUERY + 2, 0).getRows()).containsExactly("1000");
+  }
+
   @Test
   void runsSeveralShortQueriesOfATenantBesideItsIdleCursors() {
     long poolBytes = 128 << 20;

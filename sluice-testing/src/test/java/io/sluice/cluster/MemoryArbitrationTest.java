@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 /** Light queries beside stalled clients and heavy queries that need several times the pool. */
 class MemoryArbitrationTest {
   private static final long POOL_BYTES = 32 << 20;
-  private static final Duration LIGHT_QUERY_BOUND = Duration.ofSeconds(15);
+  private static final Duration LIGHT_QUERY_BOUND = Duration.ofSeconds(8);
   private static final int MAX_QUERY_COUNT = 40;
 
   /** Joins 1,000 strings of 1 kB, which needs several times its minimum of memory. */
@@ -49,13 +49,16 @@ class MemoryArbitrationTest {
         generate_series(1, row_count::int) AS s (n)\
       """;
 
+  private static final String ORDERED_CURSOR =
+      "SELECT event_id || repeat(label, 60) FROM events ORDER BY 1";
+
   private static final List<String> CURSOR_QUERIES =
       List.of(
           JOIN_CURSOR,
           REPEATABLE_CURSOR,
           LARGE_VALUE_CURSOR,
           "SELECT event_id || repeat(label, 60) FROM events",
-          "SELECT event_id || repeat(label, 60) FROM events ORDER BY 1");
+          ORDERED_CURSOR);
 
   /** Keeps a table of 3 MB, and ends only when it is cancelled. */
   private static final String HEAVY_QUERY =
@@ -157,13 +160,18 @@ class MemoryArbitrationTest {
       assertThat(query.getError()).isNull();
       query.getHandle().cancelQuery(new QueryException(SqlState.QUERY_CANCELED, "test has ended"));
     }
-    if (sumMetric(cluster, "sluice_memory_aborts_total") > 0) {
-      // A spool has exceeded its timeout, and an unordered result may be unable to resume.
-      cursors.forEach(cursor -> readCursor(cluster, cursor));
-      cursors.removeIf(cursor ->
-          cursor.query().getError() instanceof QueryException error
-              && error.getSqlState().isRetryable());
-    }
+    // After a spool has exceeded its timeout, an unordered result may be unable to resume.
+    cursors.forEach(cursor -> readCursor(cluster, cursor));
+    List<Cursor> failedCursors =
+        cursors.stream().filter(cursor -> cursor.query().getError() != null).toList();
+    assertThat(failedCursors)
+        .hasSizeLessThanOrEqualTo((int) sumMetric(cluster, "sluice_memory_aborts_total"))
+        .allSatisfy(cursor -> {
+          assertThat(cursor.sql()).isNotIn(REPEATABLE_CURSOR, ORDERED_CURSOR);
+          assertThat(cursor.query().getError().getSqlState())
+              .isIn(SqlState.SERIALIZATION_FAILURE, SqlState.INSUFFICIENT_RESOURCES);
+        });
+    cursors.removeAll(failedCursors);
     assertResults(cluster, cursors);
   }
 

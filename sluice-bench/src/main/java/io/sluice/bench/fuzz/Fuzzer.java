@@ -131,6 +131,25 @@ public record Fuzzer(
     DuckDb openDatabase(Path dataDirectory, DuckDb.Limits limits) throws IOException, SQLException;
   }
 
+  /** Like {@link #checkLargeQueries}, with fixed {@code statements} whose rows have no order. */
+  public Summary checkStatements(List<String> statements, Consumer<String> reporter)
+      throws IOException, SQLException, InterruptedException, ExecutionException {
+    return checkSeeds(
+        0,
+        statements.size(),
+        index ->
+            new FuzzQuery(
+                statements.get((int) index),
+                List.of(),
+                false,
+                FuzzQuery.Reference.DUCKDB_OR_POSTGRES,
+                "UTC"),
+        true,
+        DuckDb::openMemoryTables,
+        Map.of(),
+        reporter);
+  }
+
   private Summary checkSeeds(
       long firstSeed,
       int queryCount,

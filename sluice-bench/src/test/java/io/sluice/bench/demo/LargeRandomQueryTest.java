@@ -22,6 +22,34 @@ import org.junit.jupiter.api.io.TempDir;
 class LargeRandomQueryTest {
   private static final DuckDb.Limits LIMITS = new DuckDb.Limits(2, "2GB", "2GB");
 
+  private static final String LOOKUP =
+      """
+      SELECT id, k FROM events
+      JOIN (SELECT span_id AS k FROM events WHERE tenant_id = 1 ORDER BY id DESC LIMIT %d) f ON k = span_id
+      WHERE tenant_id = 1\
+      """;
+
+  /**
+   * Each reaches a path that few seeds do: masked sums, which take only four slots with vectors of
+   * 256 bits, the block index, a join of unique groups, and unpacked numerics.
+   */
+  private static final List<String> PATH_STATEMENTS =
+      List.of(
+          "SELECT kind > 3, count(*), sum(kind), sum(id % 100) FROM events WHERE tenant_id = 1 GROUP BY 1",
+          "SELECT tenant_id, count(*), sum(kind), sum(bucket) FROM events WHERE tenant_id = 1 AND id > 10 GROUP BY 1",
+          // The eighth lookup in a column builds its index.
+          LOOKUP.formatted(1),
+          LOOKUP.formatted(2),
+          LOOKUP.formatted(3),
+          LOOKUP.formatted(4),
+          """
+          SELECT t.k, label, sum(n), max(n)
+          FROM (SELECT visitor_id AS k, count(*) AS n FROM events WHERE tenant_id = 1 GROUP BY 1) t
+          LEFT JOIN (SELECT visitor_id AS k, url AS label FROM events WHERE tenant_id = 1 AND id % 6007 = 0) d ON d.k = t.k
+          GROUP BY 1, 2 ORDER BY 3 DESC, 1 NULLS LAST, 2 NULLS LAST LIMIT 100\
+          """,
+          "SELECT kind, max(greatest(bucket, 1000.5) + 1)::numeric(10, 1) FROM events WHERE tenant_id = 1 GROUP BY 1");
+
   @Test
   void matchesDuckDbUnderAMemoryLimit(@TempDir Path directory) throws Exception {
     Path data = directory.resolve("data");
@@ -58,9 +86,14 @@ class LargeRandomQueryTest {
       Fuzzer fuzzer = new Fuzzer(cluster.getJdbcUrl(), data, null, List.of(0, 0), false, 1, LIMITS);
       List<String> reports = Collections.synchronizedList(new ArrayList<>());
 
+      fuzzer.checkCodedAggregations(1, 35, reports::add);
       fuzzer.checkCodedAggregations(81, 28, reports::add);
+      Fuzzer.Summary fixed =
+          new Fuzzer(cluster.getJdbcUrl(), data, null, List.of(0, 0, 0), false, 1, LIMITS)
+              .checkStatements(PATH_STATEMENTS, reports::add);
 
       assertThat(reports).isEmpty();
+      assertThat(fixed.counts()).containsEntry("matches_duckdb", PATH_STATEMENTS.size());
       NodeApi node = new NodeApi(URI.create(cluster.getHttpUrl()), Credentials.NONE);
       for (String path :
           List.of(
@@ -91,7 +124,10 @@ class LargeRandomQueryTest {
               "shared_elements",
               "sorted_extrema",
               "window_prefix_sums",
-              "packed_sort_words")) {
+              "packed_sort_words",
+              "unpacked_numeric_batches",
+              "join_unique_groups",
+              "blocks_skipped_by_index")) {
         assertThat(node.sumMetrics(Set.of("sluice_path_" + path + "_total"))).as(path).isPositive();
       }
     }

@@ -7,8 +7,10 @@ import io.sluice.runtime.io.Clock;
 import io.sluice.runtime.io.EventLoop;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -363,6 +365,22 @@ public final class MemoryArbitrator {
           new Candidate(
               request, priority, isUrgent, usage.countCompetingBytes(priority, owner.getTenant())));
     }
+    candidates.sort(GRANT_ORDER);
+    // What a tenant is about to be granted counts too, or one round would serve its whole backlog.
+    Map<Map.Entry<MemoryPriority, String>, Long> earlierBytes = new HashMap<>();
+    candidates.replaceAll(candidate -> {
+      MemoryRequest<?> request = candidate.request();
+      var key = Map.entry(candidate.priority(), request.query.getOwner().getTenant());
+      long addedBytes = earlierBytes.getOrDefault(key, 0L);
+      if (!(request instanceof MemoryRequest.Admission)) {
+        earlierBytes.put(key, addedBytes + usage.computeCharge(request.getBytes()));
+      }
+      return new Candidate(
+          request,
+          candidate.priority(),
+          candidate.isUrgent(),
+          candidate.tenantBytes() + addedBytes);
+    });
     candidates.sort(GRANT_ORDER);
     return candidates;
   }

@@ -102,7 +102,8 @@ final class UsageSnapshot {
             <= admissionLimitBytes / (tenantCount + 1);
   }
 
-  private long computeCharge(long bytes) {
+  /** Returns how many of an attempt's {@code bytes} count toward its tenant and its priority. */
+  long computeCharge(long bytes) {
     return Math.min(bytes, admissionLimitBytes / MIN_CONCURRENCY);
   }
 

@@ -323,17 +323,17 @@ class MemoryArbitratorTest {
         Stream.generate(() -> new TestAttempt("busy", MemoryPriority.LIGHT, 0)).limit(5).toList();
     TestAttempt otherTenant = new TestAttempt("other", MemoryPriority.LIGHT, 0);
     holder.account.reserve(90 * MEBIBYTE);
+    holder.account.markSpillable(() -> {});
     List<CompletableFuture<MemoryGrant>> backlogGrants =
         backlog.stream().map(attempt -> attempt.requestGrant(40)).toList();
     CompletableFuture<MemoryGrant> otherGrant = otherTenant.requestGrant(40);
     assertThat(otherGrant).isNotDone();
+    assertThat(holder.account.isSpillRequested()).isTrue();
 
     holder.endAttempt();
-    backlogGrants.getFirst().resultNow().close();
-    backlog.getFirst().endAttempt();
 
     assertThat(otherGrant).isCompleted();
-    assertThat(backlogGrants).filteredOn(CompletableFuture::isDone).hasSize(2);
+    assertThat(backlogGrants).filteredOn(CompletableFuture::isDone).hasSize(1);
   }
 
   @Test
