@@ -89,6 +89,7 @@ public final class ClusterNode implements AutoCloseable {
 
     EventLoop eventLoop = eventLoops.chooseEventLoop();
     pool = new MemoryPool(config.poolBytes(), Clock.SYSTEM, eventLoop);
+    pool.startHeapGuard();
     Storage storage = new Storage(config.storage(), pool, Clock.SYSTEM, ioExecutor, eventLoop);
     closeActions.push(storage::close);
     Executor backgroundExecutor = action -> ioExecutor.execute(null, action);

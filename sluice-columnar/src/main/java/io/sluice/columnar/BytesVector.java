@@ -2,6 +2,7 @@ package io.sluice.columnar;
 
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
+import io.sluice.runtime.memory.AllocationMeter;
 import io.sluice.runtime.memory.HeapRegions;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -285,7 +286,7 @@ public final class BytesVector extends FlatVector {
             (int) byteCount,
             (int) (HeapRegions.measureArray(capacity) - HeapRegions.measureArray(data.length)));
       }
-      data = Arrays.copyOf(data, capacity);
+      data = AllocationMeter.growArray(data, capacity);
     }
     return data;
   }

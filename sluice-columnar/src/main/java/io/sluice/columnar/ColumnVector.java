@@ -1,5 +1,7 @@
 package io.sluice.columnar;
 
+import io.sluice.runtime.memory.AllocationMeter;
+
 /**
  * The values of one column for a run of rows. A vector is not thread-safe; only its producer may
  * modify it.
@@ -40,6 +42,7 @@ public abstract sealed class ColumnVector permits FlatVector, DictionaryVector {
    * Returns a capacity of at least {@code required} that makes repeated growth amortized linear.
    */
   static int growCapacity(int capacity, int required) {
+    AllocationMeter.checkGrowth((long) Long.BYTES * required);
     return Math.max(required, (int) Math.min(2L * capacity, Integer.MAX_VALUE - 8));
   }
 }

@@ -16,6 +16,7 @@ import io.sluice.function.kernel.Invocation;
 import io.sluice.plan.Expression;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
+import io.sluice.runtime.memory.AllocationMeter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -55,6 +56,9 @@ public final class EvaluationContext implements CallBudget {
 
   /** The work after which no further call starts, if the step cannot end early. */
   private static final long MAX_UNDIVIDED_WORK = 20_000_000;
+
+  /** The work between two checks of the heap. */
+  private static final long HEAP_CHECK_WORK = 1 << 14;
 
   private final List<Value> parameters;
   private final FormatSettings formatSettings;
@@ -167,7 +171,11 @@ public final class EvaluationContext implements CallBudget {
 
   @Override
   public void chargeWork(long stepCount) {
+    boolean isCheckDue = (stepWork + stepCount) / HEAP_CHECK_WORK != stepWork / HEAP_CHECK_WORK;
     stepWork += stepCount;
+    if (isCheckDue) {
+      AllocationMeter.checkStep();
+    }
     if (stepWork > MAX_STEP_WORK && !tryExtendStep()) {
       checkWork(MAX_STEP_WORK);
     }

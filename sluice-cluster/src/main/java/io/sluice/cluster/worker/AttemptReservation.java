@@ -3,6 +3,7 @@ package io.sluice.cluster.worker;
 import io.sluice.cluster.config.NodeRuntime;
 import io.sluice.cluster.protocol.DeliveryMessage;
 import io.sluice.cluster.protocol.ResourceDemand;
+import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.io.Clock;
 import io.sluice.runtime.memory.MemoryOwner;
 import io.sluice.runtime.memory.MemoryPriority;
@@ -194,6 +195,13 @@ final class AttemptReservation implements Reservation, MemoryOwner {
   public void abortAttempt() {
     if (attempt instanceof WorkerAttempt started) {
       started.abortAttempt();
+    }
+  }
+
+  @Override
+  public void failAttempt(QueryException failure) {
+    if (attempt instanceof WorkerAttempt started) {
+      started.failAttempt(failure);
     }
   }
 

@@ -5,9 +5,9 @@ import io.sluice.columnar.LittleEndian;
 import io.sluice.columnar.decimal.Decimals;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
+import io.sluice.runtime.memory.AllocationMeter;
 import io.sluice.runtime.memory.HeapRegions;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** A growable buffer of UTF-8 bytes. */
@@ -178,6 +178,6 @@ public final class TextBuffer {
           (int) capacity,
           (int) (HeapRegions.measureArray(newLength) - HeapRegions.measureArray(bytes.length)));
     }
-    bytes = Arrays.copyOf(bytes, newLength);
+    bytes = AllocationMeter.growArray(bytes, newLength);
   }
 }

@@ -4,6 +4,7 @@ import io.sluice.columnar.Batch;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.runtime.io.Clock;
+import io.sluice.runtime.memory.AllocationMeter;
 import io.sluice.runtime.memory.MemoryAccount;
 import io.sluice.runtime.scheduler.Quantum;
 import io.sluice.runtime.scheduler.StepCancellation;
@@ -181,10 +182,12 @@ public final class Driver implements Task, OperatorContext {
     }
     waitReason = null;
     QueryException failure = null;
+    AllocationMeter meter = AllocationMeter.startRun(query.getMemory());
     try {
       openOperators();
+      meter.enableChecks();
       TaskStatus status =
-          StepCancellation.runSteps(() -> cancelled, () -> advanceOperators(quantum));
+          StepCancellation.runSteps(() -> cancelled, () -> advanceOperators(quantum, meter));
       if (status != TaskStatus.FINISHED) {
         return status;
       }
@@ -193,6 +196,8 @@ public final class Driver implements Task, OperatorContext {
       failure = QueryException.wrapFailure(exception);
       // An instance is also cancelled when a LIMIT no longer needs it, and its query continues.
       failure = cancelled && failure.getSqlState() == SqlState.QUERY_CANCELED ? null : failure;
+    } finally {
+      meter.finishRun();
     }
     scanFilters = null;
     splitters = null;
@@ -222,7 +227,7 @@ public final class Driver implements Task, OperatorContext {
     }
   }
 
-  private TaskStatus advanceOperators(Quantum quantum) {
+  private TaskStatus advanceOperators(Quantum quantum, AllocationMeter meter) {
     if (remainingLongRunCount > 0) {
       if (!query.getTaskGroup().tryStartLongStep() && !cancelled) {
         return TaskStatus.YIELDED;
@@ -239,6 +244,10 @@ public final class Driver implements Task, OperatorContext {
               : waitsForMemory(position) ? blockOn(WaitReason.MEMORY) : operator.advance();
       if (profile != null) {
         profile.recordTime(position);
+      }
+      if (status != OperatorStatus.NEEDS_INPUT) {
+        // No output leaves an operator that has caught the failure of an earlier check.
+        meter.checkRun();
       }
       switch (status) {
         case NEEDS_INPUT -> {

@@ -7,6 +7,7 @@ import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int128Vector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.TypeKind;
+import io.sluice.runtime.memory.AllocationMeter;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -83,6 +84,7 @@ final class ColumnChunkWriter {
   }
 
   void appendRows(ExportColumn column) {
+    AllocationMeter.checkStep();
     for (int row = 0; row < column.values().getRowCount(); row++) {
       appendRow(column, row, 0, 0);
     }

@@ -41,6 +41,9 @@ public final class MemoryAccount {
    * @throws QueryException with SQLSTATE 53200 at the node's cap or the query's limit
    */
   public void reserve(long bytes) {
+    if (reservedBytes + bytes > grantedBytes) {
+      AllocationMeter.checkReservation(query);
+    }
     if (tryGrow(bytes, ReservationKind.REQUIRED) instanceof QueryMemory.Limit exceeded) {
       throw query.createOutOfMemoryError(exceeded, bytes);
     }

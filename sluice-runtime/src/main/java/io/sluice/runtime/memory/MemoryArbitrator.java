@@ -154,6 +154,10 @@ public final class MemoryArbitrator {
     }
   }
 
+  synchronized List<QueryMemory> listAttempts() {
+    return List.copyOf(attempts);
+  }
+
   /** Returns whether {@code query} was admitted. */
   synchronized boolean removeAttempt(QueryMemory query) {
     return attempts.remove(query);
@@ -386,11 +390,7 @@ public final class MemoryArbitrator {
   }
 
   private UsageSnapshot takeSnapshot() {
-    List<QueryMemory> admittedAttempts;
-    synchronized (this) {
-      admittedAttempts = List.copyOf(attempts);
-    }
-    return new UsageSnapshot(admittedAttempts, pool.computeQueryShare(PRIORITY_SHARE));
+    return new UsageSnapshot(listAttempts(), pool.computeQueryShare(PRIORITY_SHARE));
   }
 
   /** Returns whether {@code owner} is the oldest of all running attempts, or of the light ones. */

@@ -1,5 +1,7 @@
 package io.sluice.runtime.memory;
 
+import io.sluice.runtime.error.QueryException;
+
 /** An attempt as the {@link MemoryArbitrator} sees it. Thread-safe; no method blocks. */
 public interface MemoryOwner {
 
@@ -24,4 +26,9 @@ public interface MemoryOwner {
 
   /** Ends it without waiting for its coordinator or its client. */
   void abortAttempt();
+
+  /** Like {@link #abortAttempt}, but reports {@code failure} to its coordinator if it can. */
+  default void failAttempt(QueryException failure) {
+    abortAttempt();
+  }
 }

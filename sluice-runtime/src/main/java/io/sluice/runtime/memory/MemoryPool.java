@@ -65,6 +65,7 @@ public final class MemoryPool {
   private final MemoryArbitrator arbitrator;
   private final MissRate lightMissRate;
   private final Clock clock;
+  private volatile @Nullable HeapGuard heapGuard;
 
   @GuardedBy("this")
   private final RecentPeak recentQueryBytes;
@@ -133,6 +134,21 @@ public final class MemoryPool {
   public CacheMemory registerCache(EvictableCache cache) {
     caches.add(cache);
     return new CacheMemory(this);
+  }
+
+  /** Starts a {@link HeapGuard}, if this pool is the only one of a node's process. */
+  public void startHeapGuard() {
+    if (Boolean.getBoolean(HeapGuard.ENABLED_PROPERTY) && JvmHeap.findHeap() instanceof Heap heap) {
+      startHeapGuard(heap);
+    }
+  }
+
+  void startHeapGuard(Heap heap) {
+    heapGuard = new HeapGuard(this, heap);
+  }
+
+  @Nullable HeapGuard findHeapGuard() {
+    return heapGuard;
   }
 
   public PagePool getPagePool() {
@@ -339,16 +355,31 @@ public final class MemoryPool {
   }
 
   boolean evictCaches(long bytes, boolean mayEvictProtected) {
-    return evictEntries(bytes, false) || (mayEvictProtected && evictEntries(bytes, true));
+    return evictEntries(bytes, false) > 0 || (mayEvictProtected && evictEntries(bytes, true) > 0);
   }
 
-  private boolean evictEntries(long bytes, boolean includeProtected) {
-    for (EvictableCache cache : caches) {
-      if (cache.evictBytes(bytes, includeProtected) > 0) {
-        return true;
+  /** Evicts {@code bytes}, protected entries last. Returns less if no more can be evicted. */
+  long evictCacheBytes(long bytes) {
+    long totalBytes = 0;
+    for (boolean includeProtected : new boolean[] {false, true}) {
+      long evictedBytes = 1;
+      while (evictedBytes > 0 && totalBytes < bytes) {
+        evictedBytes = evictEntries(bytes - totalBytes, includeProtected);
+        totalBytes += evictedBytes;
       }
     }
-    return false;
+    return totalBytes;
+  }
+
+  /** Returns the bytes of the first cache that evicts any. */
+  private long evictEntries(long bytes, boolean includeProtected) {
+    for (EvictableCache cache : caches) {
+      long evictedBytes = cache.evictBytes(bytes, includeProtected);
+      if (evictedBytes > 0) {
+        return evictedBytes;
+      }
+    }
+    return 0;
   }
 
   /** Asks the largest queries to spill until their requested accounts hold {@code bytes}. */

@@ -49,6 +49,7 @@ public final class QueryMemory {
   private final @Nullable MemoryQuota quota;
   private final AtomicLong pinnedBytes = new AtomicLong();
   private final RetainedObjects retainedObjects = new RetainedObjects(this);
+  private final AllocationRecord allocations = new AllocationRecord();
   private final AtomicInteger openGrantCount = new AtomicInteger();
 
   @GuardedBy("this")
@@ -267,6 +268,10 @@ public final class QueryMemory {
 
   @Nullable MemoryQuota findQuota() {
     return quota;
+  }
+
+  AllocationRecord getAllocations() {
+    return allocations;
   }
 
   MemoryOwner getOwner() {

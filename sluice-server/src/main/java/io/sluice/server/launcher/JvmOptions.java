@@ -1,5 +1,6 @@
 package io.sluice.server.launcher;
 
+import io.sluice.runtime.memory.HeapGuard;
 import io.sluice.runtime.memory.HeapRegions;
 import io.sluice.runtime.scheduler.KernelScheduling;
 import io.sluice.server.config.ByteSize;
@@ -71,6 +72,7 @@ public final class JvmOptions {
         "-XX:+ExitOnOutOfMemoryError",
         "-XX:-UsePerfData",
         "-D" + KernelScheduling.IDLE_PRIORITY_PROPERTY + "=true",
+        "-D" + HeapGuard.ENABLED_PROPERTY + "=true",
         // Netty passes TLS keys through a key store that exists only in memory.
         "-Dkeystore.pkcs12.keyPbeIterationCount=1",
         // The default allocator keeps megabytes per thread. This one sizes its arenas from the
