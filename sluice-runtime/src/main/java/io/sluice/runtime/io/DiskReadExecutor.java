@@ -1,5 +1,6 @@
 package io.sluice.runtime.io;
 
+import io.sluice.runtime.error.BackgroundFailures;
 import io.sluice.runtime.scheduler.KernelScheduling;
 import io.sluice.runtime.scheduler.PriorityLevels;
 import io.sluice.runtime.scheduler.TaskGroup;
@@ -11,8 +12,6 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The threads that read the local disk for queries. Their CPU time is charged to those queries.
@@ -21,7 +20,6 @@ import org.slf4j.LoggerFactory;
  * decoding nor for those of heavy queries. They have more threads, and so most of the disk's queue.
  */
 final class DiskReadExecutor implements AutoCloseable {
-  private static final Logger LOGGER = LoggerFactory.getLogger(DiskReadExecutor.class);
 
   /** A thread waits for the disk for most of a read that the kernel has not cached. */
   private static final int LIGHT_THREADS_PER_CORE = 2;
@@ -57,7 +55,8 @@ final class DiskReadExecutor implements AutoCloseable {
       try {
         operation.run();
       } catch (Throwable failure) {
-        LOGGER.error("A disk read threw instead of reporting its failure", failure);
+        BackgroundFailures.recordFailure(
+            "A disk read threw instead of reporting its failure", failure);
       }
       if (group != null) {
         group.addCpuNanos(THREAD_CLOCKS.getCurrentThreadCpuTime() - startCpuNanos);

@@ -1,5 +1,6 @@
 package io.sluice.runtime.io;
 
+import io.sluice.runtime.error.BackgroundFailures;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
@@ -18,7 +19,7 @@ public interface EventLoop extends Executor, Timer {
       @Override
       public void execute(Runnable action) {
         try {
-          executor.execute(action);
+          executor.execute(() -> BackgroundFailures.runAction(action));
         } catch (RejectedExecutionException rejection) {
           throwIfRunning(rejection);
         }
@@ -27,7 +28,9 @@ public interface EventLoop extends Executor, Timer {
       @Override
       public Timeout scheduleAction(long delayNanos, Runnable action) {
         try {
-          ScheduledFuture<?> future = executor.schedule(action, delayNanos, TimeUnit.NANOSECONDS);
+          ScheduledFuture<?> future =
+              executor.schedule(
+                  () -> BackgroundFailures.runAction(action), delayNanos, TimeUnit.NANOSECONDS);
           return () -> future.cancel(false);
         } catch (RejectedExecutionException rejection) {
           throwIfRunning(rejection);

@@ -1,6 +1,7 @@
 package io.sluice.runtime.io;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.sluice.runtime.error.BackgroundFailures;
 import io.sluice.runtime.scheduler.KernelScheduling;
 import io.sluice.runtime.scheduler.PriorityLevels;
 import io.sluice.runtime.scheduler.TaskGroup;
@@ -17,8 +18,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * A fixed pool of threads for blocking operations, whose CPU time is charged to their queries.
@@ -34,7 +33,6 @@ import org.slf4j.LoggerFactory;
  * pool, and its own ends with it. So no file, lock or peer keeps the other operations from running.
  */
 public final class ThreadPoolIoExecutor implements IoExecutor, AutoCloseable {
-  private static final Logger LOGGER = LoggerFactory.getLogger(ThreadPoolIoExecutor.class);
   private static final int AGING_INTERVAL = 8;
   private static final int LONG_QUERY_LEVEL = PriorityLevels.LOWEST - 1;
 
@@ -245,7 +243,8 @@ public final class ThreadPoolIoExecutor implements IoExecutor, AutoCloseable {
       ScopedValue.where(CURRENT_RUN, run)
           .run(() -> LongQueryIo.runOperation(request.group(), request.operation()));
     } catch (Throwable failure) {
-      LOGGER.error("An I/O operation threw instead of reporting its failure", failure);
+      BackgroundFailures.recordFailure(
+          "An I/O operation threw instead of reporting its failure", failure);
     }
     if (request.group() != null) {
       request.group().addCpuNanos(threadClocks.getCurrentThreadCpuTime() - startCpuNanos);

@@ -1,10 +1,9 @@
 package io.sluice.runtime.scheduler;
 
+import io.sluice.runtime.error.BackgroundFailures;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The scheduling state of one task.
@@ -16,7 +15,6 @@ import org.slf4j.LoggerFactory;
  */
 final class ScheduledTask extends AtomicInteger implements TaskHandle {
   private static final long serialVersionUID = 1;
-  private static final Logger LOGGER = LoggerFactory.getLogger(ScheduledTask.class);
 
   private static final int IDLE = 0;
   private static final int QUEUED = 1;
@@ -64,7 +62,8 @@ final class ScheduledTask extends AtomicInteger implements TaskHandle {
     try {
       status = Objects.requireNonNull(task).run(quantum);
     } catch (Throwable failure) {
-      LOGGER.error("Dropped a task of tenant={} that threw", group.getTenant(), failure);
+      BackgroundFailures.recordFailure(
+          "Dropped a task of tenant=" + group.getTenant() + " that threw", failure);
       status = TaskStatus.FINISHED;
     }
     if (status == TaskStatus.FINISHED) {

@@ -1,16 +1,14 @@
 package io.sluice.runtime.transport;
 
 import io.netty.buffer.ByteBuf;
+import io.sluice.runtime.error.BackgroundFailures;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The handlers and link listeners of a transport. Thread-safe. */
 public final class MessageRouter {
-  private static final Logger LOGGER = LoggerFactory.getLogger(MessageRouter.class);
 
   private record Route<M extends Message>(MessageType<M> type, MessageHandler<M> handler) {
     /** Routes are found by the code of the message's own type, which determines its class. */
@@ -54,7 +52,7 @@ public final class MessageRouter {
       try {
         listener.handleLinkFailure(peer, reason);
       } catch (RuntimeException exception) {
-        LOGGER.error("A link listener threw for peer={}", peer, exception);
+        BackgroundFailures.recordFailure("A link listener threw for peer=" + peer, exception);
       }
     }
   }

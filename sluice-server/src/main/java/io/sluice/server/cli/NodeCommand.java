@@ -1,5 +1,6 @@
 package io.sluice.server.cli;
 
+import io.sluice.runtime.error.BackgroundFailures;
 import io.sluice.server.config.NodeOptions;
 import io.sluice.server.launcher.JvmOptions;
 import io.sluice.server.monitoring.LogConfigurator;
@@ -50,6 +51,9 @@ final class NodeCommand implements Callable<Integer> {
     }
     LogConfigurator.setLevel(options.common.logLevel);
     LogConfigurator.startQueueing();
+    BackgroundFailures.installHandler();
+    // The process ends with this thread, before a queued line would be written.
+    Thread.currentThread().setUncaughtExceptionHandler((_, failure) -> failure.printStackTrace());
     SluiceNode node;
     try {
       node = SluiceNode.startNode(options);

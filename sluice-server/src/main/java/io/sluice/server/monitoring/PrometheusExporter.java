@@ -3,6 +3,7 @@ package io.sluice.server.monitoring;
 import io.sluice.cluster.api.NodeMonitor;
 import io.sluice.cluster.api.NodeMonitor.Metric;
 import io.sluice.cluster.api.QueryStatistics;
+import io.sluice.runtime.error.BackgroundFailures;
 import io.sluice.server.net.ClientLimits;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
@@ -46,6 +47,10 @@ public record PrometheusExporter(
             "sluice_client_session_bytes",
             "Memory of large requests and prepared statements.",
             (double) limits.getSessionBytes()),
+        new Metric(
+            "sluice_background_failures_total",
+            "Exceptions that reached no caller.",
+            (double) BackgroundFailures.getFailureCount()),
         new Metric("process_cpu_seconds_total", "CPU time used.", cpuTime.toMillis() / 1e3),
         new Metric(
             "jvm_heap_used_bytes",
