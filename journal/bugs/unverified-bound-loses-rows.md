@@ -20,7 +20,7 @@ One worker on four cores of a busy machine, with 40 million rows in 20 local fil
 
 The first row's code is unchanged, so it shows the noise. The first such filter reads its column in all admitted files, so its cost grows with the table. A table without a tenant column has no time column either, and pays that for ranges of time. S3 was not measured.
 
-A damaged page without a checksum can decode to other values, which no reader can tell from a wrong bound. The writer is then distrusted, and a filter that formerly skipped the page can fail with XX001. An independent test saw that in 18 of 200 damaged ZSTD files.
+A damaged page without a checksum can decode to other values, which no reader can tell from a wrong bound. The writer is then distrusted, and a filter that formerly skipped the page can fail with XX001. An independent test saw that in 18 of 200 damaged ZSTD files. `regression/errors/damaged_page_fails_excluding_filter.py` is the expected failure.
 
 ## What remains
 
