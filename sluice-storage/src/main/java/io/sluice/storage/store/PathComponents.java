@@ -25,6 +25,7 @@ final class PathComponents {
     return statusesByPath.values().stream()
         .anyMatch(known ->
             !(FileStatus.readStatus(known.path()) instanceof FileStatus current)
+                || current.inode() != known.inode()
                 || current.symlinkNanos() != known.symlinkNanos()
                 || LocalListing.wasMovedAndMovedBack(
                     known, statusesByPath.get(known.path().getParent()), current));
