@@ -1,11 +1,7 @@
-"""Promise T9: with a few hundred S3 tables, a new file becomes visible only after several refresh intervals.
+"""Fails if this bug returns: with a few hundred S3 tables, a new file becomes visible only after several refresh intervals.
 
 Trigger: 500 healthy tables of one file each. S3 answers each listing of a table after 0.6 s, and each read at once. The default refresh interval of 5 s.
 Expected: as on afe598a6, a new file is visible within 7 s, "for each table independently, if a listing takes under about 1 s".
-Actual: it takes 15 s or more, and that time grows with the number of tables.
-Cause: the first read of each stream takes one of the 32 CatalogReads.BASE_PERMITS of the process, in order of arrival, and holds it for up to 1 s.
-The listings of all tables thus run at 32 / latency per second, although extra permits and connections are free. Once that is below
-table_count / interval the queue never empties, and a refresh waits in it once for its listing and again for its footers.
 CONTROL=1 has 50 tables.
 """
 

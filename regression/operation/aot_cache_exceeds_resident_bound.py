@@ -1,4 +1,4 @@
-"""Promises M1 and B10: after `sluice aot-cache`, a small node exceeds the bound of 1.1 times --memory plus 200 MB.
+"""Open bug: after `sluice aot-cache`, a small node exceeds the bound of 1.1 times --memory plus 200 MB.
 
 Trigger: the installation steps of docs/deploying.md, which include `aot-cache`. One `cluster start --profile small`
 creates the same cache, for all later nodes under 2 GB. A node of 128 MB with TLS then runs ordinary queries on S3,

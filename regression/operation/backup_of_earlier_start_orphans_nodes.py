@@ -1,13 +1,8 @@
-"""Promises O2 and O6: after a backup from an earlier `cluster start` is unpacked, `cluster stop` leaves all nodes running.
+"""Fails if this bug returns: after a backup from an earlier `cluster start` is unpacked, `cluster stop` leaves all nodes running.
 
 Trigger: the state directory is in a backup, as the default .sluice/cluster is beside secrets/ and config/. The cluster
 is stopped and started once, for example to change an option. Later the backup is unpacked in place with tar.
 Expected: `cluster stop` ends the nodes, as it does after a backup of the same start is restored, or it fails.
-Actual: `cluster status` shows running=false, and `cluster stop` exits with 0 and deletes cluster.json. The nodes keep
-serving and keep their ports, and no command finds them any more.
-Cause: NodeProcess.findProcess has three tests, and each fails. The pid file is old. tar gives node.log a new inode, so
-isNodeWithThisLog fails. isNodeWithThisPath needs the cluster id, and the restored cluster.json has the earlier one.
-LocalCluster.removeNodes does not check whether a node still answers on the recorded ports.
 CONTROL=1 takes the backup after the second start.
 """
 

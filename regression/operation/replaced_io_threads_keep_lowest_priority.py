@@ -1,12 +1,8 @@
-"""Promise B14 (fixed threads): after one slow read, I/O threads of a worker stay at the lowest CPU priority.
+"""Fails if this bug returns: after one slow read, I/O threads of a worker stay at the lowest CPU priority.
 
 Trigger: the only file of a cold table has a write lease for a few seconds, so its open(2) blocks; an S3 read of over 1 s acts alike.
 Further queries of the table wait for that read. The lease then ends, all queries complete, and the worker is idle. Default settings.
 Expected: as on afe598a6, the threads `sluice-io-N` have the worker's nice value plus 10, a tenth of a contended core.
-Actual: they have nice 19, a weight of 15 instead of 110, until the worker restarts or the watchdog happens to replace them.
-They run the cold reads of heavy queries, the disk fill and the loads of arriving files.
-Cause: ExclusiveRead.awaitRead calls ThreadPoolIoExecutor.detachCurrentOperation on the I/O thread, so detachRun starts the replacement from it.
-That inherits nice 10, and runOperations adds 10 again in KernelScheduling.lowerPriority.
 CONTROL=1 takes no lease.
 """
 

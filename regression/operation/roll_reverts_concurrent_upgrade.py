@@ -1,11 +1,8 @@
-"""Promises U14 and U5: a `cluster roll` that starts during an upgrade waits for its end, and then puts workers back on the previous release.
+"""Fails if this bug returns: a `cluster roll` that starts during an upgrade waits for its end, and then puts workers back on the previous release.
 
 Trigger: a cluster of a copy of this release is upgraded. During the first half, `cluster roll` starts, as from a scheduled job.
 One JVM option shortens the warm-up, and the roll has --ready-timeout 30s to keep the script short.
 Expected: the commands wait for each other or the roll is refused, and after an upgrade that exits with 0 all nodes stay on this release.
-Actual: the upgrade exits with 0. The roll then starts worker-2 with the previous release, which no coordinator accepts, saves that in cluster.json,
-and ends with its timeout. The cluster has lost that worker.
-Cause: RollingRestart.rollCluster reads the definitions once, without the lock, and LocalCluster.replaceNodes writes those back in each step.
 CONTROL=1 starts the roll after the upgrade has ended.
 """
 

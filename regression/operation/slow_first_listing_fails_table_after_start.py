@@ -1,11 +1,7 @@
-"""Promises O9 and U8: a coordinator starts without a healthy S3 table whose first listing takes over 15 s, and fails its queries.
+"""Fails if this bug returns: a coordinator starts without a healthy S3 table whose first listing takes over 15 s, and fails its queries.
 
 Trigger: the listing of the table `events` has 100 pages, and S3 answers each after 0.25 s, as for a table of 100,000 files. No request fails.
 Expected: as on afe598a6, `cluster start` returns once the table is served. A roll then keeps one coordinator that serves it.
-Actual: after 15 s the coordinator is ready, and each query of the table fails until the listing has ended and all footers are read.
-A roll takes that readiness as the end of its step, and stops the other coordinator.
-Cause: RefreshingCatalog.refreshUntilStalled counts as progress only CatalogReads.getEndedCount and the bytes read from objects. The first listing
-is sequential, and S3Listing.visitObjects requests its continuation pages outside CatalogReads, so it looks stalled after its first page.
 CONTROL=1 answers each page after 0.05 s.
 """
 

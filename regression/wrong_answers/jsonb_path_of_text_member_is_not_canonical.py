@@ -1,4 +1,4 @@
-"""Promises R1 and R2: `struct::jsonb->>'member'` returns the stored JSON text instead of the jsonb text, unless rewrites are off.
+"""Fails if this bug returns: `struct::jsonb->>'member'` returns the stored JSON text instead of the jsonb text, unless rewrites are off.
 
 Trigger (default settings): a struct member or a map value is a string in one file, and a double, a struct or a list in another, so its type is text.
 The query extracts it with `->>` after a cast of the column to jsonb.

@@ -1,4 +1,4 @@
-"""Promise P1 (catalogs): the catalogs list each `json` column of a view as `jsonb`, although its rows are `json`.
+"""Fails if this bug returns: the catalogs list each `json` column of a view as `jsonb`, although its rows are `json`.
 
 Trigger: default settings, and a view that selects a struct, a map or a `json` expression such as json_build_object.
 Expected: pg_attribute and information_schema.columns have the type of the result column, as they do for the table.
