@@ -7,7 +7,6 @@ import io.sluice.storage.parquet.ParquetField;
 import io.sluice.storage.source.FileSchema;
 import io.sluice.storage.source.NullColumnProbe;
 import io.sluice.storage.store.CatalogReads;
-import io.sluice.storage.store.ObjectStore;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -187,7 +186,7 @@ final class NullColumnResolver {
           : new TableFile.Parsed(summary, schema.withNullFields(nullFields));
     } catch (QueryException failure) {
       TableFile.rethrowRefusal(failure);
-      if (TableFile.isTransient(failure) && !ObjectStore.isDenial(failure)) {
+      if (TableFile.isTransient(failure)) {
         throw failure;
       }
       // The column keeps its type, and the queries that need it fail.

@@ -83,8 +83,8 @@ public record DefectFinder(FileBinder binder) {
 
   /** Reads the columns in which, according to an untrusted writer, a leaf has only NULLs. */
   private FileSchema verifySchema(StoredObject object, FileSchema schema, FooterCache footers) {
-    ParquetFooter footer = tryReadFooter(object, footers);
-    if (footer == null || binder.trustsWriter(footer)) {
+    ParquetFooter footer = footers.getFooter(object);
+    if (binder.trustsWriter(footer)) {
       return schema;
     }
     List<ParquetField.Member> members = schema.root().members();
