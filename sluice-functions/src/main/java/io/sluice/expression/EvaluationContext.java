@@ -48,8 +48,8 @@ public final class EvaluationContext implements CallBudget {
 
   private static final int MIN_ROW_LIMIT = 8;
 
-  /** An evaluator's objects, without arrays that grow with its rows. */
-  private static final int EVALUATOR_BYTES = 192;
+  /** An evaluator's objects, with its invocation and result vector, but no array of rows. */
+  private static final int EVALUATOR_BYTES = 384;
 
   /** The work after which a batch is divided or a row suspended, in units of roughly 10 ns. */
   private static final long MAX_STEP_WORK = 500_000;

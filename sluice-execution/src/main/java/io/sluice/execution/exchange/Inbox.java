@@ -49,10 +49,16 @@ final class Inbox implements FrameListener {
     int readerCount;
   }
 
+  /** An empty {@link PacketQueue} with one waiter. */
+  private static final long BYTES_PER_QUEUE = 128;
+
   private final List<DataType> types;
   private final IntSupplier limitSupplier;
   private final PacketQueue[] queues;
   private final BatchRecycler recycler;
+
+  @GuardedBy("this")
+  private final MemoryAccount queueMemory;
 
   @GuardedBy("this")
   private final MemoryAccount localMemory;
@@ -94,6 +100,8 @@ final class Inbox implements FrameListener {
     this.recycler = new BatchRecycler(types.size(), memory.createAccount());
     this.activeProducerCount = producerCount;
     this.openQueueCount = queueCount;
+    this.queueMemory = memory.createAccount();
+    queueMemory.reserve(BYTES_PER_QUEUE * queueCount);
     this.queues = new PacketQueue[queueCount];
     for (int index = 0; index < queueCount; index++) {
       queues[index] = new PacketQueue();
@@ -267,6 +275,7 @@ final class Inbox implements FrameListener {
         queue.packets.clear();
       }
       localMemory.releaseAll();
+      queueMemory.releaseAll();
       collectProducers(wakers);
     }
     recycler.close();

@@ -34,6 +34,9 @@ public final class Driver implements Task, OperatorContext {
   /** The objects that an operator has for one column, whatever its rows. */
   private static final int BYTES_PER_COLUMN = 256;
 
+  /** The objects of an operator, whatever its columns. */
+  private static final long BYTES_PER_OPERATOR = 384;
+
   private final OperatorTree tree;
   private final QueryContext query;
   private final InstanceId instanceId;
@@ -58,7 +61,9 @@ public final class Driver implements Task, OperatorContext {
   /** The permission to advance a source of an overdrawn attempt once; null if none is requested. */
   private @Nullable CompletableFuture<?> continuation;
 
-  /** Holds {@link #BYTES_PER_COLUMN} while the operators are open. */
+  /**
+   * Holds {@link #BYTES_PER_OPERATOR} and {@link #BYTES_PER_COLUMN} while the operators are open.
+   */
   private @Nullable MemoryAccount columnMemory;
 
   private boolean opened;
@@ -222,7 +227,8 @@ public final class Driver implements Task, OperatorContext {
       }
       if (!cancelled) {
         columnMemory = createMemoryAccount();
-        columnMemory.reserve(BYTES_PER_COLUMN * tree.getColumnCount());
+        columnMemory.reserve(
+            BYTES_PER_OPERATOR * operators.length + BYTES_PER_COLUMN * tree.getColumnCount());
       }
     }
   }
@@ -328,6 +334,8 @@ public final class Driver implements Task, OperatorContext {
     if (splitters == null) {
       splitters = new WideBatchSplitter[operators.length];
     }
+    // The part is a copy for each column, even if the columns share one vector.
+    reserveWideInput(tree.getParent(position), splitter.computeRequiredBytes());
     if (splitter.isAtVeryWideRow()) {
       remainingLongRunCount = WIDE_ROW_RUN_COUNT;
       if (!query.getTaskGroup().tryStartLongStep()) {
@@ -353,7 +361,8 @@ public final class Driver implements Task, OperatorContext {
         batch.hasCodes() && consumer.retainsDictionaries()
             ? getInputDictionaries(position).reserveOrDecodeColumns(batch)
             : batch;
-    reserveWideInput(parent, input);
+    reserveWideInput(
+        parent, WideInputReservations.computeRequiredBytes(input, 0, input.getRowCount()));
     consumer.addInput(input);
     return parent;
   }
@@ -370,8 +379,7 @@ public final class Driver implements Task, OperatorContext {
     return dictionaries;
   }
 
-  private void reserveWideInput(int position, Batch batch) {
-    long requiredBytes = WideInputReservations.computeRequiredBytes(batch);
+  private void reserveWideInput(int position, long requiredBytes) {
     if (requiredBytes > 0) {
       if (wideInputs == null) {
         wideInputs = new WideInputReservations(operators.length, createMemoryAccount());

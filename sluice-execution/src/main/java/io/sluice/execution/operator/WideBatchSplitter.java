@@ -47,6 +47,12 @@ final class WideBatchSplitter {
     return measureRow(batch, nextRow) > MAX_DECODED_BYTES;
   }
 
+  /** Returns the bytes that the receiver of the next part must reserve. */
+  long computeRequiredBytes() {
+    return WideInputReservations.computeRequiredBytes(
+        batch, nextRow, nextRow + countFittingRows(batch, nextRow));
+  }
+
   /** Returns the next rows, which are valid until the next call. */
   Batch takePart() {
     Batch part = slicer.peekSlice(countFittingRows(batch, nextRow));

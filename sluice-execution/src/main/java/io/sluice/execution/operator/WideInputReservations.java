@@ -28,11 +28,15 @@ final class WideInputReservations {
     this.reservedBytes = new long[operatorCount];
   }
 
-  /** Returns what the receiver of {@code batch} needs, which is 0 unless its strings are large. */
-  static long computeRequiredBytes(Batch batch) {
+  /**
+   * Returns what the receiver of rows {@code [startRow, endRow)} needs, which is 0 unless their
+   * strings are large.
+   */
+  static long computeRequiredBytes(Batch batch, int startRow, int endRow) {
     long byteCount = 0;
     for (int index = 0; index < batch.getColumnCount(); index++) {
-      byteCount += HeapRegions.measureArray(measureStrings(batch.getColumn(index)));
+      byteCount +=
+          HeapRegions.measureArray(measureStrings(batch.getColumn(index), startRow, endRow));
     }
     return byteCount > UNRESERVED_BYTES ? COPY_COUNT * byteCount - UNRESERVED_BYTES : 0;
   }
@@ -51,15 +55,16 @@ final class WideInputReservations {
   }
 
   /** Copies of codes are small, so only the longest value of such a column counts. */
-  private static long measureStrings(ColumnVector column) {
+  private static long measureStrings(ColumnVector column, int startRow, int endRow) {
     if (column instanceof BytesVector strings) {
-      return strings.getDataLength();
+      return (long) strings.getOffset(Math.min(endRow, strings.getRowCount()))
+          - strings.getOffset(startRow);
     }
     int maxLength = 0;
     if (column instanceof DictionaryVector encoded
         && encoded.getDictionary().getMaxStringBytes() > Batch.TARGET_BYTE_COUNT
         && encoded.getDictionary().getValues() instanceof BytesVector entries) {
-      for (int row = 0; row < encoded.getRowCount(); row++) {
+      for (int row = startRow; row < endRow; row++) {
         maxLength = Math.max(maxLength, entries.getLength(encoded.getCodes()[row]));
       }
     }

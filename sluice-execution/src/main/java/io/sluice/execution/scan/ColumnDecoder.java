@@ -4,8 +4,10 @@ import io.sluice.columnar.Batch;
 import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.Column;
 import io.sluice.columnar.ColumnVector;
+import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Layout;
 import io.sluice.columnar.StoredRows;
+import io.sluice.runtime.memory.MemoryAccount;
 import io.sluice.storage.scan.RowRun;
 import io.sluice.storage.segment.ColumnBuffer;
 import io.sluice.storage.segment.DictionaryVersions;
@@ -29,10 +31,17 @@ final class ColumnDecoder {
   private final DictionaryVersions versions;
   private final @Nullable ColumnBuffer[] buffers;
   private EncodedColumn[] encodedColumns = {};
+  private final MemoryAccount memory;
+  private long reservedBytes;
+
+  /** The size of the data arrays of all string buffers. */
+  private long stringBytes;
+
   private long rowBytes;
   private int batchRowLimit;
 
-  ColumnDecoder(List<Column> columns, DictionaryVersions versions) {
+  ColumnDecoder(List<Column> columns, DictionaryVersions versions, MemoryAccount memory) {
+    this.memory = memory;
     this.versions = versions;
     this.origins = new Origin[columns.size()];
     this.columns = columns;
@@ -85,16 +94,16 @@ final class ColumnDecoder {
     return batchRowLimit;
   }
 
-  /** Estimates the buffers needed to scan {@code rowCount} rows of the current run. */
-  long estimateBufferBytes(int rowCount) {
-    return rowBytes * Math.min(rowCount, batchRowLimit);
+  /** Reserves the estimated buffers needed to scan {@code rowCount} rows of the current run. */
+  void reserveBuffers(int rowCount) {
+    raiseReservation(rowBytes * Math.min(rowCount, batchRowLimit));
   }
 
   /** Decodes one column. The result is valid until that column is decoded again. */
   ColumnVector readColumn(int position, RowSelection selection) {
     ColumnBuffer buffer = buffers[position];
     if (buffer == null) {
-      buffer = new ColumnBuffer(columns.get(position).type().getLayout(), versions);
+      buffer = new ColumnBuffer(createVector(columns.get(position).type().getLayout()), versions);
       buffers[position] = buffer;
     }
     ColumnVector vector = encodedColumns[position].readRows(selection, buffer);
@@ -103,6 +112,25 @@ final class ColumnDecoder {
       strings.setStoredRows(origin);
     }
     return vector;
+  }
+
+  /** Creates a vector that reserves strings beyond the estimate, which uses their mean length. */
+  private FlatVector createVector(Layout layout) {
+    FlatVector vector = layout.createVector();
+    if (vector instanceof BytesVector strings) {
+      strings.setGrowthListener((_, addedBytes) -> {
+        raiseReservation(stringBytes + addedBytes);
+        stringBytes += addedBytes;
+      });
+    }
+    return vector;
+  }
+
+  private void raiseReservation(long requiredBytes) {
+    if (requiredBytes > reservedBytes) {
+      memory.reserve(requiredBytes - reservedBytes);
+      reservedBytes = requiredBytes;
+    }
   }
 
   /** The rows of a column of strings that were last decoded. */

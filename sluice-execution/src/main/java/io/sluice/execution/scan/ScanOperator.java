@@ -104,7 +104,6 @@ final class ScanOperator implements Operator {
     private final RowSelection blockRows = new RowSelection();
     private final RowSelection outputRows = new RowSelection();
     private @Nullable RowRun run;
-    private long decoderBytes;
     private int nextRow;
     private int endRow;
 
@@ -119,14 +118,14 @@ final class ScanOperator implements Operator {
       this.inputs = inputs;
       this.countsRows = ownScan == null;
       this.gate = ownScan != null ? new ReaderGate(1, 1) : inputs.getGate(node.scanId());
-      this.decoder = new ColumnDecoder(node.columns(), inputs.getDictionaryVersions());
+      this.memory = context.createMemoryAccount();
+      this.decoder = new ColumnDecoder(node.columns(), inputs.getDictionaryVersions(), memory);
 
       for (RuntimeFilter link : node.runtimeFilters()) {
         addPublishedFilter(node, context.getScanFilter(link.filterId()), link.index());
       }
       ScanFilter topRows = context.getScanFilter(ScanFilter.getTopRowsId(node.scanId()));
       addPublishedFilter(node, topRows, topRows == null ? -1 : topRows.getColumnIndex());
-      this.memory = context.createMemoryAccount();
       this.substringFilters = factory.createSubstringFilters(query, memory);
       this.residualFilter = factory.createResidualFilter(query, decoder, memory);
       this.scan =
@@ -253,11 +252,7 @@ final class ScanOperator implements Operator {
         return;
       }
       inputs.addScannedRows(countsRows ? endRow - nextRow : 0);
-      long missingBytes = decoder.estimateBufferBytes(endRow - nextRow) - decoderBytes;
-      if (missingBytes > 0) {
-        memory.reserve(missingBytes);
-        decoderBytes += missingBytes;
-      }
+      decoder.reserveBuffers(endRow - nextRow);
     }
 
     /** Moves past the blocks that an index excludes, and returns whether rows remain. */

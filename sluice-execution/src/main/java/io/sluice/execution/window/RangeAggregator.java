@@ -40,7 +40,7 @@ final class RangeAggregator {
     this.query = query;
     this.buffer = buffer;
     this.cursor = buffer.createCursor();
-    MemoryAccount memory = query.getMemory().createAccount();
+    MemoryAccount memory = buffer.createFunctionAccount();
     this.arena = new StateArena(memory, query.getMemory().getPool().getPagePool());
     this.aggregator = aggregate.spec().createAggregator(query, arena);
     aggregator.ensureGroupCount(1);

@@ -36,6 +36,9 @@ final class SlidingAggregate implements WindowFunction {
   /** The bytes of a state that are written and merged at the cost of 1. */
   private static final int STATE_BYTES_PER_COST = 8;
 
+  /** The objects of this function and of its three aggregators, whatever their rows. */
+  private static final int FIXED_BYTES = 6 << 10;
+
   private final List<DataType> stateTypes;
   private final FrameFinder frames;
   private final WindowBuffer buffer;
@@ -81,7 +84,8 @@ final class SlidingAggregate implements WindowFunction {
     this.frames = frames;
     this.buffer = buffer;
     this.cursor = buffer.createCursor();
-    this.memory = query.getMemory().createAccount();
+    this.memory = buffer.createFunctionAccount();
+    memory.reserve(FIXED_BYTES);
     this.arena = new StateArena(memory, query.getMemory().getPool().getPagePool());
     this.back = new RangeAggregator(aggregate, buffer, query);
     this.front = new RangeAggregator(aggregate, buffer, query);

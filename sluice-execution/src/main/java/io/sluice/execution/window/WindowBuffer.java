@@ -40,6 +40,7 @@ final class WindowBuffer {
   private final TreeMap<Long, WindowBlock> blocksByStartRow = new TreeMap<>();
   private final Set<WindowBlock> residentBlocks = new LinkedHashSet<>();
   private final List<Cursor> cursors = new ArrayList<>();
+  private final List<MemoryAccount> functionAccounts = new ArrayList<>();
   private long rowCount;
   private boolean finished;
   private boolean evicting;
@@ -131,6 +132,13 @@ final class WindowBuffer {
     return functionArena;
   }
 
+  /** Creates an account that {@link #close} releases, even if its function's constructor throws. */
+  MemoryAccount createFunctionAccount() {
+    MemoryAccount account = context.createMemoryAccount();
+    functionAccounts.add(account);
+    return account;
+  }
+
   /** Counts work against the step, and returns false if the caller must suspend instead. */
   boolean chargeCost(int cost) {
     boolean available = remainingCost > 0;
@@ -191,6 +199,7 @@ final class WindowBuffer {
     memory.releaseAll();
     indexMemory.releaseAll();
     functionArena.releaseAll();
+    functionAccounts.forEach(MemoryAccount::releaseAll);
     if (file != null) {
       file.close();
     }

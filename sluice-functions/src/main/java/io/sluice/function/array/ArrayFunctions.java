@@ -270,6 +270,9 @@ public final class ArrayFunctions {
     row.checkResultSize(
         lengths.getLong(0)
             * (2L * Long.BYTES + (elements instanceof BytesVector ? row.getLength(0) : 0)));
+    // An element has at most two words and a NULL flag. Strings are reserved as they grow.
+    row.reserveObjects(lengths.getLong(0) * (2L * Long.BYTES + 1));
+    elements.ensureCapacity((int) lengths.getLong(0));
     for (long index = 0; index < lengths.getLong(0); index++) {
       elements.appendRow(row.getVector(0), row.getPosition(0));
     }

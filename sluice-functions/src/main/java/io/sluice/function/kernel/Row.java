@@ -48,6 +48,12 @@ public final class Row {
   /** The arithmetic of a longer number counts as quadratic work. */
   private static final int SHORT_NUMBER_BYTES = 128;
 
+  /** This cursor's own objects and arrays. */
+  private static final int CURSOR_BYTES = 384;
+
+  /** An item of a parsed template or pattern, which can have one for each byte. */
+  private static final int BYTES_PER_PREPARED_BYTE = 64;
+
   private final Invocation call;
   private final FlatVector[] arguments;
   private final int[] rowMasks;
@@ -68,7 +74,7 @@ public final class Row {
 
   private long rowObjectBytes;
 
-  /** What was derived from scalars, which remains. */
+  /** What remains after a row: this cursor, its strings, and what was derived from scalars. */
   private long scalarObjectBytes;
 
   /** What the latest result of {@link #getPrepared} has added since its creation began. */
@@ -77,6 +83,8 @@ public final class Row {
   private boolean hasStartedElements;
 
   Row(Invocation call, FlatVector[] arguments, boolean[] scalars, FlatVector result) {
+    call.reserveWorkspace(CURSOR_BYTES);
+    this.scalarObjectBytes = CURSOR_BYTES;
     this.call = call;
     this.arguments = arguments;
     this.result = result;
@@ -342,6 +350,11 @@ public final class Row {
       // The keys are already those of this row, even if the compiler throws.
       preparedValues[firstIndex] = null;
       preparedObjectBytes = 0;
+      if (preparedKeys[firstIndex] instanceof byte[] key) {
+        // The conversion of a large argument reserves for the rest of it.
+        reservePreparedObjects(
+            (long) BYTES_PER_PREPARED_BYTE * Math.min(key.length, LARGE_VALUE_BYTES));
+      }
       long previousBytes = rowObjectBytes;
       prepared = compiler.apply(this);
       if (areScalarsFrom(firstIndex)) {
@@ -364,6 +377,13 @@ public final class Row {
       DataType type = call.getResultType();
       resultElements =
           (type.kind() == TypeKind.ARRAY ? type.getElementType() : type).createVector();
+      if (resultElements instanceof BytesVector strings) {
+        // Elements can repeat an argument, so the size of the arguments does not bound them.
+        strings.setGrowthListener((_, addedBytes) -> {
+          scalarObjectBytes += addedBytes;
+          reserveObjects(0);
+        });
+      }
     }
     // Array arguments were reserved when they were decoded, and a set calls this for each value.
     for (int index = 0; index < arguments.length && !hasStartedElements; index++) {

@@ -29,6 +29,12 @@ public final class ColumnBuffer {
     this.versions = versions;
   }
 
+  /** Creates a buffer that decodes flat rows into the empty vector {@code flat}. */
+  public ColumnBuffer(FlatVector flat, DictionaryVersions versions) {
+    this(flat.getLayout(), versions);
+    this.flat = flat;
+  }
+
   public ColumnBuffer(Layout layout) {
     this(layout, new DictionaryVersions());
   }

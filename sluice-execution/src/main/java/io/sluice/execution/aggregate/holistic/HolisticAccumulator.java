@@ -30,6 +30,9 @@ public final class HolisticAccumulator extends Accumulator {
   /** The cost of adding one element to a result, in word comparisons. */
   private static final int ELEMENT_COST = 8;
 
+  /** The objects and first arrays of the store, the sorter, the lists and the finisher. */
+  private static final int FIXED_BYTES = 2560;
+
   private final ElementStore store;
   private final Finisher finisher;
   private final ElementSorter sorter;
@@ -52,6 +55,7 @@ public final class HolisticAccumulator extends Accumulator {
   public HolisticAccumulator(
       ElementStore store, Finisher finisher, DataType resultType, StateArena arena) {
     super(arena);
+    arena.reserveBytes(FIXED_BYTES);
     this.store = store;
     this.finisher = finisher;
     this.sorter = new ElementSorter(store, arena);
