@@ -1,6 +1,7 @@
 package io.sluice.execution.join;
 
 import io.sluice.columnar.Batch;
+import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.RowSelector;
 import io.sluice.execution.rows.ReadableColumn;
@@ -56,6 +57,15 @@ final class PairColumns {
       }
     }
     batch.setRowCount(count);
+  }
+
+  /** Invalidates unread strings, through which a consumer would keep the table reachable. */
+  void clearDeferredStrings() {
+    for (ColumnVector vector : rightVectors) {
+      if (vector instanceof BytesVector strings && strings.findDeferredData() != null) {
+        strings.clear();
+      }
+    }
   }
 
   /** Sets the column that follows the left ones in a MARK join. */

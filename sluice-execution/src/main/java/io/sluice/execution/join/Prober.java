@@ -164,6 +164,7 @@ final class Prober implements Operator {
 
   @Override
   public void close() {
+    output.clearDeferredStrings();
     arena.releaseAll();
     memory.releaseAll();
   }
