@@ -1,11 +1,8 @@
-"""Promises B10 and B11: several calls of array_fill with large results end the worker with OutOfMemoryError.
+"""Fails if this bug returns: several calls of array_fill with large results end the worker with OutOfMemoryError.
 
 Trigger: 100 calls of `unnest(array_fill(id, ARRAY[1000000 + n]))` with LIMIT 5. There is one client. The settings are the defaults, apart from
 one worker of 256 MB. One of 512 MB ends too.
 Expected: the rows, or an explicit error such as 53200, and the worker keeps running.
-Actual: the worker ends with "java.lang.OutOfMemoryError: Java heap space". A heap dump had 88 MB in the vectors Row.resultElements.
-Cause: Row.startElements creates resultElements with DataType.createVector, and reserves by the size of the arguments, which for array_fill
-is a few bytes. Each call thus keeps 8 MB of elements that nothing reserves, beside its reserved result.
 CONTROL=1 uses arrays of 1,000 elements.
 """
 

@@ -1,12 +1,8 @@
-"""Promises B10, B11 and M29: many collections on many partitions end the worker with OutOfMemoryError.
+"""Fails if this bug returns: many collections on many partitions end the worker with OutOfMemoryError.
 
 Trigger: 300 calls of `string_agg(name, 'n' ORDER BY id)` over 5,000 groups of one short row, with `sluice.partition_count = 1024`, which
 every session may set. There is one client, and one worker of 256 MB. One of 512 MB ends too.
 Expected: the result, or an explicit error such as 53200, and the worker keeps running.
-Actual: the worker ends with "java.lang.OutOfMemoryError: Java heap space". On 512 MB, a class histogram showed a live heap of 382 MB beside
-287 MB of reservations at 44,100 ElementSorters; the documented excess is 16 MB.
-Cause: the fixed objects and first arrays of each HolisticAccumulator (its ElementSorter, RowElements, vectors and selectors) exceed what it
-reserves by about 2 kB for each call and instance. Driver reserves 256 bytes for the call's column. The shares are inferred from the histogram.
 CONTROL=1 leaves `sluice.partition_count` at 0, and uses 30 calls.
 """
 

@@ -1,12 +1,8 @@
-"""Promises B10, B11 and M29: a generated filter above an aggregation on many partitions ends the worker with OutOfMemoryError.
+"""Fails if this bug returns: a generated filter above an aggregation on many partitions ends the worker with OutOfMemoryError.
 
 Trigger: 1,500 terms `row_count + id = row_count * n`, joined by OR, over 5,000 groups, with `sluice.partition_count = 1024`, which every
 session may set. There is one client, and one worker of 256 MB. 500 calls of to_char in place of the terms do the same.
 Expected: the result, or an explicit error such as 53200, and the worker keeps running.
-Actual: the worker ends with "java.lang.OutOfMemoryError: Java heap space". On 512 MB, a class histogram showed a live heap of 428 MB beside
-291 MB of reservations, and with to_char 487 MB beside 298 MB. The documented excess is 16 MB.
-Cause: EvaluationContext.addEvaluator counts EVALUATOR_BYTES = 192, and measureBuffers only the arrays of the vectors. With few rows for each
-instance, the objects dominate: a call has a CallEvaluator, an Invocation, Int64Vectors and several arrays, and to_char also its parsed template.
 CONTROL=1 leaves `sluice.partition_count` at 0.
 """
 

@@ -1,12 +1,8 @@
-"""Promises B10 and B11: beside other tenants' queries, a repeated long column still ends the worker despite HeapGuard.
+"""Fails if this bug returns: beside other tenants' queries, a repeated long column still ends the worker despite HeapGuard.
 
 Trigger: the query of repeated_long_column_exhausts_worker_heap.py, with 300 copies of a column that has one value of 1 MB, while 4 other
 tenants run aggregations. The settings are the defaults, apart from one worker of 256 MB. Workers of 128 MB and 512 MB have ended too.
 Expected: SQLSTATE 53200 for that query, as on an idle worker, and the worker keeps running.
-Actual: the worker ends with "java.lang.OutOfMemoryError: Java heap space". This depends on a race.
-Cause, inferred from the code: BatchSlicer.peekSlice copies the row without a reservation, and HeapGuard lets it fill all but a 32nd of the
-heap. Other attempts then allocate within their reservations. HeapGuard.needsCollection exempts those that have allocated little, and
-neither I/O threads nor most arrays of operators call HeapGuard.startAllocation.
 CONTROL=1 gives that row 100 bytes.
 """
 

@@ -1,14 +1,8 @@
-"""Promises B10, B11 and M29: a statement with many operators on many partitions ends the worker with OutOfMemoryError.
+"""Fails if this bug returns: a statement with many operators on many partitions ends the worker with OutOfMemoryError.
 
 Trigger: a UNION ALL of 500 small aggregations over 5,000 rows, with `sluice.partition_count = 1024`, which every session may set.
 There is one client, and one worker of 256 MB. A chain of 60 FULL JOINs on 1,024 partitions ends it too.
 Expected: the result, or an explicit error such as 53200, and the worker keeps running.
-Actual: the worker ends with "java.lang.OutOfMemoryError: Java heap space". On a worker of 1 GB, which survives, a class histogram showed a
-live heap of 456 MB beside 270 MB of reservations, with 512,000 each of AggregateOperator, ProjectOperator, EvaluationContext and
-Inbox.PacketQueue. The joins had 363 MB beside 273 MB. The documented excess is 16 MB.
-Cause: Driver reserves BYTES_PER_COLUMN = 256 for each output column and nothing for each operator, so narrow operators are undercounted.
-Placement.computeMinimumBytes counts 2 kB for an instance, whatever its operators, and caps the sum at a sixth of the pool. The queues and
-waiters of each Inbox are not reserved. The share of each is inferred from the histogram.
 CONTROL=1 leaves `sluice.partition_count` at 0.
 """
 

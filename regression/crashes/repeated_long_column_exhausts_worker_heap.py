@@ -1,12 +1,8 @@
-"""Promises B10 and B11: a select list that repeats a column with one long value ends the worker with OutOfMemoryError.
+"""Fails if this bug returns: a select list that repeats a column with one long value ends the worker with OutOfMemoryError.
 
 Trigger: `SELECT body AS copy0, ..., body AS copy1199 FROM documents`, over 2,000 rows, of which one has 1 MB. There is one client. The settings
 are the defaults, apart from one worker of 1 GB. On 256 MB, 300 copies of 1 MB do the same, also with ORDER BY.
 Expected: SQLSTATE 53200 or 54000, as when the long row is alone in its batch, and the worker keeps running.
-Actual: the worker ends with "java.lang.OutOfMemoryError: Java heap space".
-Cause: the output columns of the projection share one vector. Driver.takeOutput divides the batch with WideBatchSplitter.takePart, and
-BatchSlicer.peekSlice copies the row once for each column, with RowSelectors that reserve nothing. Driver.reserveWideInput runs only
-after those copies. The cause is inferred from the code.
 CONTROL=1 gives that row 100 bytes.
 """
 

@@ -1,13 +1,9 @@
-"""Promises B10, B11 and M29: concurrent scans of a table with one long string end the worker with OutOfMemoryError.
+"""Fails if this bug returns: concurrent scans of a table with one long string end the worker with OutOfMemoryError.
 
 Trigger: a table of 10,000 log lines, of which one has 10 MB. 60 clients run `SELECT sum(length(message)) ... WHERE line_number >= n` once each.
 The settings are the defaults, apart from one worker of 256 MB. max(message) and a top-N do the same. So does one statement with 60 scalar
 subqueries, or with a UNION ALL of 60 top-Ns, also on 512 MB.
 Expected: each query returns its sum, waits, or fails with an explicit error such as 53200, and the worker keeps running.
-Actual: the worker ends with "java.lang.OutOfMemoryError: Java heap space". With the subqueries on 512 MB, a class histogram showed a live heap
-of 309 MB beside 37 MB of reservations. A heap dump on 256 MB had 171 MB under Driver.splitters -> WideBatchSplitter.batch.
-Cause: ScanOperator.Reader.decodeOutput decodes the long value without a reservation. Driver.takeOutput then parks the batch in `splitters`
-until tryStartLongStep succeeds, and Driver.reserveWideInput runs only after that. Each waiting instance thus holds its own unreserved copy.
 CONTROL=1 runs the same queries from one client.
 """
 

@@ -1,13 +1,9 @@
-"""Promises B10, B11 and M29: many sliding window calls on many partitions end the worker with OutOfMemoryError.
+"""Fails if this bug returns: many sliding window calls on many partitions end the worker with OutOfMemoryError.
 
 Trigger: 300 calls of `max(name) OVER (PARTITION BY account_id ORDER BY id ROWS n PRECEDING)` over 5,000 short rows, with
 `sluice.partition_count = 256`, which every session may set. There is one client, and one worker of 256 MB.
 1,000 calls on 64 partitions end a worker of 512 MB.
 Expected: the result, or an explicit error such as 53200, and the worker keeps running.
-Actual: the worker ends with "java.lang.OutOfMemoryError: Java heap space". With 1,000 calls, a class histogram showed a live heap of 142 MB
-beside 49 MB of reservations when 18,000 SlidingAggregates existed; the documented excess is 16 MB.
-Cause: the constructor of SlidingAggregate creates three RangeAggregators, each with a slice, an arena and an Aggregator, and also stateGroups
-and three sets of state vectors: about 5 kB for each call and instance, which nothing reserves. Driver reserves 256 bytes for the call's column.
 CONTROL=1 leaves `sluice.partition_count` at 0.
 """
 

@@ -21,7 +21,7 @@ public final class RowMapping {
 
   private final int rowCount;
 
-  /** Null once the mapping is rejected. */
+  /** Null once the mapping is rejected, or an addition has failed. */
   @GuardedBy("this")
   private @Nullable ResultInterner results;
 
@@ -81,16 +81,18 @@ public final class RowMapping {
     if (known == null || interner == null) {
       return;
     }
+    // An allocation may fail and leave the interner incomplete, which no later query may extend.
+    results = null;
     for (int index = 0; index < count; index++) {
       int code = interner.internValue(values, index);
       if (code >= Character.MAX_VALUE
           || interner.getRetainedBytes() > MIN_RESULT_BYTES + rowCount) {
         codes = null;
-        results = null;
         return;
       }
       known[rows[index]] = (char) (code + 1);
     }
     dictionary = interner.shareDictionary();
+    results = interner;
   }
 }

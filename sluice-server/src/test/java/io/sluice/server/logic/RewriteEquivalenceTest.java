@@ -157,7 +157,8 @@ class RewriteEquivalenceTest {
             explainQuery(
                 "WITH w AS (TABLE documents) SELECT * FROM (TABLE w) d WHERE body IS NOT NULL ORDER BY id LIMIT 1"))
         .containsSubsequence("::jsonb", "Limit", "try(", "RankFilter")
-        .doesNotContainPattern("(?s)RankFilter.*::jsonb");
+        .doesNotContainPattern("(?s)RankFilter.*::jsonb")
+        .doesNotContainPattern("(?s)(::jsonb.*){3}");
     assertRewrite(
         "body->'plan'", "SELECT copy ->> 'plan' FROM (SELECT body, body AS copy FROM documents) d");
   }

@@ -11,6 +11,19 @@ import org.junit.jupiter.api.Test;
 
 class PauseMonitorTest {
   @Test
+  void outlastsAReloadThatNeverEnds() throws Exception {
+    AtomicLong nanos = new AtomicLong();
+    try (PauseMonitor monitor = new PauseMonitor(() -> {}, _ -> {}, nanos::get)) {
+      nanos.addAndGet(TimeUnit.SECONDS.toNanos(2));
+
+      CompletableFuture<Integer> result =
+          monitor.runAfterReload(() -> CompletableFuture.completedFuture(1));
+
+      assertThat(result.get(1, TimeUnit.MINUTES)).isEqualTo(1);
+    }
+  }
+
+  @Test
   void waitsForReloadThatBeginsAfterLatestPause() {
     AtomicLong nanos = new AtomicLong();
     Queue<Runnable> reloads = new ConcurrentLinkedQueue<>();

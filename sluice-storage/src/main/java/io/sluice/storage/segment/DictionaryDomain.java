@@ -242,12 +242,13 @@ public final class DictionaryDomain {
     }
     scratch.reserve(2 * entries.getUsedBytes() + values.getRetainedBytes());
     FlatVector grown = entries.getLayout().createVector();
-    capacity = knownCount + newCount + knownCount / SLACK_DIVISOR;
-    grown.ensureCapacity(capacity);
+    int grownCapacity = knownCount + newCount + knownCount / SLACK_DIVISOR;
+    grown.ensureCapacity(grownCapacity);
     if (grown instanceof BytesVector strings) {
       strings.reserveData(dataBytes);
     }
     grown.appendRange(entries, 0, knownCount);
     entries = grown;
+    capacity = grownCapacity;
   }
 }
