@@ -378,3 +378,21 @@ Forty workers on each machine, with `--profile small --memory 384MB`, on 20 mill
 
 A worker's peers are its neighbors on the ring, up to twice the widest query, whatever the cluster's size. Under load, a coordinator sends up to 800 probes a second instead of 250;
 that cost was not measured apart.
+
+## The production benchmark of release 0.4.0
+
+[`bench production`](../docs/benchmarks.md#the-production-benchmark) with 450 million rows (12.4 GB) and four workers of 987 MB on 8 cores, with `--phase COLD,LIGHT,MIXED --duration 45 --warmup 12 --fill-timeout 170`.
+Commit 553e9a47 ran without and with `--reuse`, alternately. No query of `MIXED` failed, and 30 sampled answers of each run equal DuckDB's.
+
+| Figure, in each of three runs | Reuse off | Reuse on, the default |
+|---|---|---|
+| Light queries a second beside two heavy clients and arrivals | **1,208, 1,286, 1,388** | 1,284, 1,732, 1,727 |
+| Their p99, s | 0.55, 0.54, 0.53 | 0.37, 0.28, 0.27 |
+| Heavy queries that ended in those 45 s | 1, 1, 1 | 0, 1, 1 |
+| Light queries a second alone, directly after the fill | 1,310, 1,276, 1,752 | 1,110, 1,283, 1,524 |
+| The same in the first 15 s on empty disks | 10, 17, 27 | 19, 20, 21 |
+| The slowest of those, s | 12.4, 9.9, 9.3 | 9.7, 9.2, 9.5 |
+| Remaining time of the fill, s | 102, 88, 73 | 76, 78, 73 |
+
+Each fill read the data once, and stored 1.73 times its size. In other runs of this command, commit 0d8e8795 answered 33 to 76 light queries a second beside heavy clients, and 88 to 161 after a longer warm-up.
+DuckDB answered 213 to 226 without heavy clients or arrivals. With reuse off, Sluice has 6 times that rate; the aim of 10 is not met.

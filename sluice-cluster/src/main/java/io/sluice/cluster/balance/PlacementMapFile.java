@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.sluice.cluster.protocol.PlacementMap;
 import io.sluice.columnar.VectorHasher;
+import io.sluice.storage.source.ShardKeys;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,6 +23,9 @@ public final class PlacementMapFile {
 
   /** Must change with the encoding of {@link PlacementMap}. */
   private static final long FORMAT_VERSION = 3;
+
+  /** Differs only in its shard keys, which the balancer derives from the tables again. */
+  private static final long INDEXED_KEYS_VERSION = 2;
 
   private final Path path;
 
@@ -42,7 +46,14 @@ public final class PlacementMapFile {
     }
     ByteBuf input = Unpooled.wrappedBuffer(content);
     int length = content.length - Long.BYTES;
-    return length > 0 && input.getLong(length) == computeChecksum(content, length)
+    long version =
+        length > 0
+            ? input.getLong(length) ^ VectorHasher.computeFingerprint(content, 0, length)
+            : 0;
+    if (version == INDEXED_KEYS_VERSION) {
+      return Objects.requireNonNull(PlacementMap.decode(input, _ -> ShardKeys.NONE));
+    }
+    return version == FORMAT_VERSION
         ? Objects.requireNonNull(PlacementMap.decode(input))
         : PlacementMap.EMPTY;
   }

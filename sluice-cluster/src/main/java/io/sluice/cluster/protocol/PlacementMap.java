@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -127,6 +128,12 @@ public final class PlacementMap {
   }
 
   public static @Nullable PlacementMap decode(ByteBuf input) {
+    return decode(input, ShardKeys::decode);
+  }
+
+  /** Decodes a map whose last part, its shard keys, {@code keyDecoder} reads. */
+  public static @Nullable PlacementMap decode(
+      ByteBuf input, Function<ByteBuf, ShardKeys> keyDecoder) {
     return input.readBoolean()
         ? new PlacementMap(
             input.readLong(),
@@ -140,7 +147,7 @@ public final class PlacementMap {
                         input.readFloat(),
                         input.readLong(),
                         input.readLong())),
-            ShardKeys.decode(input))
+            keyDecoder.apply(input))
         : null;
   }
 
