@@ -60,6 +60,16 @@ public final class DurableFiles {
    */
   public static void writeFile(Path file, String content, Set<PosixFilePermission> newPermissions)
       throws IOException {
+    writeFile(file, content, newPermissions, () -> {});
+  }
+
+  /**
+   * The same, and runs {@code beforeRename} once {@code content} is on disk. If that throws, the
+   * file stays as it is.
+   */
+  public static void writeFile(
+      Path file, String content, Set<PosixFilePermission> newPermissions, Change beforeRename)
+      throws IOException {
     Path target = resolveLinks(file);
     Path temporaryFile = target.resolveSibling("." + UUID.randomUUID() + ".partial");
     try {
@@ -74,6 +84,7 @@ public final class DurableFiles {
         Files.setPosixFilePermissions(temporaryFile, permissions);
         channel.force(true);
       }
+      beforeRename.applyChange();
       Files.move(temporaryFile, target, StandardCopyOption.ATOMIC_MOVE);
     } finally {
       Files.deleteIfExists(temporaryFile);

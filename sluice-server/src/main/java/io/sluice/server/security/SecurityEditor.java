@@ -47,7 +47,7 @@ public record SecurityEditor(SecurityDirectory files, Path userFile) {
       DurableFiles.writeFile(
           files.getNodeCertificate(), certificates.nodeCertificate(), PUBLIC_PERMISSIONS);
       DurableFiles.writeFile(files.getNodeKey(), certificates.nodeKey(), SECRET_PERMISSIONS);
-      writeServicePassword(password);
+      writeServicePassword(password, () -> {});
       UserFile.writeAccounts(
           userFile, Map.of(user.name(), new Account(user, ScramVerifier.createVerifier(password))));
       Files.delete(getInitializationMarker());
@@ -57,9 +57,9 @@ public record SecurityEditor(SecurityDirectory files, Path userFile) {
   /**
    * Adds {@code user}, or replaces its password and tenant.
    *
-   * @param beforeWrite runs once the change is known to be valid; if it throws, nothing changes
+   * @param beforeRename runs once the new files are on disk; if it throws, nothing changes
    */
-  public void setUser(User user, String password, Runnable beforeWrite) {
+  public void setUser(User user, String password, Runnable beforeRename) {
     applyChange(() -> {
       Map<String, Account> accounts = UserFile.readAccounts(userFile);
       Account previous = accounts.get(user.name());
@@ -68,17 +68,19 @@ public record SecurityEditor(SecurityDirectory files, Path userFile) {
             "user \"%s\" is bound to a tenant: pass --tenant, or remove the user first"
                 .formatted(user.name()));
       }
-      beforeWrite.run();
       // A new verifier would end the sessions of a user who is unchanged.
       if (previous == null
           || !previous.user().equals(user)
           || !previous.verifier().matchesPassword(password)) {
         accounts.put(user.name(), new Account(user, ScramVerifier.createVerifier(password)));
       }
-      UserFile.writeAccounts(userFile, accounts);
+      DurableFiles.Change writeUsers =
+          () -> UserFile.writeAccounts(userFile, accounts, beforeRename::run);
       Path passwordFile = files.getPasswordFile(User.DEFAULT_NAME);
       if (user.name().equals(User.DEFAULT_NAME) && Files.exists(passwordFile)) {
-        writeServicePassword(password);
+        writeServicePassword(password, writeUsers);
+      } else {
+        writeUsers.applyChange();
       }
     });
   }
@@ -93,9 +95,13 @@ public record SecurityEditor(SecurityDirectory files, Path userFile) {
     });
   }
 
-  private void writeServicePassword(String password) throws IOException {
+  private void writeServicePassword(String password, DurableFiles.Change beforeRename)
+      throws IOException {
     DurableFiles.writeFile(
-        files.getPasswordFile(User.DEFAULT_NAME), password + "\n", SECRET_PERMISSIONS);
+        files.getPasswordFile(User.DEFAULT_NAME),
+        password + "\n",
+        SECRET_PERMISSIONS,
+        beforeRename);
   }
 
   /** Returns the file that exists while an initialization has not ended. */

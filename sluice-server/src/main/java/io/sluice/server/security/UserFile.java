@@ -58,6 +58,12 @@ public final class UserFile {
   }
 
   static void writeAccounts(Path file, Map<String, Account> accounts) throws IOException {
+    writeAccounts(file, accounts, () -> {});
+  }
+
+  static void writeAccounts(
+      Path file, Map<String, Account> accounts, DurableFiles.Change beforeRename)
+      throws IOException {
     ObjectNode root = JSON.createObjectNode();
     accounts.forEach((name, account) -> {
       ObjectNode entry = root.putObject(name);
@@ -66,7 +72,8 @@ public final class UserFile {
         entry.put("tenant", account.user().tenant());
       }
     });
-    DurableFiles.writeFile(file, root.toPrettyString() + "\n", DurableFiles.SECRET_PERMISSIONS);
+    DurableFiles.writeFile(
+        file, root.toPrettyString() + "\n", DurableFiles.SECRET_PERMISSIONS, beforeRename);
   }
 
   /** Rejects what it does not understand: a misspelled tenant must not create a service user. */
