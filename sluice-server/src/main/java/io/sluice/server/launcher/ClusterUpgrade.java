@@ -59,6 +59,11 @@ public record ClusterUpgrade(
       boolean isSwapped = isServing(first) && !isServing(second);
       restartHalves(isSwapped ? second : first, isSwapped ? first : second);
     } else {
+      if (workers.size() < 2 || coordinators.size() < 2) {
+        throw new ConfigurationException(
+            "no node is restarted: each half needs a worker and a coordinator, but worker_count=%d and coordinator_count=%d; run `cluster stop`, and then this release's `cluster start`"
+                .formatted(workers.size(), coordinators.size()));
+      }
       restart.waitUntilReady(nodes);
       try {
         divideUnits(coordinators, first.workers);

@@ -5,7 +5,9 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -18,6 +20,9 @@ final class CommandLock implements Closeable {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
   private static final String NODE_LOCK_NAME = "cluster.lock";
 
+  /** The byte after those of the nodes. {@code cluster stop} holds it while it waits for them. */
+  private static final long STOP_POSITION = 1L << Integer.SIZE;
+
   private final FileChannel channel;
 
   private CommandLock(FileChannel channel) {
@@ -26,7 +31,14 @@ final class CommandLock implements Closeable {
 
   /** Waits for the lock of all nodes. */
   static CommandLock lockCluster(Path stateDirectory) throws IOException, InterruptedException {
-    return lockRange(stateDirectory.resolve(NODE_LOCK_NAME), 0, Long.MAX_VALUE);
+    return lockRange(stateDirectory.resolve(NODE_LOCK_NAME), 0, STOP_POSITION);
+  }
+
+  /** The same, and makes the commands that hold a node end its drain. */
+  static CommandLock lockClusterForStop(Path stateDirectory)
+      throws IOException, InterruptedException {
+    CommandLock lock = lockRange(stateDirectory.resolve(NODE_LOCK_NAME), STOP_POSITION, 1);
+    return lock.waitForRange(0, STOP_POSITION);
   }
 
   /** Waits for the lock of the node with {@code nodeId}. */
@@ -41,6 +53,18 @@ final class CommandLock implements Closeable {
     return lockRange(stateDirectory.resolve("maintenance.lock"), 0, 1);
   }
 
+  /** Returns whether {@code cluster stop} waits for this lock of nodes. */
+  boolean isStopWaiting() {
+    try (FileLock lock = channel.tryLock(STOP_POSITION, 1, false)) {
+      return lock == null;
+    } catch (OverlappingFileLockException _) {
+      // Another thread of this process holds the lock.
+      return true;
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
   @Override
   public void close() throws IOException {
     channel.close();
@@ -48,16 +72,20 @@ final class CommandLock implements Closeable {
 
   private static CommandLock lockRange(Path file, long position, long size)
       throws IOException, InterruptedException {
-    CommandLock lock = new CommandLock(FileChannel.open(file, CREATE, WRITE));
+    return new CommandLock(FileChannel.open(file, CREATE, WRITE)).waitForRange(position, size);
+  }
+
+  private CommandLock waitForRange(long position, long size)
+      throws IOException, InterruptedException {
     try {
-      while (!lock.tryLockRange(position, size)) {
+      while (!tryLockRange(position, size)) {
         Thread.sleep(POLL_INTERVAL);
       }
     } catch (IOException | InterruptedException failure) {
-      lock.close();
+      close();
       throw failure;
     }
-    return lock;
+    return this;
   }
 
   private boolean tryLockRange(long position, long size) throws IOException {

@@ -18,6 +18,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.json.JsonMapper;
@@ -89,11 +90,11 @@ public final class LocalCluster {
   /** Starts a node again with its original options, after stopping it if it runs. */
   public void restartNode(String nodeId) throws IOException, InterruptedException {
     findNode(nodeId);
-    try (var _ = CommandLock.lockNode(stateDirectory, nodeId)) {
+    try (CommandLock lock = CommandLock.lockNode(stateDirectory, nodeId)) {
       // The cluster may have been stopped or started again while this command waited.
       NodeProcess node = findNode(nodeId);
       node.checkStartable(START_TIMEOUT);
-      stopNodes(List.of(node), node.getDefinition().findDrainTimeout());
+      drainNodes(List.of(node), lock);
       checkNoOtherNodeAnswers(node.getDefinition());
       startNodes(List.of(node));
     }
@@ -103,10 +104,10 @@ public final class LocalCluster {
   public void stopCluster() throws IOException, InterruptedException {
     if (!Files.isWritable(stateDirectory)) {
       // No command can take the lock, so none starts a node meanwhile.
-      stopNodes(listNodes(), STOP_DRAIN_TIMEOUT);
+      stopNodes(listNodes(), () -> STOP_DRAIN_TIMEOUT);
     } else if (Files.exists(getDefinitionFile())) {
-      try (var _ = CommandLock.lockCluster(stateDirectory)) {
-        stopNodes(listNodes(), STOP_DRAIN_TIMEOUT);
+      try (var _ = CommandLock.lockClusterForStop(stateDirectory)) {
+        stopNodes(listNodes(), () -> STOP_DRAIN_TIMEOUT);
         checkNoUnrecordedNode();
         Files.deleteIfExists(getDefinitionFile());
       }
@@ -131,7 +132,7 @@ public final class LocalCluster {
    * Drains nodes together, and starts them with {@code definitions}, which later restarts use too.
    */
   void replaceNodes(List<NodeDefinition> definitions) throws IOException, InterruptedException {
-    try (var _ = CommandLock.lockCluster(stateDirectory)) {
+    try (CommandLock lock = CommandLock.lockCluster(stateDirectory)) {
       Map<String, NodeDefinition> definitionsById = new LinkedHashMap<>();
       Stream.concat(listDefinitions().stream(), definitions.stream())
           .forEach(definition -> definitionsById.put(definition.nodeId(), definition));
@@ -143,7 +144,7 @@ public final class LocalCluster {
       for (NodeProcess node : nodes) {
         Files.writeString(node.resolveFile(SluiceNode.ROLLING_FILE_NAME), "");
       }
-      stopNodes(nodes, definitions.getFirst().findDrainTimeout());
+      drainNodes(nodes, lock);
       definitions.forEach(LocalCluster::checkNoOtherNodeAnswers);
       var _ = startProcesses(nodes);
     }
@@ -209,7 +210,7 @@ public final class LocalCluster {
   }
 
   private void removeNodes() throws IOException, InterruptedException {
-    stopNodes(listNodes(), STOP_DRAIN_TIMEOUT);
+    stopNodes(listNodes(), () -> STOP_DRAIN_TIMEOUT);
     Files.deleteIfExists(getDefinitionFile());
   }
 
@@ -281,7 +282,16 @@ public final class LocalCluster {
     }
   }
 
-  private static void stopNodes(List<NodeProcess> nodes, Duration drainTimeout)
+  /**
+   * Stops {@code nodes} within their drain timeout, or that of a stop that waits for {@code lock}.
+   */
+  private static void drainNodes(List<NodeProcess> nodes, CommandLock lock)
+      throws InterruptedException {
+    Duration timeout = nodes.getFirst().getDefinition().findDrainTimeout();
+    stopNodes(nodes, () -> lock.isStopWaiting() ? STOP_DRAIN_TIMEOUT : timeout);
+  }
+
+  private static void stopNodes(List<NodeProcess> nodes, Supplier<Duration> drainTimeout)
       throws InterruptedException {
     for (NodeProcess node : nodes) {
       // A paused process handles no signal but SIGKILL.
@@ -290,7 +300,7 @@ public final class LocalCluster {
     }
     if (!waitUntilExited(nodes, drainTimeout) && !abortDrains(nodes)) {
       nodes.forEach(node -> node.findProcess().ifPresent(ProcessHandle::destroyForcibly));
-      if (!waitUntilExited(nodes, KILL_TIMEOUT)) {
+      if (!waitUntilExited(nodes, () -> KILL_TIMEOUT)) {
         throw new ConfigurationException(
             "a node still runs %d s after SIGKILL".formatted(KILL_TIMEOUT.toSeconds()));
       }
@@ -301,18 +311,18 @@ public final class LocalCluster {
   private static boolean abortDrains(List<NodeProcess> nodes) throws InterruptedException {
     nodes.forEach(node -> node.setDrainAborted(true));
     try {
-      return waitUntilExited(nodes, EXIT_TIMEOUT);
+      return waitUntilExited(nodes, () -> EXIT_TIMEOUT);
     } finally {
       nodes.forEach(node -> node.setDrainAborted(false));
     }
   }
 
-  private static boolean waitUntilExited(List<NodeProcess> nodes, Duration timeout)
+  private static boolean waitUntilExited(List<NodeProcess> nodes, Supplier<Duration> timeout)
       throws InterruptedException {
     long startNanos = System.nanoTime();
     for (NodeProcess node : nodes) {
       while (node.findProcess().isPresent() || node.isExiting()) {
-        if (System.nanoTime() - startNanos > timeout.toNanos()) {
+        if (System.nanoTime() - startNanos > timeout.get().toNanos()) {
           return false;
         }
         Thread.sleep(POLL_INTERVAL);
