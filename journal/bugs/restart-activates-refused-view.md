@@ -4,5 +4,5 @@
 - **Symptom.** The command exited with 0, and the view failed with 42703.
 - **Cause.** Only a reload compares a view with its previous version.
 - **Fix.** `/health` lists `refused_config_parts`, and the commands stop no node that has any.
-- **Cost.** A node that crashes still starts with the refused view, since a start cannot tell it from one that a schema change has broken.
+- **Cost.** One further request of `/health` for each node. A [crash](crash-activates-refused-view.md) has its own fix.
 - **Test.** `regression/operation/restart_activates_refused_view.py`.

@@ -3,6 +3,7 @@ package io.sluice.server.config;
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.sluice.cluster.api.ConfigStatus;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.HexFormat;
 import java.util.SortedMap;
@@ -41,6 +42,24 @@ public final class ConfigPart {
       ScheduledExecutorService executor, Consumer<SortedMap<String, String>> applyAction) {
     return FileReloader.loadAndWatch(
         getLocation(), source::readVersion, executor, () -> loadFiles(applyAction));
+  }
+
+  /**
+   * The same, for an action that validates a change against the files in force. A change that it
+   * has refused stays refused after a restart, through a record in {@code refusalPath}.
+   */
+  public void loadAndWatch(
+      ScheduledExecutorService executor,
+      Path refusalPath,
+      Consumer<SortedMap<String, String>> applyAction) {
+    RefusalTracker tracker = new RefusalTracker(refusalPath, applyAction);
+    if (tracker.restoreFiles(readFiles()) instanceof SortedMap<String, String> files) {
+      status = new ConfigStatus(name, getLocation(), computeVersion(files), Instant.now(), null);
+      FileReloader.reloadAndWatch(
+          getLocation(), source::readVersion, executor, () -> loadFiles(tracker::applyFiles));
+    } else {
+      loadAndWatch(executor, tracker::applyFiles);
+    }
   }
 
   ConfigStatus getStatus() {

@@ -67,12 +67,24 @@ public final class FileReloader {
       Runnable loadAction) {
     FileReloader reloader = new FileReloader(description, versionReader, loadAction);
     reloader.loadVersion(versionReader.get());
+    return reloader.startPolling(executor);
+  }
+
+  /** The same, but the first run is a reload too, and so does not throw. */
+  static FileReloader reloadAndWatch(
+      String description,
+      Supplier<String> versionReader,
+      ScheduledExecutorService executor,
+      Runnable loadAction) {
+    FileReloader reloader = new FileReloader(description, versionReader, loadAction);
+    reloader.reloadIfChanged();
+    return reloader.startPolling(executor);
+  }
+
+  private FileReloader startPolling(ScheduledExecutorService executor) {
     executor.scheduleWithFixedDelay(
-        reloader::reloadIfChanged,
-        POLL_INTERVAL_MILLIS,
-        POLL_INTERVAL_MILLIS,
-        TimeUnit.MILLISECONDS);
-    return reloader;
+        this::reloadIfChanged, POLL_INTERVAL_MILLIS, POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+    return this;
   }
 
   /** Polls once, and must run on the executor. Never throws, which would end the periodic polls. */

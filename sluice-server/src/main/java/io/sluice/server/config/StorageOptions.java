@@ -1,5 +1,7 @@
 package io.sluice.server.config;
 
+import io.sluice.runtime.error.QueryException;
+import io.sluice.storage.AccessCheck;
 import io.sluice.storage.StorageConfig;
 import io.sluice.storage.disk.DiskTier;
 import io.sluice.storage.store.S3Config;
@@ -99,6 +101,20 @@ public final class StorageOptions {
         diskCacheBytes,
         readsDiskCacheDirectly,
         guessesIcebergVersion);
+  }
+
+  /** Throws if {@code node} could not use its remote data locations with this environment. */
+  public void checkAccess(NodeOptions node) {
+    List<String> locations =
+        Stream.concat(
+                Stream.of(node.common.getDataLocation()),
+                node.common.schemaLocations.values().stream())
+            .toList();
+    try {
+      AccessCheck.checkLocations(locations, createS3Config(), node.role.isCoordinator());
+    } catch (QueryException failure) {
+      throw new ConfigurationException("cannot list the tables: " + failure.getMessage());
+    }
   }
 
   S3Config createS3Config() {

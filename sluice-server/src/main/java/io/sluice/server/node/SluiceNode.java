@@ -50,6 +50,7 @@ public final class SluiceNode implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(SluiceNode.class);
 
   private static final String LOCK_FILE_NAME = "lock";
+  private static final String REFUSED_VIEWS_FILE_NAME = "refused-views.json";
 
   /** A file of this name in the state directory ends a drain before its timeout. */
   public static final String ABORT_DRAIN_FILE_NAME = "abort-drain";
@@ -134,9 +135,11 @@ public final class SluiceNode implements AutoCloseable {
   }
 
   /**
-   * Throws if {@link #startNode} would reject the views, limits or security files. Opens no port.
+   * Throws if {@link #startNode} would reject the views, limits or security files, or the node
+   * could not use its data locations. Opens no port.
    */
   public static void checkConfigurationFiles(NodeOptions options) {
+    options.common.storage.checkAccess(options);
     try (LiveConfig liveConfig = new LiveConfig(options)) {
       var _ = readSettings(options, liveConfig);
       if (options.common.securityDirectory != null) {
@@ -299,6 +302,7 @@ public final class SluiceNode implements AutoCloseable {
     if (config.views != null) {
       config.views.loadAndWatch(
           startScheduler("sluice-views"),
+          options.stateDirectory.resolve(REFUSED_VIEWS_FILE_NAME),
           files -> cluster.replaceViews(ViewFiles.parseViews(files)));
     }
   }

@@ -1,0 +1,45 @@
+package io.sluice.storage;
+
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
+import io.sluice.storage.iceberg.RestCatalogClient;
+import io.sluice.storage.store.RoutingObjectStore;
+import io.sluice.storage.store.S3Config;
+import java.util.Collection;
+import java.util.List;
+
+/** Tests this process's credentials by listing the tables of the remote data locations. */
+public final class AccessCheck {
+  private AccessCheck() {}
+
+  /**
+   * Throws a {@link QueryException} if a node could not use one of {@code locations}. A coordinator
+   * must list them to start. A worker outlasts an outage, so only a denial by S3 counts for it.
+   */
+  public static void checkLocations(
+      Collection<String> locations, S3Config s3Config, boolean isCoordinator) {
+    try (RoutingObjectStore store = new RoutingObjectStore(List.of(), s3Config)) {
+      for (String location : locations.stream().map(Storage::normalizeLocation).toList()) {
+        try {
+          listTables(location, store, isCoordinator);
+        } catch (QueryException failure) {
+          if (isCoordinator || failure.getSqlState() == SqlState.INSUFFICIENT_PRIVILEGE) {
+            throw failure;
+          }
+        }
+      }
+    }
+  }
+
+  private static void listTables(String location, RoutingObjectStore store, boolean isCoordinator) {
+    if (location.startsWith(RestCatalogClient.SCHEME_PREFIX)) {
+      if (isCoordinator) {
+        try (RestCatalogClient client = new RestCatalogClient(location, "", store)) {
+          var _ = client.listTableNames();
+        }
+      }
+    } else if (store.isRemote(location)) {
+      var _ = store.listDirectories(location);
+    }
+  }
+}
