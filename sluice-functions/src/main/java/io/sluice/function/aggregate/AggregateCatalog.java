@@ -25,11 +25,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The names, types and planning properties of the aggregate functions. */
 public final class AggregateCatalog {
-  /** Adds floating-point values, and returns the exact sum as a byte string. */
+  /** Adds floating-point values, and returns their count and exact sum as a byte string. */
   public static final String UNROUNDED_SUM = "unrounded_sum";
 
   /** Adds results of {@link #UNROUNDED_SUM}, and rounds the total once. */
   public static final String MERGED_SUM = "merged_sum";
+
+  /** Returns the average of the values behind results of {@link #UNROUNDED_SUM}. */
+  public static final String MERGED_AVG = "merged_avg";
 
   /** {@code (array_agg(x))[1]}. */
   public static final String FIRST_ELEMENT = "first_element";
@@ -211,7 +214,8 @@ public final class AggregateCatalog {
       case SELECTION -> function.hasOrderArgument() ? null : createSignature(type, type);
       case BITWISE -> type.isInteger() ? createSignature(type, type) : null;
       case SPLIT_SUM ->
-          createSignature(function == AggregateFunction.MERGED_SUM ? DOUBLE : DataType.BYTEA, type);
+          createSignature(
+              function == AggregateFunction.UNROUNDED_SUM ? DataType.BYTEA : DOUBLE, type);
       case UNIVARIATE -> resolveVariance(replaceUnknown(argument, DOUBLE));
       case COLLECTION ->
           switch (function) {

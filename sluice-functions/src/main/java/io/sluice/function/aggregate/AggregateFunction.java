@@ -15,6 +15,7 @@ public enum AggregateFunction {
   AVG(Family.SUM),
   UNROUNDED_SUM(Family.SPLIT_SUM),
   MERGED_SUM(Family.SPLIT_SUM),
+  MERGED_AVG(Family.SPLIT_SUM),
   MIN(Family.EXTREMUM),
   MAX(Family.EXTREMUM),
   ANY_VALUE(Family.EXTREMUM),

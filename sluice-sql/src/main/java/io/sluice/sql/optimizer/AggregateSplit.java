@@ -115,12 +115,9 @@ final class AggregateSplit {
     if (!call.name().equals("avg")) {
       return addCalls(call, call.name(), call.name());
     }
-    Expression sum = addSums(call);
-    Expression count = addCalls(call, "count", "sum");
     return call.type().isFloatingPoint()
-        ? Expressions.createCall(
-            "/", call.type(), convertType(sum, call.type()), convertType(count, call.type()))
-        : Expressions.createCall("/", call.type(), sum, count);
+        ? addCalls(call, AggregateCatalog.UNROUNDED_SUM, AggregateCatalog.MERGED_AVG)
+        : Expressions.createCall("/", call.type(), addSums(call), addCalls(call, "count", "sum"));
   }
 
   /** The lower sums of floating-point values stay exact, so that the total is rounded once. */

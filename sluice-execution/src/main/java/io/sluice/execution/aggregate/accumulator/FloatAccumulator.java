@@ -4,6 +4,7 @@ import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int64Vector;
+import io.sluice.columnar.LittleEndian;
 import io.sluice.columnar.VectorRows;
 import io.sluice.execution.aggregate.grouping.GroupAssignment;
 import io.sluice.execution.state.StateArena;
@@ -46,16 +47,20 @@ abstract class FloatAccumulator extends Accumulator {
   @Override
   public final void mergeStates(ColumnVector[] states, GroupAssignment groups) {
     counts.mergeStates(states, groups);
-    addEncodedSums(states[1], groups);
+    addEncodedSums(states[1], groups, false);
   }
 
-  /** Adds values that {@link #appendEncodedSums} wrote. */
-  final void addEncodedSums(ColumnVector column, GroupAssignment groups) {
+  /** Adds values that {@link #appendEncodedSums} wrote with the same {@code hasRowCount}. */
+  final void addEncodedSums(ColumnVector column, GroupAssignment groups, boolean hasRowCount) {
     BytesVector encodedSums = (BytesVector) VectorRows.getValues(column);
     int[] indexes = VectorRows.getIndexes(column);
     int[] ids = groups.getGroupIds();
     for (int row = 0; row < groups.getRowCount(); row++) {
       int offset = encodedSums.getOffset(indexes[row]);
+      if (hasRowCount) {
+        counts.addCount(ids[row], LittleEndian.readLong(encodedSums.getData(), offset));
+        offset += Long.BYTES;
+      }
       for (FloatSums sum : sums) {
         offset = sum.addEncodedSum(ids[row], encodedSums.getData(), offset);
       }
@@ -66,17 +71,21 @@ abstract class FloatAccumulator extends Accumulator {
   public final void appendStates(int startGroup, int count, FlatVector[] targets) {
     counts.appendStates(startGroup, count, targets);
     for (int group = startGroup; group < startGroup + count; group++) {
-      appendEncodedSums(group, (BytesVector) targets[1]);
+      appendEncodedSums(group, (BytesVector) targets[1], false);
     }
   }
 
-  private void appendEncodedSums(int group, BytesVector target) {
-    int byteCount = 0;
+  private void appendEncodedSums(int group, BytesVector target, boolean hasRowCount) {
+    int byteCount = hasRowCount ? Long.BYTES : 0;
     for (FloatSums sum : sums) {
       byteCount += sum.getEncodedBytes(group);
     }
     byte[] data = target.reserveData(byteCount);
     int offset = target.getDataLength();
+    if (hasRowCount) {
+      LittleEndian.writeLong(data, offset, counts.getCount(group));
+      offset += Long.BYTES;
+    }
     for (FloatSums sum : sums) {
       offset = sum.encodeSum(group, data, offset);
     }
@@ -90,17 +99,34 @@ abstract class FloatAccumulator extends Accumulator {
       if (rowCount == 0) {
         target.appendNull();
       } else if (target instanceof BytesVector unroundedSums) {
-        appendEncodedSums(group, unroundedSums);
+        appendEncodedSums(group, unroundedSums, true);
       } else {
         appendResult(group, rowCount, (Int64Vector) target);
       }
     }
   }
 
-  /** Returns {@code sum} of the group divided by {@code divisor}. */
+  /**
+   * Returns {@code sum} of the group divided by {@code divisor}, even if only the sum overflows.
+   */
   static double computeQuotient(FloatSums sum, int group, long divisor) {
     double nonFiniteSum = sum.getNonFiniteSum(group);
-    return nonFiniteSum != 0 ? nonFiniteSum : checkFinite(sum.roundFiniteSum(group)) / divisor;
+    if (nonFiniteSum != 0) {
+      return nonFiniteSum;
+    }
+    double roundedSum = sum.roundFiniteSum(group);
+    return Double.isFinite(roundedSum)
+        ? roundedSum / divisor
+        : divideExactSum(sum.getFiniteSum(group), divisor);
+  }
+
+  /** Rounds {@code sum} to 53 bits with an unbounded exponent, and divides it. */
+  static double divideExactSum(Dyadic sum, long divisor) {
+    double roundedSum = sum.toDouble();
+    return checkFinite(
+        Double.isFinite(roundedSum)
+            ? roundedSum / divisor
+            : sum.divideToDouble(Dyadic.fromLong(divisor, 0)));
   }
 
   /** Returns {@code result}, which was computed from finite values. */

@@ -33,11 +33,12 @@ public final class FloatSumAccumulator extends FloatAccumulator {
 
   @Override
   public void addRows(ColumnVector[] inputs, GroupAssignment groups) {
-    counts.countRows(groups);
     if (inputs[0].getLayout() == Layout.BYTES) {
-      addEncodedSums(inputs[0], groups);
-    } else if (groups.hasRuns()
-        && DecimalFractions.findRows(inputs[0]) instanceof PackedRows rows) {
+      addEncodedSums(inputs[0], groups, true);
+      return;
+    }
+    counts.countRows(groups);
+    if (groups.hasRuns() && DecimalFractions.findRows(inputs[0]) instanceof PackedRows rows) {
       addFractions(rows, groups);
     } else {
       sums[0].addValues(decodeWords(inputs[0]), groups);

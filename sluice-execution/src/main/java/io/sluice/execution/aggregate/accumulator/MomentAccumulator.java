@@ -66,8 +66,8 @@ public final class MomentAccumulator extends FloatAccumulator {
   @Override
   void appendResult(int group, long rowCount, Int64Vector target) {
     switch (function) {
-      case REGR_AVGX -> target.appendDouble(computeMean(sums[X], group, rowCount));
-      case REGR_AVGY -> target.appendDouble(computeMean(sums[Y], group, rowCount));
+      case REGR_AVGX -> target.appendDouble(computeQuotient(sums[X], group, rowCount));
+      case REGR_AVGY -> target.appendDouble(computeQuotient(sums[Y], group, rowCount));
       case REGR_SXX -> appendComoment(group, X, X, 1, target);
       case REGR_SYY -> appendComoment(group, Y, Y, 1, target);
       case REGR_SXY -> appendComoment(group, X, Y, 1, target);
@@ -77,13 +77,6 @@ public final class MomentAccumulator extends FloatAccumulator {
           appendComoment(group, Y, Y, function.getDegreesOfFreedom(rowCount), target);
       default -> appendRegression(group, target);
     }
-  }
-
-  /** Returns the value of {@code avg}, even if the sum overflows a double. */
-  private static double computeMean(FloatSums sum, int group, long rowCount) {
-    return sum.getNonFiniteSum(group) == 0 && Double.isInfinite(sum.roundFiniteSum(group))
-        ? checkFinite(sum.getFiniteSum(group).divideToDouble(Dyadic.fromLong(rowCount, 0)))
-        : computeQuotient(sum, group, rowCount);
   }
 
   private void addProducts(int sumIndex, long[] left, long[] right, GroupAssignment groups) {

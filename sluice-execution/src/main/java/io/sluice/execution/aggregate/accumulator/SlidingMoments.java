@@ -92,17 +92,17 @@ public final class SlidingMoments {
     } else if (hasSquares) {
       target.appendDouble(computeDispersion(divisor));
     } else {
-      target.appendDouble(function == AggregateFunction.AVG ? roundSum() / divisor : roundSum());
+      target.appendDouble(divideSum(function == AggregateFunction.AVG ? divisor : 1));
     }
   }
 
-  private double roundSum() {
+  private double divideSum(long divisor) {
     if (outlierCount > 0) {
-      return checkFinite(getExactSum().toDouble());
+      return FloatAccumulator.divideExactSum(getExactSum(), divisor);
     }
     magnitude.setMagnitude(sum);
     double rounded = Math.scalb(magnitude.roundToDouble(), unitExponent);
-    return sum.isNegative() ? -rounded : rounded;
+    return (sum.isNegative() ? -rounded : rounded) / divisor;
   }
 
   /** Returns the variance, or its square root for a standard deviation. */

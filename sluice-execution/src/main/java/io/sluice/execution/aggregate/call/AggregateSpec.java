@@ -109,7 +109,9 @@ public final class AggregateSpec {
               call.type());
       case SELECTION -> SelectionAccumulator.createFactory(call);
       case BITWISE -> (_, arena) -> new BitwiseAccumulator(function, arena);
-      case SPLIT_SUM -> (_, arena) -> new FloatSumAccumulator(false, call.type(), arena);
+      case SPLIT_SUM ->
+          (_, arena) ->
+              new FloatSumAccumulator(function == AggregateFunction.MERGED_AVG, call.type(), arena);
       case UNIVARIATE, BIVARIATE -> createMomentFactory(function, getInputType(call));
       case ORDERED_SET ->
           function == AggregateFunction.WINDOW_FUNNEL
