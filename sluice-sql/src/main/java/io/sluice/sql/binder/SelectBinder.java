@@ -98,7 +98,7 @@ final class SelectBinder {
     List<BoundSortItem> order = bindOrder();
     List<Expression> distinctOn =
         select.distinctOn().stream()
-            .map(key -> selectList.bindKey(key, Clause.SELECT, "DISTINCT ON"))
+            .flatMap(key -> selectList.bindSortKeys(key, "DISTINCT ON").stream())
             .toList();
 
     List<Expression> orderExpressions = order.stream().map(BoundSortItem::expression).toList();
@@ -250,11 +250,12 @@ final class SelectBinder {
   private List<BoundSortItem> bindOrder() {
     List<BoundSortItem> order = new ArrayList<>();
     for (SortItem item : query.orderBy()) {
-      order.add(
-          new BoundSortItem(
-              selectList.bindKey(item.expression(), Clause.SELECT, "ORDER BY"),
-              item.descending(),
-              item.nullsFirst()));
+      List<Expression> keys = selectList.bindSortKeys(item.expression(), "ORDER BY");
+      order.add(new BoundSortItem(keys.getFirst(), item.descending(), item.nullsFirst()));
+      // Within a row, NULL is the largest value.
+      keys.stream()
+          .skip(1)
+          .forEach(key -> order.add(new BoundSortItem(key, item.descending(), item.descending())));
     }
     return order;
   }
@@ -271,7 +272,11 @@ final class SelectBinder {
       if (index < 0 && distinct) {
         throw createError(
             SqlState.INVALID_COLUMN_REFERENCE,
-            query.orderBy().get(keys.size()).expression().position(),
+            query
+                .orderBy()
+                .get(Math.min(keys.size(), query.orderBy().size() - 1))
+                .expression()
+                .position(),
             "for SELECT DISTINCT, ORDER BY expressions must appear in select list");
       }
       keys.add(

@@ -15,6 +15,7 @@ import io.sluice.sql.ast.ExpressionNode.Literal;
 import io.sluice.sql.ast.ExpressionNode.Star;
 import io.sluice.sql.ast.QueryBody.SelectItem;
 import io.sluice.sql.ast.SyntaxEquality;
+import io.sluice.sql.optimizer.Plans;
 import io.sluice.sql.parser.Identifiers;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -226,6 +227,19 @@ final class SelectList {
         .filter(index -> SyntaxEquality.isEquivalent(nodes.get(index), node))
         .findFirst()
         .orElse(-1);
+  }
+
+  /**
+   * Like {@link #bindKey}, but a whole row becomes a value that is NULL if an outer join lacks the
+   * row, followed by its columns.
+   */
+  List<Expression> bindSortKeys(ExpressionNode node, String construct) {
+    ColumnResolver resolver = new ColumnResolver(block.createBinder(Clause.SELECT));
+    if ((node instanceof ColumnName name && hasItem(name.parts().getFirst()))
+        || !(resolver.resolveRowColumns(node) instanceof List<Expression> columns)) {
+      return List.of(bindKey(node, Clause.SELECT, construct));
+    }
+    return Plans.concatenateLists(List.of(resolver.resolveCountArgument(node)), columns);
   }
 
   /** Binds an ordinal, the name of an item, or otherwise an expression over the input. */
