@@ -153,12 +153,20 @@ class RewriteEquivalenceTest {
 
   @Test
   void convertsOnlyDocumentsOfFirstRanks() throws SQLException {
-    assertThat(
-            explainQuery(
-                "WITH w AS (TABLE documents) SELECT * FROM (TABLE w) d WHERE body IS NOT NULL ORDER BY id LIMIT 1"))
-        .containsSubsequence("::jsonb", "Limit", "try(", "RankFilter")
-        .doesNotContainPattern("(?s)RankFilter.*::jsonb")
-        .doesNotContainPattern("(?s)(::jsonb.*){3}");
+    String sql =
+        "WITH w AS (TABLE documents) SELECT * FROM (TABLE w) d WHERE body IS NOT NULL %s LIMIT 1";
+    assertThat(explainQuery(sql.formatted("")))
+        .containsOnlyOnce("::jsonb")
+        .containsSubsequence("::jsonb", "Limit");
+    // Ties are broken by the jsonb value, which adds one conversion of the first ranks.
+    String tieBreaker = "try(#1::jsonb)";
+    String plan = explainQuery(sql.formatted("ORDER BY id"));
+    assertThat(plan)
+        .containsOnlyOnce(tieBreaker)
+        .containsSubsequence("Limit", tieBreaker, "RankFilter");
+    assertThat(plan.replace(tieBreaker, ""))
+        .containsOnlyOnce("::jsonb")
+        .containsSubsequence("::jsonb", "Limit");
     assertRewrite(
         "body->'plan'", "SELECT copy ->> 'plan' FROM (SELECT body, body AS copy FROM documents) d");
   }
