@@ -8,16 +8,26 @@ outer join, or with the division in a recursive `WITH` query or a nondeterminist
 **Cause.** A subquery becomes a join, which reads its build input before it knows that it has no other rows. Conditions of outer joins get no guard.
 `SubqueryGuard` skips the join keys of a correlated subquery, recursions, volatile plans, and nondeterministic `WITH` queries, whose references must stay alike.
 
-**Open.** Guards cover inner joins, `FILTER`, other `WITH` queries, and the keys of an uncorrelated subquery, which read a copy of the flag in their own relation.
+**Fix.** Every guard that was tried in the first plan made valid statements slow or wrong (see below), so the first plan stays as it is. After an error of class 21 or 22,
+and before any row has left, the coordinator plans the statement again. `SubquerySkipping` replaces each subquery that can fail with a volatile call, which raises an
+error that nothing suppresses. A plan that completes has never evaluated that call, so its result holds for any value of the subquery. If a row does reach it, `SubqueryRetry` restores
+that one subquery and tries again, until the plan would be the first one. These plans also compute the select list of a `LEFT JOIN LATERAL` only where it is read.
+
+The unread column was a tie-breaker. It is now omitted if it is an uncorrelated subquery, and otherwise NULL where it fails.
+
+A call that is the same for all rows was rejected: the optimizer may drop such a key of `ORDER BY` or `DISTINCT` without evaluating it. A nested subquery that reads an enclosing query is
+not skipped in a volatile statement, since that could remove the correlation that makes each outer row draw again.
+
+**Cost.** A statement that succeeds runs once. One that fails with a data error runs up to once more for each subquery that can fail, within the 13 attempts of a query.
+
+**Open.** A subquery that some rows need still runs for others in these cases.
 
 | Case | Why it is open |
 |---|---|
+| A row that a join removes, below a further condition | Exact outer values [made joins quadratic](exact-domain-blocks-join-condition.md). In a retry they would turn a valid error into such a join. |
 | Outer join | A guard [gave wrong answers](left-join-redraws-volatile-input.md) and [cross products](left-join-alternative-is-quadratic.md). |
-| A row that a join removes, below a further condition | Exact outer values [made joins quadratic](exact-domain-blocks-join-condition.md). |
-| The select list of a `LEFT JOIN LATERAL` with a condition, if it is correlated by an inequality or with two tables | The outer values would [store all pairs, or run a join without its filter](compared-select-list-overtakes-filter.md). |
-| An unread column under `ORDER BY` and `LIMIT`, also a plain expression | Probably because it breaks ties. No fix was tried. |
-| Volatile subquery | A guard [drew it again for each row](guarded-subquery-is-redrawn.md). |
-| Outer query without rows | A flag on every subquery with a cast would evaluate every outer query twice. Rejected by reasoning, not built. Only [a final ratio](ratio-subquery-fails-without-rows.md) is fixed. |
-| Recursion | A flag makes it correlated, which decorrelation refuses for `UNION` and most steps. Rejected by reasoning, not built. |
+| A join key of a correlated subquery | A guard would pair its relation with all outer values. |
 
-**Test.** `regression/errors/unneeded_subquery_fails.py`, which is expected to fail.
+Guards in the first plan [drew a volatile subquery again for each row](guarded-subquery-is-redrawn.md), and would [store all pairs](compared-select-list-overtakes-filter.md) of a lateral join.
+
+**Test.** `logic/skipped_subqueries.test`. `regression/errors/unneeded_subquery_fails.py` is expected to fail for one of its ten statements. All SQL cases also passed on a build whose first plan skipped every subquery.

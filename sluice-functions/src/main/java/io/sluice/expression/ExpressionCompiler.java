@@ -51,21 +51,46 @@ public final class ExpressionCompiler {
    * continue after NULL.
    */
   public static CompiledExpression compileFilter(Expression predicate) {
-    List<Expression> conjuncts = new ArrayList<>(Expressions.splitConjuncts(predicate));
-    CompiledExpression compiled = compile(predicate);
-    if (conjuncts.size() < 2
-        || compiled.getColumnIndexes().length > 1
-        || compiled.isSpeculable()
-        || (predicate instanceof Call call && hasPrefilter(call))) {
-      return compiled;
+    Expression guarded = guardDisjuncts(predicate);
+    CompiledExpression compiled = compile(guarded);
+    return !Expressions.isCall(guarded, FunctionNames.AND)
+            || compiled.getColumnIndexes().length > 1
+            || compiled.isSpeculable()
+            || (guarded instanceof Call call && hasPrefilter(call))
+        ? compiled
+        : compile(stopAtNull(guarded));
+  }
+
+  /** The operands of OR are computed as values too, although a filter needs only TRUE. */
+  private static Expression guardDisjuncts(Expression predicate) {
+    boolean isDisjunction = Expressions.isCall(predicate, FunctionNames.OR);
+    if (!(predicate instanceof Call call)
+        || !(isDisjunction || call.name().equals(FunctionNames.AND))) {
+      return predicate;
     }
+    List<Expression> operands = new ArrayList<>();
+    for (Expression argument : call.arguments()) {
+      Expression operand = guardDisjuncts(argument);
+      boolean hasGuardedConjunct =
+          isDisjunction
+              && Expressions.splitConjuncts(operand).stream()
+                  .skip(1)
+                  .anyMatch(conjunct -> !compile(conjunct).isSpeculable());
+      operands.add(hasGuardedConjunct ? stopAtNull(operand) : operand);
+    }
+    return new Call(call.name(), operands, call.type());
+  }
+
+  /** Returns {@code conjunction} with FALSE instead of NULL in all conjuncts but the last. */
+  private static Expression stopAtNull(Expression conjunction) {
+    List<Expression> conjuncts = new ArrayList<>(Expressions.splitConjuncts(conjunction));
     for (int index = 0; index < conjuncts.size() - 1; index++) {
       conjuncts.set(
           index,
           Expressions.createPredicate(
               FunctionNames.COALESCE, conjuncts.get(index), Expressions.FALSE));
     }
-    return compile(Expressions.combineConjuncts(conjuncts));
+    return Expressions.combineConjuncts(conjuncts);
   }
 
   public static List<CompiledExpression> compileAll(List<? extends Expression> expressions) {
@@ -223,6 +248,15 @@ public final class ExpressionCompiler {
             false,
             false,
             (self, context) -> new TryEvaluator(self, context, argument));
+      }
+      case FunctionNames.SKIPPED_SUBQUERY -> {
+        int index = (int) ((Expression.Constant) call.getArgument(0)).value().toLong();
+        yield new CompiledExpression(
+            call,
+            columns,
+            false,
+            false,
+            (self, context) -> new SkippedSubqueryEvaluator(self, context, index));
       }
       default -> compileFunction(call, columns, scope);
     };

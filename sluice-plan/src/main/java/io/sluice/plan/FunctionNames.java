@@ -75,5 +75,8 @@ public final class FunctionNames {
   /** Returns its argument, or NULL for a row in which that raises an error. */
   public static final String TRY = "try";
 
+  /** Raises a {@code SkippedSubqueryError} with the index in its argument, a constant. */
+  public static final String SKIPPED_SUBQUERY = "skipped_subquery";
+
   private FunctionNames() {}
 }

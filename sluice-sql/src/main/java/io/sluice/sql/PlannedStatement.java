@@ -14,12 +14,14 @@ import org.jspecify.annotations.Nullable;
  * @param plan the same instance for all executions that share a cached plan
  * @param parameters the values of the plan's parameters in this execution
  * @param signal what the coordinator sends instead of returning the rows of the plan
+ * @param skippableSubqueryCount see {@link PlanRequest#requiredSubqueries}
  */
 public record PlannedStatement<P>(
     P plan,
     List<Value> parameters,
     @Nullable ExplainOptions explain,
-    @Nullable BackendSignal signal) {
+    @Nullable BackendSignal signal,
+    int skippableSubqueryCount) {
   /** Returns the columns that the client receives, given the {@code planColumns}. */
   public List<Column> listResultColumns(List<Column> planColumns) {
     return listResultColumns(planColumns, explain, signal != null);

@@ -28,12 +28,14 @@ import io.sluice.sql.catalog.View;
 import io.sluice.sql.catalog.VirtualTables;
 import io.sluice.sql.catalog.VisibleCatalog;
 import io.sluice.sql.logical.BoundQuery;
+import io.sluice.sql.optimizer.SubquerySkipping;
 import io.sluice.sql.parser.SqlParsing;
 import io.sluice.sql.session.SessionContext;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -64,7 +66,8 @@ public final class StatementPlanner<P> {
       long planBytes,
       @Nullable ExplainOptions explain,
       @Nullable SignalStatement signal,
-      List<ParameterSource> parameterSources) {}
+      List<ParameterSource> parameterSources,
+      int skippableSubqueryCount) {}
 
   private final Function<OptimizedQuery, P> planCompiler;
   private final CatalogSettings catalogSettings;
@@ -127,10 +130,7 @@ public final class StatementPlanner<P> {
     }
     try {
       StatementShape shape = StatementShape.scanShape(request.sql());
-      CachedPlan<P> plan =
-          plans.findValue(
-              createKey(shape, request.placeholderTypes(), request.session(), request.snapshot()),
-              shape.literals());
+      CachedPlan<P> plan = plans.findValue(createPlanKey(shape, request), shape.literals());
       return plan == null || plan.planBytes() > MAX_INLINE_PLAN_BYTES
           ? null
           : instantiatePlan(plan, shape, request);
@@ -144,8 +144,7 @@ public final class StatementPlanner<P> {
     return runCompiler(
         request.sql(),
         shape -> {
-          ShapeCache.Key key =
-              createKey(shape, request.placeholderTypes(), request.session(), request.snapshot());
+          ShapeCache.Key key = createPlanKey(shape, request);
           return instantiatePlan(
               plans.loadValue(key, shape.literals(), () -> compilePlan(shape, request)),
               shape,
@@ -165,7 +164,7 @@ public final class StatementPlanner<P> {
     try {
       StatementShape shape = StatementShape.scanShape(sql);
       return descriptions.findValue(
-          createKey(shape, declaredTypes, session, snapshot), shape.literals());
+          createKey(shape, declaredTypes, session, snapshot, null), shape.literals());
     } catch (QueryException e) {
       throw SqlParsing.convertErrorPosition(e, sql);
     }
@@ -182,7 +181,7 @@ public final class StatementPlanner<P> {
         sql,
         shape ->
             descriptions.loadValue(
-                createKey(shape, declaredTypes, session, snapshot),
+                createKey(shape, declaredTypes, session, snapshot, null),
                 shape.literals(),
                 () ->
                     compileDescription(
@@ -226,7 +225,9 @@ public final class StatementPlanner<P> {
         createInputs(shape, request).evaluateParameters(bound.parameterSources());
     OptimizedQuery optimized =
         QueryOptimizer.planQuery(
-            bound.query(),
+            request.requiredSubqueries() == null
+                ? bound.query()
+                : SubquerySkipping.skipSubqueries(bound.query(), request.requiredSubqueries()),
             request.snapshot(),
             sampleParameters,
             new PlannerSettings(
@@ -240,7 +241,8 @@ public final class StatementPlanner<P> {
             planBytes,
             parsed.explain(),
             parsed.explain() == null ? bound.signal() : null,
-            bound.parameterSources());
+            bound.parameterSources(),
+            SubquerySkipping.countSubqueries(bound.query()));
     return new ShapeCache.Variant<>(
         plan,
         bound.pinnedLiterals().get(),
@@ -286,7 +288,8 @@ public final class StatementPlanner<P> {
         plan.plan(),
         parameters,
         plan.explain(),
-        plan.signal() == null ? null : plan.signal().evaluateSignal(parameters));
+        plan.signal() == null ? null : plan.signal().evaluateSignal(parameters),
+        plan.skippableSubqueryCount());
   }
 
   private static ExecutionInputs createInputs(StatementShape shape, PlanRequest<?> request) {
@@ -294,18 +297,29 @@ public final class StatementPlanner<P> {
         shape.literals(), request.placeholderValues(), request.session(), request.nowMicros());
   }
 
+  private ShapeCache.Key createPlanKey(StatementShape shape, PlanRequest<?> request) {
+    return createKey(
+        shape,
+        request.placeholderTypes(),
+        request.session(),
+        request.snapshot(),
+        request.requiredSubqueries());
+  }
+
   private ShapeCache.Key createKey(
       StatementShape shape,
       List<DataType> placeholderTypes,
       SessionContext session,
-      CatalogMetadata snapshot) {
+      CatalogMetadata snapshot,
+      @Nullable Set<Integer> requiredSubqueries) {
     return new ShapeCache.Key(
         shape.key(),
         List.copyOf(placeholderTypes),
         snapshot.getSchemaVersion(),
         TenantRestriction.findRestriction(session),
         catalogSettings.resolveSearchPath(session),
-        PlannerSettings.allowsRewrites(session));
+        PlannerSettings.allowsRewrites(session),
+        requiredSubqueries);
   }
 
   private static int estimateBytes(String sql, int expressionCount) {

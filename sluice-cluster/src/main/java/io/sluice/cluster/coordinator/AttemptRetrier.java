@@ -54,6 +54,8 @@ final class AttemptRetrier {
       } else if (isUnreadableValue(error) && query.readsShardKeys() && policy.tryChargeAttempt()) {
         execution.retryWithoutShards();
         return RetryPolicy.NO_RETRY;
+      } else if (execution.tryRetryWithoutSubqueries(error)) {
+        return RetryPolicy.NO_RETRY;
       }
     }
     long delayNanos =

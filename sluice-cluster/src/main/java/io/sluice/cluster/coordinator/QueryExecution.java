@@ -86,6 +86,7 @@ final class QueryExecution implements QueryHandle {
   private final AdmissionWait admissionWait;
   private final RetryPolicy retryPolicy;
   private final HedgePolicy hedgePolicy;
+  private final SubqueryRetry subqueryRetry = new SubqueryRetry();
   private final long startNanos;
 
   /** The value of {@code now()} in all attempts. */
@@ -249,7 +250,7 @@ final class QueryExecution implements QueryHandle {
   }
 
   void failQuery(QueryException failure) {
-    QueryException cause = request.session().redactFailure(failure);
+    QueryException cause = request.session().redactFailure(subqueryRetry.selectError(failure));
     QueryException error =
         RetryPolicy.needsNewSnapshot(cause) && request.session().statement().pinsSnapshot()
             ? new QueryException(
@@ -288,8 +289,24 @@ final class QueryExecution implements QueryHandle {
    * column may be unreadable. No row may have been delivered.
    */
   void retryWithoutShards() {
-    stopSupervisor();
     avoidsShards = true;
+    planAgain();
+  }
+
+  /**
+   * Plans the query again if a subquery that no row needs may have caused {@code error}, and
+   * returns whether it did. No row may have been delivered.
+   */
+  boolean tryRetryWithoutSubqueries(QueryException error) {
+    if (!subqueryRetry.recordFailure(error) || !retryPolicy.tryChargeAttempt()) {
+      return false;
+    }
+    planAgain();
+    return true;
+  }
+
+  private void planAgain() {
+    stopSupervisor();
     context.counters().retryCount().increment();
     awaitSnapshot(context.catalog().acquireSnapshot());
   }
@@ -336,7 +353,8 @@ final class QueryExecution implements QueryHandle {
             request.parameters(),
             request.session(),
             (CatalogSnapshot) request.session().statement().selectSnapshot(snapshot),
-            startEpochMicros);
+            startEpochMicros,
+            subqueryRetry.getRequiredIndexes());
     PlannedStatement<CachedQuery> statement = context.planner().findCachedStatement(planRequest);
     if (statement != null && statement.plan().getVirtualTableNames().isEmpty()) {
       prepareAndRunQuery(planRequest, statement, Map.of());
@@ -435,6 +453,7 @@ final class QueryExecution implements QueryHandle {
 
     context.queries().retainSplits(this, query, context.catalog().peekSnapshot());
     splits = query.pruned().splits();
+    subqueryRetry.recordPlan(statement.skippableSubqueryCount());
     List<Column> columns = statement.listResultColumns(query.pruned().statement().getColumns());
     if (resultColumns == null) {
       context.queries().chargeTenant(record, query);

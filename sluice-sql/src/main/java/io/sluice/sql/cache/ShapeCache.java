@@ -7,6 +7,7 @@ import io.sluice.sql.ast.ExpressionNode.Literal;
 import io.sluice.sql.catalog.TenantRestriction;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +27,8 @@ public final class ShapeCache<V> {
       long schemaVersion,
       TenantRestriction restriction,
       List<String> searchPath,
-      boolean appliesRewrites) {}
+      boolean appliesRewrites,
+      @Nullable Set<Integer> requiredSubqueries) {}
 
   /**
    * A value for the statements of one shape that repeat {@code pinnedLiterals}.

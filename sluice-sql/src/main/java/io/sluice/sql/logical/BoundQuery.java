@@ -20,4 +20,8 @@ public record BoundQuery(
     List<ColumnReference> outputs,
     List<String> outputNames,
     ColumnAllocator allocator,
-    Function<Expression, @Nullable Value> constantReader) {}
+    Function<Expression, @Nullable Value> constantReader) {
+  public BoundQuery withRoot(LogicalPlan newRoot) {
+    return new BoundQuery(newRoot, outputs, outputNames, allocator, constantReader);
+  }
+}

@@ -31,7 +31,7 @@ public final class LogicalOptimizer {
     plan = Predicates.removeUnreachedConjuncts(plan);
     plan = OuterValues.correlateVolatileCalls(plan, allocator);
     plan = RowOrdering.makeOrdersExplicit(plan, query.outputs(), allocator);
-    plan = TieBreaking.chooseTieBreakers(plan, query.outputs());
+    plan = TieBreaking.chooseTieBreakers(plan, query.outputs(), allocator);
     plan = DocumentConversion.addConversions(plan, query.outputs(), allocator, estimator);
     plan = ExactCountSubstitution.substituteCounts(plan, estimator);
     plan = DistinctRepresentatives.filterRepresentatives(plan, allocator);

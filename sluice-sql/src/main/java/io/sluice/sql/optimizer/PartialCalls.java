@@ -71,9 +71,7 @@ public final class PartialCalls {
     if (node instanceof LogicalPlan.Window window) {
       return window.calls().stream().anyMatch(call -> collectsArrays(call.column().type()));
     }
-    List<Expression> expressions = new ArrayList<>();
-    PlanRewriter.visitExpressions(node, expressions::add);
-    return expressions.stream().anyMatch(PartialCalls::failsOnOrdinaryValues);
+    return Plans.listOwnExpressions(node).stream().anyMatch(PartialCalls::failsOnOrdinaryValues);
   }
 
   /** Adds the columns that the partial calls of {@code expression} read to {@code operands}. */

@@ -201,6 +201,13 @@ public final class Plans {
     return expressions;
   }
 
+  /** Returns the expressions of {@code node} itself. */
+  static List<Expression> listOwnExpressions(LogicalPlan node) {
+    List<Expression> expressions = new ArrayList<>();
+    PlanRewriter.visitExpressions(node, expressions::add);
+    return expressions;
+  }
+
   static boolean hasUnorderedLimit(LogicalPlan plan) {
     return (plan instanceof Limit limit && !RowOrdering.isProducedInOrder(limit.input()))
         || plan.getInputs().stream().anyMatch(Plans::hasUnorderedLimit);

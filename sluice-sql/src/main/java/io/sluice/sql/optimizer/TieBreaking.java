@@ -6,12 +6,14 @@ import io.sluice.plan.Expressions;
 import io.sluice.plan.SortKey;
 import io.sluice.sql.budget.PlanningBudget;
 import io.sluice.sql.logical.Assignment;
+import io.sluice.sql.logical.ColumnAllocator;
 import io.sluice.sql.logical.LogicalPlan;
 import io.sluice.sql.logical.LogicalPlan.DependentJoin;
 import io.sluice.sql.logical.LogicalPlan.Limit;
 import io.sluice.sql.logical.LogicalPlan.Sort;
 import io.sluice.sql.logical.LogicalPlan.Window;
 import io.sluice.sql.logical.LogicalPlan.WithReference;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
@@ -37,10 +39,15 @@ final class TieBreaking {
   /** The columns that the nodes visited so far read. Consumers are visited before their inputs. */
   private final Set<ColumnReference> usedColumns = new HashSet<>();
 
-  private TieBreaking() {}
+  private final ColumnAllocator allocator;
 
-  static LogicalPlan chooseTieBreakers(LogicalPlan root, List<ColumnReference> outputs) {
-    TieBreaking pass = new TieBreaking();
+  private TieBreaking(ColumnAllocator allocator) {
+    this.allocator = allocator;
+  }
+
+  static LogicalPlan chooseTieBreakers(
+      LogicalPlan root, List<ColumnReference> outputs, ColumnAllocator allocator) {
+    TieBreaking pass = new TieBreaking(allocator);
     LogicalPlan rewritten = pass.rewriteRoot(root, outputs);
     // Only a second traversal knows what the later references to a WITH query use.
     return pass.usedIndexesByQueryId.isEmpty() ? rewritten : pass.rewriteRoot(root, outputs);
@@ -66,9 +73,12 @@ final class TieBreaking {
       LogicalPlan input = rewritePlan(reference.input());
       return reference.isVolatile() ? Plans.replaceInput(reference, input) : input;
     }
-    if (plan instanceof Limit(Sort sort, _, _)) {
+    if (plan instanceof Limit limit && limit.input() instanceof Sort sort) {
       // A subquery keeps the rows that it would return as a statement.
-      usedColumns.addAll(sort.tieBreakers());
+      Sort tolerantSort = suppressUnreadErrors(sort);
+      usedColumns.addAll(tolerantSort.tieBreakers());
+      ColumnUsage.addReadColumns(limit, usedColumns);
+      return Plans.replaceInput(limit, rewritePlan(tolerantSort));
     }
     if (plan instanceof Sort sort) {
       List<ColumnReference> tieBreakers =
@@ -109,6 +119,51 @@ final class TieBreaking {
       }
       default -> PlanRewriter.mapInputs(plan, this::rewritePlan);
     };
+  }
+
+  /**
+   * Keeps the items that only break ties from failing. One that raises an error sorts as NULL, and
+   * one that is the same in all rows is omitted.
+   */
+  private Sort suppressUnreadErrors(Sort sort) {
+    Map<ColumnReference, Expression> definitions = new HashMap<>();
+    Plans.collectDefinitions(sort.input(), definitions);
+    Set<ColumnReference> constantColumns = listUncorrelatedValues(sort.input());
+    List<Assignment<Expression>> copies = new ArrayList<>();
+    List<ColumnReference> tieBreakers = new ArrayList<>();
+    for (ColumnReference column : sort.tieBreakers()) {
+      Expression value = definitions.getOrDefault(column, column);
+      if (usedColumns.contains(column)
+          || sort.keys().stream().anyMatch(key -> key.column().equals(column))
+          || Expressions.isVolatile(value)) {
+        tieBreakers.add(column);
+      } else if (!Plans.readsOnly(value, constantColumns)) {
+        ColumnReference tieBreaker = column;
+        if (PartialCalls.failsOnOrdinaryValues(value)) {
+          tieBreaker = allocator.allocateColumn(column.type());
+          copies.add(new Assignment<>(tieBreaker, Predicates.suppressErrors(value)));
+        }
+        tieBreakers.add(tieBreaker);
+      }
+    }
+    return new Sort(Plans.addProject(sort.input(), copies), sort.keys(), tieBreakers);
+  }
+
+  /** Returns the results of the uncorrelated subqueries that all rows of {@code plan} have. */
+  private static Set<ColumnReference> listUncorrelatedValues(LogicalPlan plan) {
+    Set<ColumnReference> columns = new HashSet<>();
+    for (LogicalPlan node = plan;
+        node instanceof LogicalPlan.Project || node instanceof DependentJoin;
+        node = node.getInputs().getFirst()) {
+      if (node instanceof DependentJoin join
+          && (join.kind() == LogicalPlan.SubqueryKind.SCALAR
+              || join.kind() == LogicalPlan.SubqueryKind.EXISTS)
+          && join.condition().equals(Expressions.TRUE)
+          && !Plans.isCorrelated(join.right())) {
+        columns.addAll(join.getResults());
+      }
+    }
+    return columns;
   }
 
   private void shareUsedColumns(WithReference reference) {
