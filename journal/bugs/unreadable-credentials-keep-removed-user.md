@@ -1,4 +1,4 @@
-# Unreadable users or keys keep a removed one valid (open)
+# Unreadable users or keys keep a removed one valid
 
 **Found by.** The manual states it.
 
@@ -7,11 +7,17 @@
 **Cause.** A node cannot tell a failure that hides a removal from one that hides nothing, and the manual promises the previous version in
 both cases.
 
-**Fix.** None. A build that dropped all users and keys after a failed read was tried. One 503 of the key URL then refused every valid token,
-and a `users.json` that was briefly absent from S3 closed every session, including the one that read the reason from `system.configuration`.
-An expiry after a timeout would only postpone that outage. The failures that lasted without a cause or a report are fixed: polls that ended,
-endless replies, pauses and relative paths. A token's `exp` bounds its exposure.
+**Fix.** Credentials are accepted only while a successful poll is overdue by less than `--max-credential-staleness`. `CredentialExpiry` tests that at each use, against
+the start of the last successful poll, so a poll that hangs counts like one that fails. The refusal is the retryable 57P03. It closes no session, and the next successful poll ends it.
 
-**Test.** `regression/lost_changes/invalid_users_file_keeps_removed_user.py` is expected to fail.
-`regression/connections/token_keys_rotate_at_url.py` and `shared_config_reaches_all_nodes.py` require the previous version, and
-failed with that build.
+| Alternative | Why not |
+|---|---|
+| Drop all users and keys after a failed read | It was built. One 503 of the key URL refused every valid token, and a `users.json` that was briefly absent from S3 closed every session, including the one that read the reason. |
+| Drop the users whose verifier an invalid file lacks | A file that is being copied lacks most of them. It would not cover an unreadable file or the URL. |
+| `--max-staleness`, 30 s | Nobody repairs a typo in 30 s. |
+
+**Cost.** A typo or an outage that lasts over 15 minutes now stops all clients of that source, where it used to stop none. Within those minutes a removed user still has access: no node can know of the removal.
+An S3 location adds `--refresh-interval`, since a poll may reuse a listing. Each statement reads the clock once more.
+
+**Test.** `regression/lost_changes/invalid_users_file_keeps_removed_user.py`. As an expected failure it demanded a refusal at once, which contradicts
+`token_keys_rotate_at_url.py` and `shared_config_reaches_all_nodes.py`. It now demands one after the stated time, of users and keys, for logins, open sessions and HTTP, and the recovery.

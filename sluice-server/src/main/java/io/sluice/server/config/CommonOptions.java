@@ -116,6 +116,14 @@ public final class CommonOptions {
   public @Nullable Path securityDirectory;
 
   @Option(
+      names = "--max-credential-staleness",
+      paramLabel = "DURATION",
+      description =
+          "How long users and token keys are accepted while they cannot be reloaded."
+              + " Default: 15min.")
+  public Duration maxCredentialStaleness = Duration.ofMinutes(15);
+
+  @Option(
       names = "--max-connections",
       paramLabel = "N",
       description = "Client connections per coordinator. Default: one per 64KB of --memory.")
@@ -274,6 +282,8 @@ public final class CommonOptions {
         "--refresh-interval", refreshInterval.toMillis(), 1, Integer.MAX_VALUE);
     ConfigurationException.checkRange(
         "--max-staleness", maxStaleness.toMillis(), 1000, Integer.MAX_VALUE);
+    ConfigurationException.checkRange(
+        "--max-credential-staleness", maxCredentialStaleness.toMillis(), 1000, Integer.MAX_VALUE);
   }
 
   /** Throws if a node would write its state into the data directory itself, or into a table. */

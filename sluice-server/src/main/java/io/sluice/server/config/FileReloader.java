@@ -33,6 +33,9 @@ public final class FileReloader {
 
   private @Nullable String failedVersion;
 
+  /** The start of the last poll that found the loaded version to be current. */
+  private volatile long confirmedNanos = System.nanoTime();
+
   private FileReloader(String description, Supplier<String> versionReader, Runnable loadAction) {
 
     this.description = description;
@@ -89,6 +92,7 @@ public final class FileReloader {
 
   /** Polls once, and must run on the executor. Never throws, which would end the periodic polls. */
   public void reloadIfChanged() {
+    long startNanos = System.nanoTime();
     String version = "";
     try {
       version = versionReader.get();
@@ -97,6 +101,7 @@ public final class FileReloader {
         failedVersion = null;
         LOGGER.atInfo().addKeyValue("file", description).log("reloaded file");
       }
+      confirmedNanos = startNanos;
     } catch (RuntimeException | Error e) {
       loadedVersion = null;
       if (version.equals(failedVersion)) {
@@ -109,6 +114,13 @@ public final class FileReloader {
           .addKeyValue("reason", ConfigurationException.describeFailure(e))
           .log("keeping the previous version of the file");
     }
+  }
+
+  /**
+   * Returns the {@link System#nanoTime} at which the poll after the last successful one was due.
+   */
+  public long getNextPollNanos() {
+    return confirmedNanos + TimeUnit.MILLISECONDS.toNanos(POLL_INTERVAL_MILLIS);
   }
 
   /** The action may have read another version, if one came and went while it ran. */

@@ -116,6 +116,7 @@ public final class ClientPorts implements AutoCloseable {
             : ClusterSecurity.loadSecurity(
                 Objects.requireNonNull(users),
                 options.getTokenOptions(),
+                options.common.maxCredentialStaleness,
                 certificates,
                 (int) StreamSupport.stream(eventLoops.getGroup().spliterator(), false).count(),
                 // A queued handshake keeps its state after its connection has closed.

@@ -150,6 +150,7 @@ public final class SluiceNode implements AutoCloseable {
             ClusterSecurity.loadSecurity(
                 Objects.requireNonNull(liveConfig.users),
                 options.getTokenOptions(),
+                options.common.maxCredentialStaleness,
                 () -> certificates,
                 1,
                 1)) {

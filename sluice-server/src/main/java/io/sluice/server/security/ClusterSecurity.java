@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.SslHandler;
 import io.sluice.server.config.ConfigPart;
 import io.sluice.server.config.TokenOptions;
+import java.time.Duration;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -30,15 +31,16 @@ public record ClusterSecurity(
   public static ClusterSecurity loadSecurity(
       ConfigPart users,
       TokenOptions tokenOptions,
+      Duration maxCredentialStaleness,
       Supplier<NodeCertificates> certificates,
       int handshakeThreadCount,
       int maxQueuedHandshakeCount) {
     return new ClusterSecurity(
         certificates,
-        new UserDirectory(users, () -> certificates.get().nodeKey()),
+        new UserDirectory(users, () -> certificates.get().nodeKey(), maxCredentialStaleness),
         tokenOptions.keyLocation == null
             ? null
-            : new TokenVerifier(tokenOptions.keyLocation, tokenOptions),
+            : new TokenVerifier(tokenOptions.keyLocation, tokenOptions, maxCredentialStaleness),
         startHandshakeExecutor(handshakeThreadCount, maxQueuedHandshakeCount));
   }
 

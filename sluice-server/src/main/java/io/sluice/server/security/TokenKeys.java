@@ -22,13 +22,14 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The current keys of {@code --token-keys}. A version that cannot be read changes nothing.
- * Thread-safe.
+ * The current keys of {@code --token-keys}. The previous ones outlast a failure until their {@link
+ * CredentialExpiry}. Thread-safe.
  */
 final class TokenKeys implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(TokenKeys.class);
@@ -42,15 +43,22 @@ final class TokenKeys implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("sluice-token-keys").daemon().factory());
   private final @Nullable HttpClient httpClient;
+  private final CredentialExpiry expiry;
   final PauseMonitor pauses;
 
-  /** Null until a URL has answered. */
-  private volatile @Nullable JWKSet keySet;
+  /** The start of the last successful fetch. */
+  private volatile long fetchedNanos;
+
+  private volatile JWKSet keySet = new JWKSet();
+
+  /** False until a URL has answered. */
+  private volatile boolean hasKeys;
 
   /** Fails for an invalid file. An outage of a URL does not prevent the start of a node. */
-  TokenKeys(String location) {
+  TokenKeys(String location, Duration maxStaleness) {
     this.location = location;
     Runnable reloadAction;
+    LongSupplier nextPollNanos;
     if (location.contains("://")) {
       HttpClient client =
           HttpClient.newBuilder()
@@ -59,23 +67,27 @@ final class TokenKeys implements AutoCloseable {
               .build();
       httpClient = client;
       reloadAction = () -> fetchKeys(client);
+      nextPollNanos = () -> fetchedNanos + FETCH_INTERVAL.toNanos();
       pollUrl(client);
     } else {
       httpClient = null;
-      reloadAction =
-          FileReloader.loadAndWatch(Path.of(location), executor, this::readKeys)::reloadIfChanged;
+      FileReloader reloader =
+          FileReloader.loadAndWatch(Path.of(location), executor, this::readKeys);
+      reloadAction = reloader::reloadIfChanged;
+      nextPollNanos = reloader::getNextPollNanos;
     }
+    expiry = new CredentialExpiry("--token-keys", nextPollNanos, maxStaleness);
     pauses = new PauseMonitor(reloadAction, executor, System::nanoTime);
   }
 
-  /** Throws the retryable 57P03 if no keys are known, so that no token can be judged. */
+  /** Throws the retryable 57P03 if no current keys are known, so that no token can be judged. */
   JWKSet getKeySet() {
-    JWKSet keys = keySet;
-    if (keys == null) {
+    if (!hasKeys) {
       throw new QueryException(
           SqlState.CANNOT_CONNECT_NOW, "the URL of --token-keys has not answered yet");
     }
-    return keys;
+    expiry.checkNotExpired();
+    return keySet;
   }
 
   @Override
@@ -90,6 +102,7 @@ final class TokenKeys implements AutoCloseable {
   private void readKeys() {
     try {
       keySet = JWKSet.parse(Files.readString(Path.of(location).toAbsolutePath()));
+      hasKeys = true;
     } catch (IOException | ParseException e) {
       throw new ConfigurationException("cannot read --token-keys=" + location, e);
     }
@@ -98,7 +111,7 @@ final class TokenKeys implements AutoCloseable {
   private void pollUrl(HttpClient client) {
     long startNanos = System.nanoTime();
     fetchKeys(client);
-    Duration interval = keySet == null ? FIRST_FETCH_INTERVAL : FETCH_INTERVAL;
+    Duration interval = hasKeys ? FETCH_INTERVAL : FIRST_FETCH_INTERVAL;
     var _ =
         executor.schedule(
             () -> pollUrl(client),
@@ -108,8 +121,11 @@ final class TokenKeys implements AutoCloseable {
 
   /** Ignores symmetric keys, with which every reader of the URL could sign. Never throws. */
   private void fetchKeys(HttpClient client) {
+    long startNanos = System.nanoTime();
     try {
       keySet = JWKSet.parse(fetchText(client)).toPublicJWKSet();
+      fetchedNanos = startNanos;
+      hasKeys = true;
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     } catch (Exception | Error e) {

@@ -20,6 +20,7 @@ import io.sluice.runtime.error.SqlState;
 import io.sluice.server.config.ConfigurationException;
 import io.sluice.server.config.TokenOptions;
 import java.text.ParseException;
+import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -58,9 +59,9 @@ public final class TokenVerifier implements AutoCloseable {
           .<String, Grant>weigher((token, _) -> ENTRY_BYTES + token.length())
           .build();
 
-  TokenVerifier(String keyLocation, TokenOptions options) {
+  TokenVerifier(String keyLocation, TokenOptions options, Duration maxStaleness) {
     this.options = options;
-    this.keys = new TokenKeys(keyLocation);
+    this.keys = new TokenKeys(keyLocation, maxStaleness);
     // All threads start with the node.
     checkExecutor.execute(() -> {});
   }

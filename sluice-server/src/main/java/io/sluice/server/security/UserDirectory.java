@@ -9,9 +9,11 @@ import io.sluice.runtime.error.SqlState;
 import io.sluice.server.config.ConfigPart;
 import io.sluice.server.config.ConfigurationException;
 import io.sluice.server.config.FileReloader;
+import io.sluice.server.config.LiveConfig;
 import io.sluice.server.security.UserFile.Account;
 import java.net.InetAddress;
 import java.security.MessageDigest;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +39,7 @@ public final class UserDirectory implements AutoCloseable {
 
   private final Supplier<byte[]> secret;
   private final PauseMonitor pauses;
+  private final CredentialExpiry expiry;
   private final LoginThrottle throttle =
       new LoginThrottle(
           CompletableFuture.delayedExecutor(
@@ -58,13 +61,15 @@ public final class UserDirectory implements AutoCloseable {
   /**
    * Creates a directory; {@code secret} returns a key that all nodes share and clients do not know.
    */
-  UserDirectory(ConfigPart users, Supplier<byte[]> secret) {
+  UserDirectory(ConfigPart users, Supplier<byte[]> secret, Duration maxStaleness) {
 
     this.secret = secret;
 
     FileReloader reloader =
         users.loadAndWatch(reloadExecutor, files -> loadAccounts(users.getLocation(), files));
     this.pauses = new PauseMonitor(reloader::reloadIfChanged, reloadExecutor, System::nanoTime);
+    this.expiry =
+        new CredentialExpiry(LiveConfig.USER_FILE_NAME, reloader::getNextPollNanos, maxStaleness);
     // All threads start with the node.
     checkExecutor.execute(() -> {});
   }
@@ -92,7 +97,7 @@ public final class UserDirectory implements AutoCloseable {
    * password matches, so that authentication does not reveal which users exist.
    */
   public Account findAccount(String name) {
-    Account account = accounts.get(name);
+    Account account = getAccounts().get(name);
     if (account != null) {
       return account;
     }
@@ -171,7 +176,7 @@ public final class UserDirectory implements AutoCloseable {
   /** Throws 28000 if {@code account} has been removed, or given another password or tenant. */
   public void checkStillValid(Account account) {
     User user = account.user();
-    if (accounts.get(user.name()) != account) {
+    if (getAccounts().get(user.name()) != account) {
       throw new QueryException(
           SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
           "user \"" + user.name() + "\" was removed or changed; connect again");
@@ -188,6 +193,11 @@ public final class UserDirectory implements AutoCloseable {
     pauses.close();
     reloadExecutor.shutdownNow();
     checkExecutor.shutdownNow();
+  }
+
+  private Map<String, Account> getAccounts() {
+    expiry.checkNotExpired();
+    return accounts;
   }
 
   private byte[] computeDigest(String text) {

@@ -203,6 +203,7 @@ class SecurityTest {
         ClusterSecurity.loadSecurity(
             Objects.requireNonNull(new LiveConfig(options).users),
             new TokenOptions(),
+            options.common.maxCredentialStaleness,
             () -> certificates,
             1,
             1)) {

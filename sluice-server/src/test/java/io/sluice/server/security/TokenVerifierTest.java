@@ -26,6 +26,7 @@ import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -37,6 +38,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(120)
 class TokenVerifierTest {
+  private static final Duration MAX_STALENESS = Duration.ofHours(1);
+
   private final ECKey key = new ECKeyGenerator(Curve.P_256).generate();
   private final String keySet = new JWKSet(key).toString();
   private final TokenOptions options = new TokenOptions();
@@ -114,7 +117,9 @@ class TokenVerifierTest {
     String token = createToken("JWT", "\"exp\": 4e9");
     try (TokenVerifier verifier =
         new TokenVerifier(
-            "http://127.0.0.1:%d/".formatted(server.getAddress().getPort()), options)) {
+            "http://127.0.0.1:%d/".formatted(server.getAddress().getPort()),
+            options,
+            MAX_STALENESS)) {
       assertThatThrownBy(() -> verifier.verifyToken(token))
           .isInstanceOfSatisfying(
               QueryException.class,
@@ -130,7 +135,7 @@ class TokenVerifierTest {
 
   private TokenVerifier createFileVerifier() throws IOException {
     return new TokenVerifier(
-        Files.writeString(directory.resolve("keys"), keySet).toString(), options);
+        Files.writeString(directory.resolve("keys"), keySet).toString(), options, MAX_STALENESS);
   }
 
   private String createToken(String type, String timeClaims) throws JOSEException {
