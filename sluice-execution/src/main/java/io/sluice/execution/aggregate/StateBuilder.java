@@ -207,7 +207,9 @@ public final class StateBuilder implements MergingAggregation {
         distinctIndex++) {
       output = table.readDistinctPairs(distinctIndex);
       if (output != null) {
-        uncountedPairCount += countValues(output);
+        if (countsValues) {
+          uncountedPairCount += countValues(output);
+        }
         if (keyDictionary != null) {
           System.arraycopy(
               table.getPairGroupIds(),
