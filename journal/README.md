@@ -135,6 +135,7 @@ Each file records one decision: its problem, the options with their figures, and
 - [Views](views.md)
 - [Where a multistage query's CPU time goes](multistage-cost.md)
 - [Where results differed from PostgreSQL's](postgresql-semantics.md)
+- [Where the production benchmark's time goes](time-profile.md)
 - [Window functions](windows.md)
 - [Writing to the disk tier, and keeping it small](write-behind.md)
 - [`set_config` does not affect its own statement](set-config-evaluation-order.md)
