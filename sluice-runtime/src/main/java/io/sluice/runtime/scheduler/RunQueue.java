@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A tenant with a long backlog could fill the foreground levels with new queries forever, so its
  * groups are queued at {@link #BACKLOG_LEVEL}. Longer groups do not count against a shorter one.
+ * Those of a tenant that exceeds its {@linkplain TenantShares share} are queued at the lowest
+ * level.
  */
 final class RunQueue {
   private static final int BACKLOG_LEVEL = PriorityLevels.LOWEST - 1;
@@ -70,6 +72,7 @@ final class RunQueue {
   private final Map<String, TenantState> activeTenants = new HashMap<>();
   private Map<String, Double> tenantWeights = Map.of();
   private final StarvationFloor floor;
+  private final TenantShares shares;
   private final int maxBacklogCount;
   private final long backlogHoldNanos;
   private final long heavyHoldNanos;
@@ -94,6 +97,7 @@ final class RunQueue {
       levels.add(new PriorityQueue<>());
     }
     floor = new StarvationFloor(threadCount, quantumNanos);
+    shares = new TenantShares(threadCount, quantumNanos);
     maxBacklogCount = 12 + 3 * threadCount;
     backlogHoldNanos = BACKLOG_HOLD_QUANTA * quantumNanos * threadCount;
     heavyHoldNanos = HEAVY_HOLD_QUANTA * quantumNanos * threadCount;
@@ -119,7 +123,12 @@ final class RunQueue {
 
   void setTenantWeights(Map<String, Double> weights) {
     tenantWeights = Map.copyOf(weights);
-    activeTenants.forEach((name, tenant) -> tenant.weight = weights.getOrDefault(name, 1.0));
+    activeTenants.forEach((name, tenant) -> {
+      tenant.weight = weights.getOrDefault(name, 1.0);
+      tenant.periodNanos = 0;
+      tenant.excessNanos = 0;
+    });
+    activeTenants.values().removeIf(TenantState::isUnused);
   }
 
   /** Queues {@code task} and returns the level at which it waits. */
@@ -198,10 +207,15 @@ final class RunQueue {
       changeBacklogBalance((long) (-weight * elapsedNanos));
     }
     floor.recordRun(queue.level, queue.level != turn.topLevel, elapsedNanos, waitingMask);
+    boolean endsPeriod = !tenantWeights.isEmpty() && shares.recordRun(tenant, elapsedNanos);
     if (requeue) {
       queueTask(task, tenant);
-    } else if (--tenant.taskCount == 0) {
+    } else if (--tenant.taskCount == 0 && tenant.isUnused()) {
       activeTenants.remove(tenant.name);
+    }
+    if (endsPeriod) {
+      shares.endPeriod(activeTenants.values());
+      activeTenants.values().removeIf(TenantState::isUnused);
     }
   }
 
@@ -244,6 +258,9 @@ final class RunQueue {
     if (hasBacklog && !group.isExpedited()) {
       level = Math.max(level, BACKLOG_LEVEL);
       backlogEndNanos = totalRunNanos + backlogHoldNanos;
+    }
+    if (shares.exceedsShare(tenant) && !group.isExpedited()) {
+      level = PriorityLevels.LOWEST;
     }
     if (group.arrivalNanos < 0) {
       group.arrivalNanos = totalRunNanos++;

@@ -1,14 +1,24 @@
 package io.sluice.runtime.scheduler;
 
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** The scheduling state of a tenant, which exists while it has queued or running tasks. */
+/**
+ * The scheduling state of a tenant, which exists while it has tasks or recent CPU time to account
+ * for.
+ */
 final class TenantState {
   final String name;
   double weight;
 
   /** The tenant's queued and running tasks. */
   int taskCount;
+
+  /** The CPU time in the current period of {@link TenantShares}. */
+  long periodNanos;
+
+  /** The recent CPU time beyond its share. */
+  long excessNanos;
 
   /** The tenant's queued groups, by their own foreground level. */
   final int[] queuedCounts = new int[PriorityLevels.FIRST_BACKGROUND];
@@ -27,6 +37,14 @@ final class TenantState {
       count += queuedCounts[index];
     }
     return count;
+  }
+
+  boolean hasQueuedGroups() {
+    return Arrays.stream(queues).anyMatch(queue -> queue != null && !queue.groups.isEmpty());
+  }
+
+  boolean isUnused() {
+    return taskCount == 0 && periodNanos == 0 && excessNanos == 0;
   }
 
   TenantQueue getQueue(int level) {

@@ -9,6 +9,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SchedulingPolicyTest {
@@ -102,6 +103,63 @@ class SchedulingPolicyTest {
     runTurns(4_000);
     assertThat(weighted.getCpuNanos() / TURN_NANOS).isBetween(1_950L, 2_050L);
     assertThat(single.getCpuNanos() / TURN_NANOS).isBetween(950L, 1_050L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 1", "30, 1", "4, 20", "30, 100"})
+  void tenantOfGreaterWeightKeepsItsShareBesideShortQueries(int clientCount, int turnCount) {
+    scheduler.setTenantWeights(Map.of("triple", 3.0));
+    TaskGroup weighted = startLongQuery("triple");
+    for (int index = 0; index < clientCount; index++) {
+      startClient("single", turnCount, new AtomicInteger());
+    }
+    runTurns(2_000);
+    long initialNanos = weighted.getCpuNanos();
+    runTurns(10_000);
+    assertThat((weighted.getCpuNanos() - initialNanos) / TURN_NANOS).isBetween(7_300L, 7_700L);
+  }
+
+  @Test
+  void tenantWithinItsShareKeepsItsPriorityBesideGreaterWeight() {
+    scheduler.setTenantWeights(Map.of("triple", 3.0));
+    startLongQuery("triple");
+    for (int index = 0; index < 500; index++) {
+      TaskHandle light = scheduler.createGroup("single").createTask(_ -> TaskStatus.FINISHED);
+      light.wake();
+      runTurns(1);
+      assertThat(light.isFinished()).isTrue();
+      runTurns(4);
+    }
+  }
+
+  @Test
+  void tenantRegainsItsPriorityAfterItsExcess() {
+    scheduler.setTenantWeights(Map.of("triple", 3.0));
+    startLongQuery("triple");
+    AtomicInteger completedCount = new AtomicInteger();
+    for (int index = 0; index < 1_000; index++) {
+      startBurstQuery(completedCount);
+      while (completedCount.get() <= index) {
+        runTurns(1);
+      }
+    }
+    runTurns(2_000);
+
+    completedCount.set(0);
+    for (int index = 0; index < 10; index++) {
+      startBurstQuery(completedCount);
+    }
+    runTurns(10);
+    assertThat(completedCount).hasValue(10);
+  }
+
+  private void startBurstQuery(AtomicInteger completedCount) {
+    Task query =
+        _ -> {
+          completedCount.incrementAndGet();
+          return TaskStatus.FINISHED;
+        };
+    scheduler.createGroup("single").createTask(query).wake();
   }
 
   @Test
