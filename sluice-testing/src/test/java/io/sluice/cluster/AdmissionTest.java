@@ -278,6 +278,7 @@ class AdmissionTest {
   @Test
   void admitsALightQueryWhileOthersHoldThePoolAboveTheAdmissionLimit() {
     List<MemoryAccount> accounts = startWorkerWithFullPool(256 << 20);
+    long initialBytes = cluster.getProcess("w0").pool().getQueryBytes();
     List<RecordedQuery> cursors =
         IntStream.range(0, 20).mapToObj(_ -> startStalledQuery("c0", "2")).toList();
     cluster.getSimulation().runFor(Duration.ofSeconds(2));
@@ -289,8 +290,9 @@ class AdmissionTest {
     assertThat(queries).allMatch(RecordedQuery::hasEnded);
     queries.forEach(query -> assertThat(query.getRows()).containsExactly("1000"));
 
-    // The cursors that still wait for their clients on the worker leave half of its reserve.
-    assertThat(cluster.getProcess("w0").pool().getQueryBytes()).isLessThan((256L << 20) * 95 / 100);
+    // The cursors that still wait for their clients leave over half of the free memory.
+    assertThat(cluster.getProcess("w0").pool().getQueryBytes())
+        .isLessThanOrEqualTo(initialBytes + (256 << 20) / 16);
     accounts.forEach(MemoryAccount::releaseAll);
     cursors.forEach(query -> query.setReading(true));
     cursors.forEach(query -> cluster.runUntil(query::hasEnded));
@@ -313,6 +315,7 @@ class AdmissionTest {
   @Test
   void returnsALargeResultBesideTheCursorsOfManyTenants() {
     startWorkerWithFullPool(256 << 20);
+    long initialBytes = cluster.getProcess("w0").pool().getQueryBytes();
 
     for (int tenant = 2; tenant < SimulatedCluster.TENANT_COUNT; tenant++) {
       startStalledQuery("c0", Integer.toString(tenant));
@@ -323,7 +326,8 @@ class AdmissionTest {
     cluster.getSimulation().runFor(Duration.ofSeconds(2));
 
     assertThat(query.getRows()).hasSize(1_000);
-    assertThat(cluster.getProcess("w0").pool().getQueryBytes()).isLessThan((256L << 20) * 95 / 100);
+    assertThat(cluster.getProcess("w0").pool().getQueryBytes())
+        .isLessThanOrEqualTo(initialBytes + (256 << 20) / 32);
   }
 
   @ParameterizedTest

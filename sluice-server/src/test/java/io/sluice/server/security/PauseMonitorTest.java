@@ -24,6 +24,22 @@ class PauseMonitorTest {
   }
 
   @Test
+  void submitsNoFurtherReloadWhileOneIsBlocked() {
+    AtomicLong nanos = new AtomicLong();
+    Queue<Runnable> reloads = new ConcurrentLinkedQueue<>();
+    try (PauseMonitor monitor = new PauseMonitor(() -> {}, reloads::add, nanos::get)) {
+      nanos.addAndGet(TimeUnit.SECONDS.toNanos(2));
+      CompletableFuture<?> reload = monitor.getReload();
+
+      for (int index = 0; index < 5; index++) {
+        nanos.addAndGet(TimeUnit.MILLISECONDS.toNanos(100));
+        assertThat(monitor.getReload()).isSameAs(reload);
+      }
+      assertThat(reloads).hasSize(1);
+    }
+  }
+
+  @Test
   void waitsForReloadThatBeginsAfterLatestPause() {
     AtomicLong nanos = new AtomicLong();
     Queue<Runnable> reloads = new ConcurrentLinkedQueue<>();
