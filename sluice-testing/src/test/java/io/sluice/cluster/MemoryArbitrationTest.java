@@ -8,9 +8,7 @@ import io.sluice.runtime.error.SqlState;
 import io.sluice.simulation.SeedSweep;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
@@ -71,7 +69,7 @@ class MemoryArbitrationTest {
   private record Cursor(String sql, int tenant, RecordedQuery query) {}
 
   private final SimulatedCluster reference = new SimulatedCluster(0).startNodes(1, 0);
-  private final Map<String, Long> expectedChecksums = new HashMap<>();
+  private final ReferenceCache<Long> expectedChecksums = new ReferenceCache<>();
 
   @Test
   void lightQueryCompletesBesideAnyStalledClientsAndHeavyQueries() {
@@ -231,8 +229,8 @@ class MemoryArbitrationTest {
     cluster.runUntil(cursor.query()::hasEnded);
   }
 
-  private synchronized long computeExpectedChecksum(Cursor cursor) {
-    return expectedChecksums.computeIfAbsent(
+  private long computeExpectedChecksum(Cursor cursor) {
+    return expectedChecksums.getResult(
         cursor.tenant() + cursor.sql(),
         _ -> {
           RecordedQuery query = startQuery(reference, cursor.sql(), cursor.tenant(), 0);

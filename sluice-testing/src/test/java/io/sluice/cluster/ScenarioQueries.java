@@ -3,8 +3,6 @@ package io.sluice.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.random.RandomGenerator;
 
 /** The statements of {@link RandomScenario}, and their results on one single-threaded node. */
@@ -40,7 +38,7 @@ final class ScenarioQueries {
   private static final List<String> FILTERS =
       List.of(
           "tenant_id = 3", "event_id < 1500", "event_id < 1500", "amount = 2 OR event_id < 500");
-  private static final Map<String, Reference> REFERENCES = new ConcurrentHashMap<>();
+  private static final ReferenceCache<Reference> REFERENCES = new ReferenceCache<>();
 
   private record Reference(long checksum, List<String> rows) {}
 
@@ -62,7 +60,7 @@ final class ScenarioQueries {
   }
 
   static void assertCorrectResult(String sql, RecordedQuery query) {
-    Reference reference = REFERENCES.computeIfAbsent(sql, ScenarioQueries::computeReference);
+    Reference reference = REFERENCES.getResult(sql, ScenarioQueries::computeReference);
     assertThat(query.getChecksum()).as(sql).isEqualTo(reference.checksum());
     if (isOrdered(sql)) {
       assertThat(query.getRows()).as(sql).isEqualTo(reference.rows());

@@ -12,9 +12,7 @@ import io.sluice.storage.catalog.Catalog;
 import io.sluice.storage.catalog.MemoryCatalog;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -61,7 +59,7 @@ class ShardedQueryTest {
           "SELECT page, count(DISTINCT user_id) FROM e GROUP BY page, section ORDER BY 2 DESC LIMIT 10",
           "SELECT page, count(*) FROM e JOIN u ON u.id = e.user_id GROUP BY page, section ORDER BY 2 DESC LIMIT 10",
           "SELECT count(*) FROM e WHERE page IN (SELECT page FROM e GROUP BY page, section ORDER BY count(*) DESC, 1 LIMIT 3)");
-  private static final Map<String, Long> CHECKSUMS = new ConcurrentHashMap<>();
+  private static final ReferenceCache<Long> CHECKSUMS = new ReferenceCache<>();
 
   private final SimulatedCluster reference =
       new SimulatedCluster(0).setCatalog(CATALOG).startNodes(1, 0);
@@ -186,7 +184,7 @@ class ShardedQueryTest {
   private void assertCorrectResult(String sql, RecordedQuery query) {
     assertThat(query.getChecksum())
         .as(sql)
-        .isEqualTo(CHECKSUMS.computeIfAbsent(sql, _ -> reference.runQuery(sql, 0).getChecksum()));
+        .isEqualTo(CHECKSUMS.getResult(sql, _ -> reference.runQuery(sql, 0).getChecksum()));
   }
 
   private static String restrictStatement(String statement, String filter) {
