@@ -356,6 +356,7 @@ public final class ClusterNode implements AutoCloseable {
             pool,
             storage.getSegmentCache()::sampleMarginalReadRate,
             Clock.SYSTEM,
+            timer,
             config.threadCount(),
             StateCache.DEFAULT_MIN_SPAN_ROW_COUNT);
     return new WorkerRuntime(

@@ -282,7 +282,12 @@ public final class SimulatedCluster {
         new Storage(storageConfig, pool, simulation, ioExecutor, host).getSegmentCache();
     StateCache states =
         new StateCache(
-            pool, segments::sampleMarginalReadRate, simulation, threadCount, MIN_SPAN_ROW_COUNT);
+            pool,
+            segments::sampleMarginalReadRate,
+            simulation,
+            host,
+            threadCount,
+            MIN_SPAN_ROW_COUNT);
     return new WorkerRuntime(
         host.getScheduler(),
         ioExecutor,

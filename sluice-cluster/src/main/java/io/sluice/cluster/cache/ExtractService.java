@@ -303,7 +303,7 @@ public final class ExtractService implements ExtractSource, AutoCloseable {
     } catch (QueryException failure) {
       LOGGER.debug("cannot supply an extract: {}", failure.getMessage());
       return createRefusal(message, failure.getSqlState() == SqlState.OUT_OF_MEMORY);
-    } catch (RuntimeException failure) {
+    } catch (RuntimeException | Error failure) {
       LOGGER.error("cannot supply an extract", failure);
       return createRefusal(message, false);
     }

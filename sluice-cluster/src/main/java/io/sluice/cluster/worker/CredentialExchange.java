@@ -2,6 +2,7 @@ package io.sluice.cluster.worker;
 
 import io.sluice.cluster.protocol.Procedure;
 import io.sluice.cluster.protocol.RemoteCalls;
+import io.sluice.runtime.io.BlockingCalls;
 import io.sluice.storage.store.CredentialRegistry;
 import io.sluice.storage.store.CredentialSet;
 import java.time.Duration;
@@ -52,6 +53,6 @@ public record CredentialExchange(
                                     .ifPresent(found -> result.complete(Optional.of(found[0])))))
                     .toArray(CompletableFuture<?>[]::new))
             .whenComplete((_, _) -> result.complete(Optional.empty()));
-    return result.join();
+    return BlockingCalls.awaitResult(result);
   }
 }

@@ -2,7 +2,9 @@ package io.sluice.execution.reuse;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.sluice.runtime.error.BackgroundFailures;
 import io.sluice.runtime.io.Clock;
+import io.sluice.runtime.io.Timer;
 import io.sluice.runtime.memory.CacheMemory;
 import io.sluice.runtime.memory.MemoryPool;
 import io.sluice.runtime.scheduler.TaskGroup;
@@ -35,6 +37,8 @@ import org.jspecify.annotations.Nullable;
  * <p>An entry is removed with any file part or dictionary from which it derives.
  */
 public final class StateCache implements DerivedCache {
+  static final Duration CLAIM_TIMEOUT = Duration.ofSeconds(2);
+
   /** Scanning fewer rows costs about as much as finding and merging a state. */
   public static final int DEFAULT_MIN_SPAN_ROW_COUNT = 1 << 13;
 
@@ -86,6 +90,7 @@ public final class StateCache implements DerivedCache {
 
   private final MemoryPool pool;
   private final Clock clock;
+  private final Timer timer;
   private final CacheMemory memory;
   private final int minSpanRowCount;
   private final Map<StateKey, Entry> entries = new ConcurrentHashMap<>();
@@ -127,9 +132,11 @@ public final class StateCache implements DerivedCache {
       MemoryPool pool,
       DoubleSupplier marginalReadRate,
       Clock clock,
+      Timer timer,
       int threadCount,
       int minSpanRowCount) {
     this.clock = clock;
+    this.timer = timer;
     this.startNanos = clock.getNanos();
     this.price = new MemoryPrice(pool, marginalReadRate);
     this.budget = new ComputeBudget(clock, threadCount);
@@ -271,6 +278,21 @@ public final class StateCache implements DerivedCache {
   /** Returns null if the caller now computes the state, and otherwise the other computation. */
   @Nullable PendingState claimState(StateKey key, PendingState claim) {
     return pendingStates.putIfAbsent(key, claim);
+  }
+
+  /**
+   * Runs {@code wakeAction} once {@code claim} is released, which it is after {@link
+   * #CLAIM_TIMEOUT}: its owner may wait for memory that the caller holds.
+   */
+  void awaitClaim(StateKey key, PendingState claim, Runnable wakeAction) {
+    Timer.Timeout expiry =
+        timer.scheduleAction(CLAIM_TIMEOUT.toNanos(), () -> releaseClaim(key, claim));
+    BackgroundFailures.addCallback(
+        claim.completion(),
+        (_, _) -> {
+          expiry.cancel();
+          wakeAction.run();
+        });
   }
 
   /** Wakes the queries that wait for {@code claim}. Idempotent. */

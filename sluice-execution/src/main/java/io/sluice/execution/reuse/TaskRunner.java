@@ -33,8 +33,7 @@ import org.jspecify.annotations.Nullable;
  * Runs one instance's share of a {@link TaskQueue}, and passes the results to its aggregation.
  *
  * <p>A state that another query is computing is deferred until nothing else is left, and then
- * awaited. That cannot deadlock: an instance that waits has no computation of its own, and a
- * computation waits only for storage.
+ * awaited for a bounded time. An instance that waits has no computation of its own.
  */
 final class TaskRunner {
   private final Fragment fragment;
@@ -245,7 +244,7 @@ final class TaskRunner {
       skipUnstartedTask(deferredTasks.removeLast());
       return OperatorStatus.IN_PROGRESS;
     }
-    var _ = other.completion().thenRun(context.getWaker()::wake);
+    cache.awaitClaim(deferredTasks.getLast().key(), other, context.getWaker()::wake);
     return context.blockOn(WaitReason.PARTIAL_RESULT);
   }
 

@@ -8,12 +8,16 @@ import io.sluice.columnar.text.FormatSettings;
 import io.sluice.expression.DictionaryMapping;
 import io.sluice.runtime.memory.CacheMemory;
 import io.sluice.runtime.memory.MemoryPool;
+import io.sluice.runtime.scheduler.SteppedScheduler;
+import io.sluice.runtime.scheduler.TaskGroup;
 import io.sluice.simulation.Simulation;
 import io.sluice.storage.source.FilePart;
 import io.sluice.storage.source.PartIds;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -27,7 +31,28 @@ class StateCacheTest {
   private final MemoryPool pool = new MemoryPool(POOL_BYTES, simulation);
   private final CacheMemory segments = pool.registerCache(this::evictSegments);
   private double marginalReadRate = 1;
-  private final StateCache cache = new StateCache(pool, () -> marginalReadRate, simulation, 1, 64);
+  private final StateCache cache =
+      new StateCache(pool, () -> marginalReadRate, simulation, simulation, 1, 64);
+
+  @Test
+  void releasesAClaimThatAnotherQueryHasAwaitedForTooLong() {
+    TaskGroup owner = new SteppedScheduler(1, Runnable::run).createGroup("tenant");
+    var claim = new StateCache.PendingState(owner, new CompletableFuture<>());
+    var laterClaim = new StateCache.PendingState(owner, new CompletableFuture<>());
+    StateKey key = createKey(1_000);
+    AtomicBoolean isWoken = new AtomicBoolean();
+    assertThat(cache.claimState(key, claim)).isNull();
+
+    cache.awaitClaim(key, claim, () -> isWoken.set(true));
+    simulation.runFor(StateCache.CLAIM_TIMEOUT.dividedBy(2));
+    assertThat(isWoken).isFalse();
+    simulation.runFor(StateCache.CLAIM_TIMEOUT);
+
+    assertThat(isWoken).isTrue();
+    assertThat(cache.claimState(key, laterClaim)).isNull();
+    cache.releaseClaim(key, claim);
+    assertThat(cache.claimState(key, claim)).isSameAs(laterClaim);
+  }
 
   @Test
   void admitsAnyStateIntoSpareMemory() {

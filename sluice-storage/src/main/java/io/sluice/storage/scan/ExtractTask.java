@@ -50,6 +50,9 @@ final class ExtractTask implements ColdTask {
   /** Set until the request is sent. The task runs only once it is granted. */
   private ExtractPermits.@Nullable Permit permit;
 
+  /** The permit of the latest request. */
+  private ExtractPermits.@Nullable Permit usedPermit;
+
   private long requestNanos;
 
   /** Both are set from the request until its reply is consumed. */
@@ -131,6 +134,9 @@ final class ExtractTask implements ColdTask {
       permit.expirePermit();
     }
     permit = null;
+    if (usedPermit != null) {
+      usedPermit.releasePermit();
+    }
     if (grant != null) {
       grant.close();
     }
@@ -175,6 +181,7 @@ final class ExtractTask implements ColdTask {
       output.addTasks(List.of(this));
       return;
     }
+    usedPermit = held;
     try {
       grant = output.takeGrant(grantBytes);
       if (grant != null) {

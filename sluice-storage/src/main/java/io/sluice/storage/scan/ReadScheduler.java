@@ -1,6 +1,7 @@
 package io.sluice.storage.scan;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.sluice.runtime.error.BackgroundFailures;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.io.IoExecutor;
 import io.sluice.runtime.memory.MemoryGrant;
@@ -12,9 +13,12 @@ import io.sluice.storage.store.StallMonitor;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +39,15 @@ final class ReadScheduler {
 
     /** Wakes the cursors that can advance. */
     void wakeCursors();
+  }
+
+  /** One wait of a task. Unlike a record, it equals no other. */
+  private static final class HeldTask {
+    final ColdTask task;
+
+    HeldTask(ColdTask task) {
+      this.task = task;
+    }
   }
 
   private final RunSink sink;
@@ -61,7 +74,7 @@ final class ReadScheduler {
 
   /** The tasks that wait for a condition. */
   @GuardedBy("this")
-  private int heldTaskCount;
+  private final Set<HeldTask> heldTasks = new HashSet<>(0);
 
   @GuardedBy("this")
   private int stallReportCount;
@@ -94,7 +107,7 @@ final class ReadScheduler {
 
   /** Returns whether any task may still deliver a run or report a failure. */
   synchronized boolean hasPendingTasks() {
-    return runningTaskCount + heldTaskCount + queuedTasks.size() > 0;
+    return runningTaskCount + heldTasks.size() + queuedTasks.size() > 0;
   }
 
   @Nullable QueryException findFailure() {
@@ -103,7 +116,7 @@ final class ReadScheduler {
 
   /** Runs {@code action} once the scheduler is closed and its running tasks have ended. */
   void addEndAction(Runnable action) {
-    var _ = end.thenRun(action);
+    BackgroundFailures.addCallback(end, (_, _) -> action.run());
   }
 
   void startTasks() {
@@ -127,13 +140,15 @@ final class ReadScheduler {
     submitTask(new BufferRelease(tasks), null);
   }
 
-  /** Discards the tasks that have not started, and cancels the streams that run. Does not block. */
+  /** Discards the queued and held tasks, and cancels the streams that run. Does not block. */
   void close() {
     List<ColdTask> tasks;
     List<CompletableFuture<MemoryGrant>> requests;
     synchronized (this) {
       isClosed = true;
-      tasks = List.copyOf(queuedTasks);
+      tasks =
+          Stream.concat(queuedTasks.stream(), heldTasks.stream().map(held -> held.task)).toList();
+      heldTasks.clear();
       requests = List.copyOf(grantRequests);
       queuedTasks.clear();
       runningTaskCount++;
@@ -161,7 +176,7 @@ final class ReadScheduler {
     }
     // Held streams may wait for one that has buffers, so they must not keep it from running.
     ColdTask task =
-        runningTaskCount + heldTaskCount < limit * queuedTasks.getFirst().getPipelineDepth()
+        runningTaskCount + heldTasks.size() < limit * queuedTasks.getFirst().getPipelineDepth()
             ? queuedTasks.getFirst()
             : queuedTasks.stream().filter(ColdTask::hasBuffers).findFirst().orElse(null);
     if (task != null) {
@@ -192,17 +207,26 @@ final class ReadScheduler {
   }
 
   private void holdTask(CompletableFuture<?> condition, ColdTask task) {
-    synchronized (this) {
-      heldTaskCount++;
+    HeldTask held = new HeldTask(task);
+    if (!tryAddHeldTask(held)) {
+      task.discard();
+      return;
     }
-    var _ =
-        condition.whenComplete((_, _) -> {
-          queueFirst(List.of(task));
+    BackgroundFailures.addCallback(
+        condition,
+        (_, _) -> {
           synchronized (this) {
-            heldTaskCount--;
+            if (!heldTasks.remove(held)) {
+              return;
+            }
+            queuedTasks.addFirst(task);
           }
           resumeScan();
         });
+  }
+
+  private synchronized boolean tryAddHeldTask(HeldTask held) {
+    return !isClosed && heldTasks.add(held);
   }
 
   private void awaitGrant(ColdTask task, CompletableFuture<MemoryGrant> request) {
@@ -213,8 +237,9 @@ final class ReadScheduler {
     if (isClosed()) {
       request.cancel(false);
     }
-    var _ =
-        request.whenComplete((_, _) -> {
+    BackgroundFailures.addCallback(
+        request,
+        (_, _) -> {
           synchronized (this) {
             grantRequests.removeIf(CompletableFuture::isDone);
           }
@@ -260,7 +285,7 @@ final class ReadScheduler {
       stallReportCount = progress.pollProgress() ? 0 : stallReportCount;
       if (failure != null
           || isClosed
-          || runningTaskCount + heldTaskCount == 0
+          || runningTaskCount + heldTasks.size() == 0
           || ++stallReportCount < MAX_STALL_REPORT_COUNT) {
         return;
       }
@@ -309,7 +334,7 @@ final class ReadScheduler {
         runTask();
       } catch (Throwable throwable) {
         taskFailure = QueryException.wrapFailure(throwable);
-        task.discard();
+        BackgroundFailures.runAction(task::discard);
       }
       if (awaitedGrant != null) {
         var _ = awaitedGrant.thenAccept(MemoryGrant::close);

@@ -3,6 +3,7 @@ package io.sluice.storage.segment;
 import io.sluice.columnar.DataType;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
+import io.sluice.runtime.io.BlockingCalls;
 import io.sluice.storage.source.FilePart;
 import io.sluice.storage.source.RowGroupIndex;
 import io.sluice.storage.source.Shard;
@@ -219,6 +220,7 @@ public final class SliceFetcher {
   }
 
   private byte[] awaitReply(CompletableFuture<Optional<byte[]>> reply) {
+    BlockingCalls.checkMonitors();
     if (priority.isRepeatable()) {
       return reply.join().orElseGet(() -> new byte[0]);
     }

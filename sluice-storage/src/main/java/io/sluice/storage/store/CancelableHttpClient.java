@@ -1,5 +1,6 @@
 package io.sluice.storage.store;
 
+import io.sluice.runtime.io.BlockingCalls;
 import software.amazon.awssdk.core.exception.AbortedException;
 import software.amazon.awssdk.http.ExecutableHttpRequest;
 import software.amazon.awssdk.http.HttpExecuteRequest;
@@ -9,6 +10,7 @@ import software.amazon.awssdk.http.SdkHttpClient;
 record CancelableHttpClient(SdkHttpClient delegate) implements SdkHttpClient {
   @Override
   public ExecutableHttpRequest prepareRequest(HttpExecuteRequest request) {
+    BlockingCalls.checkMonitors();
     ExecutableHttpRequest prepared = delegate.prepareRequest(request);
     if (!ReadCancellation.registerRequest(prepared::abort)) {
       throw AbortedException.create("the read was canceled");

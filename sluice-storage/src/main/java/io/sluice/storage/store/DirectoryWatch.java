@@ -163,7 +163,8 @@ public final class DirectoryWatch implements AutoCloseable {
   }
 
   private static boolean isWatchable(Path directory) throws IOException {
-    return WATCHABLE_TYPES.contains(Files.getFileStore(directory).type());
+    return WATCHABLE_TYPES.contains(
+        PlatformCall.runCall(() -> Files.getFileStore(directory)).type());
   }
 
   /**

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
+import io.sluice.runtime.io.BlockingCalls;
 import io.sluice.runtime.io.ThreadPoolIoExecutor;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -28,6 +29,7 @@ public final class ExclusiveRead {
 
   /** Runs {@code reader} once no other is running. Calls do not nest. */
   public <T> T runRead(Supplier<T> reader) {
+    BlockingCalls.checkMonitors();
     while (tryStartRead() instanceof RunningRead other) {
       awaitRead(other);
     }

@@ -85,8 +85,11 @@ record FileStatus(
       Path path, Path source, long symlinkNanos, LinkOption... options) {
     try {
       Map<String, Object> attributes =
-          Files.readAttributes(
-              source, "unix:mode,size,dev,ino,nlink,lastModifiedTime,ctime,creationTime", options);
+          PlatformCall.runCall(() ->
+              Files.readAttributes(
+                  source,
+                  "unix:mode,size,dev,ino,nlink,lastModifiedTime,ctime,creationTime",
+                  options));
       Function<String, Object> getter = name -> requireNonNull(attributes.get(name));
       return new FileStatus(
           path,

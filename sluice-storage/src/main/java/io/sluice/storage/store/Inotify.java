@@ -79,7 +79,7 @@ final class Inotify implements AutoCloseable {
   Inotify() throws IOException {
     descriptor = (int) callFunction(INIT, callState, NONBLOCKING | CLOSE_ON_EXEC);
     if (descriptor < 0) {
-      IOException failure = createFailure("inotify_init1");
+      IOException failure = createFailure("inotify_init1", getErrorNumber());
       arena.close();
       throw failure;
     }
@@ -87,16 +87,20 @@ final class Inotify implements AutoCloseable {
 
   /** Returns the watch descriptor of the directory at {@code path}, or -1 if there is none. */
   int addWatch(String path) throws IOException {
-    try (Arena callArena = Arena.ofConfined()) {
-      int watchDescriptor =
-          (int)
-              callFunction(
-                  ADD_WATCH, callState, descriptor, callArena.allocateFrom(path), WATCH_MASK);
-      if (watchDescriptor < 0 && getErrorNumber() != ENOENT && getErrorNumber() != ENOTDIR) {
-        throw createFailure("inotify_add_watch");
+    return PlatformCall.runCall(() -> {
+      try (Arena callArena = Arena.ofConfined()) {
+        MemorySegment state = NativeCalls.allocateCallState(callArena);
+        int watchDescriptor =
+            (int)
+                callFunction(
+                    ADD_WATCH, state, descriptor, callArena.allocateFrom(path), WATCH_MASK);
+        int errorNumber = NativeCalls.getErrorNumber(state);
+        if (watchDescriptor < 0 && errorNumber != ENOENT && errorNumber != ENOTDIR) {
+          throw createFailure("inotify_add_watch", errorNumber);
+        }
+        return watchDescriptor;
       }
-      return watchDescriptor;
-    }
+    });
   }
 
   /** Reports all events that were queued before the call, in their order. Does not block. */
@@ -105,7 +109,7 @@ final class Inotify implements AutoCloseable {
     do {
       byteCount = callFunction(READ, callState, descriptor, buffer, (long) BUFFER_BYTES);
       if (byteCount < 0 && getErrorNumber() != EAGAIN) {
-        throw createFailure("read");
+        throw createFailure("read", getErrorNumber());
       }
       for (long offset = 0; offset < byteCount; ) {
         int nameLength = buffer.get(JAVA_INT, offset + NAME_LENGTH_OFFSET);
@@ -132,7 +136,7 @@ final class Inotify implements AutoCloseable {
     return NativeCalls.getErrorNumber(callState);
   }
 
-  private IOException createFailure(String functionName) {
-    return new IOException("%s failed with errno=%d".formatted(functionName, getErrorNumber()));
+  private static IOException createFailure(String functionName, int errorNumber) {
+    return new IOException("%s failed with errno=%d".formatted(functionName, errorNumber));
   }
 }

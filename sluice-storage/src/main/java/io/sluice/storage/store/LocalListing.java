@@ -6,8 +6,6 @@ import io.sluice.storage.store.ListingPass.Change;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.DirectoryIteratorException;
-import java.nio.file.DirectoryStream;
-import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
@@ -137,10 +135,11 @@ final class LocalListing {
             CatalogReads.mapReads(
                 CONCURRENT_STATUS_BATCHES,
                 batch ->
-                    batch.stream()
-                        .map(item ->
-                            new Result<>(item, FileStatus.readStatus(pathGetter.apply(item))))
-                        .toList()))
+                    PlatformCall.runCall(() ->
+                        batch.stream()
+                            .map(item ->
+                                new Result<>(item, FileStatus.readStatus(pathGetter.apply(item))))
+                            .toList())))
         .flatMap(List::stream)
         .forEach(result -> consumer.accept(result.item(), result.status()));
   }
@@ -163,8 +162,8 @@ final class LocalListing {
   /** Passes the visible children of {@code path} on. Returns false if it is no directory. */
   static boolean readDirectory(
       Path root, Path path, ListingVisitor visitor, Consumer<Path> consumer) {
-    try (DirectoryStream<Path> children = Files.newDirectoryStream(path)) {
-      for (Path child : children) {
+    try (DirectoryReader children = new DirectoryReader(path)) {
+      while (children.readChild() instanceof Path child) {
         // The path caches its string, whereas getFileName() would parse and decode it again.
         String location = child.toString();
         if (ObjectStore.isHiddenName(location.substring(location.lastIndexOf('/') + 1))) {

@@ -113,14 +113,17 @@ final class LocalObject implements ReadableObject {
 
   private static void closeChannel(FileChannel channel, StoredObject object) {
     try {
-      channel.close();
+      PlatformCall.closeResource(channel);
     } catch (IOException exception) {
       throw ObjectStore.createIoError(object.location(), exception);
     }
   }
 
   private static OpenFile openFile(StoredObject object, boolean isOnNetwork) {
-    return !isOnNetwork && tryOpenFile(object, true) instanceof OpenFile file
+    return !isOnNetwork
+            && PlatformCall.runCall(() -> Optional.ofNullable(tryOpenFile(object, true)))
+                    .orElse(null)
+                instanceof OpenFile file
         ? file
         : AbandonableCall.runCall(
             object.location(),
@@ -214,7 +217,7 @@ final class LocalObject implements ReadableObject {
 
   private int readBuffer(ByteBuffer buffer, long position) {
     try {
-      return channel.read(buffer, position);
+      return PlatformCall.runCall(() -> channel.read(buffer, position));
     } catch (IOException exception) {
       throw ObjectStore.createIoError(object.location(), exception);
     }

@@ -10,6 +10,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
@@ -38,7 +39,7 @@ final class LocalObjectStore implements ObjectStore {
   private final AtomicBoolean hashesAllFiles = new AtomicBoolean();
 
   /** By {@link FileStatus#computeFingerprint}, which all hard links of a file share. */
-  private final Cache<Long, String> contentHashes =
+  private final Cache<Long, ContentHash> contentHashes =
       Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_TRACKED_FILES).build();
 
   LocalObjectStore(LocalVolume volume) {
@@ -52,6 +53,10 @@ final class LocalObjectStore implements ObjectStore {
 
   @Override
   public List<String> listDirectories(String location) {
+    return PlatformCall.runCall(() -> readDirectoryNames(location));
+  }
+
+  private static List<String> readDirectoryNames(String location) {
     try (Stream<Path> children = Files.list(toPath(location))) {
       return children
           .filter(Files::isDirectory)
@@ -144,6 +149,11 @@ final class LocalObjectStore implements ObjectStore {
 
   @Override
   public byte @Nullable [] readCurrentTail(String location, int maxByteCount) {
+    return PlatformCall.runCall(() -> Optional.ofNullable(readTail(location, maxByteCount)))
+        .orElse(null);
+  }
+
+  private static byte @Nullable [] readTail(String location, int maxByteCount) {
     try (PathDescriptor descriptor = new PathDescriptor(toPath(location), true);
         FileChannel channel = FileChannel.open(descriptor.getStablePath())) {
       long size = channel.size();
@@ -194,7 +204,23 @@ final class LocalObjectStore implements ObjectStore {
   }
 
   private String getContentHash(LocalObject input) {
-    return contentHashes.get(
-        input.getOpenedStatus().computeFingerprint(), _ -> input.hashContent());
+    return contentHashes
+        .get(input.getOpenedStatus().computeFingerprint(), _ -> new ContentHash())
+        .getHash(input);
+  }
+
+  /** Reads its file outside the cache's lock, which other files share. */
+  private static final class ContentHash {
+    private final ExclusiveRead read = new ExclusiveRead();
+    private volatile String hash = "";
+
+    String getHash(LocalObject input) {
+      return read.runRead(() -> {
+        if (hash.isEmpty()) {
+          hash = input.hashContent();
+        }
+        return hash;
+      });
+    }
   }
 }

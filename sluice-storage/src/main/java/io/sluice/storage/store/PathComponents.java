@@ -43,7 +43,7 @@ final class PathComponents {
 
   private void addTarget(Path link) {
     try {
-      addComponents(link.resolveSibling(Files.readSymbolicLink(link)));
+      addComponents(link.resolveSibling(PlatformCall.runCall(() -> Files.readSymbolicLink(link))));
     } catch (NoSuchFileException | NotLinkException _) {
       // The link has just been replaced, which its status shows.
     } catch (IOException exception) {

@@ -3,6 +3,7 @@ package io.sluice.storage.store;
 import static java.util.Objects.requireNonNull;
 
 import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.io.BlockingCalls;
 import io.sluice.runtime.io.LongQueryIo;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -138,6 +139,7 @@ public final class ReadAhead {
 
   /** Waits for a request, which leaves the window with its last read. */
   private byte[] takeContent(int index) {
+    BlockingCalls.checkMonitors();
     Request request = window.get(index);
     if (request.servedCount() + 1 == request.range().readCount()) {
       removeRequest(index);

@@ -2,6 +2,7 @@ package io.sluice.storage.store;
 
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
+import io.sluice.runtime.io.BlockingCalls;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -75,6 +76,7 @@ public final class StallMonitor {
 
   /** Runs one blocking call on the file at {@code location}. Calls do not nest. */
   public <T> T runOperation(String location, Supplier<T> call) {
+    BlockingCalls.checkMonitors();
     operations.put(Thread.currentThread(), new Operation(location));
     try {
       if (!isWatching.get() && isWatching.compareAndSet(false, true)) {

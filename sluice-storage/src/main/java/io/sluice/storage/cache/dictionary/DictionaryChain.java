@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The records of one shared dictionary in the disk tier. Thread-safe. Calls block, except {@link
- * #hasCheckpoint}.
+ * #hasCheckpoint} and {@link #findLastCheckpoint}.
  *
  * <p>A <em>checkpoint</em> is a hash of all entries that had been saved at some time. A stored
  * column names one, and is valid only if the dictionary has it, so a lost or replaced record never
@@ -49,8 +49,11 @@ public final class DictionaryChain {
   /** Begins with that of the empty dictionary. */
   private volatile long[] checkpoints = {0};
 
+  /** The last of {@link #boundaries}, for callers that must not wait for this monitor. */
+  private volatile Boundary lastBoundary = new Boundary(0, 0);
+
   @GuardedBy("this")
-  private final List<Boundary> boundaries = new ArrayList<>(List.of(new Boundary(0, 0)));
+  private final List<Boundary> boundaries = new ArrayList<>(List.of(lastBoundary));
 
   DictionaryChain(DictionarySet dictionarySet, SharedDictionary.Key key) {
     this.dictionarySet = dictionarySet;
@@ -125,11 +128,13 @@ public final class DictionaryChain {
         .forEach(diskTier::removeRecord);
   }
 
-  /** Returns the checkpoint of exactly {@code entryCount} entries if it is the last, or else 0. */
-  synchronized long findLastCheckpoint(int entryCount) {
-    return boundaries.getLast().entryCount() == entryCount
-        ? checkpoints[checkpoints.length - 1]
-        : 0;
+  /**
+   * Returns the checkpoint of exactly {@code entryCount} entries if it is the last, or else 0. An
+   * eviction calls this under the queue's lock, which a write needs to reserve its buffers.
+   */
+  long findLastCheckpoint(int entryCount) {
+    Boundary last = lastBoundary;
+    return last.entryCount() == entryCount ? checkpoints[last.checkpointIndex()] : 0;
   }
 
   public long[] listCheckpoints() {
@@ -201,7 +206,8 @@ public final class DictionaryChain {
   private void addBoundary(long[] addedCheckpoints, int entryCount) {
     checkpoints =
         LongStream.concat(Arrays.stream(checkpoints), Arrays.stream(addedCheckpoints)).toArray();
-    boundaries.add(new Boundary(checkpoints.length - 1, entryCount));
+    lastBoundary = new Boundary(checkpoints.length - 1, entryCount);
+    boundaries.add(lastBoundary);
   }
 
   private RecordKey createRecordKey(Boundary start) {

@@ -55,6 +55,8 @@ public final class DiskFill {
   /** Chunks stay spooled until all their buckets are stored, so a batch spans only this much. */
   private static final int DISK_BYTES_PER_SPOOLED_BYTE = 2;
 
+  private static final Duration RESTART_DELAY = Duration.ofSeconds(1);
+
   private static final class Target {
     volatile Manifest manifest;
     volatile BitSet hotColumns = new BitSet();
@@ -425,6 +427,30 @@ public final class DiskFill {
 
     @Override
     public CompletableFuture<Void> runStep() {
+      try {
+        advanceBatch();
+      } catch (CopyPendingException pending) {
+        throw pending;
+      } catch (RuntimeException | Error failure) {
+        // The runner keeps its count, and so must go on. Only its running batch is given up.
+        var _ = steps.submitLater(priority, RESTART_DELAY, new Runner(priority));
+        abandonBatch();
+        throw failure;
+      }
+      return BackgroundQueue.DONE;
+    }
+
+    private void abandonBatch() {
+      if (currentTarget != null) {
+        completeTarget(currentTarget);
+      }
+      remainingTargets.forEach(this::completeTarget);
+      if (batch != null) {
+        batch.releaseMemory();
+      }
+    }
+
+    private void advanceBatch() {
       if (batch == null) {
         startBatch();
       } else if (runNextLoad(batch) instanceof Duration delay) {
@@ -437,7 +463,6 @@ public final class DiskFill {
         endRunner();
         startRunners();
       }
-      return BackgroundQueue.DONE;
     }
 
     /**

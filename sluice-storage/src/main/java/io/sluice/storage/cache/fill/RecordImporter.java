@@ -3,6 +3,7 @@ package io.sluice.storage.cache.fill;
 import static java.util.Objects.requireNonNull;
 
 import io.sluice.columnar.DataType;
+import io.sluice.runtime.io.BlockingCalls;
 import io.sluice.storage.cache.group.CachedColumn;
 import io.sluice.storage.cache.group.CachedTable;
 import io.sluice.storage.cache.group.FileGroup;
@@ -205,7 +206,8 @@ final class RecordImporter implements AutoCloseable {
 
   /** Returns no blocks if there is no intact reply. */
   private List<ByteBuffer> fetchBlocks(UnitRequest request) {
-    byte[] reply = loader.requestInBackground(request).join().orElseGet(() -> new byte[0]);
+    byte[] reply =
+        BlockingCalls.awaitResult(loader.requestInBackground(request)).orElseGet(() -> new byte[0]);
     if (PeerReplies.isPending(reply) || PeerReplies.isBusy(reply)) {
       throw new CopyPendingException(request.bucket());
     }

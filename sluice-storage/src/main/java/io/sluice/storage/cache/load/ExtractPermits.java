@@ -52,9 +52,11 @@ public final class ExtractPermits {
       passOn(State.USED);
     }
 
-    /** Passes the granted permit on at once, unless it has been used or has expired. */
+    /** Withdraws the request, or passes the permit on unless it has been used or has expired. */
     public void expirePermit() {
-      passOn(State.UNUSED);
+      if (granted.isDone() || !tryWithdrawRequest(this)) {
+        passOn(State.UNUSED);
+      }
     }
 
     private void passOn(State expected) {
@@ -81,6 +83,11 @@ public final class ExtractPermits {
       waitingPermits.add(permit);
     }
     return permit;
+  }
+
+  private synchronized boolean tryWithdrawRequest(Permit permit) {
+    return waitingPermits.remove(permit)
+        && permit.state.compareAndSet(State.UNUSED, State.RELEASED);
   }
 
   /** Returns null, and frees a permit, if none is waiting. */

@@ -2,6 +2,7 @@ package io.sluice.storage.cache.load;
 
 import static java.util.Objects.requireNonNull;
 
+import io.sluice.runtime.io.BlockingCalls;
 import io.sluice.runtime.io.Timer;
 import io.sluice.storage.cache.group.CachedColumn;
 import io.sluice.storage.cache.group.FileGroup;
@@ -437,7 +438,7 @@ public final class SegmentLoader {
                 if (!(attempt instanceof LoadOutcome.Deferred(var end))) {
                   return attempt;
                 }
-                end.join();
+                BlockingCalls.awaitResult(end);
               }
             });
     return outcome == null ? new LoadOutcome.Refused() : outcome;

@@ -1,5 +1,6 @@
 package io.sluice.storage.cache.load;
 
+import io.sluice.runtime.io.BlockingCalls;
 import io.sluice.storage.cache.group.PartDeletes;
 import io.sluice.storage.segment.DeleteRequest;
 import io.sluice.storage.segment.ExtractSource;
@@ -47,9 +48,7 @@ record SharedDeleteReader(ExtractSource peers, int peerCount, FooterCache footer
     List<FilePart> unanswered = new ArrayList<>();
     for (PendingRequest pending : pendingRequests) {
       DeleteRequest request = pending.request();
-      pending
-          .reply()
-          .join()
+      BlockingCalls.awaitResult(pending.reply())
           .ifPresentOrElse(
               reply -> putRows(request.parts(), request.decodeReply(reply), rowsByPart),
               () -> unanswered.addAll(request.parts()));

@@ -2,6 +2,7 @@ package io.sluice.storage.cache.merge;
 
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Value;
+import io.sluice.runtime.io.BlockingCalls;
 import io.sluice.storage.cache.group.CachedColumn;
 import io.sluice.storage.cache.group.CachedTable;
 import io.sluice.storage.cache.group.FileGroup;
@@ -181,7 +182,7 @@ public final class GroupMerge {
   private void restoreSegments(SegmentLoad load, List<Segment> pinned) {
     LoadOutcome outcome = loader.loadSegments(load, LoadCause.DEMAND);
     while (outcome instanceof LoadOutcome.Deferred(var end)) {
-      end.join();
+      BlockingCalls.awaitResult(end);
       outcome = loader.loadSegments(load, LoadCause.DEMAND);
     }
     if (outcome instanceof LoadOutcome.Loaded(var segments)) {

@@ -18,16 +18,21 @@ import io.sluice.storage.cache.group.ManifestView;
 import io.sluice.storage.cache.group.OwnedRows;
 import io.sluice.storage.cache.group.RetainedDictionaries;
 import io.sluice.storage.cache.group.Segment;
+import io.sluice.storage.cache.load.ExtractPermits;
 import io.sluice.storage.cache.load.LoadCause;
 import io.sluice.storage.cache.resource.CacheResources;
 import io.sluice.storage.catalog.MemoryCatalog;
 import io.sluice.storage.catalog.RefreshingCatalog;
 import io.sluice.storage.catalog.Split;
 import io.sluice.storage.catalog.TableSnapshot;
+import io.sluice.storage.scan.MorselCursor;
+import io.sluice.storage.scan.TableScan;
 import io.sluice.storage.segment.ExtractRequest;
+import io.sluice.storage.segment.ExtractSource;
 import io.sluice.storage.segment.PeerReplies;
 import io.sluice.storage.segment.PeerRequest;
 import io.sluice.storage.segment.RecordRequest;
+import io.sluice.storage.segment.RequestPriority;
 import io.sluice.storage.segment.SegmentKey;
 import io.sluice.storage.segment.SourceChunk;
 import io.sluice.storage.segment.UnitRequest;
@@ -52,6 +57,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Tag;
@@ -129,6 +135,98 @@ class ClusterFillTest {
     assertThat(sourceBytes).isLessThan(fileBytes * 13 / 10);
     TestWorker.assertSameRows(worker.readTable(table), expectedRows);
     assertThat(sumSourceBytes()).isEqualTo(sourceBytes);
+  }
+
+  @Test
+  void releasesMemoryAndPermitsOfScanThatIsClosedBeforeItsExtractsArrive() throws Exception {
+    startCluster("event_time");
+    TestWorker worker = workers.getFirst();
+    worker.getCache().setOwnership(new OwnedRows(TenantBuckets.selectAllBuckets(), new BitSet()));
+    ExtractSource silentDecoders =
+        new ExtractSource() {
+          @Override
+          public CompletableFuture<Optional<byte[]>> sendRequest(
+              PeerRequest request, RequestPriority priority) {
+            return CompletableFuture.completedFuture(Optional.empty());
+          }
+
+          @Override
+          public CompletableFuture<Optional<byte[]>> sendScanRequest(
+              ExtractRequest request, long slackNanos) {
+            return new CompletableFuture<>();
+          }
+        };
+    worker.getCache().getLoader().setPeers(silentDecoders, WORKER_COUNT);
+    List<ColumnConstraint> constraints =
+        List.of(
+            new ColumnConstraint(
+                table.getColumns().getFirst(),
+                ScanPredicate.Comparison.EQUAL,
+                List.of(DIVIDED_TENANT)));
+
+    ExtractPermits permits = worker.getCache().getLoader().getExtractPermits();
+    int initialPermitCount = countFreePermits(permits);
+    TableScan scan =
+        worker.createScan(table.selectSplits(constraints), table.getColumns(), constraints);
+    MorselCursor cursor = scan.openCursor(() -> {});
+    for (int step = 0; step < 5; step++) {
+      var _ = scan.advanceCursor(cursor);
+      worker.runOperationsWithoutTimers();
+    }
+    assertThat(countFreePermits(permits)).isLessThan(initialPermitCount);
+    assertThat(worker.getPool().getQueryBytes()).isPositive();
+
+    scan.closeCursor(cursor);
+    worker.runOperationsWithoutTimers();
+
+    assertThat(worker.getPool().getQueryBytes()).isZero();
+    assertThat(countFreePermits(permits)).isEqualTo(initialPermitCount);
+  }
+
+  private static int countFreePermits(ExtractPermits permits) {
+    List<ExtractPermits.Permit> requested = new ArrayList<>();
+    do {
+      requested.add(permits.requestPermit(0));
+    } while (requested.getLast().getGranted().isDone());
+    requested.reversed().forEach(ExtractPermits.Permit::expirePermit);
+    return requested.size() - 1;
+  }
+
+  @Test
+  void continuesTheFillAfterUnexpectedFailures() throws Exception {
+    startCluster("tenant_id, event_time");
+    TestWorker worker = workers.getFirst();
+    AtomicInteger requestCount = new AtomicInteger();
+    worker
+        .getCache()
+        .getLoader()
+        .setPeers(
+            (request, _) -> {
+              if (requestCount.incrementAndGet() <= 20) {
+                throw new StackOverflowError("injected failure");
+              }
+              return workers.get(1).answerRequest(request);
+            },
+            WORKER_COUNT);
+    worker.getCache().setOwnership(new OwnedRows(TenantBuckets.selectAllBuckets(), new BitSet()));
+    Manifest manifest = TestWorker.listManifests(table).getFirst();
+    DiskFill fill = worker.getCache().getDiskFill();
+    fill.updateTarget(manifest, BitSet.valueOf(new long[] {0b11}), 1);
+    fill.startFill(manifest.key(), TenantBuckets.selectAllBuckets());
+
+    int failureCount = 0;
+    for (boolean hasEnded = false; !hasEnded; ) {
+      try {
+        worker.runOperations();
+        hasEnded = true;
+      } catch (StackOverflowError _) {
+        failureCount++;
+      }
+    }
+
+    assertThat(failureCount).isPositive();
+    assertThat(fill.computeFillShare()).isOne();
+    assertThat(fill.hasRunningBatch()).isFalse();
   }
 
   @Test

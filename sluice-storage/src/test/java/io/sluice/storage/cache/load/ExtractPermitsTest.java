@@ -32,6 +32,16 @@ class ExtractPermitsTest {
   }
 
   @Test
+  void grantsNothingForAWithdrawnRequest() {
+    older.expirePermit();
+    assertThat(younger.getGranted()).isNotDone();
+
+    first.expirePermit();
+    assertThat(older.getGranted()).isNotDone();
+    assertThat(younger.getGranted()).isDone();
+  }
+
+  @Test
   void takesAnUnusedPermitFromAStalledScan() {
     first.expirePermit();
     timerActions.removeFirst().run();
