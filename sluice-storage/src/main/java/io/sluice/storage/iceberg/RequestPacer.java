@@ -39,6 +39,9 @@ final class RequestPacer {
   /** Without a known limit, the rate recovers quickly. */
   private static final double RECOVERY_INCREMENT = 2;
 
+  /** While refusals do not depend on the rate, it falls only after this many in a row. */
+  private static final int MIN_CONSECUTIVE_REFUSAL_COUNT = 8;
+
   private final LongSupplier clock;
   private final LongConsumer sleeper;
 
@@ -49,6 +52,18 @@ final class RequestPacer {
 
   @GuardedBy("this")
   private final Deque<Long> successNanos = new ArrayDeque<>();
+
+  @GuardedBy("this")
+  private int consecutiveRefusalCount;
+
+  /**
+   * The successes a second before the last decrease. A limit explains no refusal at a lower rate.
+   */
+  @GuardedBy("this")
+  private double lastAcceptedRate;
+
+  @GuardedBy("this")
+  private long lastUnexplainedRefusalNanos;
 
   @GuardedBy("this")
   private double requestsPerSecond = Double.POSITIVE_INFINITY;
@@ -68,6 +83,7 @@ final class RequestPacer {
     this.sleeper = sleeper;
     this.lastStartNanos = clock.getAsLong();
     this.lastDecreaseNanos = lastStartNanos - LIMIT_LIFETIME.toNanos();
+    this.lastUnexplainedRefusalNanos = lastDecreaseNanos;
   }
 
   /** Blocks until the first attempt of a request may start, and returns that time. */
@@ -94,6 +110,7 @@ final class RequestPacer {
   }
 
   synchronized void recordSuccess() {
+    consecutiveRefusalCount = 0;
     removeOldSuccesses();
     successNanos.add(clock.getAsLong());
     requestsPerSecond += hasLimit && hasRecentDecrease() ? PROBING_INCREMENT : RECOVERY_INCREMENT;
@@ -101,10 +118,18 @@ final class RequestPacer {
 
   /**
    * Lowers the rate, unless the last decrease had no effect yet at the attempt's {@code
-   * startNanos}.
+   * startNanos}, or the server refuses a share of the requests at any rate.
    */
   synchronized void recordThrottling(long startNanos) {
-    if (startNanos - lastDecreaseNanos >= DECREASE_INTERVAL.toNanos()) {
+    consecutiveRefusalCount++;
+    if (startNanos - lastDecreaseNanos < DECREASE_INTERVAL.toNanos()) {
+      return;
+    }
+    if (requestsPerSecond < lastAcceptedRate) {
+      lastUnexplainedRefusalNanos = clock.getAsLong();
+    }
+    if (clock.getAsLong() - lastUnexplainedRefusalNanos >= LIMIT_LIFETIME.toNanos()
+        || consecutiveRefusalCount >= MIN_CONSECUTIVE_REFUSAL_COUNT) {
       removeOldSuccesses();
       boolean hasAccepted =
           !successNanos.isEmpty() && successNanos.getLast() - lastDecreaseNanos > 0;
@@ -115,6 +140,7 @@ final class RequestPacer {
                   MIN_REQUESTS_PER_SECOND,
                   DECREASE_FACTOR * Math.min(requestsPerSecond, acceptedRate))
               : OUTAGE_REQUESTS_PER_SECOND;
+      lastAcceptedRate = acceptedRate;
       hasLimit = hasAccepted && hasRecentDecrease();
       lastDecreaseNanos = clock.getAsLong();
     }

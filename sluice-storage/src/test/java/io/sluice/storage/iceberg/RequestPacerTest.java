@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -28,6 +30,25 @@ class RequestPacerTest {
     RequestCounts counts = sendRequests(100, rateLimit);
     assertThat(counts.acceptedCount()).isGreaterThan(70 * rateLimit);
     assertThat(counts.throttledCount()).isLessThan(counts.acceptedCount() / 10);
+  }
+
+  /** The server accepts 1,000 requests a second, apart from the random refusals. */
+  @ParameterizedTest
+  @ValueSource(doubles = {0.02, 0.1, 0.3})
+  void keepsRateDespiteSteadyShareOfRefusals(double refusalShare) {
+    Random random = new Random(1);
+    BooleanSupplier isRefused = () -> random.nextDouble() < refusalShare;
+    sendRequests(60, Integer.MAX_VALUE, isRefused);
+    assertThat(sendRequests(60, Integer.MAX_VALUE, isRefused).acceptedCount())
+        .isGreaterThan(60 * 300);
+  }
+
+  @Test
+  void followsLimitThatFalls() {
+    sendRequests(30, 60);
+    RequestCounts counts = sendRequests(100, 30);
+    assertThat(counts.acceptedCount()).isGreaterThan(70 * 30);
+    assertThat(counts.throttledCount()).isLessThan(counts.acceptedCount() / 4);
   }
 
   @Test
@@ -57,6 +78,11 @@ class RequestPacerTest {
 
   /** Sends requests that take 1 ms each, of which the server accepts {@code rateLimit} a second. */
   private RequestCounts sendRequests(int durationSeconds, int rateLimit) {
+    return sendRequests(durationSeconds, rateLimit, () -> false);
+  }
+
+  private RequestCounts sendRequests(
+      int durationSeconds, int rateLimit, BooleanSupplier isRefused) {
     Map<Long, Integer> countsBySecond = new HashMap<>();
     int acceptedCount = 0;
     int throttledCount = 0;
@@ -65,7 +91,8 @@ class RequestPacerTest {
       long startNanos = pacer.awaitFirstAttempt();
       nowNanos += TimeUnit.MILLISECONDS.toNanos(1);
       if (countsBySecond.merge(TimeUnit.NANOSECONDS.toSeconds(startNanos), 1, Integer::sum)
-          <= rateLimit) {
+              <= rateLimit
+          && !isRefused.getAsBoolean()) {
         pacer.recordSuccess();
         acceptedCount++;
       } else {
