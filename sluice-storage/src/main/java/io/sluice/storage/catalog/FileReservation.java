@@ -7,9 +7,11 @@ import io.sluice.runtime.memory.MemoryAccount;
 import io.sluice.runtime.memory.MemoryPool;
 import io.sluice.runtime.memory.PinnedMemory;
 import io.sluice.storage.source.FileSchema;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 
 /**
@@ -32,6 +34,8 @@ final class FileReservation {
   private static final int BYTES_PER_ROW_GROUP = 96;
 
   private static final int DIRECTORY_STEP_BYTES = 16 << 10;
+  private static final Duration SPILL_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration SPILL_POLL_INTERVAL = Duration.ofMillis(10);
   private static final int BYTES_PER_DELETE = 160;
   private static final int BYTES_PER_BOUND = 96;
   private static final int BYTES_PER_SUMMARY = 512;
@@ -137,15 +141,34 @@ final class FileReservation {
     schemas.retainSchemas(retained);
   }
 
-  /** Grows the memory of the running listing's directories to at least {@code totalBytes}. */
+  /**
+   * Grows the memory of the running listing's directories to at least {@code totalBytes}. Up to the
+   * limit of pinned memory, it makes queries spill, and blocks while they do.
+   */
   synchronized void reserveDirectoryBytes(long totalBytes) {
     long missingBytes = totalBytes - directoryMemory.getReservedBytes();
-    if (missingBytes > 0 && !directoryMemory.tryReserve(missingBytes + DIRECTORY_STEP_BYTES)) {
+    if (missingBytes > 0
+        && !directoryMemory.tryReserve(missingBytes + DIRECTORY_STEP_BYTES)
+        && (totalBytes > memory.getLimitBytes()
+            || !awaitDirectoryBytes(missingBytes + DIRECTORY_STEP_BYTES))) {
       throw new QueryException(
           SqlState.OUT_OF_MEMORY,
           "no memory to list table \"%s\" at this --memory: its directories take over byte_count=%d"
               .formatted(tableLocation, totalBytes));
     }
+  }
+
+  private boolean awaitDirectoryBytes(long bytes) {
+    long deadlineNanos = System.nanoTime() + SPILL_TIMEOUT.toNanos();
+    do {
+      try {
+        directoryMemory.reserve(bytes);
+        return true;
+      } catch (QueryException _) {
+        LockSupport.parkNanos(SPILL_POLL_INTERVAL.toNanos());
+      }
+    } while (System.nanoTime() - deadlineNanos < 0);
+    return false;
   }
 
   synchronized void releaseDirectoryBytes() {

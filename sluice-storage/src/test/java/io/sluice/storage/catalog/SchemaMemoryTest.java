@@ -3,6 +3,7 @@ package io.sluice.storage.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.runtime.error.SqlState;
+import io.sluice.runtime.memory.MemoryAccount;
 import io.sluice.runtime.memory.PinnedMemory;
 import io.sluice.storage.CatalogFixture;
 import io.sluice.storage.TestWorker;
@@ -65,6 +66,20 @@ class SchemaMemoryTest extends CatalogFixture {
     Files.move(directory.resolve("t/empty"), directory.resolve(".empty"));
     assertThat(refreshAndScan(catalog, "id")).containsExactly("1");
     assertThat(worker.getPool().getQueryBytes()).isZero();
+  }
+
+  @Test
+  void listsDirectoriesWhileQueriesHoldMostOfThePool() throws Exception {
+    files.writeFile("t/a.parquet", "SELECT 1 AS id");
+    for (int index = 0; index < 500; index++) {
+      Files.createDirectories(directory.resolve("t/empty/" + index));
+    }
+    worker = new TestWorker(directory.toString(), 8 << 20);
+    MemoryAccount query = worker.getPool().createQueryMemory().createAccount();
+    query.reserve(worker.getPool().getCapacityBytes() * 4 / 5);
+    CatalogSnapshot snapshot = openCatalog().getSnapshot();
+    query.releaseAll();
+    assertThat(scanTable(snapshot, "id")).containsExactly("1");
   }
 
   /** Concurrent reads also reach this state if the first file in the listing is parsed last. */
