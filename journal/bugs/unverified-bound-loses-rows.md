@@ -20,12 +20,12 @@ One worker on four cores of a busy machine, with 40 million rows in 20 local fil
 
 The first row's code is unchanged, so it shows the noise. The first such filter reads its column in all admitted files, so its cost grows with the table. A table without a tenant column has no time column either, and pays that for ranges of time. S3 was not measured.
 
-A damaged page without a checksum can decode to other values, which no reader can tell from a wrong bound. The writer is then distrusted, and a filter that formerly skipped the page can fail with XX001. An independent test saw that in 18 of 200 damaged ZSTD files. `regression/errors/damaged_page_fails_excluding_filter.py` is the expected failure.
+A damaged page without a checksum can decode to other values, which no reader can tell from a wrong bound. The writer is then distrusted, and a filter that formerly skipped the page can fail with XX001. An independent test saw that in 18 of 200 damaged ZSTD files. That was [fixed later](damaged-page-distrusts-writer.md).
 
 ## What remains
 
-A wrong bound of the tenant or time column still hides rows that no read decodes: `regression/wrong_answers/wrong_time_bound_loses_rows.py` is the expected failure.
+A wrong bound of the tenant or time column still hid rows that no read decodes. Coordinators [now verify those](tenant-and-time-bounds-are-not-verified.md), and the bounds in Iceberg manifests.
 Two files that differ only in a page have the same footer, so no reader can tell them apart without reading that page. In the table above, those two columns are 333 of 530 MB, and the footers are 0.25 MB.
 Verifying them first would make each start of a coordinator, and each first query of a tenant, read 63% of the table, where they now read footers and one tenant's row groups. For these columns the [audit](audit-lacks-shapes.md) is the defense.
 
-Three narrower uses remain unverified too: the statistics of a chunk that cannot be decoded, the bounds in Iceberg manifests, and a count of only NULLs in a column whose type conflicts with the table's.
+Two narrower uses remain unverified: the statistics of a chunk that cannot be decoded, and a count of only NULLs in a column whose type conflicts with the table's.

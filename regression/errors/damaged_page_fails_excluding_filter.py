@@ -1,6 +1,6 @@
-"""Expected failure: a damaged chunk without checksums fails a filter that its statistics exclude.
+"""A damaged chunk without checksums fails no filter that its statistics exclude.
 
-Its first value decodes outside the bounds, which no reader can tell from a wrong bound. CONTROL=1 makes it undecodable.
+Its first value decodes outside the bounds, as with a wrong bound. CONTROL=1 makes all of it undecodable.
 """
 
 import psycopg

@@ -1,4 +1,4 @@
-"""Expected failure: a wrong bound of the time column excludes a file that no query has decoded.
+"""A wrong bound of the time column excludes no file of a small table, although no query has decoded it.
 
 No audited writer is known to write such a bound, so the script edits the footer. CONTROL=1 leaves it correct.
 """

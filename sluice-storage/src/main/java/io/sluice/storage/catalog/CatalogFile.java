@@ -3,20 +3,27 @@ package io.sluice.storage.catalog;
 import io.sluice.storage.parquet.ColumnChunk;
 import io.sluice.storage.parquet.ParquetFooter;
 import io.sluice.storage.parquet.RowGroup;
+import io.sluice.storage.source.FileDefect;
 import io.sluice.storage.source.FileOverlay;
 import io.sluice.storage.source.RowGroupRange;
 import io.sluice.storage.store.StoredObject;
 import java.util.Arrays;
+import java.util.Map;
+import java.util.Set;
 
 /**
  * What the catalog keeps of one readable file.
  *
+ * @param ranges what a table format states of the file's values, by column index
+ * @param overriddenKeys see {@link HivePartitions#findOverriddenKeys}
  * @param rowGroupWeights each row group's share of a manifest; see {@link ManifestPacker}
  */
 record CatalogFile(
     StoredObject object,
     long footerHash,
     FileOverlay overlay,
+    Map<Integer, FileDefect.ValueRange> ranges,
+    Set<String> overriddenKeys,
     long rowCount,
     long schemaBytes,
     long bytesPerRowGroup,
@@ -26,11 +33,14 @@ record CatalogFile(
   /** A row counts as several if its largest column takes a multiple of this many bytes. */
   private static final int BYTES_PER_WEIGHT = 32;
 
-  static CatalogFile summarizeFooter(StoredObject object, ParquetFooter footer) {
+  static CatalogFile summarizeFooter(
+      StoredObject object, ParquetFooter footer, Set<String> overriddenKeys) {
     return new CatalogFile(
         object,
         footer.hash(),
         FileOverlay.NONE,
+        Map.of(),
+        overriddenKeys,
         footer.rowGroups().stream().mapToLong(RowGroup::rowCount).sum(),
         footer.schema().estimateRetainedBytes(),
         footer.estimateRowGroupBytes() / Math.max(1, footer.rowGroups().size()),
@@ -38,11 +48,13 @@ record CatalogFile(
         footer.rowGroups().stream().mapToInt(CatalogFile::getWeight).toArray());
   }
 
-  CatalogFile withOverlay(FileOverlay newOverlay) {
+  CatalogFile withOverlay(FileOverlay newOverlay, Map<Integer, FileDefect.ValueRange> newRanges) {
     return new CatalogFile(
         object,
         footerHash,
         newOverlay,
+        newRanges,
+        overriddenKeys,
         rowCount,
         schemaBytes,
         bytesPerRowGroup,

@@ -336,7 +336,7 @@ final class DirectoryTable {
     }
     return context
         .stateBuilder()
-        .buildState(columns, List.of(), files, List.of())
+        .buildState(columns, List.of(), Set.of(), files, List.of())
         .withSkippedFiles(skippedFileCount, findWarning());
   }
 

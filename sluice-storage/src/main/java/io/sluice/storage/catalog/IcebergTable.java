@@ -9,16 +9,20 @@ import io.sluice.storage.iceberg.IcebergSchema;
 import io.sluice.storage.iceberg.IcebergVersion;
 import io.sluice.storage.source.DeleteFileChecker;
 import io.sluice.storage.source.FileBinder;
+import io.sluice.storage.source.FileDefect;
 import io.sluice.storage.source.FileOverlay;
+import io.sluice.storage.source.FileVerifier;
 import io.sluice.storage.source.TableLayout;
 import io.sluice.storage.store.CatalogReads;
 import io.sluice.storage.store.StoredObject;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.apache.iceberg.TableMetadata;
 import org.jspecify.annotations.Nullable;
@@ -27,8 +31,13 @@ import org.jspecify.annotations.Nullable;
 final class IcebergTable {
   private final TableContext context;
   private final IcebergFileLister lister;
-  private final CompactionDelay compactionDelay;
+  private final boolean hasRecentSnapshots;
   private final DeleteFileChecker deleteFileChecker;
+
+  /** The data files whose footers contradict the bounds in their manifests. */
+  private final Set<StoredObject> objectsWithWrongRanges = ConcurrentHashMap.newKeySet();
+
+  private CompactionDelay compactionDelay;
   private IdentityHashMap<IcebergFile, TableFile> knownFiles = new IdentityHashMap<>();
   private TableState state = TableState.EMPTY;
 
@@ -38,6 +47,7 @@ final class IcebergTable {
   /** For {@code hasRecentSnapshots}, see {@link CompactionDelay}. */
   IcebergTable(TableContext context, boolean hasRecentSnapshots, @Nullable String credentialScope) {
     this.compactionDelay = new CompactionDelay(hasRecentSnapshots);
+    this.hasRecentSnapshots = hasRecentSnapshots;
     this.context = context;
     this.deleteFileChecker = new DeleteFileChecker(context.footers());
     this.lister =
@@ -51,7 +61,9 @@ final class IcebergTable {
   /** Returns the state that {@code metadata} describes. Blocks. */
   TableState refreshState(TableMetadata metadata) {
     IcebergVersion version = IcebergVersion.describeMetadata(metadata);
-    if (!version.equals(builtVersion) || context.isStateOutdated()) {
+    boolean isOutdated =
+        ignoreWrongBounds() || !version.equals(builtVersion) || context.isStateOutdated();
+    for (; isOutdated; isOutdated = ignoreWrongBounds()) {
       CompactionDelay.Listing listing =
           compactionDelay.listFiles(
               metadata,
@@ -75,6 +87,7 @@ final class IcebergTable {
               .buildState(
                   version.schema().columns(),
                   version.schema().identities(),
+                  lister.getEqualityColumns(),
                   files.subList(0, fileCount),
                   files.subList(fileCount, files.size()));
       builtVersion =
@@ -87,6 +100,23 @@ final class IcebergTable {
     return state;
   }
 
+  /**
+   * Passes the files whose bounds have been contradicted to the lister, and returns whether any is
+   * new.
+   */
+  private boolean ignoreWrongBounds() {
+    Set<StoredObject> objects = new HashSet<>(objectsWithWrongRanges);
+    objects.addAll(deleteFileChecker.listObjectsWithWrongRanges());
+    objects.addAll(context.stateBuilder().getVerifier().listObjectsWithWrongRanges());
+    if (!lister.ignoreBounds(objects)) {
+      return false;
+    }
+    builtVersion = null;
+    // It holds the results of earlier listings.
+    compactionDelay = new CompactionDelay(hasRecentSnapshots);
+    return true;
+  }
+
   private List<TableFile> readFiles(List<IcebergFile> listed, IcebergSchema schema) {
     context
         .reservation()
@@ -96,6 +126,11 @@ final class IcebergTable {
                 .mapToLong(
                     file -> FileReservation.estimateLongLocationBytes(file.object().location()))
                 .sum());
+    FileBinder binder =
+        new FileBinder(
+            TableLayout.createLayout(schema.columns(), -1),
+            context.location(),
+            schema.identities());
     IdentityHashMap<IcebergFile, TableFile> files = new IdentityHashMap<>(listed.size());
     List<IcebergFile> changedFiles = new ArrayList<>();
     for (IcebergFile file : listed) {
@@ -130,13 +165,14 @@ final class IcebergTable {
           .gather(
               CatalogReads.mapReads(
                   TableFile.CONCURRENT_FOOTER_READS,
-                  file -> Map.entry(file, readFile(file, previousFiles.get(file.object())))))
+                  file ->
+                      Map.entry(file, readFile(file, previousFiles.get(file.object()), binder))))
           .forEach(result -> files.put(result.getKey(), result.getValue()));
     } catch (QueryException refusal) {
       context.reservation().retainFooters(knownFiles.values().stream());
       throw refusal;
     }
-    checkDeleteFiles(files, previousFiles, schema);
+    checkDeleteFiles(files, previousFiles, binder);
     knownFiles = files;
     return listed.stream().map(files::get).toList();
   }
@@ -145,21 +181,18 @@ final class IcebergTable {
   private void checkDeleteFiles(
       IdentityHashMap<IcebergFile, TableFile> files,
       Map<StoredObject, TableFile> previousFiles,
-      IcebergSchema schema) {
+      FileBinder binder) {
     List<IcebergFile> candidates =
         files.keySet().stream()
             .filter(file ->
                 !file.overlay().deletes().isEmpty() && files.get(file) instanceof TableFile.Parsed)
             .toList();
+    Map<FileOverlay.DeleteFile, Map<Integer, FileDefect.ValueRange>> rangesByFile =
+        lister.listDeleteRanges();
+    candidates.forEach(file ->
+        file.overlay().deletes().forEach(delete -> rangesByFile.putIfAbsent(delete, Map.of())));
     Map<FileOverlay.DeleteFile, QueryException> failures =
-        deleteFileChecker.findFailures(
-            candidates.stream()
-                .flatMap(file -> file.overlay().deletes().stream())
-                .collect(Collectors.toSet()),
-            new FileBinder(
-                TableLayout.createLayout(schema.columns(), -1),
-                context.location(),
-                schema.identities()));
+        deleteFileChecker.findFailures(rangesByFile, binder);
     for (IcebergFile file : failures.isEmpty() ? List.<IcebergFile>of() : candidates) {
       for (FileOverlay.DeleteFile delete : file.overlay().deletes()) {
         if (failures.get(delete) instanceof QueryException failure) {
@@ -169,15 +202,29 @@ final class IcebergTable {
     }
   }
 
-  private TableFile readFile(IcebergFile file, @Nullable TableFile previous) {
+  private TableFile readFile(IcebergFile file, @Nullable TableFile previous, FileBinder binder) {
     try {
       if (file.unsupportedFeature() != null) {
         throw QueryException.createUnsupported(file.unsupportedFeature());
       }
-      return applyOverlay(TableFile.readFooter(file.object(), context), file);
+      TableFile.Parsed parsed = TableFile.readFooter(file.object(), context);
+      if (!lister.getEqualityColumns().isEmpty() && !file.ranges().isEmpty()) {
+        verifyFooter(file, parsed, binder);
+      }
+      return applyOverlay(parsed, file);
     } catch (QueryException failure) {
       TableFile.rethrowRefusal(failure);
       return describeFailure(file, failure, previous);
+    }
+  }
+
+  private void verifyFooter(IcebergFile file, TableFile.Parsed parsed, FileBinder binder) {
+    try (FileVerifier verifier =
+        new FileVerifier(
+            binder, file.object(), parsed.schema(), file.overlay(), context.footers())) {
+      if (!verifier.verifyFooter(file.ranges())) {
+        objectsWithWrongRanges.add(file.object());
+      }
     }
   }
 
@@ -190,8 +237,10 @@ final class IcebergTable {
 
   private static TableFile applyOverlay(TableFile.Parsed readable, IcebergFile file) {
     return readable.summary().overlay().equals(file.overlay())
+            && readable.summary().ranges().equals(file.ranges())
         ? readable
-        : new TableFile.Parsed(readable.summary().withOverlay(file.overlay()), readable.schema());
+        : new TableFile.Parsed(
+            readable.summary().withOverlay(file.overlay(), file.ranges()), readable.schema());
   }
 
   /** A damaged file keeps its version if it is restored from a backup. */

@@ -187,7 +187,8 @@ final class ManifestPacker {
     }
     openManifest.members.replaceAll(member -> {
       CatalogFile file = member.entry().file;
-      if (file.overlay().equals(member.file().overlay())) {
+      if (file.overlay().equals(member.file().overlay())
+          && file.ranges().equals(member.file().ranges())) {
         return member;
       }
       Member changed = createMember(member.entry(), member.firstRowGroup(), member.endRowGroup());
@@ -291,7 +292,12 @@ final class ManifestPacker {
         table.describeRange(
             file.selectRowGroups(firstRowGroup, endRowGroup),
             file.countRows(firstRowGroup, endRowGroup));
-    return new Member(entry, file, firstRowGroup, endRowGroup, part);
+    return new Member(
+        entry,
+        file,
+        firstRowGroup,
+        endRowGroup,
+        table.appendBounds(part, file.ranges(), file.overriddenKeys()));
   }
 
   private ManifestSummary summarizeOpenManifest(OpenManifest openManifest) {

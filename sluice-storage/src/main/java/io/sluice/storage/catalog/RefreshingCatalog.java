@@ -67,6 +67,7 @@ public final class RefreshingCatalog implements Catalog, AutoCloseable {
   private final PhysicalDesign design;
   private final FooterCache footers;
   private final ReservationGroup reservations = new ReservationGroup();
+  private final VerificationScheduler verifications = new VerificationScheduler();
   private final MemoryPool pool;
   private final Clock clock;
   private final List<RefreshTask> listingTasks;
@@ -240,6 +241,8 @@ public final class RefreshingCatalog implements Catalog, AutoCloseable {
   public void startRefreshing(RefreshSchedule refreshSchedule, Timer timer) {
     lastCheckNanos = clock.getNanos();
     schedule = refreshSchedule;
+    verifications.startBackgroundReads(
+        () -> trackers.values().stream().map(TableTracker::getVerifier).toList());
     checkTables(timer);
   }
 
@@ -247,6 +250,7 @@ public final class RefreshingCatalog implements Catalog, AutoCloseable {
   @Override
   public void close() {
     schedule = null;
+    verifications.stopBackgroundReads();
     namespaces.values().forEach(TableNamespace::close);
   }
 
@@ -379,7 +383,7 @@ public final class RefreshingCatalog implements Catalog, AutoCloseable {
             footers,
             clock,
             reservation,
-            new TableStateBuilder(location, assembler, reservation, footers, clock));
+            new TableStateBuilder(location, assembler, reservation, footers, clock, verifications));
     return new TableTracker(
         name,
         context,

@@ -44,14 +44,12 @@ final class TableAssembler {
     this.footers = footers;
   }
 
-  /** Builds the snapshot of {@code files}, which are sorted by location. Blocks. */
-  TableSnapshot assembleTable(
+  /** Chooses the layout of the table of {@code files}. */
+  FileBinder createBinder(
       List<Column> columns,
       List<FieldIdentity> identities,
       List<Long> untrustedWriters,
-      List<CatalogFile> files,
-      List<CatalogFile> upcomingFiles,
-      FileReservation reservation) {
+      List<CatalogFile> files) {
     int tenantColumnIndex = TableLayout.findTenantColumn(columns, tenantColumn);
     boolean isClustered =
         tenantColumnIndex >= 0
@@ -60,9 +58,17 @@ final class TableAssembler {
     TableLayout layout =
         timeColumn.selectLayout(
             TableLayout.createLayout(columns, isClustered ? tenantColumnIndex : -1));
-    TableDefinition table =
-        TableDefinition.defineFileTable(
-            new FileBinder(layout, location, identities, untrustedWriters));
+    return new FileBinder(layout, location, identities, untrustedWriters);
+  }
+
+  /** Builds the snapshot of {@code files}, which are sorted by location. Blocks. */
+  TableSnapshot assembleTable(
+      FileBinder binder,
+      List<CatalogFile> files,
+      List<CatalogFile> upcomingFiles,
+      FileReservation reservation) {
+    List<Column> columns = binder.layout().columns();
+    TableDefinition table = TableDefinition.defineFileTable(binder);
     if (packer == null || !packer.tryChangeTable(table)) {
       packer = createPacker(table);
     }
@@ -75,8 +81,8 @@ final class TableAssembler {
     return new TableSnapshot(
         name,
         table.getLocationId(),
-        layout,
-        tenantColumnIndex,
+        binder.layout(),
+        TableLayout.findTenantColumn(columns, tenantColumn),
         byTime,
         createPacker(table).packFiles(upcomingFiles, _ -> {}),
         timeColumn,

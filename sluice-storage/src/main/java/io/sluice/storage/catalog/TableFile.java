@@ -7,10 +7,12 @@ import io.sluice.storage.parquet.ParquetFooter;
 import io.sluice.storage.source.FileDefect;
 import io.sluice.storage.source.FileOverlay;
 import io.sluice.storage.source.FileSchema;
+import io.sluice.storage.source.HivePartitions;
 import io.sluice.storage.store.StoredObject;
 import io.sluice.storage.store.ThrottlingTimeout;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One version of a file that belongs to a table. An unchanged file keeps its instance. */
@@ -31,8 +33,15 @@ sealed interface TableFile {
     ParquetFooter footer =
         ThrottlingTimeout.runWithTimeout(
             THROTTLING_TIMEOUT, () -> context.footers().getFooter(object));
+    // A table format states its partition values itself.
+    Set<String> overriddenKeys =
+        object.isImmutable()
+            ? Set.of()
+            : HivePartitions.findOverriddenKeys(context.location(), object.location(), footer);
     Parsed file =
-        new Parsed(CatalogFile.summarizeFooter(object, footer), FileSchema.summarizeFooter(footer));
+        new Parsed(
+            CatalogFile.summarizeFooter(object, footer, overriddenKeys),
+            FileSchema.summarizeFooter(footer));
     context.reservation().addFooter(file);
     return file;
   }

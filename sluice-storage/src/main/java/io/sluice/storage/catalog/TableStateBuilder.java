@@ -33,6 +33,7 @@ final class TableStateBuilder {
   private final FileReservation reservation;
   private final FooterCache footers;
   private final Clock clock;
+  private final StatisticsVerifier verifier;
   private @Nullable DefectFinder defectFinder;
 
   /** The scopes of the defects in the last state that was not partial; null before the first. */
@@ -47,27 +48,37 @@ final class TableStateBuilder {
       TableAssembler assembler,
       FileReservation reservation,
       FooterCache footers,
-      Clock clock) {
+      Clock clock,
+      VerificationScheduler verificationScheduler) {
     this.location = location;
     this.assembler = assembler;
     this.reservation = reservation;
     this.footers = footers;
     this.clock = clock;
+    this.verifier =
+        new StatisticsVerifier(verificationScheduler, footers, clock, this::distrustWriter);
   }
 
   /**
    * Builds the state of {@code files}, some of which {@code upcomingFiles} will replace. Blocks.
+   *
+   * @param rangeColumns see {@link StatisticsVerifier#verifyFiles}
    */
   TableState buildState(
       List<Column> columns,
       List<FieldIdentity> identities,
+      Set<Integer> rangeColumns,
       List<TableFile> files,
       List<TableFile> upcomingFiles) {
     List<Long> writerHashes = untrustedWriters.stream().toList();
     DefectFinder finder =
         new DefectFinder(
             new FileBinder(
-                TableLayout.createLayout(columns, -1), location, identities, writerHashes));
+                TableLayout.createLayout(columns, -1), location, identities, writerHashes),
+            files.stream()
+                .filter(TableFile.Parsed.class::isInstance)
+                .flatMap(file -> ((TableFile.Parsed) file).summary().overriddenKeys().stream())
+                .collect(Collectors.toSet()));
     QueryException recentError = findRecentReadError(finder, files);
     if (recentError != null && recentError.getSqlState() == SqlState.UNDEFINED_FILE) {
       // The tracker lists the files again at once.
@@ -75,7 +86,7 @@ final class TableStateBuilder {
     }
     IdentityHashMap<TableFile, List<FileDefect>> nextDefectsByFile =
         finder.equals(defectFinder) ? defectsByFile : new IdentityHashMap<>(files.size());
-    List<CatalogFile> readableFiles = new ArrayList<>(files.size());
+    List<TableFile.Parsed> readableFiles = new ArrayList<>(files.size());
     List<FileDefect> defects = new ArrayList<>();
     for (TableFile file : files) {
       if (file instanceof TableFile.Unreadable unreadable && columns.isEmpty()) {
@@ -86,7 +97,7 @@ final class TableStateBuilder {
       fileDefects.forEach(defects::add);
       if (file instanceof TableFile.Parsed readable
           && (fileDefects.isEmpty() || fileDefects.getFirst().getColumnName() != null)) {
-        readableFiles.add(readable.summary());
+        readableFiles.add(readable);
       }
     }
     defectFinder = finder;
@@ -105,9 +116,13 @@ final class TableStateBuilder {
             .filter(file -> findDefects(finder, file).isEmpty())
             .map(file -> ((TableFile.Parsed) file).summary())
             .toList();
-    TableSnapshot snapshot =
-        assembler.assembleTable(
-            columns, identities, writerHashes, readableFiles, upcoming, reservation);
+    List<CatalogFile> summaries = readableFiles.stream().map(TableFile.Parsed::summary).toList();
+    FileBinder binder = assembler.createBinder(columns, identities, writerHashes, summaries);
+    verifier.verifyFiles(binder, rangeColumns, readableFiles);
+    if (untrustedWriters.size() > writerHashes.size()) {
+      return buildState(columns, identities, rangeColumns, files, upcomingFiles);
+    }
+    TableSnapshot snapshot = assembler.assembleTable(binder, summaries, upcoming, reservation);
     builtUntrustedWriterCount = writerHashes.size();
     TableState state = new TableState(snapshot, tableDefects, 0);
     if (recentError != null) {
@@ -122,6 +137,11 @@ final class TableStateBuilder {
     defectsByFile = new IdentityHashMap<>();
     publishedScopes = null;
     assembler.clearManifests();
+    verifier.clearFiles();
+  }
+
+  StatisticsVerifier getVerifier() {
+    return verifier;
   }
 
   /** Makes later states ignore the writer's statistics, if the table is this one. Thread-safe. */

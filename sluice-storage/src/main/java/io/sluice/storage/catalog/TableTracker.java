@@ -102,6 +102,10 @@ final class TableTracker {
     context.stateBuilder().distrustWriter(contradiction);
   }
 
+  StatisticsVerifier getVerifier() {
+    return context.stateBuilder().getVerifier();
+  }
+
   TableState getState() {
     return state;
   }

@@ -1,6 +1,7 @@
 package io.sluice.storage.iceberg;
 
 import io.sluice.columnar.DataType;
+import io.sluice.columnar.Value;
 import io.sluice.columnar.order.ValueOrder;
 import io.sluice.storage.source.FileDefect;
 import io.sluice.storage.source.FileOverlay;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileContent;
 import org.apache.iceberg.FileFormat;
@@ -36,6 +38,7 @@ final class DeleteIndex {
    * @param dataLocation the only data file to which it applies, if there is one
    * @param partition null if it applies to all
    * @param ranges the bounds of its equality columns, by column index
+   * @param hasLocationBounds whether only the bounds of its locations give {@code dataLocation}
    */
   record Delete(
       FileOverlay.DeleteFile file,
@@ -43,7 +46,37 @@ final class DeleteIndex {
       @Nullable String dataLocation,
       @Nullable PartitionTuple partition,
       Map<Integer, FileDefect.ValueRange> ranges,
-      @Nullable String unsupportedFeature) {}
+      boolean hasLocationBounds,
+      @Nullable String unsupportedFeature) {
+    Delete withoutBounds() {
+      return new Delete(
+          file,
+          maxSequenceNumber,
+          hasLocationBounds ? null : dataLocation,
+          partition,
+          Map.of(),
+          false,
+          unsupportedFeature);
+    }
+
+    /**
+     * Returns the bounds that exclude data files, by their position among the columns that are read
+     * of the file.
+     */
+    Map<Integer, FileDefect.ValueRange> listUsedRanges() {
+      if (file instanceof FileOverlay.EqualityDeletes(_, List<Integer> columns)) {
+        return ranges.entrySet().stream()
+            .collect(
+                Collectors.toUnmodifiableMap(
+                    entry -> columns.indexOf(entry.getKey()), Map.Entry::getValue));
+      }
+      return hasLocationBounds && dataLocation != null
+          ? Map.of(
+              0,
+              new FileDefect.ValueRange(Value.fromText(dataLocation), Value.fromText(dataLocation)))
+          : Map.of();
+    }
+  }
 
   DeleteIndex(List<Delete> deletes) {
     for (Delete delete : deletes) {
@@ -78,6 +111,7 @@ final class DeleteIndex {
           ContentFileUtil.referencedDataFileLocation(file),
           partition,
           Map.of(),
+          file.referencedDataFile() == null,
           unsupportedFeature);
     }
     List<Integer> columns =
@@ -96,6 +130,7 @@ final class DeleteIndex {
         null,
         metadata.spec(file.specId()).isUnpartitioned() ? null : partition,
         schema.getRanges(file, columns),
+        false,
         unsupportedFeature);
   }
 

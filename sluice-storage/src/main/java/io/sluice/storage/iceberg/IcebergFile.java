@@ -23,6 +23,10 @@ public record IcebergFile(
     FileOverlay overlay,
     Map<Integer, FileDefect.ValueRange> ranges,
     @Nullable String unsupportedFeature) {
+  IcebergFile withoutRanges() {
+    return new IcebergFile(object, overlay, Map.of(), unsupportedFeature);
+  }
+
   /**
    * A table that is created again, or a file that is added again, may reuse a location.
    *

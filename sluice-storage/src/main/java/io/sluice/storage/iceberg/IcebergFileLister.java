@@ -3,10 +3,12 @@ package io.sluice.storage.iceberg;
 import static java.util.Objects.requireNonNull;
 
 import io.sluice.runtime.error.QueryException;
+import io.sluice.storage.source.FileDefect;
 import io.sluice.storage.source.FileOverlay;
 import io.sluice.storage.source.TableLayout;
 import io.sluice.storage.store.CatalogReads;
 import io.sluice.storage.store.ObjectStore;
+import io.sluice.storage.store.StoredObject;
 import io.sluice.storage.store.TransientMemory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -39,6 +41,8 @@ import org.apache.iceberg.io.InputFile;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.util.PropertyUtil;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Lists the data files of successive snapshots of one table. Manifests never change, so each is
@@ -56,6 +60,8 @@ public final class IcebergFileLister {
 
   private static final int LIST_BYTES_PER_BYTE = 16;
 
+  private static final Logger LOGGER = LoggerFactory.getLogger(IcebergFileLister.class);
+
   private static final Schema SNAPSHOT_ID_SCHEMA =
       new Schema(Types.NestedField.optional(1, "snapshot_id", Types.LongType.get()));
 
@@ -70,6 +76,10 @@ public final class IcebergFileLister {
   /** The columns whose bounds the data entries hold. */
   private final Set<Integer> boundedColumns = new HashSet<>();
 
+  /** The data and delete files whose rows contradict the bounds in their manifests. */
+  private final Set<StoredObject> objectsWithWrongBounds = new HashSet<>();
+
+  private List<DeleteIndex.Delete> indexedDeletes = List.of();
   private @Nullable IcebergSchema knownSchema;
   private Set<ManifestKey> indexedManifests = Set.of();
   private DeleteIndex deleteIndex = new DeleteIndex(List.of());
@@ -175,6 +185,45 @@ public final class IcebergFileLister {
     return applyDeletes(entries, schema, deleteCountListener);
   }
 
+  /**
+   * Makes later listings ignore the bounds of {@code objects}, and returns whether any of them is
+   * new.
+   */
+  public boolean ignoreBounds(Set<StoredObject> objects) {
+    List<StoredObject> added = objects.stream().filter(objectsWithWrongBounds::add).toList();
+    if (!added.isEmpty()) {
+      LOGGER.warn(
+          "the bounds in Iceberg manifests are wrong for file_count={}, such as \"{}\"",
+          added.size(),
+          added.getFirst().location());
+      indexDeletes(indexedDeletes);
+    }
+    return !added.isEmpty();
+  }
+
+  /**
+   * Returns the indexes of the columns whose bounds the last listing has compared with those of
+   * delete files.
+   */
+  public Set<Integer> getEqualityColumns() {
+    return deleteIndex.getEqualityColumns();
+  }
+
+  /**
+   * Returns the {@linkplain DeleteIndex.Delete#listUsedRanges bounds} of delete files on which the
+   * last listing depends.
+   */
+  public Map<FileOverlay.DeleteFile, Map<Integer, FileDefect.ValueRange>> listDeleteRanges() {
+    Map<FileOverlay.DeleteFile, Map<Integer, FileDefect.ValueRange>> rangesByFile = new HashMap<>();
+    for (DeleteIndex.Delete delete : indexedDeletes) {
+      Map<Integer, FileDefect.ValueRange> ranges = delete.listUsedRanges();
+      if (delete.unsupportedFeature() == null && !ranges.isEmpty()) {
+        rangesByFile.put(delete.file(), ranges);
+      }
+    }
+    return rangesByFile;
+  }
+
   /** A manifest list that is truncated between two blocks is a valid Avro file. */
   private static void checkFileCount(
       Snapshot snapshot, List<ManifestFile> manifests, long fileCount) {
@@ -257,9 +306,20 @@ public final class IcebergFileLister {
   private void updateDeleteIndex(List<DeleteIndex.Delete> deletes) {
     if (!indexedManifests.equals(deleteManifests.keySet())) {
       indexedManifests = Set.copyOf(deleteManifests.keySet());
-      deleteIndex = new DeleteIndex(deletes);
-      deleteIndexNumber++;
+      indexDeletes(deletes);
     }
+  }
+
+  private void indexDeletes(List<DeleteIndex.Delete> deletes) {
+    indexedDeletes =
+        deletes.stream()
+            .map(delete ->
+                objectsWithWrongBounds.contains(delete.file().object())
+                    ? delete.withoutBounds()
+                    : delete)
+            .toList();
+    deleteIndex = new DeleteIndex(indexedDeletes);
+    deleteIndexNumber++;
   }
 
   private List<IcebergFile> applyDeletes(
@@ -275,8 +335,12 @@ public final class IcebergFileLister {
       }
       if (entry.deleteIndexNumber != deleteIndexNumber) {
         deleteCountListener.accept(deleteCount);
+        IcebergFile stored =
+            objectsWithWrongBounds.contains(entry.stored.object())
+                ? entry.stored.withoutRanges()
+                : entry.stored;
         IcebergFile live =
-            deleteIndex.applyDeletes(entry.stored, entry.partition, entry.sequenceNumber, schema);
+            deleteIndex.applyDeletes(stored, entry.partition, entry.sequenceNumber, schema);
         entry.live = live.equals(entry.live) ? entry.live : live;
         entry.deleteIndexNumber = deleteIndexNumber;
       }

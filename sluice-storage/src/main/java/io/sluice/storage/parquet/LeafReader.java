@@ -7,6 +7,7 @@ import io.sluice.columnar.Dictionary;
 import io.sluice.columnar.DictionaryVector;
 import io.sluice.columnar.FlatVector;
 import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
 import io.sluice.storage.store.MemoryBudget;
 import io.sluice.storage.store.ReadableObject;
 import io.sluice.storage.store.ScopedBudget;
@@ -96,11 +97,41 @@ final class LeafReader implements ColumnReader {
 
   @Override
   public ColumnVector readRows(int maxRowCount) {
+    try {
+      return decodeRows(maxRowCount);
+    } catch (QueryException failure) {
+      if (failure.getSqlState() == SqlState.INDEX_CORRUPTED) {
+        checkRemainingPages();
+      }
+      throw failure;
+    }
+  }
+
+  /**
+   * Fails if the rest of the chunk is damaged. Damage without a checksum can decode to any value,
+   * so a row that contradicts the statistics of such a chunk shows nothing about their writer.
+   */
+  private void checkRemainingPages() {
+    validator.disableChecks();
+    try {
+      while (hasRemainingValues()) {
+        var _ = decodeRows(MAX_ROW_COUNT);
+      }
+    } catch (QueryException failure) {
+      if (failure.getSqlState() == SqlState.DATA_CORRUPTED) {
+        throw failure;
+      }
+    }
+  }
+
+  private ColumnVector decodeRows(int maxRowCount) {
     skipPages(0);
     int count = takeValues(maxRowCount);
     int definedCount = readLevels(count);
+    ColumnVector rows =
+        isDictionaryEncoded ? readCodes(count, definedCount) : readValues(count, definedCount);
     validator.checkNullCount(count, definedCount);
-    return isDictionaryEncoded ? readCodes(count, definedCount) : readValues(count, definedCount);
+    return rows;
   }
 
   @Override

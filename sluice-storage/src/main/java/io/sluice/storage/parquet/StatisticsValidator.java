@@ -51,6 +51,14 @@ final class StatisticsValidator {
     }
   }
 
+  /** Accepts all rows until the next chunk is opened. */
+  void disableChecks() {
+    hasBounds = false;
+    excludesNulls = false;
+    excludesValues = false;
+    hasEntryOutsideBounds = false;
+  }
+
   /** Checks {@code rowCount} rows, of which {@code definedCount} are not NULL. */
   void checkNullCount(int rowCount, int definedCount) {
     if ((excludesNulls && definedCount < rowCount) || (excludesValues && definedCount > 0)) {

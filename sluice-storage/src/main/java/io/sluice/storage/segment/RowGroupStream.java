@@ -9,6 +9,7 @@ import io.sluice.storage.source.SourceData;
 import io.sluice.storage.source.SourceReader;
 import io.sluice.storage.source.VerifiedChunks;
 import io.sluice.storage.store.MemoryBudget;
+import io.sluice.storage.store.ObjectStore;
 import io.sluice.storage.store.ScopedBudget;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -256,7 +257,7 @@ public final class RowGroupStream implements AutoCloseable {
         nextRow += cursors[excludingPosition].readRows(nextRow, stepEnd - nextRow).getRowCount();
       }
     } catch (QueryException failure) {
-      if (!VerifiedChunks.preventsVerification(failure)) {
+      if (!VerifiedChunks.preventsVerification(failure) && !ObjectStore.isDenial(failure)) {
         throw failure;
       }
       nextRow = endRow;

@@ -40,6 +40,10 @@ record ChunkStatistics(
     return new ChunkStatistics(value, value, value.isNull() ? rowCount : 0, 1, 0);
   }
 
+  boolean mayExcludeRows() {
+    return !min.isNull() || !max.isNull() || nullCount >= 0;
+  }
+
   boolean mayContainValue(DataType type, Value value) {
     // An unknown maximum is NULL, which is ordered above every value.
     return value.isNull()

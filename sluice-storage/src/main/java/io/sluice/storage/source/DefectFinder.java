@@ -17,8 +17,13 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Describes what cannot be read of a table's files under one schema. */
-public record DefectFinder(FileBinder binder) {
+/**
+ * Describes what cannot be read of a table's files under one schema.
+ *
+ * @param overriddenKeys the {@linkplain HivePartitions#findOverriddenKeys overridden keys} of any
+ *     readable file, which an unreadable one may override too
+ */
+public record DefectFinder(FileBinder binder, Set<String> overriddenKeys) {
 
   /**
    * Returns the defects of a file that has a footer, which is read only if there are any, or if a
@@ -75,7 +80,7 @@ public record DefectFinder(FileBinder binder) {
     ranges.forEach((index, range) ->
         statistics.set(index, new ChunkStatistics(range.min(), range.max(), -1, -1, 0)));
     binder
-        .bindPartitions(object, overlay)
+        .bindPartitions(object, overlay, overriddenKeys)
         .forEach((index, constant) -> statistics.set(index, describeConstant(constant)));
     return new FileDefect(
         object.location(), null, failure.getSqlState(), failure.getMessage(), statistics);

@@ -5,12 +5,14 @@ import static java.util.Objects.requireNonNull;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.storage.store.CatalogReads;
+import io.sluice.storage.store.StoredObject;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -18,8 +20,9 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Finds the unreadable delete files of one table on its coordinator. A worker resolves the deletes
- * of many data files together, so there one would fail the queries of them all. Not thread-safe.
+ * Finds the unreadable delete files of one table on its coordinator, and those with wrong bounds. A
+ * worker resolves the deletes of many data files together, so there one would fail the queries of
+ * them all. Not thread-safe.
  */
 public final class DeleteFileChecker {
   private static final int CONCURRENT_CHECKS = 32;
@@ -29,6 +32,8 @@ public final class DeleteFileChecker {
 
   private final FooterCache footers;
   private final Set<FileOverlay.DeleteFile> readableFiles = new HashSet<>();
+  private final Set<StoredObject> objectsWithWrongRanges = ConcurrentHashMap.newKeySet();
+  private boolean hasFailures;
 
   private final Map<FileOverlay.DeleteFile, Future<Optional<QueryException>>> pageChecks =
       new HashMap<>();
@@ -50,9 +55,15 @@ public final class DeleteFileChecker {
     this.footers = footers;
   }
 
-  /** Returns the failures among all {@code files} of a snapshot. Blocks while it reads new ones. */
+  /**
+   * Returns the failures among all delete files of a snapshot. Blocks while it reads new ones.
+   *
+   * @param rangesByFile the files, with the ranges of {@link DeleteResolver#readFile}
+   */
   public Map<FileOverlay.DeleteFile, QueryException> findFailures(
-      Set<FileOverlay.DeleteFile> files, FileBinder binder) {
+      Map<FileOverlay.DeleteFile, Map<Integer, FileDefect.ValueRange>> rangesByFile,
+      FileBinder binder) {
+    Set<FileOverlay.DeleteFile> files = rangesByFile.keySet();
     readableFiles.retainAll(files);
     collectPageChecks(files);
     Map<FileOverlay.DeleteFile, QueryException> failures = new HashMap<>(pageFailures);
@@ -60,25 +71,39 @@ public final class DeleteFileChecker {
         .filter(file -> !readableFiles.contains(file))
         .gather(
             CatalogReads.mapReads(
-                CONCURRENT_CHECKS, file -> Map.entry(file, checkFile(file, binder))))
+                CONCURRENT_CHECKS,
+                file ->
+                    Map.entry(
+                        file, checkFile(file, requireNonNull(rangesByFile.get(file)), binder))))
         .forEach(result ->
             result
                 .getValue()
                 .ifPresentOrElse(
                     failure -> failures.put(result.getKey(), failure),
-                    () -> acceptFile(result.getKey(), binder)));
+                    () ->
+                        acceptFile(
+                            result.getKey(),
+                            requireNonNull(rangesByFile.get(result.getKey())),
+                            binder)));
+    hasFailures = !failures.isEmpty();
     return failures;
   }
 
-  /** Returns whether another call of {@link #findFailures} may find further failures. */
+  /** Returns whether another call of {@link #findFailures} may have another result. */
   public boolean hasPendingChecks() {
-    return !pageChecks.isEmpty();
+    return hasFailures || !pageChecks.isEmpty();
   }
 
-  private void acceptFile(FileOverlay.DeleteFile file, FileBinder binder) {
+  /** Returns the files that have a row outside their ranges. */
+  public Set<StoredObject> listObjectsWithWrongRanges() {
+    return Set.copyOf(objectsWithWrongRanges);
+  }
+
+  private void acceptFile(
+      FileOverlay.DeleteFile file, Map<Integer, FileDefect.ValueRange> ranges, FileBinder binder) {
     readableFiles.add(file);
     if (isLarge(file)) {
-      pageChecks.put(file, pageCheckExecutor.submit(() -> checkPages(file, binder)));
+      pageChecks.put(file, pageCheckExecutor.submit(() -> checkPages(file, ranges, binder)));
     }
   }
 
@@ -101,9 +126,12 @@ public final class DeleteFileChecker {
   }
 
   /** Any failure but damage may be temporary, and is left to the workers. */
-  private Optional<QueryException> checkPages(FileOverlay.DeleteFile file, FileBinder binder) {
+  private Optional<QueryException> checkPages(
+      FileOverlay.DeleteFile file, Map<Integer, FileDefect.ValueRange> ranges, FileBinder binder) {
     try (DeleteResolver resolver = new DeleteResolver(binder, footers)) {
-      resolver.verifyPages(file);
+      if (!resolver.verifyPages(file, ranges)) {
+        objectsWithWrongRanges.add(file.object());
+      }
       return Optional.empty();
     } catch (QueryException failure) {
       return Optional.of(failure).filter(_ -> failure.getSqlState() == SqlState.DATA_CORRUPTED);
@@ -114,12 +142,13 @@ public final class DeleteFileChecker {
     return !(file instanceof FileOverlay.DeletionVector) && file.object().size() > MAX_READ_BYTES;
   }
 
-  private Optional<QueryException> checkFile(FileOverlay.DeleteFile file, FileBinder binder) {
+  private Optional<QueryException> checkFile(
+      FileOverlay.DeleteFile file, Map<Integer, FileDefect.ValueRange> ranges, FileBinder binder) {
     try (DeleteResolver resolver = new DeleteResolver(binder, footers)) {
-      if (!isLarge(file)) {
-        resolver.readFile(file);
-      } else {
+      if (isLarge(file)) {
         var _ = footers.getFooter(file.object());
+      } else if (!resolver.readFile(file, ranges)) {
+        objectsWithWrongRanges.add(file.object());
       }
       return Optional.empty();
     } catch (QueryException failure) {

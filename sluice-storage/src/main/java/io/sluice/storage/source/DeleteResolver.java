@@ -1,7 +1,9 @@
 package io.sluice.storage.source;
 
+import io.sluice.columnar.Batch;
 import io.sluice.columnar.Column;
 import io.sluice.columnar.DataType;
+import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Value;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
@@ -21,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import java.util.zip.CRC32;
 import org.roaringbitmap.RoaringBitmap;
@@ -135,19 +138,32 @@ final class DeleteResolver implements MemoryBudget, AutoCloseable {
     return deletedRows;
   }
 
-  /** Reads all of {@code file}, and fails as {@link #findDeletedRows} would. */
-  void readFile(FileOverlay.DeleteFile file) {
-    var _ =
-        switch (file) {
-          case FileOverlay.DeletionVector vector -> readVector(vector);
-          case FileOverlay.PositionDeletes(StoredObject object) -> readPositions(object);
-          case FileOverlay.EqualityDeletes(StoredObject object, List<Integer> columns) ->
-              readKeys(object, columns);
-        };
+  /**
+   * Reads all of {@code file}, and fails as {@link #findDeletedRows} would. Returns whether its
+   * rows lie within {@code ranges}, which are by the position of an equality column, or at 0 for
+   * the locations of position deletes.
+   */
+  boolean readFile(FileOverlay.DeleteFile file, Map<Integer, FileDefect.ValueRange> ranges) {
+    return switch (file) {
+      case FileOverlay.DeletionVector vector -> {
+        var _ = readVector(vector);
+        yield true;
+      }
+      case FileOverlay.PositionDeletes(StoredObject object) ->
+          readPositions(object).keySet().stream()
+              .allMatch(location ->
+                  ranges.values().stream()
+                      .allMatch(range -> range.containsValue(DataType.TEXT, location)));
+      case FileOverlay.EqualityDeletes(StoredObject object, List<Integer> columns) ->
+          containsBatch(
+              ranges,
+              position -> binder.layout().getType(columns.get(position)),
+              readKeys(object, columns).getValue().viewKeys());
+    };
   }
 
-  /** Decodes the pages of the Parquet {@code file} that hold its deletes, and keeps nothing. */
-  void verifyPages(FileOverlay.DeleteFile file) {
+  /** Like {@link #readFile} for a Parquet {@code file}, but keeps nothing. */
+  boolean verifyPages(FileOverlay.DeleteFile file, Map<Integer, FileDefect.ValueRange> ranges) {
     StoredObject object = file.object();
     ParquetFooter footer = readDeleteFooter(object);
     List<ColumnBinding> bindings =
@@ -156,7 +172,26 @@ final class DeleteResolver implements MemoryBudget, AutoCloseable {
                 .selectBindings(
                     binder.bindColumns(object, footer, FileOverlay.NONE, footers), object)
             : bindPositions(object, footer);
-    createReader().readBatches(object, footer.rowGroups(), bindings, (_, _, _) -> {});
+    boolean[] isWithinRanges = {true};
+    createReader()
+        .readBatches(
+            object,
+            footer.rowGroups(),
+            bindings,
+            (batch, _, _) ->
+                isWithinRanges[0] &=
+                    containsBatch(ranges, position -> bindings.get(position).type(), batch));
+    return isWithinRanges[0];
+  }
+
+  private static boolean containsBatch(
+      Map<Integer, FileDefect.ValueRange> ranges, IntFunction<DataType> types, Batch batch) {
+    return ranges.entrySet().stream()
+        .allMatch(entry ->
+            entry
+                .getValue()
+                .containsRows(
+                    types.apply(entry.getKey()), (FlatVector) batch.getColumn(entry.getKey())));
   }
 
   private RoaringBitmap findEqualRows(

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /**
@@ -124,6 +125,17 @@ public record FileBinder(
             }
           });
     }
+    return bindings;
+  }
+
+  /** The same without the columns whose folded names are {@code omittedKeys}. */
+  Map<Integer, ColumnBinding.Constant> bindPartitions(
+      StoredObject object, FileOverlay overlay, Set<String> omittedKeys) {
+    Map<Integer, ColumnBinding.Constant> bindings = bindPartitions(object, overlay);
+    bindings
+        .keySet()
+        .removeIf(
+            index -> omittedKeys.contains(FileSchema.foldName(layout.columns().get(index).name())));
     return bindings;
   }
 

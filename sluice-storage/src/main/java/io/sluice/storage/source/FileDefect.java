@@ -1,6 +1,9 @@
 package io.sluice.storage.source;
 
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Value;
+import io.sluice.columnar.order.ValueOrder;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import java.util.List;
@@ -17,7 +20,28 @@ public final class FileDefect {
   private final List<ChunkStatistics> statistics;
 
   /** The values of one column in one file. A bound is NULL if it is unknown. */
-  public record ValueRange(Value min, Value max) {}
+  public record ValueRange(Value min, Value max) {
+    boolean containsValue(DataType type, Value value) {
+      return new ChunkStatistics(min, max, 0, -1, 0).mayContainValue(type, value);
+    }
+
+    /**
+     * Returns whether all {@code values} lie within both bounds, which must be known. NULL does
+     * not.
+     */
+    boolean containsRows(DataType type, FlatVector values) {
+      FlatVector bounds = type.createVector();
+      bounds.appendValue(min);
+      bounds.appendValue(max);
+      for (int row = 0; row < values.getRowCount(); row++) {
+        if (ValueOrder.compareRows(type, bounds, 0, values, row) > 0
+            || ValueOrder.compareRows(type, values, row, bounds, 1) > 0) {
+          return false;
+        }
+      }
+      return true;
+    }
+  }
 
   /** Defects with equal scopes fail the same scans. */
   public record Scope(@Nullable String columnName, List<?> statistics) {}

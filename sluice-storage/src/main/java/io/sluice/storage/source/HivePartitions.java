@@ -8,6 +8,8 @@ import io.sluice.columnar.Value;
 import io.sluice.columnar.text.TextFormatter;
 import io.sluice.columnar.text.TextParser;
 import io.sluice.runtime.error.QueryException;
+import io.sluice.storage.parquet.ParquetField;
+import io.sluice.storage.parquet.ParquetFooter;
 import java.math.BigDecimal;
 import java.net.URLDecoder;
 import java.nio.ByteBuffer;
@@ -16,6 +18,7 @@ import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -70,6 +73,41 @@ public final class HivePartitions {
       }
     }
     return values;
+  }
+
+  /**
+   * Returns the folded keys that the file at {@code location} also stores, unless its footer shows
+   * only the directory's value there. The stored column prevails, so their directories say nothing
+   * about its rows.
+   */
+  public static Set<String> findOverriddenKeys(
+      String tableLocation, String location, ParquetFooter footer) {
+    Set<String> keys = new HashSet<>();
+    parsePath(tableLocation, location)
+        .forEach((key, text) -> {
+          String foldedKey = FileSchema.foldName(key);
+          if (footer.schema().members().stream()
+              .anyMatch(member ->
+                  FileSchema.foldName(member.name()).equals(foldedKey)
+                      && !hasOnlyValue(member.field(), text, footer))) {
+            keys.add(foldedKey.intern());
+          }
+        });
+    return Set.copyOf(keys);
+  }
+
+  private static boolean hasOnlyValue(
+      ParquetField field, Optional<String> text, ParquetFooter footer) {
+    if (!(field instanceof ParquetField.Primitive leaf)) {
+      return false;
+    }
+    Value value = text.map(each -> parseValue(leaf.getDataType(), each)).orElse(null);
+    return footer.rowGroups().stream()
+        .map(rowGroup -> rowGroup.chunks()[leaf.leafIndex()])
+        .allMatch(chunk ->
+            text.isEmpty()
+                ? chunk.nullCount() == chunk.valueCount()
+                : chunk.nullCount() == 0 && chunk.min().equals(value) && chunk.max().equals(value));
   }
 
   /**

@@ -17,8 +17,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -161,6 +163,28 @@ public final class TableDefinition {
     return new FilePart(partId, versionId, rowCount, encoded);
   }
 
+  /**
+   * Returns {@code part} with its {@link PartBounds}, which are not part of its ids.
+   *
+   * @param ranges by column index
+   */
+  public FilePart appendBounds(
+      FilePart part, Map<Integer, FileDefect.ValueRange> ranges, Set<String> overriddenKeys) {
+    if (ranges.isEmpty() && overriddenKeys.isEmpty()) {
+      return part;
+    }
+    Map<Long, FileDefect.ValueRange> rangesById = new TreeMap<>();
+    ranges.forEach((index, range) -> {
+      // The ranges follow a change of the schema only after the definition.
+      if (index < layout.columns().size()) {
+        rangesById.put(requireNonNull(binder).hashColumn(index), range);
+      }
+    });
+    ByteBuf output = Unpooled.buffer().writeBytes(part.descriptor());
+    new PartBounds(rangesById, overriddenKeys).encode(output);
+    return new FilePart(part.id(), part.versionId(), part.rowCount(), ByteBufUtil.getBytes(output));
+  }
+
   /** Describes a part that carries {@code batch}. The {@code ordinal} tells equal batches apart. */
   public FilePart describeBatch(Batch batch, long ordinal) {
     ByteBuffer encoded = ByteBuffer.allocate(BatchCodec.getEncodedBytes(batch) + Long.BYTES);
@@ -203,8 +227,12 @@ public final class TableDefinition {
   public RowGroupIndex indexPartitions(List<FilePart> parts) {
     List<Map<Integer, ColumnBinding.Constant>> partitions =
         parts.stream()
-            .map(this::decodeRange)
-            .map(range -> requireNonNull(binder).bindPartitions(range.object(), range.overlay()))
+            .map(part -> {
+              RowGroupRange range = decodeRange(part);
+              return requireNonNull(binder)
+                  .bindPartitions(
+                      range.object(), range.overlay(), decodeBounds(part).overriddenKeys());
+            })
             .toList();
     return new RowGroupIndex(
         layout,
@@ -213,6 +241,25 @@ public final class TableDefinition {
             partitions.get(part).get(column) instanceof ColumnBinding.Constant constant
                     && constant.defect() == null
                 ? ChunkStatistics.describeConstant(constant.value(), parts.get(part).rowCount())
+                : ChunkStatistics.UNKNOWN);
+  }
+
+  /**
+   * Returns an index that has only the {@linkplain PartBounds#ranges ranges} of {@code parts}, and
+   * reads no footer. They are unverified, so they may exclude only files that cannot be read.
+   */
+  public RowGroupIndex indexRanges(List<FilePart> parts) {
+    List<PartBounds> bounds = parts.stream().map(this::decodeBounds).toList();
+    long[] columnIds =
+        IntStream.range(0, layout.columns().size())
+            .mapToLong(requireNonNull(binder)::hashColumn)
+            .toArray();
+    return new RowGroupIndex(
+        layout,
+        parts.stream().mapToInt(FilePart::rowCount).toArray(),
+        (part, column) ->
+            column < columnIds.length
+                ? bounds.get(part).getStatistics(columnIds[column])
                 : ChunkStatistics.UNKNOWN);
   }
 
@@ -278,6 +325,12 @@ public final class TableDefinition {
     return RowGroupRange.decodeRanges(
             Unpooled.wrappedBuffer(part.descriptor()), requireNonNull(binder).location())
         .getFirst();
+  }
+
+  private PartBounds decodeBounds(FilePart part) {
+    ByteBuf input = Unpooled.wrappedBuffer(part.descriptor());
+    var _ = RowGroupRange.decodeRanges(input, requireNonNull(binder).location());
+    return input.isReadable() ? PartBounds.decode(input) : PartBounds.NONE;
   }
 
   private long hashDescriptor(byte[] encoded) {

@@ -22,7 +22,9 @@ import io.sluice.storage.store.StoredObject;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -111,6 +113,8 @@ class ManifestPackerTest {
                     createFile(number, 1).object(),
                     0,
                     FileOverlay.NONE,
+                    Map.of(),
+                    Set.of(),
                     1,
                     1500 * 256,
                     1500 * 128,
@@ -143,6 +147,8 @@ class ManifestPackerTest {
         object,
         0,
         FileOverlay.NONE,
+        Map.of(),
+        Set.of(),
         Arrays.stream(rowCounts).sum(),
         256,
         128,

@@ -24,7 +24,8 @@ class TableTrackerTest extends CatalogFixture {
         new TableState(openCatalog().getSnapshot().findTable("t"), TableState.EMPTY.defects(), 0);
     TimeColumnSelector timeColumn = new TimeColumnSelector(null);
     TableAssembler assembler = new TableAssembler("t", "t", "tenant_id", timeColumn, null);
-    TableStateBuilder builder = new TableStateBuilder("t", assembler, null, null, worker);
+    TableStateBuilder builder =
+        new TableStateBuilder("t", assembler, null, null, worker, new VerificationScheduler());
     tracker =
         new TableTracker(
             "t",

@@ -47,6 +47,7 @@ import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.FileMetadata;
 import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.MetadataColumns;
 import org.apache.iceberg.Metrics;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
@@ -149,6 +150,75 @@ class IcebergTableTest extends CatalogFixture {
     table.newRowDelta().addDeletes(describeDeletes(keys).ofEqualityDeletes(1).build()).commit();
     assertFailure(
         () -> refreshAndScan(openCatalog(), "name"), SqlState.INDEX_CORRUPTED, "contradicts");
+  }
+
+  /** A refresh does not wait for the rows of the large file, so only its footer shows the fault. */
+  @ParameterizedTest
+  @CsvSource({"100, 5, 7, true", "100, 5, 7, false", "100, 99, 200, true", "2200000, 5, 7, false"})
+  void appliesEqualityDeleteDespiteWrongManifestBounds(
+      int rowCount, int statedMax, int statedKey, boolean isCatalogOpen) throws Exception {
+    createTable(2, PartitionSpec.unpartitioned());
+    Path data =
+        files.writeFile(
+            "t/data/a.parquet",
+            "SELECT i::INTEGER AS id FROM range(%d) t(i)".formatted(rowCount),
+            "FIELD_IDS {id: 1}");
+    table
+        .newAppend()
+        .appendFile(
+            DataFiles.builder(table.spec())
+                .withPath(data.toString())
+                .withFileSizeInBytes(Files.size(data))
+                .withMetrics(describeBounds(1, Types.IntegerType.get(), 0, statedMax))
+                .withRecordCount(rowCount)
+                .build())
+        .commit();
+    RefreshingCatalog earlierCatalog = openCatalog();
+    Path keys = files.writeFile("t/data/keys.parquet", "SELECT 7 AS id", "FIELD_IDS {id: 1}");
+    table
+        .newRowDelta()
+        .addDeletes(
+            describeDeletes(keys)
+                .ofEqualityDeletes(1)
+                .withMetrics(describeBounds(1, Types.IntegerType.get(), statedKey, statedKey))
+                .build())
+        .commit();
+    assertThat(refreshAndScan(isCatalogOpen ? earlierCatalog : openCatalog(), "id", "id=7"))
+        .isEmpty();
+  }
+
+  @Test
+  void appliesPositionDeletesDespiteWrongBoundsOfTheirLocations() throws Exception {
+    createTable(2, PartitionSpec.unpartitioned());
+    Path first = appendFile("a", ROWS, "", FIELD_IDS);
+    Path second = appendFile("b", ROWS, "", FIELD_IDS);
+    Path positions =
+        files.writeFile(
+            "t/data/positions.parquet",
+            "SELECT unnest(['%s', '%s']) AS file_path, 7::BIGINT AS pos".formatted(first, second));
+    Metrics bounds =
+        describeBounds(
+            MetadataColumns.DELETE_FILE_PATH.fieldId(),
+            Types.StringType.get(),
+            first.toString(),
+            first.toString());
+    table
+        .newRowDelta()
+        .addDeletes(describeDeletes(positions).ofPositionDeletes().withMetrics(bounds).build())
+        .commit();
+    assertThat(refreshAndScan(openCatalog(), "id", "id=7")).isEmpty();
+  }
+
+  private static Metrics describeBounds(
+      int fieldId, org.apache.iceberg.types.Type type, Object min, Object max) {
+    return new Metrics(
+        1L,
+        null,
+        null,
+        Map.of(fieldId, 0L),
+        null,
+        Map.of(fieldId, Conversions.toByteBuffer(type, min)),
+        Map.of(fieldId, Conversions.toByteBuffer(type, max)));
   }
 
   @Test

@@ -8,6 +8,7 @@ import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.storage.CatalogFixture;
 import io.sluice.storage.TestWorker;
+import io.sluice.storage.catalog.RefreshSchedule;
 import io.sluice.storage.catalog.RefreshingCatalog;
 import io.sluice.storage.source.StatisticsContradiction;
 import java.io.ByteArrayInputStream;
@@ -16,7 +17,9 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.FileMetaData;
@@ -31,6 +34,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reads files whose footers are changed to those of other writers. */
 class FooterParserTest extends CatalogFixture {
+  /** No refresh waits for the verification of a file of this size. */
+  private static final int UNAWAITED_ROW_COUNT = 2_200_000;
+
   @Test
   void ignoresMinimumAboveMaximum() throws Exception {
     writeFile(
@@ -53,12 +59,48 @@ class FooterParserTest extends CatalogFixture {
   @ValueSource(strings = {"'b'", "NULL"})
   void readsTenantThatStatisticsDeclareConstant(String otherTenant) throws Exception {
     writeFile(
-        "SELECT if(id = 1, 'a', %s) AS tenant_id, id FROM range(100000) t(id)"
-            .formatted(otherTenant),
+        "SELECT if(id = 1, 'a', %s) AS tenant_id, id FROM range(%d) t(id)"
+            .formatted(otherTenant, UNAWAITED_ROW_COUNT),
         footer -> getStatistics(footer).setMax_value(new byte[] {'a'}).setNull_count(0));
     RefreshingCatalog catalog = openCatalog();
     reportContradiction(catalog, "id", "tenant_id=a");
     assertThat(refreshAndScan(catalog, "id", "tenant_id=a")).containsExactly("1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "'id % 3 AS tenant_id, id', tenant_id=2, 3334",
+    "'DATE ''2024-03-01'' + (id % 3)::INTEGER AS day, 1 AS tenant_id, id', day=2024-03-03, 3334"
+  })
+  void verifiesTenantAndTimeBoundsBeforeFirstSnapshot(
+      String columns, String condition, int rowCount) throws Exception {
+    writeFile(
+        "SELECT %s FROM range(10002) t(id)".formatted(columns), FooterParserTest::lowerMaximum);
+    assertThat(refreshAndScan(openCatalog(), "id", condition)).hasSize(rowCount);
+  }
+
+  @Test
+  void verifiesBoundsOfLargeFileInBackground() throws Exception {
+    writeFile(
+        "SELECT (id = 7)::INTEGER AS tenant_id, id FROM range(%d) t(id)"
+            .formatted(UNAWAITED_ROW_COUNT),
+        FooterParserTest::lowerMaximum);
+    try (RefreshingCatalog catalog = openCatalog()) {
+      assertThat(catalog.getSnapshot().findTable("t").getStatistics(0).max().toLong()).isZero();
+      catalog.startRefreshing(
+          new RefreshSchedule(Duration.ofHours(1), Duration.ofHours(1)), (_, _) -> () -> {});
+      long deadlineNanos = System.nanoTime() + TimeUnit.MINUTES.toNanos(1);
+      while (!catalog.getSnapshot().findTable("t").getStatistics(0).max().isNull()
+          && System.nanoTime() - deadlineNanos < 0) {
+        Thread.sleep(20);
+        catalog.refreshSnapshot();
+      }
+      assertThat(refreshAndScan(catalog, "id", "tenant_id=1")).containsExactly("7");
+    }
+  }
+
+  private static void lowerMaximum(FileMetaData footer) {
+    getStatistics(footer).setMax_value(getStatistics(footer).getMin_value());
   }
 
   /** A modulus of 10 gives dictionary pages, and the others plain pages. */
