@@ -62,7 +62,7 @@ A draining coordinator refused the next query of every session, and PostgreSQL's
 |---|---|
 | Pass the sockets to the new process | Not built. The JDK cannot export a TLS session's state, and the successor may be on another machine. |
 | Close each session after its next result | Not built. HikariCP does not test a connection that it has just used. |
-| Refuse logins, and serve open sessions until their pools replace them | Chosen. It ends once all have been idle for 2 s, after which pools test a connection, or after 40 s. |
+| Refuse logins, and serve open sessions until their pools replace them | Chosen. It ends 2 s after the last has closed, or after 40 s. Ending once all were idle [failed lent connections](bugs/roll-closes-lent-connection.md). |
 
 `maintenance_fails_no_query.py` no longer permits any error, and had none in 3,200 queries through a roll and an upgrade. A client that keeps a busy connection for longer still gets one retryable error.
 

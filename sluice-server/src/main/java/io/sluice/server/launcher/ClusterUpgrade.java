@@ -65,6 +65,8 @@ public record ClusterUpgrade(
                 .formatted(workers.size(), coordinators.size()));
       }
       restart.waitUntilReady(nodes);
+      // Upgraded workers are useless until a coordinator follows them.
+      cluster.checkRolesStartable(nodes);
       try {
         divideUnits(coordinators, first.workers);
       } catch (ConfigurationException failure) {

@@ -1,5 +1,6 @@
 package io.sluice.server.launcher;
 
+import io.sluice.cluster.config.NodeRole;
 import io.sluice.server.config.ConfigurationException;
 import io.sluice.server.config.DurableFiles;
 import io.sluice.server.node.SluiceNode;
@@ -10,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -162,6 +164,19 @@ public final class LocalCluster {
     for (NodeDefinition definition : definitions) {
       if (checkedOptions.add(definition.jvmOptions())) {
         getProcess(definition).checkJvmOptions(START_TIMEOUT);
+      }
+    }
+  }
+
+  /** Throws unless the first of {@code definitions} with each role could replace its node. */
+  void checkRolesStartable(List<NodeDefinition> definitions)
+      throws IOException, InterruptedException {
+    try (var _ = CommandLock.lockCluster(stateDirectory)) {
+      Set<NodeRole> checkedRoles = EnumSet.noneOf(NodeRole.class);
+      for (NodeDefinition definition : definitions) {
+        if (checkedRoles.add(definition.role())) {
+          getProcess(definition).checkStartable(START_TIMEOUT);
+        }
       }
     }
   }

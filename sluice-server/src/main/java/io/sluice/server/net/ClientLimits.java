@@ -46,6 +46,7 @@ public final class ClientLimits {
   private final long writeBudgetBytes;
   private final Duration clientReadTimeout;
   private final AtomicInteger connectionCount = new AtomicInteger();
+  private final AtomicInteger sessionCount = new AtomicInteger();
   private final AtomicLong pendingWriteBytes = new AtomicLong();
   private final ClientWaits writeWaits = new ClientWaits();
 
@@ -103,16 +104,28 @@ public final class ClientLimits {
     return isDraining;
   }
 
-  /** Notes that a client uses its session, which prolongs a drain. */
+  /** Notes an HTTP request, which prolongs a drain. */
   public void recordRequest() {
     if (isDraining) {
       hasNewRequests.set(true);
     }
   }
 
-  /** Returns whether the draining node has had a request since the previous call. */
+  /** Counts a PostgreSQL session, which prolongs a drain until {@link #removeSession}. */
+  public void addSession() {
+    sessionCount.incrementAndGet();
+  }
+
+  public void removeSession() {
+    sessionCount.decrementAndGet();
+  }
+
+  /**
+   * Returns whether the draining node has had a request since the previous call, or has a session
+   * that can send one. A pool does not test a connection that it has lent, however long it is idle.
+   */
   public boolean pollRequests() {
-    return hasNewRequests.getAndSet(false);
+    return hasNewRequests.getAndSet(false) || sessionCount.get() > 0;
   }
 
   /** Throws while the node drains, so that a client with several hosts tries its next one. */

@@ -8,8 +8,7 @@ import java.util.List;
  * Decides when a stopping node refuses queries, and when it may close (journal/upgrades.md).
  *
  * <p>PostgreSQL's protocol cannot tell a client to move. A coordinator therefore serves its open
- * sessions until their pools have replaced them, or until all are so idle that a pool would test
- * them before their next use.
+ * sessions until their pools have replaced them.
  *
  * <p>Only work that advances gets the whole timeout. Clients that have stopped reading get the
  * shorter {@code stalledTimeout}.
@@ -17,7 +16,7 @@ import java.util.List;
 final class NodeDrain {
   static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
-  /** HikariCP tests a connection that has been idle for 0.5 s, and pgx after 1 s. */
+  /** The time without a session or an HTTP request after which no client is expected. */
   static final Duration SESSION_IDLE_TIME = Duration.ofSeconds(2);
 
   /** A client that takes nothing for this long has stopped reading. */
@@ -33,7 +32,8 @@ final class NodeDrain {
    * The state of the node at one poll.
    *
    * @param canServe whether it is a coordinator that has an active worker
-   * @param hasNewRequests whether a client has sent a request since the previous poll
+   * @param hasNewRequests whether a session is open, or a client has sent a request since the
+   *     previous poll
    * @param isIdle whether it holds no query, attempt or unsent result
    * @param isClientBlocked whether each of its open results waits for its client
    * @param hasProgress whether a client has read since the previous poll, or the worker has an

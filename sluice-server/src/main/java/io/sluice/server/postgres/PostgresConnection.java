@@ -59,9 +59,6 @@ public final class PostgresConnection extends ChannelInboundHandlerAdapter {
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     ByteBuf bytes = (ByteBuf) message;
-    if (queries != null) {
-      limits.recordRequest();
-    }
     try {
       if (!socket.isClosing()) {
         setActive(true);
@@ -153,6 +150,7 @@ public final class PostgresConnection extends ChannelInboundHandlerAdapter {
   void startQueries(QueryProtocol protocol) {
     startup = null;
     queries = protocol;
+    limits.addSession();
   }
 
   /** Reports {@code error} as fatal and closes the connection. */
@@ -174,6 +172,7 @@ public final class PostgresConnection extends ChannelInboundHandlerAdapter {
     if (queries != null) {
       queries.closeSession();
       queries = null;
+      limits.removeSession();
     }
   }
 
