@@ -29,6 +29,7 @@ import io.sluice.storage.segment.RowSelection;
 import io.sluice.storage.source.ColumnConstraint;
 import io.sluice.storage.source.FilePart;
 import io.sluice.storage.source.Manifest;
+import io.sluice.storage.store.ReadProgress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -197,7 +198,14 @@ public final class TestWorker implements Clock {
       QueryMemory memory) {
     ScanConditions conditions = new ScanConditions(columns, constraints);
     return new TableScan(
-        storage.getSegmentCache(), splits, conditions, false, memory, executor, null);
+        storage.getSegmentCache(),
+        splits,
+        conditions,
+        false,
+        memory,
+        executor,
+        null,
+        new ReadProgress());
   }
 
   public List<List<Value>> readTable(TableSnapshot table) {

@@ -3,6 +3,7 @@ package io.sluice.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.cluster.balance.UpgradeHalves;
+import io.sluice.cluster.config.NodeRole;
 import io.sluice.cluster.membership.WorkerRing;
 import java.time.Duration;
 import java.util.List;
@@ -70,6 +71,44 @@ class FailureDomainTest {
     cluster.runUntil(query::hasEnded);
     assertThat(query.getRows()).containsExactly("1009");
     assertThat(query.getHandle().takeSnapshot().attemptCount()).isGreaterThan(1);
+  }
+
+  @Test
+  void retriesAQueryWhoseDomainFailsOneWorkerAtATime() {
+    int workerCount = 20;
+    SimulatedCluster cluster = new SimulatedCluster(1).setDomainCount(2).startNodes(1, workerCount);
+    cluster.listProcesses().forEach(process -> process.host().setIoDelay(Duration.ofSeconds(1)));
+    RecordedQuery query =
+        cluster.startQuery("SELECT count(DISTINCT user_id) FROM events", 2 * workerCount);
+    for (int index = 0; index < workerCount; index += 2) {
+      cluster.getSimulation().runFor(Duration.ofMillis(index < 8 ? 200 : 1000));
+      cluster.getProcess("w" + index).host().crash();
+    }
+
+    cluster.runUntil(query::hasEnded);
+
+    assertThat(query.getRows()).containsExactly("1009");
+    assertThat(query.getHandle().takeSnapshot().attemptCount()).isBetween(3, 4);
+  }
+
+  @Test
+  void rebalancesOnlyWhileNoWorkerIsAbsent() {
+    SimulatedCluster cluster = new SimulatedCluster(1).startNodes(1, 4);
+    String sql = "SELECT count(amount) FROM events WHERE tenant_id = 1";
+    cluster.runQuery(sql, 0);
+    cluster.getSimulation().runFor(Duration.ofSeconds(30));
+    Node coordinator = cluster.getProcess("c0").node();
+    long version = coordinator.getClusterView().workers().getMap().getVersion();
+
+    cluster.getProcess("w0").host().crash();
+    for (int queryCount = 0; queryCount < 10_000; queryCount++) {
+      cluster.runQuery(sql, 0);
+    }
+    cluster.getSimulation().runFor(Duration.ofMinutes(1));
+    assertThat(coordinator.getClusterView().workers().getMap().getVersion()).isEqualTo(version);
+
+    cluster.startNode("w0", NodeRole.WORKER);
+    cluster.runUntil(() -> coordinator.getClusterView().workers().getMap().getVersion() > version);
   }
 
   private static String getDomain(WorkerRing ring, int workerIndex) {

@@ -121,8 +121,10 @@ public final class Balancer {
     CatalogSnapshot snapshot = catalog.getSnapshot();
     boolean isInitial =
         latest.isInitial() && latest.getVersion() == ownVersion && !traffic.hasScannedRows();
+    // A unit that moves to an absent worker would lose an owner.
+    boolean mayRebalance = workers.size() == workerHashes.size() && !halves.isHalved(latest);
     boolean isDue =
-        (pacer.checkDue(view.workers().getMap() != latest, nanos) && !halves.isHalved(latest))
+        (pacer.checkDue(view.workers().getMap() != latest, nanos) && mayRebalance)
             || !workerHashes.equals(latest.getWorkerHashes())
             || !domainIds.equals(plannedDomainIds)
             || (snapshot != plannedSnapshot

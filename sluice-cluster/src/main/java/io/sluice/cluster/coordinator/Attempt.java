@@ -15,8 +15,11 @@ import io.sluice.runtime.error.SqlState;
 import io.sluice.runtime.scheduler.PriorityLevels;
 import io.sluice.runtime.transport.NodeAddress;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt of a query on a fixed set of worker sessions. Confined to the query's mailbox. */
@@ -206,6 +209,7 @@ final class Attempt {
     if (recordUsage(usage) && state == State.RUNNING) {
       lastProgressNanos = context.runtime().clock().getNanos();
       stalls.recordWork(lastProgressNanos);
+      supervisor.handleActivity(getWorker(usage.workerIndex()), usage.activity());
       updateLoadLevel();
       if (usages.length > 1 && !placement.usesLocalPriority(cpuNanos)) {
         getWorker(usage.workerIndex()).reportRemoteCpu(attemptId, cpuNanos - usage.cpuNanos());
@@ -250,6 +254,10 @@ final class Attempt {
 
   /** Reacts if the attempt waits for {@code member}, which is suspected or has left. */
   void handleMemberFailure(Member member, String reason) {
+    if (isLive() && member.getDescription().role().isWorker() && !member.isDraining()) {
+      // Any worker may supply the extracts that the attempt waits for.
+      supervisor.recordFault(describeFailure(member, reason));
+    }
     int workerIndex = findRunningWorker(member);
     if (workerIndex < 0 && member != awaitedGrantor) {
       return;
@@ -271,10 +279,10 @@ final class Attempt {
               member.getLastStatusNanos() - lastProgressNanos);
     }
     if (state == State.RESERVING || state == State.RUNNING) {
-      String message =
-          "worker %s at %s failed: %s".formatted(member.getNodeId(), member.getAddress(), reason);
       supervisor.handleFailure(
-          this, new QueryException(SqlState.CONNECTION_FAILURE, message), member.isDraining());
+          this,
+          new QueryException(SqlState.CONNECTION_FAILURE, describeFailure(member, reason)),
+          member.isDraining());
     }
     settleIfEnded();
   }
@@ -290,6 +298,15 @@ final class Attempt {
       }
     }
     return false;
+  }
+
+  /** Returns the workers on which the attempt waits for a stalled read. */
+  Set<Member> findStalledWorkers() {
+    return Arrays.stream(usages)
+        .filter(usage ->
+            usage != null && usage.activity() == AttemptUsage.Activity.WAITING_FOR_STALLED_READ)
+        .map(usage -> getWorker(Objects.requireNonNull(usage).workerIndex()))
+        .collect(Collectors.toSet());
   }
 
   /** Returns the share of its rows that {@code worker} has scanned, or 1 if it has no part left. */
@@ -333,6 +350,10 @@ final class Attempt {
 
   private boolean isLive() {
     return state != State.STOPPING && state != State.ENDED;
+  }
+
+  private static String describeFailure(Member member, String reason) {
+    return "worker %s at %s failed: %s".formatted(member.getNodeId(), member.getAddress(), reason);
   }
 
   private void handleOutcome(Member worker, EndMessage.Outcome outcome) {
@@ -465,7 +486,8 @@ final class Attempt {
         usage.reusedRowCount(),
         usage.cacheHitCount(),
         usage.cacheLoadCount(),
-        0);
+        0,
+        usage.activity());
   }
 
   private void removeWorker(int workerIndex) {

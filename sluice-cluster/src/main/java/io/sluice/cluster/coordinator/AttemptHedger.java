@@ -89,6 +89,28 @@ final class AttemptHedger {
     }
   }
 
+  /**
+   * Hedges an interactive attempt without the workers whose reads are stalled, and returns whether
+   * it did. Any other attempt would lose too much work to an outage that ends soon.
+   */
+  boolean tryHedgeStalledReads() {
+    List<Attempt> attempts = supervisor.getLiveAttempts();
+    if (attempts.isEmpty() || delivery.isCommitted()) {
+      return false;
+    }
+    Attempt attempt = attempts.getLast();
+    ClusterView view = membership.getView();
+    Set<Member> stalledWorkers = attempt.findStalledWorkers();
+    if (stalledWorkers.isEmpty()
+        || !attempt.getPlacement().isInteractive()
+        || stalledWorkers.containsAll(view.connectedWorkers().listWorkers())
+        || !policy.tryChargeHedge(attempt)) {
+      return false;
+    }
+    supervisor.addAttempt(view.excludeWorkers(stalledWorkers));
+    return true;
+  }
+
   private void replaceOverdueAttempt() {
     List<Attempt> attempts = supervisor.getLiveAttempts();
     if (attempts.size() == 1 && !delivery.isCommitted()) {

@@ -8,6 +8,7 @@ import io.sluice.cluster.placement.Placement;
 import io.sluice.cluster.placement.PrunedQuery;
 import io.sluice.cluster.protocol.Assignment;
 import io.sluice.cluster.protocol.AttemptDefinition;
+import io.sluice.cluster.protocol.AttemptUsage;
 import io.sluice.cluster.protocol.ResultDefinition;
 import io.sluice.columnar.VectorHasher;
 import io.sluice.runtime.error.QueryException;
@@ -178,6 +179,7 @@ final class AttemptSupervisor {
     record.recordStart(attempt.getAttemptId(), placement);
     hedger.handleStart(attempt);
     linkWatchdog.handleStart(placement);
+    execution.getProgressWatchdog().recordAttemptStart();
     if (placement.isInteractive()
         && query.virtualRows().isEmpty()
         && !delivery.hasDeliveredRows()) {
@@ -285,6 +287,9 @@ final class AttemptSupervisor {
    */
   void handleFailure(Attempt attempt, QueryException error, boolean isPlanned) {
     removeAttempt(attempt);
+    if (!isPlanned && RetryPolicy.isFault(error)) {
+      recordFault(error.getMessage());
+    }
     if (RetryPolicy.isTransient(error) && !liveAttempts.isEmpty()) {
       beginWaitIfAllQueued();
       handleSuspicion();
@@ -321,6 +326,30 @@ final class AttemptSupervisor {
       linkWatchdog.recordLinkFailure(attempt);
     }
     retrier.recordWorkerError(worker, error);
+  }
+
+  /** Records what a live attempt has done on {@code worker} since its previous report. */
+  void handleActivity(Member worker, AttemptUsage.Activity activity) {
+    execution.getProgressWatchdog().recordReport(activity == AttemptUsage.Activity.PROGRESSING);
+    if (activity == AttemptUsage.Activity.WAITING_FOR_STALLED_READ) {
+      recordFault("the storage has not answered a read of worker " + worker.getNodeId());
+    }
+  }
+
+  void recordFault(String description) {
+    execution.getProgressWatchdog().recordFault(description);
+  }
+
+  /** Returns false while the query is queued for admission or held back by its client. */
+  boolean waitsForWorkers() {
+    return state != State.SUSPENDED
+        && state != State.STOPPED
+        && execution.hasFullDemand()
+        && liveAttempts.stream().allMatch(Attempt::isRunning);
+  }
+
+  boolean tryHedgeStalledReads() {
+    return hedger.tryHedgeStalledReads();
   }
 
   void handleSuspicion() {
@@ -373,6 +402,7 @@ final class AttemptSupervisor {
     changeState(waitingState);
     record.recordWait();
     timer.startTimer(timeoutNanos);
+    execution.getProgressWatchdog().resumeTimer();
     // The registration precedes the second look at the view, so a joining worker is not missed.
     context.workerWaiters().put(record.getSequenceId(), this);
     handleViewChange();
@@ -382,6 +412,7 @@ final class AttemptSupervisor {
     ClusterView view =
         fullView
             .excludeWorkers(retryPolicy.getAvoidedWorkers())
+            .excludeWorkers(retryPolicy.getWorkerLosses().findFailingDomainWorkers(fullView))
             .excludeWorkers(retryPolicy.getMissingFiles().getExcludedWorkers());
     long randomBits =
         VectorHasher.hashLong(record.getSequenceId() + execution.getHedgePolicy().getHedgeCount());

@@ -51,7 +51,7 @@ final class HedgePolicy {
   /** Charges a hedge of {@code attempt} to the query's limit and the budget, if both allow it. */
   boolean tryChargeHedge(Attempt attempt) {
     if (hedgeCount == MAX_HEDGE_COUNT
-        || !context.retryBudget().tryTakeTokens(attempt.getPlacement().shares().size())
+        || !context.retryBudget().tryChargeHedge(attempt.getPlacement().shares().size())
         || !retryPolicy.tryChargeAttempt()) {
       return false;
     }

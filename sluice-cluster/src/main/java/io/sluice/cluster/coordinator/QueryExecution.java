@@ -87,6 +87,7 @@ final class QueryExecution implements QueryHandle {
   private final RetryPolicy retryPolicy;
   private final HedgePolicy hedgePolicy;
   private final SubqueryRetry subqueryRetry = new SubqueryRetry();
+  private final ProgressWatchdog progressWatchdog;
   private final long startNanos;
 
   /** The value of {@code now()} in all attempts. */
@@ -130,6 +131,7 @@ final class QueryExecution implements QueryHandle {
     this.retryPolicy =
         new RetryPolicy(context.retryBudget(), context.settings().limits().maxMemoryBytes());
     this.hedgePolicy = new HedgePolicy(context, retryPolicy);
+    this.progressWatchdog = new ProgressWatchdog(this);
     this.admissionWait = new AdmissionWait(context, this);
   }
 
@@ -142,6 +144,7 @@ final class QueryExecution implements QueryHandle {
   public void requestChunk() {
     mailbox.submitAction(() -> {
       demand++;
+      progressWatchdog.resumeTimer();
       if (supervisor != null) {
         supervisor.handleDemand();
       }
@@ -185,6 +188,15 @@ final class QueryExecution implements QueryHandle {
     return retryPolicy;
   }
 
+  ProgressWatchdog getProgressWatchdog() {
+    return progressWatchdog;
+  }
+
+  /** Returns null unless the query runs attempts. */
+  @Nullable AttemptSupervisor findSupervisor() {
+    return supervisor;
+  }
+
   AdmissionWait getAdmissionWait() {
     return admissionWait;
   }
@@ -226,6 +238,7 @@ final class QueryExecution implements QueryHandle {
   }
 
   void deliverChunk(ResultChunk chunk) {
+    progressWatchdog.recordDelivery();
     if (signalTargets != null) {
       signalTargets.addRows(chunk);
     } else if (analysisReport == null) {
@@ -559,6 +572,7 @@ final class QueryExecution implements QueryHandle {
       planning.cancel(false);
     }
     statementTimer.cancelTimer();
+    progressWatchdog.cancelTimer();
     slotOwnerTimer.cancelTimer();
     stopSupervisor();
     admissionWait.endWait(false);

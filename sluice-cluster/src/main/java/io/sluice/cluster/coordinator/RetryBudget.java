@@ -11,7 +11,12 @@ final class RetryBudget {
   private static final int QUERIES_PER_TOKEN = 5;
 
   /** Enough to hedge all that one worker holds at peak load. */
-  private static final int MAX_BALANCE = 2048 * QUERIES_PER_TOKEN;
+  private static final int MAX_HEDGE_BALANCE = 2048 * QUERIES_PER_TOKEN;
+
+  /** No hedge takes these: a query without a hedge only waits, but one without a retry fails. */
+  private static final int RETRY_RESERVE = 1024 * QUERIES_PER_TOKEN;
+
+  private static final int MAX_BALANCE = MAX_HEDGE_BALANCE + RETRY_RESERVE;
 
   private final AtomicInteger balance = new AtomicInteger(MAX_BALANCE);
 
@@ -21,9 +26,18 @@ final class RetryBudget {
     }
   }
 
-  /** Takes {@code tokenCount} tokens if there are as many. A hedge takes one for each worker. */
-  boolean tryTakeTokens(int tokenCount) {
+  boolean tryChargeRetry() {
+    return tryTakeTokens(1, 0);
+  }
+
+  boolean tryChargeHedge(int workerCount) {
+    return tryTakeTokens(workerCount, RETRY_RESERVE);
+  }
+
+  private boolean tryTakeTokens(int tokenCount, int minBalance) {
     int cost = tokenCount * QUERIES_PER_TOKEN;
-    return balance.getAndUpdate(value -> value >= cost ? value - cost : value) >= cost;
+    int requiredBalance = minBalance + cost;
+    return balance.getAndUpdate(value -> value >= requiredBalance ? value - cost : value)
+        >= requiredBalance;
   }
 }

@@ -84,6 +84,12 @@ final class RetryPolicy {
     };
   }
 
+  /** Returns whether {@code error} reports that a worker, a link or the storage has failed. */
+  static boolean isFault(QueryException error) {
+    return error.getSqlState() == SqlState.CONNECTION_FAILURE
+        || error.getSqlState() == SqlState.IO_ERROR;
+  }
+
   /** Returns whether {@code error} reports a changed file or wrong statistics. */
   static boolean needsNewSnapshot(QueryException error) {
     return error.getSqlState() == SqlState.UNDEFINED_FILE
@@ -205,20 +211,20 @@ final class RetryPolicy {
         if (++failureCount == 1) {
           yield 0;
         }
-        yield failureCount < MAX_FAILURE_COUNT && budget.tryTakeTokens(1)
+        yield failureCount < MAX_FAILURE_COUNT && budget.tryChargeRetry()
             ? FIRST_BACKOFF_NANOS << (failureCount - 2)
             : NO_RETRY;
       }
       case DATA_CORRUPTED, IO_ERROR -> {
         if (SpillFile.isSpillError(error)) {
-          yield ++spillRetryCount <= spillErrorWorkers.size() && budget.tryTakeTokens(1)
+          yield ++spillRetryCount <= spillErrorWorkers.size() && budget.tryChargeRetry()
               ? 0
               : NO_RETRY;
         }
         // A damaged file of a table fails on every worker.
         boolean isFirst = !hasRetriedDamage;
         hasRetriedDamage = true;
-        yield isFirst && budget.tryTakeTokens(1) ? 0 : NO_RETRY;
+        yield isFirst && budget.tryChargeRetry() ? 0 : NO_RETRY;
       }
       // Other queries may have taken the memory, which they cannot do to an attempt's minimum.
       case OUT_OF_MEMORY ->

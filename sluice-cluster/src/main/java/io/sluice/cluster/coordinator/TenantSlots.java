@@ -24,13 +24,16 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>One worker, the tenant's owner by rendezvous hashing, counts its slots for all coordinators.
  * Suspicion does not change the owner, because coordinators disagree about it. When a worker joins,
- * drains, leaves or keeps pausing, held slots move to the new owner at once. Requests follow after
- * a delay, in which the held slots of the other coordinators arrive there too.
+ * drains, leaves, keeps pausing or is delayed, held slots move to the new owner at once. Requests
+ * follow after a delay, in which the held slots of the other coordinators arrive there too.
  */
 final class TenantSlots {
   private static final long TRANSFER_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-  /** Coordinators probe an idle worker up to a second apart, and evict it as far apart. */
+  /**
+   * Coordinators probe an idle worker up to a second apart, and evict it as far apart. The status
+   * of a delayed worker also reaches them at different times.
+   */
   private static final long EVICTION_TRANSFER_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1_500);
 
   private final Timer timer;
@@ -124,7 +127,10 @@ final class TenantSlots {
   }
 
   synchronized void handleViewChange(ClusterView view) {
-    List<Member> newWorkers = view.listSteadyWorkers();
+    List<Member> newWorkers = view.listResponsiveWorkers();
+    if (workers.stream().anyMatch(Member::isDelayed)) {
+      transferDelayNanos = EVICTION_TRANSFER_DELAY_NANOS;
+    }
     if (!newWorkers.equals(workers)) {
       List<Member> previousWorkers = workers;
       if (hasSeenWorker) {
@@ -135,9 +141,10 @@ final class TenantSlots {
       workers = newWorkers;
       updateOwners();
     }
-    boolean hasSuspect =
-        newWorkers.stream().anyMatch(worker -> worker.getState() == Member.State.SUSPECTED);
-    transferDelayNanos = hasSuspect ? EVICTION_TRANSFER_DELAY_NANOS : TRANSFER_DELAY_NANOS;
+    boolean hasLateWorker =
+        newWorkers.stream().anyMatch(worker -> worker.getState() == Member.State.SUSPECTED)
+            || view.listJoinedWorkers().stream().anyMatch(Member::isDelayed);
+    transferDelayNanos = hasLateWorker ? EVICTION_TRANSFER_DELAY_NANOS : TRANSFER_DELAY_NANOS;
   }
 
   private synchronized void endTransferDelay(List<Member> previousWorkers) {

@@ -6,8 +6,12 @@ import io.sluice.cluster.protocol.NodeDescription;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The worker processes that were lost while one query ran on them. The query may be the cause, so
@@ -26,20 +30,39 @@ final class WorkerLosses {
 
   private final List<NodeDescription> lostProcesses = new ArrayList<>();
 
+  /** The failure domains that have lost a worker of one of the attempts. */
+  private final Set<String> affectedDomains = new HashSet<>(0);
+
+  /** The latest domain in which that has happened twice. */
+  private @Nullable String failingDomain;
+
   /**
-   * Records that {@code worker} has left, unless the query was not running there.
+   * Records that {@code worker} has left. The query is no suspect unless it was running there.
    *
    * @param runNanos the time since the attempt's start message
    * @param stalledNanos the time for which the worker has answered probes while the attempt was
    *     parked
    */
   void recordLoss(Member worker, long runNanos, long stalledNanos) {
+    String domain = worker.getDescription().failureDomain();
+    if (!worker.isDraining() && !affectedDomains.add(domain)) {
+      failingDomain = domain;
+    }
     if (!worker.isDraining()
         && runNanos >= MIN_RUN_NANOS
         && stalledNanos < MAX_STALLED_NANOS
         && !lostProcesses.contains(worker.getDescription())) {
       lostProcesses.add(worker.getDescription());
     }
+  }
+
+  /** Returns the rest of a domain whose workers fail in turn. Each would cost an attempt. */
+  Set<Member> findFailingDomainWorkers(ClusterView view) {
+    return failingDomain == null
+        ? Set.of()
+        : view.listJoinedWorkers().stream()
+            .filter(worker -> worker.getDescription().failureDomain().equals(failingDomain))
+            .collect(Collectors.toSet());
   }
 
   /** Returns whether the query may start an attempt. A process that is in {@code view} is alive. */

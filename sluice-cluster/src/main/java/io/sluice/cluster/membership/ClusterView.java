@@ -55,9 +55,12 @@ public record ClusterView(
         .toList();
   }
 
-  /** Returns the joined workers that do not keep pausing, or all if there is none. */
-  public List<Member> listSteadyWorkers() {
-    return preferSteadyWorkers(listJoinedWorkers());
+  /** Returns the joined workers that neither keep pausing nor are delayed, as far as any remain. */
+  public List<Member> listResponsiveWorkers() {
+    List<Member> steadyWorkers = preferSteadyWorkers(listJoinedWorkers());
+    List<Member> promptWorkers =
+        steadyWorkers.stream().filter(worker -> !worker.isDelayed).toList();
+    return promptWorkers.isEmpty() ? steadyWorkers : promptWorkers;
   }
 
   /** Returns the workers that new attempts avoid for their slowness or their pauses. */

@@ -62,6 +62,9 @@ public final class Member {
   /** A process that has just started is assumed to be this many times slower. */
   private static final int COLD_SLOWDOWN_FACTOR = 4;
 
+  /** Shorter round trips delay a tenant's queries less than the transfer of its slots does. */
+  private static final long MIN_DELAYED_ROUND_TRIP_NANOS = 100_000_000;
+
   /** The state of a session. */
   public enum State {
     /** The node has not answered a probe yet. */
@@ -85,6 +88,12 @@ public final class Member {
   volatile boolean isLoading;
   volatile boolean isIntermittent;
   boolean isCompiling;
+
+  /** Whether any coordinator finds the round trips far too long, as the node reports. */
+  volatile boolean isDelayed;
+
+  /** This coordinator's own verdict on that, which lasts as long as the worker is slow. */
+  private boolean hasLongRoundTrips;
 
   /** Whether a view has had it among the workers for clients' attempts. */
   boolean hasServed;
@@ -190,6 +199,10 @@ public final class Member {
   /** Returns whether the node keeps pausing, and answers only briefly between its pauses. */
   public boolean isIntermittent() {
     return isIntermittent;
+  }
+
+  public boolean isDelayed() {
+    return isDelayed;
   }
 
   /** Returns the limit on this coordinator's shadow attempts on the worker. */
@@ -362,6 +375,7 @@ public final class Member {
     usage = status.usage();
     isDraining = status.isDraining();
     isLoading = status.isLoading();
+    isDelayed = status.isDelayed();
     hasCompiled =
         hasCompiled
             || (isCompiling
@@ -398,6 +412,11 @@ public final class Member {
     });
     hasNewActivity = false;
     detector.recordProbe();
+    hasLongRoundTrips =
+        isSlow()
+            && (hasLongRoundTrips
+                || speed.getSamples(SlowResource.ROUND_TRIP).getLatestDelay()
+                    >= MIN_DELAYED_ROUND_TRIP_NANOS);
     boolean isChanged = needsRows(ownedRows);
     sentRows = ownedRows != null ? ownedRows : sentRows;
     sendMessage(
@@ -408,6 +427,7 @@ public final class Member {
             map.getVersion(),
             map.getVersion() > mapVersion ? map : null,
             times,
-            hasData));
+            hasData,
+            hasLongRoundTrips));
   }
 }

@@ -140,7 +140,9 @@ public final class Membership {
     if (member == null || member.sessionId != status.sessionId()) {
       return;
     }
-    if (member.isLoading != status.isLoading() || member.isCompiling != status.isCompiling()) {
+    if (member.isLoading != status.isLoading()
+        || member.isCompiling != status.isCompiling()
+        || member.isDelayed != status.isDelayed()) {
       scheduleViewRefresh();
     }
     long nowNanos = runtime.clock().getNanos();

@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBuf;
  *
  * @param workerIndex the position of the worker in {@link AttemptDefinition#workers}
  * @param memoryBytes the memory that it holds now
+ * @param activity what it has done since the previous report
  */
 public record AttemptUsage(
     long attemptId,
@@ -16,10 +17,20 @@ public record AttemptUsage(
     long reusedRowCount,
     long cacheHitCount,
     long cacheLoadCount,
-    long memoryBytes) {
+    long memoryBytes,
+    Activity activity) {
+  /** Whether an attempt gets further on one worker. */
+  public enum Activity {
+    /** It has computed or completed a read, or it queues for a thread or for memory. */
+    PROGRESSING,
+    WAITING,
+    /** It waits for storage, and a read of the worker has had no answer for seconds. */
+    WAITING_FOR_STALLED_READ
+  }
+
   /** Creates the usage of an attempt that has not run. */
   public static AttemptUsage createEmpty(long attemptId, int workerIndex) {
-    return new AttemptUsage(attemptId, workerIndex, 0, 0, 0, 0, 0, 0);
+    return new AttemptUsage(attemptId, workerIndex, 0, 0, 0, 0, 0, 0, Activity.WAITING);
   }
 
   static AttemptUsage decode(ByteBuf input) {
@@ -31,12 +42,14 @@ public record AttemptUsage(
         input.readLong(),
         input.readLong(),
         input.readLong(),
-        input.readLong());
+        input.readLong(),
+        Activity.values()[input.readByte()]);
   }
 
   void encode(ByteBuf output) {
     output.writeLong(attemptId).writeInt(workerIndex);
     output.writeLong(cpuNanos).writeLong(scannedRowCount).writeLong(reusedRowCount);
     output.writeLong(cacheHitCount).writeLong(cacheLoadCount).writeLong(memoryBytes);
+    output.writeByte(activity.ordinal());
   }
 }

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param mapVersion that of the coordinator's latest placement map
  * @param map that map, if the node may lack it
  * @param hasData whether the coordinator's data location has a table
+ * @param isDelayed whether the coordinator finds the round trips to the node far too long
  */
 public record ProbeMessage(
     long sessionId,
@@ -25,7 +26,8 @@ public record ProbeMessage(
     long mapVersion,
     @Nullable PlacementMap map,
     List<RemoteCpu> remoteCpuTimes,
-    boolean hasData)
+    boolean hasData,
+    boolean isDelayed)
     implements Message {
   public static final MessageType<ProbeMessage> TYPE =
       new MessageType<>(MessageCodes.PROBE, ProbeMessage::decode);
@@ -51,7 +53,7 @@ public record ProbeMessage(
     PlacementMap.encode(output.writeLong(mapVersion), map);
     WirePrimitives.writeList(
         output, remoteCpuTimes, time -> output.writeLong(time.attemptId).writeLong(time.cpuNanos));
-    output.writeBoolean(hasData);
+    output.writeBoolean(hasData).writeBoolean(isDelayed);
   }
 
   private static ProbeMessage decode(ByteBuf input) {
@@ -62,6 +64,7 @@ public record ProbeMessage(
         input.readLong(),
         PlacementMap.decode(input),
         WirePrimitives.readList(input, () -> new RemoteCpu(input.readLong(), input.readLong())),
+        input.readBoolean(),
         input.readBoolean());
   }
 }

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  *     its cache, or its disk does not answer
  * @param isCompiling whether the worker has loaded its cache, and needs attempts to compile its
  *     code
+ * @param isDelayed whether the latest probe of any coordinator has said so
  * @param heldUnits the owned units whose hot columns the worker has caught up on
  * @param mapVersion that of the node's placement map
  * @param map that map, if it is newer than the coordinator's
@@ -27,6 +28,7 @@ public record StatusMessage(
     boolean isDraining,
     boolean isLoading,
     boolean isCompiling,
+    boolean isDelayed,
     PreloadState preloadState,
     OwnedRows.Units heldUnits,
     long mapVersion,
@@ -45,7 +47,7 @@ public record StatusMessage(
   @Override
   public void encode(ByteBuf output) {
     output.writeLong(sessionId).writeBoolean(isDraining).writeBoolean(isLoading);
-    output.writeBoolean(isCompiling);
+    output.writeBoolean(isCompiling).writeBoolean(isDelayed);
     heldUnits.encode(output.writeByte(preloadState.ordinal()));
     PlacementMap.encode(output.writeLong(mapVersion), map);
     usage.encode(output);
@@ -55,6 +57,7 @@ public record StatusMessage(
   private static StatusMessage decode(ByteBuf input) {
     return new StatusMessage(
         input.readLong(),
+        input.readBoolean(),
         input.readBoolean(),
         input.readBoolean(),
         input.readBoolean(),

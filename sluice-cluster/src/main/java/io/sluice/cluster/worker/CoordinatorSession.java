@@ -2,6 +2,7 @@ package io.sluice.cluster.worker;
 
 import io.sluice.cluster.protocol.DrainBarrierMessage;
 import io.sluice.cluster.protocol.EndMessage;
+import io.sluice.cluster.protocol.ProbeMessage;
 import io.sluice.cluster.protocol.StartDecoder;
 import io.sluice.runtime.scheduler.PriorityLevels;
 import io.sluice.runtime.transport.Message;
@@ -32,6 +33,7 @@ final class CoordinatorSession {
   private final AtomicLong removedAttemptCount = new AtomicLong();
   private final AtomicLong queuedEndCount = new AtomicLong();
   private final AtomicLong acknowledgedEndCount = new AtomicLong();
+  private volatile boolean isDelayed;
   private volatile boolean isClosed;
 
   CoordinatorSession(
@@ -138,6 +140,15 @@ final class CoordinatorSession {
     return reservations.isEmpty()
         && !hasUnacknowledgedEnds()
         && attempts.values().stream().allMatch(WorkerAttempt::waitsForClient);
+  }
+
+  /** Returns the verdict of the latest probe; see {@link ProbeMessage#isDelayed}. */
+  boolean isDelayed() {
+    return isDelayed;
+  }
+
+  void setDelayed(boolean delayed) {
+    isDelayed = delayed;
   }
 
   void renewLease() {

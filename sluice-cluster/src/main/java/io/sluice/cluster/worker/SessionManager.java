@@ -204,6 +204,7 @@ public final class SessionManager {
     }
     session.renewLease();
     compareData(probe.hasData());
+    recordDelayVerdict(session, probe.isDelayed());
     if (probe.map() instanceof PlacementMap map) {
       offerMap(map);
       mapListener.accept(map);
@@ -221,6 +222,16 @@ public final class SessionManager {
     session.getAttempts().forEach(attempt -> attempt.reportProgress(progress));
     sendStatus(session, probe.mapVersion(), progress);
     session.getAttempts().forEach(WorkerAttempt::resumeStallChecks);
+  }
+
+  /** Passes a change on at once, because all coordinators must move the tenants' slots together. */
+  private void recordDelayVerdict(CoordinatorSession source, boolean isDelayed) {
+    if (source.isDelayed() != isDelayed) {
+      source.setDelayed(isDelayed);
+      sessions.values().stream()
+          .filter(session -> session != source)
+          .forEach(session -> sendStatus(session, Long.MAX_VALUE, List.of()));
+    }
   }
 
   private void compareData(boolean coordinatorHasData) {
@@ -254,6 +265,7 @@ public final class SessionManager {
                 || lacksData
                 || (segmentCache != null && segmentCache.getWarmUp().isLoading()),
             segmentCache != null && segmentCache.getWarmUp().isCompiling(),
+            sessions.values().stream().anyMatch(CoordinatorSession::isDelayed),
             segmentCache == null ? PreloadState.STORED : segmentCache.getPreloadState(),
             segmentCache == null ? OwnedRows.Units.createEmpty() : segmentCache.listHeldUnits(),
             map.getVersion(),

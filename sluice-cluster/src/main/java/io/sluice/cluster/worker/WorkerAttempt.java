@@ -82,8 +82,9 @@ final class WorkerAttempt implements InstanceListener {
   /** Written by the setup. */
   private volatile @Nullable QueryExchanges exchanges;
 
-  /** Confined to the thread that handles the session's probes. */
+  // Confined to the thread that handles the session's probes.
   private long reportedCpuNanos;
+  private long reportedStepCount;
 
   // Confined to the thread that calls countIoWaitTick.
   private long tickCpuNanos;
@@ -218,7 +219,10 @@ final class WorkerAttempt implements InstanceListener {
    */
   void reportProgress(List<AttemptUsage> progress) {
     long cpuNanos = taskGroup.getCpuNanos();
-    if (cpuNanos != reportedCpuNanos || !(stallDetector.isStalled() || mayWaitForExtracts())) {
+    AttemptUsage.Activity activity = pollActivity();
+    if (cpuNanos != reportedCpuNanos
+        || activity != AttemptUsage.Activity.WAITING
+        || !(stallDetector.isStalled() || mayWaitForExtracts())) {
       if (reportedCpuNanos < PROFILING_THRESHOLD_NANOS && cpuNanos >= PROFILING_THRESHOLD_NANOS) {
         startProfiles();
         if (exchanges instanceof QueryExchanges opened) {
@@ -228,7 +232,7 @@ final class WorkerAttempt implements InstanceListener {
       }
       reportedCpuNanos = cpuNanos;
 
-      progress.add(measureUsage(memory.getReservedBytes()));
+      progress.add(measureUsage(memory.getReservedBytes(), activity));
     }
   }
 
@@ -282,6 +286,35 @@ final class WorkerAttempt implements InstanceListener {
       }
     }
     releaseOpenCount();
+  }
+
+  /** CPU time shows no progress, because a read that times out and is repeated takes some too. */
+  private AttemptUsage.Activity pollActivity() {
+    boolean hasRead = scanInputs.getReadProgress().pollProgress();
+    if (pollInstanceProgress() || hasRead || taskGroup.hasQueuedTasks()) {
+      return AttemptUsage.Activity.PROGRESSING;
+    }
+    // The other query that computes a partial result waits only for storage.
+    boolean waitsForOtherQuery = hasWaitReason(WaitReason.PARTIAL_RESULT);
+    if ((waitsForOtherQuery || hasWaitReason(WaitReason.STORAGE_READ))
+        && worker.getServices().segmentCache().hasStalledRead()) {
+      return AttemptUsage.Activity.WAITING_FOR_STALLED_READ;
+    }
+    return waitsForOtherQuery ? AttemptUsage.Activity.PROGRESSING : AttemptUsage.Activity.WAITING;
+  }
+
+  /** Returns whether an instance has run a step since the last call, is in one, or needs memory. */
+  private synchronized boolean pollInstanceProgress() {
+    boolean isWorking = drivers.isEmpty();
+    long stepCount = 0;
+    for (Driver driver : drivers) {
+      WaitReason reason = driver.getWaitReason();
+      isWorking |= !driver.hasEnded() && (reason == null || reason == WaitReason.MEMORY);
+      stepCount += driver.getStepCount();
+    }
+    isWorking |= stepCount != reportedStepCount;
+    reportedStepCount = stepCount;
+    return isWorking;
   }
 
   private boolean mayWaitForExtracts() {
@@ -446,13 +479,13 @@ final class WorkerAttempt implements InstanceListener {
     session.endAttempt(
         priority,
         new EndMessage(
-            measureUsage(0),
+            measureUsage(0, AttemptUsage.Activity.WAITING),
             finalOutcome,
             sumProfiles(endedDrivers),
             resultSender == null ? () -> {} : resultSender::releaseLastChunk));
   }
 
-  private AttemptUsage measureUsage(long memoryBytes) {
+  private AttemptUsage measureUsage(long memoryBytes, AttemptUsage.Activity activity) {
     return new AttemptUsage(
         attempt.attemptId(),
         assignment.workerIndex(),
@@ -461,7 +494,8 @@ final class WorkerAttempt implements InstanceListener {
         scanInputs.getReusedRowCount(),
         scanInputs.getCounters().getHitCount(),
         scanInputs.getCounters().getMissCount(),
-        memoryBytes);
+        memoryBytes,
+        activity);
   }
 
   private List<StageProfile> sumProfiles(List<Driver> endedDrivers) {

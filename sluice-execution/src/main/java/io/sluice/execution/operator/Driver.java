@@ -70,6 +70,7 @@ public final class Driver implements Task, OperatorContext {
   private int remainingLongRunCount;
   private long outputRowCount;
   private long expectedRowCount;
+  private long stepCount;
   private boolean hasEnded;
   private volatile @Nullable InstanceProfile profile;
   private volatile boolean cancelled;
@@ -124,6 +125,14 @@ public final class Driver implements Task, OperatorContext {
   /** Returns the rows passed to the sink. During a run, another thread may get an older value. */
   public long getOutputRowCount() {
     return outputRowCount;
+  }
+
+  /**
+   * Returns a count that rises when the instance gets further, but not when it only wakes and parks
+   * again. During a run, another thread may get an older value.
+   */
+  public long getStepCount() {
+    return stepCount;
   }
 
   /** Returns whether the instance has ended, which another thread may learn late. */
@@ -185,6 +194,8 @@ public final class Driver implements Task, OperatorContext {
     if (profile != null) {
       profile.startRun(waitReason);
     }
+    // An operator may answer the end of one spill operation by only starting the next.
+    stepCount += waitReason == WaitReason.SPILL ? 1 : 0;
     waitReason = null;
     QueryException failure = null;
     AllocationMeter meter = AllocationMeter.startRun(query.getMemory());
@@ -279,6 +290,7 @@ public final class Driver implements Task, OperatorContext {
           position = passEndOfInput(position);
         }
       }
+      stepCount++;
       if (quantum.shouldYield()) {
         return TaskStatus.YIELDED;
       }

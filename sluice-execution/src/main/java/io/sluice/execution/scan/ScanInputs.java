@@ -4,6 +4,7 @@ import io.sluice.storage.cache.SegmentCache;
 import io.sluice.storage.catalog.Split;
 import io.sluice.storage.scan.ScanCounters;
 import io.sluice.storage.segment.DictionaryVersions;
+import io.sluice.storage.store.ReadProgress;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -23,6 +24,7 @@ public final class ScanInputs {
   private final ReaderGate[] gates;
   private final DictionaryVersions dictionaryVersions = new DictionaryVersions();
   private final ScanCounters counters = new ScanCounters();
+  private final ReadProgress readProgress = new ReadProgress();
 
   private final AtomicLong scannedRowCount = new AtomicLong();
   private final AtomicLong reusedRowCount = new AtomicLong();
@@ -48,6 +50,11 @@ public final class ScanInputs {
 
   public ScanCounters getCounters() {
     return counters;
+  }
+
+  /** Returns the progress that the reads of all scans share. */
+  public ReadProgress getReadProgress() {
+    return readProgress;
   }
 
   /** Returns the rows that were not scanned because their partial results were cached. */

@@ -89,7 +89,8 @@ public final class ScanOperatorFactory implements OperatorFactory {
         isDescending,
         query.getMemory(),
         query.getIoExecutor(),
-        query.getTaskGroup());
+        query.getTaskGroup(),
+        inputs.getReadProgress());
   }
 
   List<SubstringFilter> createSubstringFilters(QueryContext query, MemoryAccount memory) {

@@ -23,8 +23,9 @@ import org.jspecify.annotations.Nullable;
  * A fixed pool of threads for blocking operations, whose CPU time is charged to their queries.
  *
  * <p>Operations start in order of their query's priority level, and in order of arrival within a
- * level. Every eighth start takes the oldest operation of any level, so none starves. An operation
- * cannot be preempted, so those of long queries never occupy the last quarter of the threads.
+ * level. Those without a query are last. Every eighth start takes the oldest operation of any
+ * level, so none starves. An operation cannot be preempted, so those of long queries never occupy
+ * the last quarter of the threads.
  *
  * <p>These threads give way to all others, so on busy cores they get little CPU time. As many
  * foreground threads run the operations of light queries once one of those has waited too long.
@@ -35,6 +36,9 @@ import org.jspecify.annotations.Nullable;
 public final class ThreadPoolIoExecutor implements IoExecutor, AutoCloseable {
   private static final int AGING_INTERVAL = 8;
   private static final int LONG_QUERY_LEVEL = PriorityLevels.LOWEST - 1;
+
+  /** One step of a merge takes as long as hundreds of reads, so these must not take turns. */
+  private static final int BACKGROUND_LEVEL = PriorityLevels.COUNT;
 
   private static final int LAST_LIGHT_LEVEL = PriorityLevels.FIRST_BACKGROUND - 1;
 
@@ -126,7 +130,7 @@ public final class ThreadPoolIoExecutor implements IoExecutor, AutoCloseable {
     this.threadCount = threadCount;
     diskReads = new DiskReadExecutor(threadCount);
     maxLongCount = Math.max(1, threadCount * 3 / 4);
-    for (int level = 0; level < PriorityLevels.COUNT; level++) {
+    for (int level = 0; level <= BACKGROUND_LEVEL; level++) {
       levels.add(new ArrayDeque<>());
     }
     for (int index = 0; index < threadCount; index++) {
@@ -148,7 +152,7 @@ public final class ThreadPoolIoExecutor implements IoExecutor, AutoCloseable {
 
   @Override
   public synchronized void execute(@Nullable TaskGroup group, Runnable operation) {
-    int level = group == null ? PriorityLevels.LOWEST : group.getPriority();
+    int level = group == null ? BACKGROUND_LEVEL : group.getPriority();
     if (group != null && group.isLight()) {
       level = Math.min(level, LAST_LIGHT_LEVEL);
     }
@@ -385,7 +389,7 @@ public final class ThreadPoolIoExecutor implements IoExecutor, AutoCloseable {
   @GuardedBy("this")
   private @Nullable Request chooseRequest() {
     boolean oldestFirst = startCount % AGING_INTERVAL == AGING_INTERVAL - 1;
-    int levelCount = runningLongCount < maxLongCount ? PriorityLevels.COUNT : LONG_QUERY_LEVEL;
+    int levelCount = runningLongCount < maxLongCount ? levels.size() : LONG_QUERY_LEVEL;
     Request chosen = null;
     for (int level = 0; level < levelCount; level++) {
       Request first = levels.get(level).peek();

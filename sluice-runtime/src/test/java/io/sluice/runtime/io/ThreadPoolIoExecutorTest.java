@@ -9,8 +9,11 @@ import io.sluice.runtime.scheduler.PriorityLevels;
 import io.sluice.runtime.scheduler.SteppedScheduler;
 import io.sluice.runtime.scheduler.TaskGroup;
 import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -33,6 +36,23 @@ class ThreadPoolIoExecutorTest {
             throw new IllegalStateException("expected by the test");
           });
       assertThat(hasSameThread.get(2, TimeUnit.MINUTES)).isTrue();
+    }
+  }
+
+  @Test
+  void runsOperationsOfALongQueryBeforeOlderOnesWithoutAQuery() throws InterruptedException {
+    TaskGroup longGroup = new SteppedScheduler(1, Runnable::run).createGroup("long");
+    longGroup.addCpuNanos(TimeUnit.MINUTES.toNanos(1));
+    BlockingQueue<String> starts = new LinkedBlockingQueue<>();
+    try (ThreadPoolIoExecutor executor = new ThreadPoolIoExecutor(1)) {
+      executor.execute(
+          longGroup,
+          () -> {
+            executor.execute(null, () -> starts.add("merge"));
+            executor.execute(longGroup, () -> starts.add("scan"));
+          });
+
+      assertThat(List.of(starts.take(), starts.take())).containsExactly("scan", "merge");
     }
   }
 

@@ -356,6 +356,11 @@ public final class SegmentCache {
     return resources.footers().getStore().getStallMonitor();
   }
 
+  /** Returns whether a read of a table's file has had no answer for seconds. Does not block. */
+  public boolean hasStalledRead() {
+    return resources.footers().getStore().hasStalledRead();
+  }
+
   public long getDiskBytes() {
     return resources.getDiskBytes();
   }

@@ -17,6 +17,7 @@ final class ColdReads {
   private final ReadScheduler scheduler;
 
   private final StreamGate streamGate;
+  private final LoadDeadline loadDeadline;
   private final Runnable idleListener;
 
   /** Null unless the scan lists tenants and has to read files. */
@@ -30,6 +31,7 @@ final class ColdReads {
     this.context = context;
     this.scheduler = scheduler;
     this.streamGate = new StreamGate(context.memory());
+    this.loadDeadline = new LoadDeadline(context.cache().getClock());
     this.idleListener = scheduler::releaseBuffers;
     context.memory().addIdleListener(idleListener);
   }
@@ -40,6 +42,10 @@ final class ColdReads {
 
   ReadScheduler getScheduler() {
     return scheduler;
+  }
+
+  LoadDeadline getLoadDeadline() {
+    return loadDeadline;
   }
 
   StreamGate getStreamGate() {

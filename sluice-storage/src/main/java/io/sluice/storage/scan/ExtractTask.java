@@ -15,6 +15,7 @@ import io.sluice.storage.segment.RowMask;
 import io.sluice.storage.segment.Slice;
 import io.sluice.storage.source.ColumnConstraint;
 import io.sluice.storage.source.TableLayout;
+import io.sluice.storage.store.ReadProgress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -105,6 +106,7 @@ final class ExtractTask implements ColdTask {
       streamFiles(output);
       return;
     }
+    ReadProgress.recordOperation();
     List<Slice> slices = read.decodeSlices(extract);
     grant.release(extract.length);
     grant.releaseUnusedBytes();

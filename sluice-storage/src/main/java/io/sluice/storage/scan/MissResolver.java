@@ -103,7 +103,11 @@ final class MissResolver {
       output.addTasks(tasks);
       return;
     }
-    Plan plan = readGroup(() -> miss.listsTenants() ? planTenants(miss) : planBuckets(miss));
+    Plan plan =
+        readGroup(() ->
+            tryBypassLoad(miss)
+                ? null
+                : miss.listsTenants() ? planTenants(miss) : planBuckets(miss));
     if (plan == null) {
       if (!miss.listsTenants() && group.getMissHistory().recordMiss(List.of(), columns)) {
         cache.getPreloader().requestStores(group, miss.listBuckets(), columns);
@@ -114,6 +118,18 @@ final class MissResolver {
     } else {
       output.addTasks(divideMiss(plan, miss.expandBuckets()));
     }
+  }
+
+  /** Returns whether to stream {@code miss}, because the scan has waited long enough for peers. */
+  private boolean tryBypassLoad(GroupMiss miss) {
+    LoadDeadline deadline = reads.getLoadDeadline();
+    if (!deadline.hasPassed() || !loader.usesPeers(group, LoadCause.DEMAND)) {
+      return false;
+    }
+    RowGroupIndex index =
+        group.isMergedFromSmallParts() ? group.findIndex() : group.openData().getIndex();
+    return deadline.tryChargeRows(
+        index == null ? group.getRowCount() : index.countRows(findRowGroups(miss, index)));
   }
 
   /** Adds the scan's columns to the disk fill, and returns whether that will store the rows. */
@@ -329,7 +345,8 @@ final class MissResolver {
   }
 
   private void runLoad(SegmentLoad load, LoadCause cause, GroupMiss miss, ColdTask.Output output) {
-    LoadOutcome outcome = readGroup(() -> loader.loadSegments(load, cause));
+    LoadOutcome outcome =
+        readGroup(() -> tryBypassLoad(miss) ? null : loader.loadSegments(load, cause));
     if (outcome instanceof LoadOutcome.Loaded(var segments)) {
       try {
         deliverRuns(miss.expandBuckets(), output);

@@ -56,7 +56,7 @@ final class ReadScheduler {
   private final QueryMemory memory;
   private final @Nullable StallMonitor stalls;
   private final ReadCancellation cancellation = new ReadCancellation();
-  private final ReadProgress progress = new ReadProgress();
+  private final ReadProgress progress;
   private final Consumer<QueryException> stallListener = this::handleStall;
 
   /** Completes when the scheduler is closed and no task runs any longer. */
@@ -92,12 +92,14 @@ final class ReadScheduler {
       IoExecutor ioExecutor,
       @Nullable TaskGroup taskGroup,
       QueryMemory memory,
-      @Nullable StallMonitor stalls) {
+      @Nullable StallMonitor stalls,
+      ReadProgress progress) {
     this.sink = sink;
     this.ioExecutor = ioExecutor;
     this.taskGroup = taskGroup;
     this.memory = memory;
     this.stalls = stalls;
+    this.progress = progress;
   }
 
   /** Queues {@code task} for the next {@link #startTasks}. */
@@ -378,7 +380,10 @@ final class ReadScheduler {
       if (isClosed()) {
         task.discard();
       } else if (task.isDiskRead()) {
-        task.run(this);
+        progress.runReads(() -> {
+          task.run(this);
+          return task;
+        });
       } else {
         progress.runReads(() -> {
           if (task instanceof StreamTask) {

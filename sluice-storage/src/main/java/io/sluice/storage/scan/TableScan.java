@@ -14,6 +14,7 @@ import io.sluice.storage.catalog.Split;
 import io.sluice.storage.segment.Interval;
 import io.sluice.storage.source.Manifest;
 import io.sluice.storage.source.RowGroupIndex;
+import io.sluice.storage.store.ReadProgress;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -50,6 +51,7 @@ public final class TableScan {
   private final IoExecutor ioExecutor;
   private final @Nullable TaskGroup taskGroup;
   private final QueryMemory memory;
+  private final ReadProgress queryProgress;
 
   private final boolean isDescending;
 
@@ -94,6 +96,7 @@ public final class TableScan {
    * Creates the scan of one or more {@code splits}, which one snapshot selected.
    *
    * @param isDescending whether to visit later times first
+   * @param queryProgress shares the progress of the reads of this scan
    */
   public TableScan(
       SegmentCache cache,
@@ -102,13 +105,15 @@ public final class TableScan {
       boolean isDescending,
       QueryMemory memory,
       IoExecutor ioExecutor,
-      @Nullable TaskGroup taskGroup) {
+      @Nullable TaskGroup taskGroup,
+      ReadProgress queryProgress) {
     this.cache = cache;
     this.conditions = conditions;
     this.hints = new ReadHints(conditions.getColumns().size());
     this.ioExecutor = ioExecutor;
     this.taskGroup = taskGroup;
     this.memory = memory;
+    this.queryProgress = queryProgress;
 
     this.isDescending = isDescending;
     long rowCount = 0;
@@ -142,6 +147,7 @@ public final class TableScan {
     ioExecutor = parent.ioExecutor;
     taskGroup = parent.taskGroup;
     memory = parent.memory;
+    queryProgress = parent.queryProgress;
 
     isDescending = false;
 
@@ -393,7 +399,12 @@ public final class TableScan {
     if (coldReads == null) {
       ReadScheduler scheduler =
           new ReadScheduler(
-              new RunReceiver(), ioExecutor, taskGroup, memory, cache.getStallMonitor());
+              new RunReceiver(),
+              ioExecutor,
+              taskGroup,
+              memory,
+              cache.getStallMonitor(),
+              new ReadProgress(queryProgress));
       coldReads =
           new ColdReads(
               new ScanContext(

@@ -4,12 +4,14 @@ import io.sluice.columnar.DataType;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.runtime.io.BlockingCalls;
+import io.sluice.runtime.io.ThreadPoolIoExecutor;
 import io.sluice.storage.source.FilePart;
 import io.sluice.storage.source.RowGroupIndex;
 import io.sluice.storage.source.Shard;
 import io.sluice.storage.source.TableDefinition;
 import io.sluice.storage.source.TenantBuckets;
 import io.sluice.storage.store.MemoryBudget;
+import io.sluice.storage.store.ReadProgress;
 import io.sluice.storage.store.ScopedBudget;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -41,6 +43,9 @@ public final class SliceFetcher {
 
   /** A load that something waits for continues without other workers after one such wait. */
   private static final Duration LOAD_TIMEOUT = Duration.ofSeconds(5);
+
+  /** A load that waits this long for a reply leaves its I/O thread to other operations. */
+  private static final Duration DETACH_DELAY = Duration.ofMillis(50);
 
   /** Whether a load asks other owners for their segments. */
   public enum CopyMode {
@@ -211,6 +216,9 @@ public final class SliceFetcher {
           throw new QueryException(
               SqlState.OUT_OF_MEMORY, "another worker has no memory for an extract");
         }
+        if (reply.length > 0) {
+          ReadProgress.recordOperation();
+        }
         maxReplyBytes = Math.max(maxReplyBytes, reply.length);
         windowBudget.reserveAtLeast(
             Math.min((window.size() + 1L) * maxReplyBytes, MAX_WINDOW_BYTES + 2L * maxReplyBytes));
@@ -221,6 +229,7 @@ public final class SliceFetcher {
 
   private byte[] awaitReply(CompletableFuture<Optional<byte[]>> reply) {
     BlockingCalls.checkMonitors();
+    detachIfLate(reply);
     if (priority.isRepeatable()) {
       return reply.join().orElseGet(() -> new byte[0]);
     }
@@ -231,5 +240,16 @@ public final class SliceFetcher {
       peers = ExtractSource.NONE;
     }
     return content.orElse(new byte[0]);
+  }
+
+  private static void detachIfLate(CompletableFuture<Optional<byte[]>> reply) {
+    var _ =
+        reply
+            .copy()
+            .completeOnTimeout(Optional.empty(), DETACH_DELAY.toNanos(), TimeUnit.NANOSECONDS)
+            .join();
+    if (!reply.isDone()) {
+      ThreadPoolIoExecutor.detachCurrentOperation();
+    }
   }
 }

@@ -3,6 +3,7 @@ package io.sluice.storage.source;
 import io.sluice.columnar.Column;
 import io.sluice.storage.parquet.ParquetFooter;
 import io.sluice.storage.parquet.RowGroup;
+import io.sluice.storage.store.ReadProgress;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
@@ -79,7 +80,8 @@ record BoundRanges(List<BoundRowGroup> rowGroups, boolean isRemote, long retaine
         isRemote
             ? ranges.stream().gather(Gatherers.mapConcurrent(CONCURRENT_FOOTER_READS, reader))
             : ranges.stream().map(reader);
-    List<BoundRowGroup> rowGroups = files.flatMap(List::stream).toList();
+    List<BoundRowGroup> rowGroups =
+        files.peek(_ -> ReadProgress.recordOperation()).flatMap(List::stream).toList();
     long fileBytes = BYTES_PER_FILE + (long) BYTES_PER_BINDING * binder.layout().columns().size();
     return new BoundRanges(
         rowGroups,

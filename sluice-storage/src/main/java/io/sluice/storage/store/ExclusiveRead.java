@@ -22,7 +22,8 @@ public final class ExclusiveRead {
   private static final long SLOW_READ_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** {@code end} completes with the I/O error of the read, if it has one. */
-  private record RunningRead(long startNanos, CompletableFuture<Optional<QueryException>> end) {}
+  private record RunningRead(
+      long startNanos, ReadProgress progress, CompletableFuture<Optional<QueryException>> end) {}
 
   @GuardedBy("this")
   private @Nullable RunningRead running;
@@ -30,12 +31,15 @@ public final class ExclusiveRead {
   /** Runs {@code reader} once no other is running. Calls do not nest. */
   public <T> T runRead(Supplier<T> reader) {
     BlockingCalls.checkMonitors();
-    while (tryStartRead() instanceof RunningRead other) {
+    ReadProgress progress = new ReadProgress();
+    while (tryStartRead(progress) instanceof RunningRead other) {
+      other.progress().addCurrentWaiter();
       awaitRead(other);
     }
+    progress.addCurrentWaiter();
     QueryException ioError = null;
     try {
-      return reader.get();
+      return progress.runReads(reader);
     } catch (QueryException failure) {
       ioError = failure.getSqlState() == SqlState.IO_ERROR ? failure : null;
       throw failure;
@@ -45,10 +49,10 @@ public final class ExclusiveRead {
   }
 
   /** Returns null on success, or else the read that is running. */
-  private synchronized @Nullable RunningRead tryStartRead() {
+  private synchronized @Nullable RunningRead tryStartRead(ReadProgress progress) {
     RunningRead other = running;
     if (other == null) {
-      running = new RunningRead(System.nanoTime(), new CompletableFuture<>());
+      running = new RunningRead(System.nanoTime(), progress, new CompletableFuture<>());
     }
     return other;
   }

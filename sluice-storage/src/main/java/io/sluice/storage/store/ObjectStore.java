@@ -62,6 +62,11 @@ public interface ObjectStore {
     return null;
   }
 
+  /** Returns whether a running read has had no answer for seconds. Does not block. */
+  default boolean hasStalledRead() {
+    return getStallMonitor() instanceof StallMonitor monitor && monitor.isStalled();
+  }
+
   default List<StoredObject> listObjects(String location) {
     List<StoredObject> objects = new ArrayList<>();
     visitObjects(location, (_, object, _, _, _) -> objects.add(object.get()));

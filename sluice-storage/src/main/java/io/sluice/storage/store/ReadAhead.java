@@ -147,7 +147,9 @@ public final class ReadAhead {
       window.set(index, new Request(request.range(), request.content(), request.servedCount() + 1));
     }
     try {
-      return request.content().get();
+      byte[] content = request.content().get();
+      ReadProgress.recordOperation();
+      return content;
     } catch (ExecutionException failure) {
       throw QueryException.wrapFailure(requireNonNull(failure.getCause()));
     } catch (InterruptedException failure) {

@@ -4,14 +4,24 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 
-/** Tells whether the local file operations of a scan or a load keep ending. Thread-safe. */
+/** Tells whether the reads of a query, a scan or a load keep ending. Thread-safe. */
 public final class ReadProgress {
   private static final ScopedValue<ReadProgress> CURRENT = ScopedValue.newInstance();
+
+  /** Exceeds the longest chain: a footer, a directory, a load, a scan and its query. */
+  private static final int MAX_DEPTH = 6;
 
   /** Those that wait for these reads, and so share their progress. */
   private final Set<ReadProgress> waiters = ConcurrentHashMap.newKeySet(0);
 
   private volatile boolean hasProgress;
+
+  public ReadProgress() {}
+
+  /** Creates the progress of some of the reads of {@code parent}. */
+  public ReadProgress(ReadProgress parent) {
+    waiters.add(parent);
+  }
 
   /** Runs {@code reader}, whose operations count as progress of these reads. */
   public <T> T runReads(Supplier<T> reader) {
@@ -32,14 +42,18 @@ public final class ReadProgress {
     return hadProgress;
   }
 
-  static void recordOperation() {
+  /** Records that the calling thread has received what it read from a file, a store or a peer. */
+  public static void recordOperation() {
     if (CURRENT.isBound()) {
-      CURRENT.get().recordProgress();
+      CURRENT.get().recordProgress(0);
     }
   }
 
-  private void recordProgress() {
+  /** Loads may have waited for each other at different times, so the waiters can form a cycle. */
+  private void recordProgress(int depth) {
     hasProgress = true;
-    waiters.forEach(waiter -> waiter.hasProgress = true);
+    if (depth < MAX_DEPTH) {
+      waiters.forEach(waiter -> waiter.recordProgress(depth + 1));
+    }
   }
 }

@@ -1,6 +1,5 @@
 package io.sluice.storage.store;
 
-import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.runtime.error.QueryException;
 import java.util.Collection;
 import java.util.List;
@@ -14,8 +13,8 @@ public final class RoutingObjectStore implements ObjectStore, AutoCloseable {
   private final S3Config s3Config;
   private final CredentialRegistry credentials;
 
-  @GuardedBy("this")
-  private @Nullable S3ObjectStore s3;
+  /** Written under the monitor. */
+  private volatile @Nullable S3ObjectStore s3;
 
   public RoutingObjectStore(String dataLocation, S3Config s3Config) {
     this(List.of(dataLocation), s3Config);
@@ -81,6 +80,11 @@ public final class RoutingObjectStore implements ObjectStore, AutoCloseable {
   @Override
   public StallMonitor getStallMonitor() {
     return local.getStallMonitor();
+  }
+
+  @Override
+  public boolean hasStalledRead() {
+    return local.hasStalledRead() || (s3 instanceof S3ObjectStore store && store.hasStalledRead());
   }
 
   @Override

@@ -9,6 +9,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -71,6 +72,9 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
   private final Cache<String, S3Listing> listings =
       Caffeine.newBuilder().executor(Runnable::run).expireAfterAccess(Duration.ofDays(1)).build();
   private final LongAdder totalReadBytes = new LongAdder();
+
+  /** The start of each running read, which includes its retries. */
+  private final Map<Thread, Long> readStartNanos = new ConcurrentHashMap<>();
 
   /** A location's parts. {@code root} is the scheme and the bucket, with a final slash. */
   private record Address(String root, String bucket, String key) {
@@ -191,6 +195,13 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
   }
 
   @Override
+  public boolean hasStalledRead() {
+    long nowNanos = System.nanoTime();
+    return readStartNanos.values().stream()
+        .anyMatch(startNanos -> nowNanos - startNanos >= SOCKET_TIMEOUT.toNanos());
+  }
+
+  @Override
   public boolean isRemote(String location) {
     return true;
   }
@@ -298,6 +309,7 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
             .key(address.key())
             .range("bytes=" + position + "-" + (position + length - 1))
             .ifMatch(object.isImmutable() ? null : object.version());
+    readStartNanos.put(Thread.currentThread(), System.nanoTime());
     try {
       sendRequest(
           object.location(),
@@ -322,9 +334,11 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
                       throw RetryableException.create("could not read the response body", failure);
                     }
                   }));
+      ReadProgress.recordOperation();
     } catch (SdkException | UncheckedIOException failure) {
       throw describeReadFailure(object.location(), failure);
     } finally {
+      readStartNanos.remove(Thread.currentThread());
       ReadCancellation.unregisterRequest();
     }
   }

@@ -32,10 +32,10 @@ public final class StallMonitor {
   /** The steps that hold a shared resource, each with the number of stalled ticks in its time. */
   private final Map<Runnable, Integer> holders = new ConcurrentHashMap<>();
 
-  /** Only the watching thread touches {@code tickCount}. */
+  /** Only the watching thread writes {@code tickCount}. */
   private static final class Operation {
     final String location;
-    int tickCount;
+    volatile int tickCount;
 
     Operation(String location) {
       this.location = location;
@@ -44,6 +44,12 @@ public final class StallMonitor {
 
   public StallMonitor(Duration tickInterval) {
     this.tickInterval = tickInterval;
+  }
+
+  /** Returns whether an operation that was stalled at the last tick is still running. */
+  boolean isStalled() {
+    return operations.values().stream()
+        .anyMatch(operation -> operation.tickCount >= STALL_TICK_COUNT);
   }
 
   /** Calls {@code listener} with the failure at each tick while any operation is stalled. */
@@ -104,7 +110,9 @@ public final class StallMonitor {
   private void countTick() {
     Operation stalled = null;
     for (Operation operation : operations.values()) {
-      stalled = ++operation.tickCount >= STALL_TICK_COUNT ? operation : stalled;
+      int tickCount = operation.tickCount + 1;
+      operation.tickCount = tickCount;
+      stalled = tickCount >= STALL_TICK_COUNT ? operation : stalled;
     }
     if (stalled != null) {
       QueryException failure =

@@ -82,6 +82,7 @@ public final class TestMembers {
             false,
             false,
             false,
+            false,
             state,
             heldUnits,
             0,

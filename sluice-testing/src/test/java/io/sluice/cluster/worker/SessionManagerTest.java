@@ -40,6 +40,7 @@ class SessionManagerTest {
                         0,
                         null,
                         List.of(),
+                        false,
                         false)));
     SimulatedNode host = simulation.startNode(new NodeAddress("worker", 1), 1);
     NodeRuntime runtime =

@@ -1,0 +1,66 @@
+package io.sluice.storage.cache.export;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sluice.columnar.Value;
+import io.sluice.plan.ScanPredicate;
+import io.sluice.storage.DuckDbFiles;
+import io.sluice.storage.TestWorker;
+import io.sluice.storage.catalog.TableSnapshot;
+import io.sluice.storage.segment.ExtractRequest;
+import io.sluice.storage.segment.RequestPriority;
+import io.sluice.storage.source.ColumnConstraint;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SlowPeerTest {
+  private static final int FILE_COUNT = 12;
+  private static final Duration EXTRACT_DELAY = Duration.ofSeconds(2);
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void boundsTheSumOfAScansWaitsForLoadsFromPeers(boolean listsTenant, @TempDir Path directory)
+      throws Exception {
+    // A pool of this size gives each unsorted file a group of its own.
+    TestWorker worker = new TestWorker(directory.toString(), 64 << 20);
+    TestWorker peer = new TestWorker(directory.toString(), 64 << 20);
+    try (DuckDbFiles files = new DuckDbFiles(directory)) {
+      for (int index = 0; index < FILE_COUNT; index++) {
+        files.writeFile(
+            "events/" + index + ".parquet", "SELECT i % 100 AS tenant_id FROM range(140000) t(i)");
+      }
+    }
+    TableSnapshot table =
+        worker.getStorage().openCatalog("tenant_id").getSnapshot().findTable("events");
+    worker
+        .getCache()
+        .getLoader()
+        .setPeers(
+            (request, priority) -> {
+              if (request instanceof ExtractRequest && priority == RequestPriority.DEMAND) {
+                worker.advanceTime(EXTRACT_DELAY);
+              }
+              return peer.answerRequest(request);
+            },
+            8);
+    List<ColumnConstraint> constraints =
+        listsTenant
+            ? List.of(
+                new ColumnConstraint(
+                    table.getColumns().getFirst(),
+                    ScanPredicate.Comparison.EQUAL,
+                    List.of(Value.fromLong(7))))
+            : List.of();
+
+    List<List<Value>> rows =
+        worker.readRows(table.selectSplits(constraints), table.getColumns(), constraints);
+
+    assertThat(rows).hasSize(FILE_COUNT * (listsTenant ? 1_400 : 140_000));
+    assertThat(Duration.ofNanos(worker.getNanos()))
+        .isBetween(EXTRACT_DELAY, Duration.ofSeconds(15));
+  }
+}
