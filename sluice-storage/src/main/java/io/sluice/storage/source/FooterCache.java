@@ -10,6 +10,7 @@ import io.sluice.runtime.memory.MemoryPool;
 import io.sluice.storage.parquet.ParquetFile;
 import io.sluice.storage.parquet.ParquetFooter;
 import io.sluice.storage.store.ObjectStore;
+import io.sluice.storage.store.ReadableObject;
 import io.sluice.storage.store.StoredObject;
 import io.sluice.storage.store.TransientMemory;
 import java.util.function.LongPredicate;
@@ -98,10 +99,13 @@ public final class FooterCache {
     if (footers.getIfPresent(object) instanceof Entry cached) {
       return cached.footer;
     }
-    ParquetFooter footer;
-    try (ParquetFile file = new ParquetFile(object, store.openObject(object))) {
-      footer = file.readFooter(parseMemory);
-    }
+    ReadableObject input = store.openObject(object);
+    ParquetFooter footer =
+        input.runReads(() -> {
+          try (ParquetFile file = new ParquetFile(object, input)) {
+            return file.readFooter(parseMemory);
+          }
+        });
     if (memory.tryReserve(getWeight(footer))) {
       footers.put(object, new Entry(footer));
     }

@@ -36,7 +36,7 @@ final class DirectoryReader implements Closeable {
   @Override
   public void close() throws IOException {
     if (!hasEnded) {
-      PlatformCall.closeResource(stream);
+      PlatformCall.runAction(stream::close);
     }
   }
 

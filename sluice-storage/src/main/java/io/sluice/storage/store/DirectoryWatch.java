@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -138,17 +139,28 @@ public final class DirectoryWatch implements AutoCloseable {
   /** Returns false if the root or the target of a link has changed without an event. */
   public boolean verifyLinks() {
     List<String> changedLocations = new ArrayList<>();
-    LocalListing.readStatuses(
-        linkHashes.entrySet().stream(),
-        link -> Path.of(link.getKey()),
+    BiConsumer<Map.Entry<String, Long>, @Nullable FileStatus> linkCheck =
         (link, status) -> {
           if (status == null || hashLink(status) != link.getValue()) {
             changedLocations.add(link.getKey());
           }
-        });
-    if (rootComponents != null && rootComponents.hasChanged()) {
-      changedLocations.add(root.toString());
+        };
+    boolean hasManyLinks = linkHashes.size() > LocalListing.STATUS_BATCH_SIZE;
+    if (hasManyLinks) {
+      LocalListing.readStatuses(
+          linkHashes.entrySet().stream(), link -> Path.of(link.getKey()), linkCheck);
     }
+    // The refresh of an idle table switches threads only for this call.
+    PlatformCall.runAction(() -> {
+      if (!hasManyLinks) {
+        linkHashes
+            .entrySet()
+            .forEach(link -> linkCheck.accept(link, FileStatus.readStatus(Path.of(link.getKey()))));
+      }
+      if (rootComponents != null && rootComponents.hasChanged()) {
+        changedLocations.add(root.toString());
+      }
+    });
     readEvents();
     changedLocations.removeIf(location ->
         !watchesByDirectory.containsKey(location)

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * the files of those that have not changed.
  */
 final class LocalListing {
-  private static final int STATUS_BATCH_SIZE = 256;
+  static final int STATUS_BATCH_SIZE = 256;
   private static final int CONCURRENT_STATUS_BATCHES = 4;
 
   /** Linux stamps files with a clock that lags by up to this time. */

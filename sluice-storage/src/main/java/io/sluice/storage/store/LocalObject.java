@@ -101,6 +101,12 @@ final class LocalObject implements ReadableObject {
     return PREFERRED_READ_BYTES;
   }
 
+  /** The calls of a network file system each get a thread, so that their latencies overlap. */
+  @Override
+  public <T> T runReads(Supplier<T> reader) {
+    return isOnNetwork ? reader.get() : PlatformCall.runCall(reader::get);
+  }
+
   @Override
   public void close() {
     if (isOnNetwork) {
@@ -113,7 +119,7 @@ final class LocalObject implements ReadableObject {
 
   private static void closeChannel(FileChannel channel, StoredObject object) {
     try {
-      PlatformCall.closeResource(channel);
+      PlatformCall.runAction(channel::close);
     } catch (IOException exception) {
       throw ObjectStore.createIoError(object.location(), exception);
     }

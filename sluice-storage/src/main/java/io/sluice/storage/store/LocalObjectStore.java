@@ -87,7 +87,14 @@ final class LocalObjectStore implements ObjectStore {
 
   @Override
   public StoredObject identifyContent(StoredObject listed, @Nullable StoredObject previous) {
-    try (LocalObject input = new LocalObject(listed, totalReadBytes, stalls, volume.isNetwork())) {
+    LocalObject input = new LocalObject(listed, totalReadBytes, stalls, volume.isNetwork());
+    return input.runReads(() -> readVersion(input, listed, previous));
+  }
+
+  /** Closes {@code input}. */
+  private StoredObject readVersion(
+      LocalObject input, StoredObject listed, @Nullable StoredObject previous) {
+    try (input) {
       LocalVersion opened = volume.describeStatus(input.getOpenedStatus());
       // Each new hard link moves the change time, so that may never stay as it was listed.
       if (input.getOpenedStatus().linkCount() > 1

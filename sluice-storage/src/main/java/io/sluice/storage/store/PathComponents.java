@@ -17,11 +17,15 @@ final class PathComponents {
 
   /** Reads the current status of the components of {@code path}. */
   PathComponents(Path path) {
-    addComponents(path);
+    PlatformCall.runAction(() -> addComponents(path));
   }
 
   /** Returns whether a component has been replaced or moved since its status was read. */
   boolean hasChanged() {
+    return PlatformCall.runCall(this::hasChangedComponent);
+  }
+
+  private boolean hasChangedComponent() {
     return statusesByPath.values().stream()
         .anyMatch(known ->
             !(FileStatus.readStatus(known.path()) instanceof FileStatus current)
@@ -43,7 +47,7 @@ final class PathComponents {
 
   private void addTarget(Path link) {
     try {
-      addComponents(link.resolveSibling(PlatformCall.runCall(() -> Files.readSymbolicLink(link))));
+      addComponents(link.resolveSibling(Files.readSymbolicLink(link)));
     } catch (NoSuchFileException | NotLinkException _) {
       // The link has just been replaced, which its status shows.
     } catch (IOException exception) {

@@ -1,5 +1,7 @@
 package io.sluice.storage.store;
 
+import java.util.function.Supplier;
+
 /**
  * One version of an object, open for reading. Failures are reported as {@link ObjectStore}
  * describes.
@@ -10,6 +12,11 @@ public interface ReadableObject extends AutoCloseable {
 
   /** Returns the read size that amortizes the latency of one request. */
   int getPreferredReadBytes();
+
+  /** Runs {@code reader}, which makes several calls of this object, on a thread that suits them. */
+  default <T> T runReads(Supplier<T> reader) {
+    return reader.get();
+  }
 
   @Override
   void close();
