@@ -18,6 +18,7 @@ import io.sluice.storage.scan.MorselCursor;
 import io.sluice.storage.scan.RowRun;
 import io.sluice.storage.scan.TableScan;
 import io.sluice.storage.segment.EncodedColumn;
+import io.sluice.storage.segment.FilterWorkspace;
 import io.sluice.storage.segment.RowFilter;
 import io.sluice.storage.segment.RowSelection;
 import io.sluice.storage.source.ColumnConstraint;
@@ -101,7 +102,8 @@ final class ScanOperator implements Operator {
     private final MemoryAccount memory;
     private final Batch output;
     private final List<RowFilter> filters = new ArrayList<>();
-    private final RowSelection blockRows = new RowSelection();
+    private final FilterWorkspace filterWorkspace;
+    private final RowSelection blockRows;
     private final RowSelection outputRows = new RowSelection();
     private @Nullable RowRun run;
     private int nextRow;
@@ -119,6 +121,8 @@ final class ScanOperator implements Operator {
       this.countsRows = ownScan == null;
       this.gate = ownScan != null ? new ReaderGate(1, 1) : inputs.getGate(node.scanId());
       this.memory = context.createMemoryAccount();
+      this.filterWorkspace = new FilterWorkspace(memory::reserve);
+      this.blockRows = new RowSelection(filterWorkspace);
       this.decoder = new ColumnDecoder(node.columns(), inputs.getDictionaryVersions(), memory);
 
       for (RuntimeFilter link : node.runtimeFilters()) {
@@ -213,9 +217,13 @@ final class ScanOperator implements Operator {
     /** The scan has released the run, so the pool no longer accounts for its columns. */
     private void clearRun() {
       run = null;
-
-      filters.clear();
+      clearFilters();
       decoder.releaseColumns();
+    }
+
+    private void clearFilters() {
+      filters.clear();
+      filterWorkspace.releaseFilters();
     }
 
     private void startMorsel() {
@@ -227,7 +235,7 @@ final class ScanOperator implements Operator {
         for (ValueLookup lookup : lookups) {
           lookup.startRun(run);
         }
-        filters.clear();
+        clearFilters();
         scan.getConditions().collectFilters(run, filters);
         filters.addAll(publishedFilters);
         for (SubstringFilter filter : substringFilters) {

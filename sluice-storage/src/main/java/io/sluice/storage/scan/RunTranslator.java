@@ -7,6 +7,7 @@ import io.sluice.storage.cache.group.Segment;
 import io.sluice.storage.cache.load.ColumnTranslator;
 import io.sluice.storage.segment.DictionaryDomain;
 import io.sluice.storage.segment.EncodedColumn;
+import io.sluice.storage.segment.FilterWorkspace;
 import io.sluice.storage.segment.Interval;
 import io.sluice.storage.segment.RowFilter;
 import io.sluice.storage.segment.RowSelection;
@@ -134,9 +135,10 @@ final class RunTranslator {
     }
     Interval rows = requireNonNull(run.origin).rows();
     List<RowSelection> selections = new ArrayList<>();
+    FilterWorkspace workspace = new FilterWorkspace(_ -> {});
     for (int start = rows.start(), end; start < rows.end(); start = end) {
       end = Math.min(rows.end(), (start | (EncodedColumn.BLOCK_ROW_COUNT - 1)) + 1);
-      RowSelection selection = new RowSelection();
+      RowSelection selection = new RowSelection(workspace);
       selection.resetToRange(start, end - start);
       filter.narrowSelection(selection);
       if (selection.getRowCount() > 0) {

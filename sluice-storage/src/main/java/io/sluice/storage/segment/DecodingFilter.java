@@ -11,6 +11,7 @@ import io.sluice.plan.ScanPredicate.Comparison;
 import io.sluice.storage.source.ColumnConstraint;
 import io.sluice.storage.source.Int64Range;
 import java.util.Arrays;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,9 +22,8 @@ final class DecodingFilter implements RowFilter {
   private final EncodedColumn column;
   private final ColumnConstraint constraint;
   private final DataType type;
-  private final ColumnBuffer buffer;
-  private final long @Nullable [] operandKeys;
-  private long[] doubleKeys = {};
+  private long @Nullable [] operandKeys;
+  private boolean hasStarted;
   private long searchedRowCount;
 
   /** A bit for the hash of each operand of a list, so that few other keys need a search. */
@@ -33,23 +33,17 @@ final class DecodingFilter implements RowFilter {
     this.column = column;
     this.constraint = constraint;
     this.type = constraint.getColumn().type();
-    this.buffer = new ColumnBuffer(type.getLayout());
-    FlatVector operands = constraint.getOperands();
-    this.operandKeys =
-        operands.getRowCount() > 0 && findKeys(operands) instanceof long[] keys
-            ? Arrays.copyOf(keys, operands.getRowCount())
-            : null;
   }
 
   /** Keeps the rows whose integer lies in {@code range}, skipping blocks by their bounds. */
   static RowFilter createRangeFilter(EncodedColumn column, Int64Range range) {
-    ColumnBuffer buffer = new ColumnBuffer(Layout.INT64);
     return selection -> {
       long min = column.getLowerBound(selection.getFirstRow(), selection.getLastRow());
       long max = column.getUpperBound(selection.getFirstRow(), selection.getLastRow());
       if (max < range.low() || min > range.high()) {
         selection.clear();
       } else if (min < range.low() || max > range.high() || column.mayHaveNulls()) {
+        ColumnBuffer buffer = selection.getFilterWorkspace().getBuffer(Layout.INT64);
         Int64Vector values = (Int64Vector) column.readRows(selection, buffer);
         long[] words = values.getValues();
         int[] matches = selection.getScratch();
@@ -75,18 +69,24 @@ final class DecodingFilter implements RowFilter {
 
   @Override
   public void narrowSelection(RowSelection selection) {
+    FilterWorkspace workspace = selection.getFilterWorkspace();
+    if (!hasStarted) {
+      operandKeys = copyOperandKeys(workspace);
+      hasStarted = true;
+    }
     if (excludesBounds(selection.getFirstRow(), selection.getLastRow())) {
       selection.clear();
       return;
     }
-    FlatVector values = (FlatVector) column.readRows(selection, buffer);
+    FlatVector values =
+        (FlatVector) column.readRows(selection, workspace.getBuffer(type.getLayout()));
     int rowCount = values.getRowCount();
     int[] matches = selection.getScratch();
     int nullOutcome = constraint.getComparison() == Comparison.IS_NULL ? 1 : 0;
     if (nullOutcome == 1 || constraint.getComparison() == Comparison.IS_NOT_NULL) {
       Arrays.fill(
           matches, 0, rowCount, constraint.getComparison() == Comparison.IS_NOT_NULL ? 1 : 0);
-    } else if (operandKeys != null && findKeys(values) instanceof long[] keys) {
+    } else if (operandKeys != null && findKeys(values, workspace::getKeys) instanceof long[] keys) {
       compareKeys(keys, operandKeys, rowCount, matches);
     } else if (comparesBits(constraint)) {
       FlatVector operands = constraint.getOperands();
@@ -123,7 +123,19 @@ final class DecodingFilter implements RowFilter {
         && index == Arrays.binarySearch(operandKeys, column.getUpperBound(firstRow, lastRow));
   }
 
-  private long @Nullable [] findKeys(FlatVector values) {
+  private long @Nullable [] copyOperandKeys(FilterWorkspace workspace) {
+    FlatVector operands = constraint.getOperands();
+    if (operands.getRowCount() == 0 || type.getLayout() == Layout.BYTES) {
+      return null;
+    }
+    // The keys and their hash bits.
+    workspace.reserveState(2L * Long.BYTES * operands.getRowCount());
+    return findKeys(operands, long[]::new) instanceof long[] keys
+        ? Arrays.copyOf(keys, operands.getRowCount())
+        : null;
+  }
+
+  private long @Nullable [] findKeys(FlatVector values, IntFunction<long[]> allocator) {
     if (values instanceof Int128Vector wide) {
       return type.kind() == TypeKind.DECIMAL && wide.fitsInLowWords() ? wide.getLowWords() : null;
     }
@@ -131,8 +143,7 @@ final class DecodingFilter implements RowFilter {
     if (words == null || !type.isFloatingPoint()) {
       return words;
     }
-    doubleKeys = doubleKeys.length < words.length ? new long[words.length] : doubleKeys;
-    long[] keys = doubleKeys;
+    long[] keys = allocator.apply(words.length);
     for (int row = 0, rowCount = values.getRowCount(); row < rowCount; row++) {
       keys[row] = ValueOrder.getDoubleSortKey(words[row]);
     }

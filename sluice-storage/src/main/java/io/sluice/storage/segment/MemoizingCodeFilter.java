@@ -49,13 +49,16 @@ final class MemoizingCodeFilter implements RowFilter {
         scratch[index] = test.test(scratch[index]) ? ACCEPTED : REJECTED;
       }
     } else {
+      if (outcomes.length == 0) {
+        selection.getFilterWorkspace().reserveState(codes.getMaxCode() + 1);
+        outcomes = new byte[codes.getMaxCode() + 1];
+      }
       lookUpOutcomes(scratch, rowCount);
     }
     selection.retainCodeRange(scratch, ACCEPTED, ACCEPTED);
   }
 
   private void lookUpOutcomes(int[] rowCodes, int rowCount) {
-    outcomes = outcomes.length == 0 ? new byte[codes.getMaxCode() + 1] : outcomes;
     byte[] known = outcomes;
     for (int index = 0; index < rowCount; index++) {
       int code = rowCodes[index];

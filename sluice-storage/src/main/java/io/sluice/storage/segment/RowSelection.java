@@ -2,6 +2,7 @@ package io.sluice.storage.segment;
 
 import io.sluice.columnar.RowKernels;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Some rows of a segment in ascending order: a range, or a list once a filter has narrowed it. It
@@ -19,9 +20,24 @@ public final class RowSelection {
   /** Has the rows of the list if it is valid. */
   private SelectionBitmap bitmap = new SelectionBitmap();
 
+  private @Nullable FilterWorkspace filterWorkspace;
   private boolean isRange = true;
   private int firstRow;
   private int rowCount;
+
+  /** Creates a selection whose filters, if it has any, reserve nothing. */
+  public RowSelection() {}
+
+  public RowSelection(FilterWorkspace filterWorkspace) {
+    this.filterWorkspace = filterWorkspace;
+  }
+
+  FilterWorkspace getFilterWorkspace() {
+    if (filterWorkspace == null) {
+      filterWorkspace = new FilterWorkspace(_ -> {});
+    }
+    return filterWorkspace;
+  }
 
   public void resetToRange(int firstRow, int rowCount) {
     this.isRange = true;
