@@ -2,7 +2,26 @@
 
 - **Found by.** A check of clients' records on changing Iceberg tables, with TLS, S3 and faults.
 - **Symptom.** One worker peaked at 347 MB against 340.8 MB. Runs of 0.4.0 had 328 to 339 MB.
-- **Cause.** Unknown. The heap guard and replaced I/O threads are new, and neither was measured.
-- **Fix.** Open, and not attempted.
-- **Cost.** None yet.
-- **Test.** None. `regression/operation/aot_cache_exceeds_resident_bound.py` measures the same bound, and with `CONTROL=1` does so without the class cache.
+- **Cause.** No leak was found: the JVM's own memory left no slack. After three minutes without faults, Native Memory Tracking showed these beside the heap's 128 MB.
+
+  | Part | Size |
+  |---|---|
+  | 13,500 classes with their symbols, and the JDK's archive | 88 MB |
+  | Compiled code | 30 MB, growing |
+  | The compiler's arenas | Up to 16 MB in this run |
+  | Buffers outside the heap | 13 MB. Netty's arenas grow with the cores, and the JDK keeps each thread's largest I/O buffer |
+  | Stacks of 72 threads | 8 MB |
+  | Mapped libraries, which it does not track | 29 MB |
+
+- **Fix.** A node of up to 256 MB has one Netty arena, keeps no I/O buffer above 64 kB, limits one compilation to 16 MB, and does not verify its own jars, which loaded 600 classes that never run. Four workers of one run without faults, each with other options and with 4 MB for the tracking, peaked at:
+
+  | Options | Peak |
+  |---|---|
+  | Before | 308 MB |
+  | **The buffers' limits, no verification, no relocation of the archive** | 295 MB |
+  | Also less inlining, a lower limit on compilations, and no archive | 292 MB |
+  | Only the first compiler, which does not vectorize | 280 MB |
+
+  With faults, the check's workers now peaked at 311 MB on four cores.
+- **Cost.** Such a node allocates a buffer for each larger read of a file, and a very large method keeps unoptimized code. The time was not measured.
+- **Test.** `regression/operation/aot_cache_exceeds_resident_bound.py` measures the bound with TLS and S3. Its load did not exceed it without the class cache, so only the longer check shows this fix.

@@ -1,14 +1,9 @@
-"""Open bug: after `sluice aot-cache`, a small node exceeds the bound of 1.1 times --memory plus 200 MB.
+"""Fails if this bug returns: after `sluice aot-cache`, a small node exceeds the bound of 1.1 times --memory plus 200 MB.
 
 Trigger: the installation steps of docs/deploying.md, which include `aot-cache`. One `cluster start --profile small`
-creates the same cache, for all later nodes under 2 GB. A node of 128 MB with TLS then runs ordinary queries on S3,
+creates the same cache. A node of 128 MB with TLS then runs ordinary queries on S3,
 without a fault. Other settings are the defaults.
 Expected: a peak resident size of at most 340.8 MB, which holds without the cache.
-Actual: about 357 MB, against 324 MB without the cache. After 20,000 varied statements it is 373 MB, and a worker of
-256 MB reaches 499 MB for a bound of 481.6 MB. /proc/PID/smaps shows the whole cache, 100,748 kB, as Private_Dirty.
-Cause: JvmOptions.createOptions maps the 100 MB cache for each node without ZGC, but sets -XX:ArchiveRelocationMode=0
-only for the small profile. Other nodes relocate the whole cache, which makes its pages resident and private, also
-those of classes that they never load. MemoryLayout.divideCap has no room for that.
 CONTROL=1 creates no cache.
 """
 

@@ -26,8 +26,11 @@ final class TrainingRun {
       GROUP BY 1 ORDER BY 1 LIMIT 5\
       """;
 
-  /** The jars of which all classes are loaded, because the run reads no Parquet file. */
-  private static final List<String> JAR_PREFIXES = List.of("sluice-", "parquet-", "aircompressor-");
+  /**
+   * The jars of which all classes are loaded, because the run reads no Parquet file. A node uses
+   * few classes of the libraries, and most of the cache counts toward its resident memory.
+   */
+  private static final String JAR_PREFIX = "sluice-";
 
   private TrainingRun() {}
 
@@ -41,7 +44,7 @@ final class TrainingRun {
       }
     }
     for (String jar : System.getProperty("java.class.path").split(File.pathSeparator)) {
-      if (JAR_PREFIXES.stream().anyMatch(new File(jar).getName()::startsWith)) {
+      if (new File(jar).getName().startsWith(JAR_PREFIX)) {
         try (ZipFile file = new ZipFile(jar)) {
           file.stream().map(ZipEntry::getName).forEach(TrainingRun::linkClass);
         }

@@ -64,6 +64,8 @@ public final class AotCache {
         // Method profiles do not shorten the warm-up (journal/jvm-options.md).
         "-XX:+UnlockDiagnosticVMOptions",
         "-XX:-AOTRecordTraining",
+        // A node would load every linked class at its start, and so make the whole cache resident.
+        "-XX:-AOTClassLinking",
         "io.sluice.server.cli.TrainingRun");
     Process process =
         new ProcessBuilder(command)

@@ -37,6 +37,15 @@ public final class JvmOptions {
    */
   private static final long RARELY_TRIMMED_HEAP_BYTES = 3 * ByteSize.GIBIBYTE;
 
+  /**
+   * Up to this heap size, classes and compiled code alone take most of what the resident bound
+   * leaves beside the heap (journal/bugs/small-worker-exceeds-resident-bound.md).
+   */
+  private static final long LIMITED_NATIVE_MEMORY_HEAP_BYTES = 256 * ByteSize.MEBIBYTE;
+
+  /** The resident bound of a smaller node has no room for the cached classes that it never uses. */
+  private static final long MIN_AOT_CACHE_HEAP_BYTES = 256 * ByteSize.MEBIBYTE;
+
   /** ZGC gives an object above 4 MB its own page, in multiples of 2 MB. */
   private static final HeapRegions ZGC_REGIONS =
       new HeapRegions(2 * ByteSize.MEBIBYTE, 4 * ByteSize.MEBIBYTE - 1024);
@@ -98,8 +107,16 @@ public final class JvmOptions {
               + (layout.heapBytes() < RARELY_TRIMMED_HEAP_BYTES ? 5_000 : 30_000));
     } else {
       // The cache holds compressed pointers, which ZGC does not use.
-      options.addAll(AotCache.listJvmOptions());
+      if (profile == CommonOptions.Profile.SMALL
+          || layout.heapBytes() >= MIN_AOT_CACHE_HEAP_BYTES) {
+        options.addAll(AotCache.listJvmOptions());
+      }
+      // Relocating the class archive would make all of it resident, and private to each process.
+      Collections.addAll(options, "-XX:+UnlockDiagnosticVMOptions", "-XX:ArchiveRelocationMode=0");
       addPausingCollectorOptions(options, profile, layout, threadCount);
+    }
+    if (layout.heapBytes() <= LIMITED_NATIVE_MEMORY_HEAP_BYTES) {
+      addNativeMemoryLimits(options);
     }
     if (!extraOptions.isBlank()) {
       Collections.addAll(options, extraOptions.strip().split("\\s+"));
@@ -117,9 +134,6 @@ public final class JvmOptions {
           "-Xms24m",
           "-Xmn12m",
           "-XX:ReservedCodeCacheSize=48m",
-          // Relocating the class archive would give each process a private copy of it.
-          "-XX:+UnlockDiagnosticVMOptions",
-          "-XX:ArchiveRelocationMode=0",
           "-XX:CICompilerCount=2",
           "-XX:ActiveProcessorCount=" + threadCount,
           "-XX:TrimNativeHeapInterval=5000");
@@ -155,6 +169,19 @@ public final class JvmOptions {
           "-XX:+UseTransparentHugePages",
           "-XX:TrimNativeHeapInterval=5000");
     }
+  }
+
+  private static void addNativeMemoryLimits(List<String> options) {
+    Collections.addAll(
+        options,
+        // Otherwise the buffers outside the heap grow with the machine's cores and the I/O threads.
+        "-Dio.netty.allocator.numDirectArenas=1",
+        "-Djdk.nio.maxCachedBufferSize=65536",
+        // A method whose optimization needs more keeps the code of the first compiler.
+        "-XX:CompileCommand=quiet",
+        "-XX:CompileCommand=MemLimit,*.*,16m",
+        // A node loads only its own jars. Verifying them loads classes that never run.
+        "-XX:-BytecodeVerificationRemote");
   }
 
   private static void addRegionProperties(List<String> options, HeapRegions regions) {
