@@ -95,9 +95,9 @@ public final class EvaluationContext implements CallBudget {
   /** The buffers and caches that existed at some time. */
   public record MemoryMark(int bufferCount, long cacheBytes) {}
 
-  /** Creates a context for constants, which reserves nothing. */
+  /** Creates a context for constants outside the pool, which throws 54000 unless they are small. */
   public EvaluationContext(List<Value> parameters, FormatSettings formatSettings) {
-    this(parameters, formatSettings, _ -> {}, null, () -> true);
+    this(parameters, formatSettings, new ConstantMemory(), null, () -> true);
   }
 
   /** Creates a context that passes each increase of its memory to {@code reserver}. */

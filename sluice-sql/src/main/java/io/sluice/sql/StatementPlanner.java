@@ -1,6 +1,5 @@
 package io.sluice.sql;
 
-import io.sluice.columnar.Batch;
 import io.sluice.columnar.Column;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Value;
@@ -17,6 +16,7 @@ import io.sluice.sql.binder.SignalStatement;
 import io.sluice.sql.binder.ViewBinder;
 import io.sluice.sql.binder.ViewChange;
 import io.sluice.sql.budget.PlanSize;
+import io.sluice.sql.budget.PlanningBudget;
 import io.sluice.sql.cache.DerivedColumnQuota;
 import io.sluice.sql.cache.ShapeCache;
 import io.sluice.sql.cache.StatementShape;
@@ -25,6 +25,7 @@ import io.sluice.sql.catalog.CatalogSettings;
 import io.sluice.sql.catalog.CatalogTypes;
 import io.sluice.sql.catalog.TenantRestriction;
 import io.sluice.sql.catalog.View;
+import io.sluice.sql.catalog.VirtualRowWriter;
 import io.sluice.sql.catalog.VirtualTables;
 import io.sluice.sql.catalog.VisibleCatalog;
 import io.sluice.sql.logical.BoundQuery;
@@ -189,16 +190,17 @@ public final class StatementPlanner<P> {
   }
 
   /**
-   * Returns the rows of a virtual table that describes the schema or the session. Tables of the
+   * Writes the rows of a virtual table that describes the schema or the session. Tables of the
    * cluster's state have no rows here; see {@link VirtualTables}.
    */
-  public List<Batch> listCatalogRows(String qualifiedName, PlanRequest<?> request) {
+  public void writeCatalogRows(
+      String qualifiedName, PlanRequest<?> request, VirtualRowWriter writer) {
     CatalogRows rows =
         new CatalogRows(
             createCatalog(request.session(), request.snapshot()),
             request.session(),
             Instant.EPOCH.plus(request.nowMicros(), ChronoUnit.MICROS));
-    return VirtualTables.createBatches(qualifiedName, rows.listRows(qualifiedName));
+    rows.writeRows(qualifiedName, row -> PlanningBudget.chargeMemory(writer.appendRow(row)));
   }
 
   private ShapeCache.Variant<CachedPlan<P>> compilePlan(

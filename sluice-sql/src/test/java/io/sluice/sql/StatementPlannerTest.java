@@ -13,12 +13,15 @@ import io.sluice.plan.ScanPredicate;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.sql.catalog.CatalogSettings;
+import io.sluice.sql.catalog.VirtualRowWriter;
+import io.sluice.sql.catalog.VirtualTables;
 import io.sluice.sql.session.BackendSignal;
 import io.sluice.sql.session.SessionContext;
 import io.sluice.sql.stage.Topology;
 import io.sluice.storage.catalog.MemoryCatalog;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -173,12 +176,13 @@ class StatementPlannerTest {
         .hasMessage("relation \"secrets\" does not exist");
     assertThatThrownBy(() -> planStatement("SELECT 'secrets'::regclass", bound))
         .hasMessage("relation \"secrets\" does not exist");
-    assertThat(
-            planner
-                .listCatalogRows("pg_catalog.pg_tables", createRequest("", bound))
-                .getFirst()
-                .getRowCount())
-        .isEqualTo(2);
+    List<Integer> rowCounts = new ArrayList<>();
+    VirtualRowWriter writer =
+        VirtualTables.createWriter(
+            "pg_catalog.pg_tables", batch -> rowCounts.add(batch.getRowCount()));
+    planner.writeCatalogRows("pg_catalog.pg_tables", createRequest("", bound), writer);
+    writer.flushRows();
+    assertThat(rowCounts).containsExactly(2);
   }
 
   @Test

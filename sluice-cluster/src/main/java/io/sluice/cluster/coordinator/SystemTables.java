@@ -10,17 +10,16 @@ import io.sluice.cluster.api.TenantSnapshot;
 import io.sluice.cluster.config.QueryLimits;
 import io.sluice.cluster.config.TenantPolicy;
 import io.sluice.cluster.protocol.ResultDefinition;
-import io.sluice.columnar.Batch;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.Values;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.sql.PlanRequest;
+import io.sluice.sql.catalog.VirtualRowWriter;
 import io.sluice.sql.catalog.VirtualTables;
 import io.sluice.storage.catalog.CatalogSnapshot;
 import io.sluice.storage.catalog.TableSnapshot;
 import io.sluice.storage.catalog.TableStatus;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -28,6 +27,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +38,9 @@ record SystemTables(CoordinatorContext context, ClusterInspector inspector) {
   private static final String PARTIAL_RESULTS = "system.partial_results";
   private static final String CONFIGURATION = "system.configuration";
   private static final String ACTIVITY = "pg_catalog.pg_stat_activity";
+
+  /** The tables whose rows come from all coordinators. */
+  private static final List<String> INSPECTED_TABLES = List.of(QUERIES, TENANTS, ACTIVITY);
 
   /** The state in the row that stands for a coordinator that does not answer. */
   private static final String UNKNOWN_STATE = "unknown";
@@ -55,15 +58,24 @@ record SystemTables(CoordinatorContext context, ClusterInspector inspector) {
                 collectNodeRows(nodeTable, session),
                 (tables, rows) -> {
                   tables.put(
-                      nodeTable, encodeBatches(VirtualTables.createBatches(nodeTable, rows)));
+                      nodeTable,
+                      encodeBatches(nodeTable, writer -> rows.forEach(writer::appendRow)));
                   return tables;
                 });
       }
     }
-    if (Collections.disjoint(tableNames, List.of(QUERIES, TENANTS, ACTIVITY))) {
-      // A failure is thrown, so that the planning scheduler can repeat a step that ran out of time.
-      return CompletableFuture.completedFuture(
-          encodeRows(tableNames, request, session, new ClusterReport(List.of(), List.of())));
+    // These tables grow with the schema, so they are encoded now, within the planning budget. A
+    // failure is thrown, so that the planning scheduler can repeat a step that ran out of time.
+    Map<String, List<byte[]>> tables = new HashMap<>();
+    encodeRows(
+        tableNames.stream().filter(name -> !INSPECTED_TABLES.contains(name)).toList(),
+        request,
+        session,
+        new ClusterReport(List.of(), List.of()),
+        tables);
+    List<String> inspectedNames = tableNames.stream().filter(INSPECTED_TABLES::contains).toList();
+    if (inspectedNames.isEmpty()) {
+      return CompletableFuture.completedFuture(tables);
     }
     Inspection inspection =
         new Inspection(
@@ -73,31 +85,40 @@ record SystemTables(CoordinatorContext context, ClusterInspector inspector) {
             tableNames.contains(ACTIVITY));
     return inspector
         .inspectCluster(inspection, false)
-        .thenApply(report -> encodeRows(tableNames, request, session, report));
+        .thenApply(report -> encodeRows(inspectedNames, request, session, report, tables));
   }
 
+  /** Adds the tables of {@code tableNames} to {@code tables}, which it returns. */
   private Map<String, List<byte[]>> encodeRows(
       List<String> tableNames,
       PlanRequest<CatalogSnapshot> request,
       SessionState session,
-      ClusterReport report) {
+      ClusterReport report,
+      Map<String, List<byte[]>> tables) {
     if (!report.unreachableIds().isEmpty()) {
       session.statement().reportWarning(describeMissingRows(report.unreachableIds()));
     }
-    Map<String, List<byte[]>> tables = new HashMap<>();
     for (String name : tableNames) {
       Stream<Map<String, Object>> rows = listRows(name, request, session, report);
-      List<Batch> batches =
-          rows == null
-              ? context.planner().listCatalogRows(name, request)
-              : VirtualTables.createBatches(name, rows.toList());
-      tables.put(name, encodeBatches(batches));
+      tables.put(
+          name,
+          encodeBatches(
+              name,
+              rows == null
+                  ? writer -> context.planner().writeCatalogRows(name, request, writer)
+                  : writer -> rows.forEachOrdered(writer::appendRow)));
     }
     return tables;
   }
 
-  private static List<byte[]> encodeBatches(List<Batch> batches) {
-    return batches.stream().map(ResultDefinition::encodeBatch).toList();
+  private static List<byte[]> encodeBatches(String tableName, Consumer<VirtualRowWriter> producer) {
+    List<byte[]> batches = new ArrayList<>();
+    VirtualRowWriter writer =
+        VirtualTables.createWriter(
+            tableName, batch -> batches.add(ResultDefinition.encodeBatch(batch)));
+    producer.accept(writer);
+    writer.flushRows();
+    return batches;
   }
 
   /** Returns the rows of a table to which each node contributes its own. */

@@ -11,12 +11,15 @@ import io.sluice.execution.operator.FastPath;
 import io.sluice.execution.operator.QueryContext;
 import io.sluice.expression.CompiledExpression;
 import io.sluice.expression.ConstantContext;
+import io.sluice.expression.ConstantMemory;
 import io.sluice.expression.ExpressionCompiler;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expressions;
 import io.sluice.plan.PlanNode;
 import io.sluice.plan.ScanPredicate;
 import io.sluice.plan.ScanPredicate.Comparison;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
 import io.sluice.storage.source.ColumnConstraint;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -58,20 +61,33 @@ public final class ScanConstraints {
 
   /**
    * Evaluates the operands for pruning. This runs outside the memory pool, so it omits the
-   * predicates that apply functions to long strings.
+   * predicates whose functions read or build long strings.
    */
   public List<ColumnConstraint> bindConstraints(List<Value> parameters, FormatSettings settings) {
-    List<ScanPredicate> predicates = scan.predicates();
-    if (!compiledCalls.isEmpty()
-        && (long) callNodeCount * findMaxLength(parameters) > MAX_PRUNING_BYTES) {
-      predicates =
-          predicates.stream()
-              .filter(predicate ->
-                  predicate.operands().stream().noneMatch(Expression.Call.class::isInstance))
-              .toList();
+    ConstantMemory results = new ConstantMemory();
+    Function<CompiledExpression, Value> evaluator =
+        call -> {
+          Value value = call.evaluateConstant(parameters, settings);
+          results.accept(value instanceof Value.Bytes(byte[] bytes) ? bytes.length : 0);
+          return value;
+        };
+    if (compiledCalls.isEmpty()
+        || (long) callNodeCount * findMaxLength(parameters) <= MAX_PRUNING_BYTES) {
+      try {
+        return bindOperands(scan.predicates(), parameters, evaluator);
+      } catch (QueryException e) {
+        if (e.getSqlState() != SqlState.PROGRAM_LIMIT_EXCEEDED) {
+          throw e;
+        }
+      }
     }
     return bindOperands(
-        predicates, parameters, call -> call.evaluateConstant(parameters, settings));
+        scan.predicates().stream()
+            .filter(predicate ->
+                predicate.operands().stream().noneMatch(Expression.Call.class::isInstance))
+            .toList(),
+        parameters,
+        evaluator);
   }
 
   private static int findMaxLength(List<Value> values) {

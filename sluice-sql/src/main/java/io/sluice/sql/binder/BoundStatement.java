@@ -2,6 +2,8 @@ package io.sluice.sql.binder;
 
 import io.sluice.columnar.DataType;
 import io.sluice.plan.Expression;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
 import io.sluice.sql.ast.ExpressionNode.Literal;
 import io.sluice.sql.ast.QueryNode;
 import io.sluice.sql.catalog.AttributeOrder;
@@ -25,6 +27,7 @@ public record BoundStatement(
     Supplier<List<Literal>> pinnedLiterals,
     List<DataType> placeholderTypes,
     @Nullable SignalStatement signal) {
+  private static final int MAX_TOTAL_NAME_LENGTH = 1 << 19;
 
   /**
    * Binds {@code query}.
@@ -52,6 +55,7 @@ public record BoundStatement(
             context);
     SettingChanges.checkCalls(query, relation.plan(), parameters.getSettingChangeCount());
     SelectList.checkColumnCount(relation.columns().size());
+    checkNameLength(relation.names());
     return new BoundStatement(
         new BoundQuery(
             AttributeOrder.orderAttributes(relation.plan(), relation.columns()),
@@ -63,6 +67,17 @@ public record BoundStatement(
         parameters::listPinnedLiterals,
         parameters.listPlaceholderTypes(),
         signal);
+  }
+
+  /** A star repeats a name without a copy, but each description of the result copies all names. */
+  private static void checkNameLength(List<String> names) {
+    long characterCount = names.stream().mapToLong(String::length).sum();
+    if (characterCount > MAX_TOTAL_NAME_LENGTH) {
+      throw new QueryException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "the names of the result's columns have character_count=%d, above the limit of %d"
+              .formatted(characterCount, MAX_TOTAL_NAME_LENGTH));
+    }
   }
 
   /** Converts the result columns that {@link DisplayForms} tracks to their declared types. */

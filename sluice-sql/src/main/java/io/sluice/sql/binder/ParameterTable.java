@@ -275,11 +275,14 @@ final class ParameterTable {
                   ? node
                   : parseConstant(text, untyped ? DataType.TEXT : node.type());
             });
+    Value value;
     try {
-      return ConstantEvaluator.evaluate(constant, List.of(), FormatSettings.DEFAULT);
+      value = ConstantEvaluator.evaluate(constant, List.of(), FormatSettings.DEFAULT);
     } catch (QueryException _) {
       return null;
     }
+    PlanningBudget.chargeMemory(value instanceof Value.Bytes(byte[] bytes) ? bytes.length : 0);
+    return value;
   }
 
   /**

@@ -12,13 +12,13 @@ import io.sluice.sql.parser.SqlParsing;
 import io.sluice.sql.session.SessionContext;
 import java.time.Instant;
 import java.time.ZoneId;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
@@ -45,13 +45,12 @@ public final class CatalogRows {
     this.session = session;
   }
 
-  /** Returns rows for {@link VirtualTables#createBatches}; none for objects that Sluice lacks. */
-  public List<Map<String, Object>> listRows(String qualifiedName) {
-    List<Map<String, Object>> rows = new ArrayList<>();
+  /** Passes the table's rows to {@code rows}; none for objects that Sluice lacks. */
+  public void writeRows(String qualifiedName, Consumer<Map<String, Object>> rows) {
     switch (qualifiedName.substring(qualifiedName.indexOf('.') + 1)) {
       case "pg_namespace", "schemata" ->
           schemaOids.forEach((name, oid) ->
-              rows.add(
+              rows.accept(
                   Map.of(
                       "oid",
                       oid,
@@ -62,14 +61,14 @@ public final class CatalogRows {
                       "schema_owner",
                       session.user())));
       case "pg_class", "tables" ->
-          catalog.assignOids().forEach((oid, table) -> rows.add(describeTable(oid, table)));
+          catalog.assignOids().forEach((oid, table) -> rows.accept(describeTable(oid, table)));
       case "pg_tables", "pg_stat_user_tables", "table_privileges" ->
           catalog
               .assignOids()
               .forEach((oid, table) -> {
                 if (!table.isVirtual()
                     && (!catalog.isView(table) || qualifiedName.endsWith("table_privileges"))) {
-                  rows.add(describeTable(oid, table));
+                  rows.accept(describeTable(oid, table));
                 }
               });
       case "pg_views", "views" ->
@@ -84,7 +83,7 @@ public final class CatalogRows {
                           catalog.findDefinition(table), Values.NULL),
                       "definition",
                       "view_definition");
-                  rows.add(row);
+                  rows.accept(row);
                 }
               });
       case "pg_attribute", "columns" ->
@@ -92,27 +91,27 @@ public final class CatalogRows {
               .assignOids()
               .forEach((oid, table) ->
                   IntStream.range(0, table.columns().size())
-                      .forEach(index -> rows.add(describeColumn(oid, table, index))));
+                      .forEach(index -> rows.accept(describeColumn(oid, table, index))));
       case "pg_type" -> {
         for (PostgresType type : PostgresType.values()) {
-          rows.add(describeType(type));
+          rows.accept(describeType(type));
           if (type.getArrayOid() != 0) {
-            rows.add(describeArrayType(type));
+            rows.accept(describeArrayType(type));
           }
         }
       }
       case "pg_roles", "pg_user" ->
-          rows.add(Map.of("rolname", session.user(), "usename", session.user()));
+          rows.accept(Map.of("rolname", session.user(), "usename", session.user()));
       case "pg_database", "pg_am", "pg_collation", "pg_tablespace", "character_sets" ->
-          rows.add(Map.of());
+          rows.accept(Map.of());
       case "pg_proc" ->
-          FUNCTION_OIDS.forEach((name, oid) -> rows.add(Map.of("oid", oid, "proname", name)));
+          FUNCTION_OIDS.forEach((name, oid) -> rows.accept(Map.of("oid", oid, "proname", name)));
       case "pg_cursors" ->
           session
               .statement()
               .listCursors()
               .forEach(cursor ->
-                  rows.add(
+                  rows.accept(
                       Map.of(
                           "name",
                           cursor.name(),
@@ -121,17 +120,16 @@ public final class CatalogRows {
                           "is_holdable",
                           cursor.isHoldable())));
       case "pg_get_keywords" ->
-          SqlParsing.listKeywords().forEach(word -> rows.add(Map.of("word", word)));
+          SqlParsing.listKeywords().forEach(word -> rows.accept(Map.of("word", word)));
       case "pg_settings", "pg_show_all_settings" ->
           session
               .settings()
               .forEach((key, value) ->
-                  rows.add(Map.of("name", formatSettingName(key), "setting", value)));
+                  rows.accept(Map.of("name", formatSettingName(key), "setting", value)));
       case "pg_timezone_names" ->
-          ZoneId.getAvailableZoneIds().forEach(name -> rows.add(describeZone(name)));
+          ZoneId.getAvailableZoneIds().forEach(name -> rows.accept(describeZone(name)));
       default -> {}
     }
-    return rows;
   }
 
   /** Returns the name in {@code pg_settings} of the setting with the lowercase {@code key}. */

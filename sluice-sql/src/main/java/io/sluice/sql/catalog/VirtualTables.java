@@ -2,9 +2,7 @@ package io.sluice.sql.catalog;
 
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.Column;
-import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DataType;
-import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.PostgresType;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.Values;
@@ -19,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,37 +33,11 @@ public final class VirtualTables {
   private VirtualTables() {}
 
   /**
-   * Converts rows of the table {@code qualifiedName} to batches.
-   *
-   * @param rows each maps column names to a {@link Value}, or to an object whose string form parses
-   *     as the column's type. A missing or null entry gives the column's default, usually NULL
+   * Returns a writer that passes the batches of table {@code qualifiedName} to {@code consumer}.
    */
-  public static List<Batch> createBatches(
-      String qualifiedName, List<? extends Map<String, ?>> rows) {
+  public static VirtualRowWriter createWriter(String qualifiedName, Consumer<Batch> consumer) {
     Definition definition = Objects.requireNonNull(DEFINITIONS.get(qualifiedName), qualifiedName);
-    List<Column> columns = definition.table().columns();
-    List<Batch> batches = new ArrayList<>();
-    for (int start = 0; start < rows.size(); start += Batch.MAX_ROW_COUNT) {
-      List<? extends Map<String, ?>> batchRows =
-          rows.subList(start, Math.min(start + Batch.MAX_ROW_COUNT, rows.size()));
-      ColumnVector[] vectors = new ColumnVector[columns.size()];
-      for (int index = 0; index < vectors.length; index++) {
-        Column column = columns.get(index);
-        FlatVector vector = column.type().createVector();
-        for (Map<String, ?> row : batchRows) {
-          vector.appendValue(
-              switch (row.get(column.name())) {
-                case null -> definition.defaults().get(index);
-                case Value value -> value;
-                case Object other ->
-                    TextParser.parseValue(column.type(), other.toString(), ZoneOffset.UTC);
-              });
-        }
-        vectors[index] = vector;
-      }
-      batches.add(new Batch(batchRows.size(), vectors));
-    }
-    return batches;
+    return new VirtualRowWriter(definition.table().columns(), definition.defaults(), consumer);
   }
 
   static @Nullable CatalogTable findTable(String qualifiedName) {
