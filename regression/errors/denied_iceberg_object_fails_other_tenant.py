@@ -1,4 +1,4 @@
-"""Expected failure: an Iceberg file that is denied after its footer was read fails a tenant that its bounds exclude.
+"""An Iceberg file that is denied after its footer was read fails no tenant that its bounds exclude.
 
 CONTROL=1 denies it before the cluster starts.
 """

@@ -4,9 +4,11 @@ import io.sluice.columnar.Column;
 import io.sluice.columnar.NestedType;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.storage.parquet.ParquetField;
+import io.sluice.storage.source.FileOverlay;
 import io.sluice.storage.source.FileSchema;
 import io.sluice.storage.source.NullColumnProbe;
 import io.sluice.storage.store.CatalogReads;
+import io.sluice.storage.store.ObjectStore;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -38,6 +40,12 @@ final class NullColumnResolver {
 
   private LongDecimalFinder longDecimals;
 
+  /**
+   * The files whose last probe was denied. They count as unreadable, since their types are unknown,
+   * and are probed again.
+   */
+  private IdentityHashMap<TableFile, TableFile> deniedFiles = new IdentityHashMap<>();
+
   NullColumnResolver(TableContext context) {
     this.context = context;
     this.longDecimals = new LongDecimalFinder(Set.of(), context.footers());
@@ -45,7 +53,7 @@ final class NullColumnResolver {
 
   /** Returns whether {@link #resolveFiles} would now give another result for the same files. */
   boolean pollNewResult() {
-    return longDecimals.pollNewValue();
+    return longDecimals.pollNewValue() || !deniedFiles.isEmpty();
   }
 
   /** Adds the columns of {@code state} that have a conflict, and returns whether any is new. */
@@ -137,12 +145,21 @@ final class NullColumnResolver {
     if (foldedNames.isEmpty()) {
       return files;
     }
-    files.stream().filter(file -> !resolvedFiles.containsKey(file)).toList().stream()
+    files.stream()
+        .filter(file -> !resolvedFiles.containsKey(file) || deniedFiles.containsKey(file))
+        .toList()
+        .stream()
         .gather(CatalogReads.mapReads(CONCURRENT_PROBES, file -> Map.entry(file, probeFile(file))))
         .forEach(result -> resolvedFiles.put(result.getKey(), result.getValue()));
     IdentityHashMap<TableFile, TableFile> retained = new IdentityHashMap<>(files.size());
     files.forEach(file -> retained.put(file, resolvedFiles.get(file)));
     resolvedFiles = retained;
+    deniedFiles = new IdentityHashMap<>();
+    retained.forEach((file, resolved) -> {
+      if (file instanceof TableFile.Parsed && resolved instanceof TableFile.Unreadable) {
+        deniedFiles.put(file, resolved);
+      }
+    });
     longDecimals.searchFiles(
         files.stream()
             .filter(file ->
@@ -186,7 +203,12 @@ final class NullColumnResolver {
           : new TableFile.Parsed(summary, schema.withNullFields(nullFields));
     } catch (QueryException failure) {
       TableFile.rethrowRefusal(failure);
-      if (TableFile.isTransient(failure)) {
+      if (ObjectStore.isDenial(failure)) {
+        long failureNanos =
+            TableFile.Unreadable.getFirstFailureNanos(deniedFiles.get(file), context.clock());
+        return new TableFile.Unreadable(
+            file.object(), failure, failureNanos, FileOverlay.NONE, Map.of());
+      } else if (TableFile.isTransient(failure)) {
         throw failure;
       }
       // The column keeps its type, and the queries that need it fail.

@@ -13,6 +13,7 @@ import io.sluice.storage.source.FooterCache;
 import io.sluice.storage.source.StatisticsContradiction;
 import io.sluice.storage.source.TableDefects;
 import io.sluice.storage.source.TableLayout;
+import io.sluice.storage.store.ObjectStore;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
@@ -41,6 +42,10 @@ final class TableStateBuilder {
 
   private final Set<Long> untrustedWriters = new ConcurrentSkipListSet<>();
   private int builtUntrustedWriterCount;
+
+  /** Whether the last state has a file that was denied while its defects were sought. */
+  private boolean hasDeniedFile;
+
   private IdentityHashMap<TableFile, List<FileDefect>> defectsByFile = new IdentityHashMap<>();
 
   TableStateBuilder(
@@ -88,12 +93,25 @@ final class TableStateBuilder {
         finder.equals(defectFinder) ? defectsByFile : new IdentityHashMap<>(files.size());
     List<TableFile.Parsed> readableFiles = new ArrayList<>(files.size());
     List<FileDefect> defects = new ArrayList<>();
+    hasDeniedFile = false;
     for (TableFile file : files) {
       if (file instanceof TableFile.Unreadable unreadable && columns.isEmpty()) {
         throw unreadable.failure();
       }
-      List<FileDefect> fileDefects =
-          nextDefectsByFile.computeIfAbsent(file, _ -> findDefects(finder, file));
+      List<FileDefect> fileDefects;
+      try {
+        fileDefects = nextDefectsByFile.computeIfAbsent(file, _ -> findDefects(finder, file));
+      } catch (QueryException failure) {
+        if (!ObjectStore.isDenial(failure)
+            || !(file instanceof TableFile.Parsed(CatalogFile summary, _))) {
+          throw failure;
+        }
+        hasDeniedFile = true;
+        fileDefects =
+            List.of(
+                finder.describeUnreadableFile(
+                    file.object(), summary.overlay(), summary.ranges(), failure));
+      }
       fileDefects.forEach(defects::add);
       if (file instanceof TableFile.Parsed readable
           && (fileDefects.isEmpty() || fileDefects.getFirst().getColumnName() != null)) {
@@ -151,9 +169,12 @@ final class TableStateBuilder {
     }
   }
 
-  /** Returns whether the last state uses statistics that have since been contradicted. */
+  /**
+   * Returns whether the last state uses statistics that have since been contradicted, or a denial
+   * may have ended.
+   */
   boolean isOutdated() {
-    return builtUntrustedWriterCount != untrustedWriters.size();
+    return hasDeniedFile || builtUntrustedWriterCount != untrustedWriters.size();
   }
 
   /** Builds a state whose scans fail with {@code failure}. Thread-safe. */

@@ -23,6 +23,7 @@ import io.sluice.storage.segment.SegmentKey;
 import io.sluice.storage.source.FilePart;
 import io.sluice.storage.source.RowGroupIndex;
 import io.sluice.storage.source.Shard;
+import io.sluice.storage.source.TableDefinition;
 import io.sluice.storage.store.ObjectStore;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -39,6 +40,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,6 +64,8 @@ final class MissResolver {
 
   /** A stream takes this many remote row groups at once, so that it can read ahead in them. */
   private static final int REMOTE_ROW_GROUPS_PER_BATCH = 16;
+
+  private static final int CONCURRENT_FOOTER_READS = 16;
 
   /**
    * Failures that concern only some files or values. A stream reads no row group that it does not
@@ -430,10 +434,7 @@ final class MissResolver {
         throw failure;
       }
       List<FilePart> parts = view.listParts(false);
-      List<FilePart> neededParts =
-          findRowGroups(miss, group.getTable().getDefinition().indexPartitions(parts)).stream()
-              .mapToObj(parts::get)
-              .toList();
+      List<FilePart> neededParts = listNeededParts(miss, parts);
       if (neededParts.size() == parts.size()) {
         throw failure;
       } else if (neededParts.isEmpty()) {
@@ -442,6 +443,37 @@ final class MissResolver {
       files = view.openFiles(neededParts);
     }
     return planStreams(miss, files, findRowGroups(miss, files.data().getIndex()));
+  }
+
+  /**
+   * Omits the parts that their partition values exclude, and the unreadable ones that their ranges
+   * do.
+   */
+  private List<FilePart> listNeededParts(GroupMiss miss, List<FilePart> parts) {
+    TableDefinition table = group.getTable().getDefinition();
+    BitSet needed = findRowGroups(miss, table.indexPartitions(parts));
+    BitSet outsideRanges = (BitSet) needed.clone();
+    outsideRanges.andNot(findRowGroups(miss, table.indexRanges(parts)));
+    outsideRanges.stream()
+        .boxed()
+        .gather(
+            Gatherers.mapConcurrent(
+                CONCURRENT_FOOTER_READS, index -> Map.entry(index, isReadable(parts.get(index)))))
+        .forEach(result -> needed.set(result.getKey(), result.getValue()));
+    return needed.stream().mapToObj(parts::get).toList();
+  }
+
+  private boolean isReadable(FilePart part) {
+    try {
+      var _ =
+          group.getTable().getDefinition().openParts(List.of(part), group.getResources().footers());
+      return true;
+    } catch (QueryException failure) {
+      if (!concernsOnlySomeFiles(failure)) {
+        throw failure;
+      }
+      return false;
+    }
   }
 
   private static boolean concernsOnlySomeFiles(QueryException failure) {

@@ -8,10 +8,14 @@ import io.sluice.storage.cache.group.Segment;
 import io.sluice.storage.cache.load.LoadCause;
 import io.sluice.storage.cache.load.LoadOutcome;
 import io.sluice.storage.cache.load.SegmentLoad;
+import io.sluice.storage.cache.load.SegmentWriter;
 import io.sluice.storage.segment.Interval;
 import io.sluice.storage.segment.SegmentKey;
+import java.util.ArrayDeque;
 import java.util.BitSet;
+import java.util.Deque;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Loads the columns of a segment whose records were lost after a scan had read some of it, and has
@@ -27,6 +31,12 @@ final class RepairTask implements ColdTask {
 
   /** The memory for which the next attempt waits. It doubles with each refusal. */
   private long requiredBytes;
+
+  /**
+   * Once the lost columns have not fitted together, those that have yet to be written to the disk
+   * tier one by one.
+   */
+  private @Nullable Deque<CachedColumn> unstoredColumns;
 
   RepairTask(
       ColdReads coldReads, StoredReadPlan.Read read, Interval rows, boolean loadsAllColumns) {
@@ -47,6 +57,10 @@ final class RepairTask implements ColdTask {
     grant.close();
     FileGroup group = read.miss().view().getGroup();
     List<SegmentKey> keys = List.of(read.entry().key());
+    if (unstoredColumns != null) {
+      storeNextColumn(group, unstoredColumns, output);
+      return;
+    }
     List<CachedColumn> columns = read.miss().pinner().columns();
     // All columns of a wide segment may exceed the pool.
     List<CachedColumn> lostColumns =
@@ -73,11 +87,40 @@ final class RepairTask implements ColdTask {
         }
       }
       case LoadOutcome.Deferred(var end) -> output.addTaskAfter(end, this);
-      case LoadOutcome.Refused() -> {
-        requiredBytes = 2 * requiredBytes + SegmentLoad.estimateResultBytes(List.of(load));
+      case LoadOutcome.Refused() when !loadsAllColumns && lostColumns.size() > 1 -> {
+        unstoredColumns = new ArrayDeque<>(lostColumns);
         output.addTasks(List.of(this));
       }
+      case LoadOutcome.Refused() -> retryLoad(load, output);
     }
+  }
+
+  private void storeNextColumn(FileGroup group, Deque<CachedColumn> columns, Output output) {
+    SegmentLoad load =
+        SegmentLoad.forKeys(
+            group,
+            List.of(read.entry().key()),
+            List.of(columns.getFirst()),
+            read.entry().rowCount());
+    SegmentWriter.evictSegments(load);
+    switch (cache.getLoader().loadSegments(load, LoadCause.DEMAND)) {
+      case LoadOutcome.Loaded(var segments) -> {
+        SegmentWriter.writeSegments(group, load.keys());
+        segments.forEach(Segment::releasePin);
+        columns.removeFirst();
+        requiredBytes = 0;
+        output.addTasks(
+            List.of(
+                columns.isEmpty() ? new StoredReadTask(coldReads, read, rows, List.of()) : this));
+      }
+      case LoadOutcome.Deferred(var end) -> output.addTaskAfter(end, this);
+      case LoadOutcome.Refused() -> retryLoad(load, output);
+    }
+  }
+
+  private void retryLoad(SegmentLoad load, Output output) {
+    requiredBytes = 2 * requiredBytes + SegmentLoad.estimateResultBytes(List.of(load));
+    output.addTasks(List.of(this));
   }
 
   private boolean tryDeliverRows(Output output) {

@@ -67,6 +67,9 @@ public final class DiskFill {
 
     final BitSet[] runningBuckets = createBucketSets();
 
+    /** By stage, the buckets that their last batch has given up on. */
+    final BitSet[] omittedBuckets = createBucketSets();
+
     Target(Manifest manifest) {
       this.manifest = manifest;
     }
@@ -205,7 +208,10 @@ public final class DiskFill {
     startRunners();
   }
 
-  /** Returns the share, from 0 to 1, of the work on all targets that has ended. */
+  /**
+   * Returns the share, from 0 to 1, of the work on all targets that is neither pending nor has
+   * failed.
+   */
   synchronized double computeFillShare() {
     double missingRowCount = 0;
     double rowCount = 1;
@@ -214,7 +220,9 @@ public final class DiskFill {
         double weight = (double) target.rowCount * target.listColumnIndexes(stage).cardinality();
         BitSet buckets = ownership.listUnitBuckets(target.manifest.table(), stage.isStandby());
         rowCount += weight * buckets.cardinality();
-        buckets.and(target.listUnstoredBuckets(stage));
+        BitSet missingBuckets = target.listUnstoredBuckets(stage);
+        missingBuckets.or(target.omittedBuckets[stage.ordinal()]);
+        buckets.and(missingBuckets);
         missingRowCount += weight * buckets.cardinality();
       }
     }
@@ -387,6 +395,7 @@ public final class DiskFill {
     for (Target target : window.targets()) {
       target.pendingBuckets[stageIndex].andNot(buckets);
       target.runningBuckets[stageIndex].or(buckets);
+      target.omittedBuckets[stageIndex].andNot(buckets);
     }
     return buckets;
   }
@@ -515,7 +524,8 @@ public final class DiskFill {
               new RetainedDictionaries(
                   resources.queue(), resources.timer(), getMaxDictionaryBytes()),
               importer,
-              this::pollItem);
+              this::pollItem,
+              this::recordOmission);
       var _ = steps.submitLast(priority, this);
     }
 
@@ -532,6 +542,12 @@ public final class DiskFill {
         }
       }
       return items.remove();
+    }
+
+    private void recordOmission(FillBatch.Item item) {
+      synchronized (DiskFill.this) {
+        requireNonNull(currentTarget).omittedBuckets[stage.ordinal()].or(item.buckets());
+      }
     }
 
     private void completeTarget(Target target) {

@@ -15,7 +15,6 @@ import io.sluice.storage.cache.load.SegmentLoader;
 import io.sluice.storage.cache.load.SegmentWriter;
 import io.sluice.storage.disk.DiskTier;
 import io.sluice.storage.segment.CopyPendingException;
-import io.sluice.storage.segment.SegmentKey;
 import io.sluice.storage.segment.SourceChunk;
 import io.sluice.storage.source.Manifest;
 import java.time.Duration;
@@ -23,6 +22,7 @@ import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -74,6 +74,7 @@ final class FillBatch {
   private final SegmentLoader loader;
 
   private final Supplier<@Nullable Item> items;
+  private final Consumer<Item> omissionListener;
   private final RetainedDictionaries dictionaries;
   private final Deque<SegmentLoad> loads = new ArrayDeque<>();
   private final RecordImporter importer;
@@ -82,12 +83,18 @@ final class FillBatch {
   private long minMissingBytes;
   private int stalledPlanCount;
 
-  /** Creates a batch that calls {@code items} whenever it has completed the previous item. */
+  /**
+   * Creates a batch that calls {@code items} whenever it has completed the previous item.
+   *
+   * @param omissionListener gets the current item if the batch gives up on it
+   */
   FillBatch(
       SegmentLoader loader,
       RetainedDictionaries dictionaries,
       RecordImporter importer,
-      Supplier<@Nullable Item> items) {
+      Supplier<@Nullable Item> items,
+      Consumer<Item> omissionListener) {
+    this.omissionListener = omissionListener;
     this.loader = loader;
 
     this.items = items;
@@ -144,6 +151,9 @@ final class FillBatch {
       LOGGER.warn("background load failed: {}", failure.getMessage());
     }
     if (loads.pollFirst() == null || state != SqlState.IO_ERROR) {
+      if (item != null && state != SqlState.UNDEFINED_FILE) {
+        omissionListener.accept(item);
+      }
       item = null;
     }
   }
@@ -176,6 +186,7 @@ final class FillBatch {
       if (!loads.isEmpty()) {
         LOGGER.warn(
             "the disk fill omits estimated_bytes={} whose loads keep failing", missingBytes);
+        omissionListener.accept(current);
       }
       loads.clear();
       item = null;
@@ -191,19 +202,7 @@ final class FillBatch {
       dictionaries.retainDictionaries(segments);
       segments.forEach(Segment::releaseLoadPin);
     } else if (outcome instanceof LoadOutcome.Refused) {
-      evictSegments(load);
-    }
-  }
-
-  /** A load pins its segments with all their columns, so those of earlier loads can block it. */
-  private static void evictSegments(SegmentLoad load) {
-    FileGroup group = load.group();
-    SegmentWriter.writeSegments(group, load.keys());
-    for (SegmentKey key : load.keys()) {
-      if (group.tryPinSegment(key, List.of()) instanceof Segment segment) {
-        segment.releasePin();
-        group.getResources().queue().evictItem(segment);
-      }
+      SegmentWriter.evictSegments(load);
     }
   }
 }

@@ -67,6 +67,21 @@ public final class SegmentWriter {
         });
   }
 
+  /**
+   * Writes and evicts the segments of {@code load}. It pins them with all their columns, so those
+   * of earlier loads can block it.
+   */
+  public static void evictSegments(SegmentLoad load) {
+    FileGroup group = load.group();
+    writeSegments(group, load.keys());
+    for (SegmentKey key : load.keys()) {
+      if (group.tryPinSegment(key, List.of()) instanceof Segment segment) {
+        segment.releasePin();
+        group.getResources().queue().evictItem(segment);
+      }
+    }
+  }
+
   /** Returns the action that releases the pins, if the bound has allowed any. */
   private Runnable pinWithinBound(List<Segment> segments) {
     long byteCount = segments.stream().mapToLong(Segment::getReservedBytes).sum();

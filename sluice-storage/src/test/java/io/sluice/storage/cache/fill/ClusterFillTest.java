@@ -193,6 +193,27 @@ class ClusterFillTest {
   }
 
   @Test
+  void reportsColumnsThatTheFillHasGivenUpAsMissing() throws Exception {
+    startCluster("tenant_id, event_time");
+    TestWorker worker = workers.getFirst();
+    worker.getCache().getLoader().setPeers(ExtractSource.NONE, 1);
+    worker.getCache().setOwnership(new OwnedRows(TenantBuckets.selectAllBuckets(), new BitSet()));
+    Manifest manifest = TestWorker.listManifests(table).getFirst();
+    DiskFill fill = worker.getCache().getDiskFill();
+    fill.updateTarget(manifest, BitSet.valueOf(new long[] {0b11}), 300_000);
+    MemoryAccount query = worker.getPool().createQueryMemory().createAccount();
+    query.reserve(POOL_BYTES - (1 << 20));
+    fill.startFill(manifest.key(), TenantBuckets.selectAllBuckets());
+    worker.runOperations();
+    assertThat(fill.computeFillShare()).isLessThan(0.5);
+
+    query.releaseAll();
+    fill.startFill(manifest.key(), TenantBuckets.selectAllBuckets());
+    worker.runOperations();
+    assertThat(fill.computeFillShare()).isOne();
+  }
+
+  @Test
   void continuesTheFillAfterUnexpectedFailures() throws Exception {
     startCluster("tenant_id, event_time");
     TestWorker worker = workers.getFirst();
