@@ -1,4 +1,4 @@
-"""Open bug: rows that an Iceberg delete file masks stay in the disk tier until their data file is compacted.
+"""Rows that an Iceberg delete file masks leave the disk tier, although their data file stays.
 
 All rows but one are deleted. CONTROL=1 removes their data file instead.
 """

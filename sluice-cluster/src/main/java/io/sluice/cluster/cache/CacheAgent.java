@@ -182,6 +182,7 @@ public final class CacheAgent {
       extracts.setPeers(peers);
     }
 
+    cache.announceVersions(hint.versionIdsByPart());
     Preloader preloader = cache.getPreloader();
     Arrays.stream(hint.removedKeys()).forEach(preloader::removeTarget);
     List<CompletableFuture<Void>> arrivals = new ArrayList<>();

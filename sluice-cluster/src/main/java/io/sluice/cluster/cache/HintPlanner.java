@@ -81,6 +81,7 @@ final class HintPlanner {
     return new CacheHint(
         peers.equals(previousPeers) ? null : peers,
         inventory.takeObsoleteIds(nanos),
+        inventory.takeChangedVersionIds(),
         NO_IDS,
         removedKeys.stream().mapToLong(Long::longValue).toArray(),
         targets.entrySet().stream()
@@ -99,6 +100,7 @@ final class HintPlanner {
     return new CacheHint(
         peers,
         inventory.listLiveIds(),
+        inventory.listVersionIds(),
         unknownTableIds.stream().mapToLong(Long::longValue).sorted().toArray(),
         NO_IDS,
         List.copyOf(targets.values()));

@@ -8,7 +8,9 @@ import io.sluice.storage.source.Manifest;
 import io.sluice.storage.source.ManifestCodec;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param peers null if unchanged
  * @param partIds sorted. In the complete hint, all known file parts of the catalog. In any other,
  *     those that have left it
+ * @param versionIdsByPart the parts that have delete files. Except in the complete hint, only those
+ *     whose delete files have changed
  * @param unknownTableIds sorted. In the complete hint, the {@linkplain
  *     io.sluice.storage.source.TableDefinition#getLocationId location ids} of the tables that may
  *     have further parts
@@ -25,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 public record CacheHint(
     @Nullable PeerDirectory peers,
     long[] partIds,
+    Map<Long, Long> versionIdsByPart,
     long[] unknownTableIds,
     long[] removedKeys,
     List<Target> targets) {
@@ -36,7 +41,8 @@ public record CacheHint(
   public record Target(List<Manifest> manifests, BitSet columns, boolean isArrival) {}
 
   public boolean isEmpty() {
-    return peers == null && partIds.length + removedKeys.length + targets.size() == 0;
+    return peers == null
+        && partIds.length + versionIdsByPart.size() + removedKeys.length + targets.size() == 0;
   }
 
   public boolean hasArrivals() {
@@ -50,6 +56,8 @@ public record CacheHint(
       peers.encode(output);
     }
     writeIds(output, partIds);
+    output.writeInt(versionIdsByPart.size());
+    versionIdsByPart.forEach((partId, versionId) -> output.writeLong(partId).writeLong(versionId));
     writeIds(output, unknownTableIds);
     writeIds(output, removedKeys);
     WirePrimitives.writeList(
@@ -71,6 +79,7 @@ public record CacheHint(
         new CacheHint(
             input.readBoolean() ? PeerDirectory.decode(input) : null,
             readIds(input),
+            readVersionIds(input),
             readIds(input),
             readIds(input),
             WirePrimitives.readList(
@@ -87,6 +96,14 @@ public record CacheHint(
   private static void writeIds(ByteBuf output, long[] ids) {
     output.writeInt(ids.length);
     Arrays.stream(ids).forEach(output::writeLong);
+  }
+
+  private static Map<Long, Long> readVersionIds(ByteBuf input) {
+    Map<Long, Long> versionIds = new HashMap<>();
+    for (int remaining = WirePrimitives.readCount(input); remaining > 0; remaining--) {
+      versionIds.put(input.readLong(), input.readLong());
+    }
+    return versionIds;
   }
 
   private static long[] readIds(ByteBuf input) {

@@ -26,6 +26,7 @@ import io.sluice.storage.cache.group.Ownership;
 import io.sluice.storage.cache.load.SegmentLoader;
 import io.sluice.storage.cache.merge.GroupReplacer;
 import io.sluice.storage.cache.merge.GroupTransfer;
+import io.sluice.storage.cache.merge.MaskedRowEraser;
 import io.sluice.storage.cache.merge.MergeScheduler;
 import io.sluice.storage.cache.resource.BackgroundQueue;
 import io.sluice.storage.cache.resource.CacheResources;
@@ -34,6 +35,7 @@ import io.sluice.storage.cache.resource.StateStore;
 import io.sluice.storage.cache.resource.StoredGroups;
 import io.sluice.storage.disk.DiskTier;
 import io.sluice.storage.segment.ExtractRequest;
+import io.sluice.storage.source.DeletedRows;
 import io.sluice.storage.source.FilePart;
 import io.sluice.storage.source.FooterCache;
 import io.sluice.storage.source.Manifest;
@@ -43,6 +45,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -72,6 +75,7 @@ public final class SegmentCache {
   private final DiskFill diskFill;
   private final MergeScheduler merges;
   private final GroupReplacer replacer;
+  private final MaskedRowEraser maskedRows;
   private final HeldUnits heldUnits;
   private final WarmUp warmUp;
 
@@ -122,6 +126,8 @@ public final class SegmentCache {
     this.merges =
         new MergeScheduler(
             tables, loader, preloader, replacer, eraser, resources, steps, ownership);
+    this.maskedRows =
+        new MaskedRowEraser(tables, merges, eraser, this::deleteStoredParts, resources);
     this.extractServer =
         new ExtractServer(tables, loader, preloader, diskFill, eraser, ownership, resources);
   }
@@ -254,6 +260,17 @@ public final class SegmentCache {
               }
             });
     deleteStoredParts(partIds);
+  }
+
+  /** See {@link MaskedRowEraser#announceVersions}. Does not block. */
+  public void announceVersions(Map<Long, Long> versionIdsByPart) {
+    if (!versionIdsByPart.isEmpty()) {
+      resources
+          .timer()
+          .scheduleAction(
+              0,
+              () -> maskedRows.announceVersions(versionIdsByPart, listPartIdsOfTables(_ -> true)));
+    }
   }
 
   /**
@@ -451,6 +468,16 @@ public final class SegmentCache {
     @Override
     public void divideGroup(FileGroup group) {
       replacer.divideGroup(group);
+    }
+
+    @Override
+    public void discardGroup(FileGroup group) {
+      replacer.retireGroups(List.of(group));
+    }
+
+    @Override
+    public void recordDeletes(FileGroup group, Map<Long, DeletedRows> deletesById) {
+      maskedRows.recordDeletes(group, deletesById);
     }
 
     @Override

@@ -34,6 +34,9 @@ public final class PartInventory {
   /** The time at which each retained part was removed, the earliest first. */
   private final SequencedMap<Long, Long> removalNanos = new LinkedHashMap<>();
 
+  /** By part id, the current versions of the parts that have got other delete files. */
+  private Map<Long, Long> changedVersionIds = new HashMap<>();
+
   /** Takes over {@code snapshot}. A table that has become unreadable keeps its previous parts. */
   public void updateSnapshot(CatalogSnapshot snapshot, long nanos) {
     Map<String, TableSnapshot> current = new HashMap<>();
@@ -93,6 +96,23 @@ public final class PartInventory {
     return partIds;
   }
 
+  /** Returns and forgets the versions of the parts that have got other delete files, by part id. */
+  public Map<Long, Long> takeChangedVersionIds() {
+    Map<Long, Long> versionIds = changedVersionIds;
+    changedVersionIds = new HashMap<>();
+    return versionIds;
+  }
+
+  /** Returns the versions of all parts that have delete files, by part id. */
+  public Map<Long, Long> listVersionIds() {
+    Map<Long, Long> versionIds = new HashMap<>();
+    tables.values().stream()
+        .flatMap(table -> listOwnParts(indexManifests(table), Map.of()))
+        .filter(FilePart::hasDeletes)
+        .forEach(part -> versionIds.put(part.id(), part.versionId()));
+    return versionIds;
+  }
+
   /** Returns the sorted ids of all parts that are not obsolete. */
   public long[] listLiveIds() {
     Stream<FilePart> parts =
@@ -127,6 +147,14 @@ public final class PartInventory {
       Map<Long, Manifest> previous, Map<Long, Manifest> next, long nanos) {
     listOwnParts(previous, next).forEach(part -> removalNanos.putLast(part.id(), nanos));
     listOwnParts(next, previous).forEach(part -> removalNanos.remove(part.id()));
+    Set<Long> previousVersionIds =
+        listOwnParts(previous, next)
+            .filter(FilePart::hasDeletes)
+            .map(FilePart::versionId)
+            .collect(Collectors.toSet());
+    listOwnParts(next, previous)
+        .filter(part -> part.hasDeletes() && !previousVersionIds.contains(part.versionId()))
+        .forEach(part -> changedVersionIds.put(part.id(), part.versionId()));
   }
 
   /** Returns the parts of those {@code manifests} that {@code others} lacks. */

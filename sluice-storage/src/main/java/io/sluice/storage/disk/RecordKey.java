@@ -36,7 +36,8 @@ public record RecordKey(long groupId, byte[] name) {
     DICTIONARY,
     FRAGMENT,
     STATE,
-    TABLE
+    TABLE,
+    ERASED_ROWS
   }
 
   public static RecordKey forParts(long groupId) {
@@ -46,6 +47,10 @@ public record RecordKey(long groupId, byte[] name) {
   /** Identifies the location id of the group's table, and the placement key of its shard. */
   public static RecordKey forTable(long groupId) {
     return createKey(groupId, Kind.TABLE, _ -> {});
+  }
+
+  public static RecordKey forErasedRows(long groupId) {
+    return createKey(groupId, Kind.ERASED_ROWS, _ -> {});
   }
 
   public static RecordKey forDirectory(long groupId, int bucket) {

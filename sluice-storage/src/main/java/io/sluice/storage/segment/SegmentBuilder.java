@@ -34,6 +34,7 @@ public final class SegmentBuilder implements AutoCloseable {
 
   private final RowSource source;
   private final int sourceRowCount;
+  private final ErasedRows erasedRows;
   private final TableLayout layout;
   private final IoExecutor executor;
   private final MemoryBudget budget;
@@ -55,12 +56,14 @@ public final class SegmentBuilder implements AutoCloseable {
   public SegmentBuilder(
       TableLayout layout,
       int sourceRowCount,
+      ErasedRows erasedRows,
       RowSource source,
       IoExecutor executor,
       MemoryBudget budget) {
     this.executor = executor;
     this.source = source;
     this.sourceRowCount = sourceRowCount;
+    this.erasedRows = erasedRows;
     this.layout = layout;
     this.budget = budget;
     this.placementBudget = new ScratchBudget(budget);
@@ -75,7 +78,7 @@ public final class SegmentBuilder implements AutoCloseable {
   /** Counts the rows of each tenant that the source supplies, in the order of first occurrence. */
   public Map<SegmentKey, Integer> countTenants() {
     TenantCounter counter = new TenantCounter(layout, budget);
-    source.readTenants(null, counter, budget);
+    source.readTenants(null, erasedRows.filterRows(counter), budget);
     FlatVector tenants = counter.getCoder().getTenants();
     budget.reserve((long) BYTES_PER_COUNTED_TENANT * tenants.getRowCount());
     Map<SegmentKey, Integer> rowCounts = new LinkedHashMap<>();
@@ -101,10 +104,10 @@ public final class SegmentBuilder implements AutoCloseable {
       int[] offsets = new int[keys.size() + 1];
       int[] rows;
       if (keys.getFirst() instanceof SegmentKey.Whole) {
-        offsets[1] = sourceRowCount;
+        offsets[1] = sourceRowCount - erasedRows.getRowCount();
         scratch.reserve((long) Integer.BYTES * offsets[1]);
         rows = new int[offsets[1]];
-        RowPlacement.fillAscending(rows, 0, 0, rows.length);
+        erasedRows.listRemainingRows(sourceRowCount, rows);
       } else {
         rows =
             groupAndSortRows(
@@ -264,7 +267,7 @@ public final class SegmentBuilder implements AutoCloseable {
         new RowCollector(
             layout, tenant -> findSlot(new SegmentKey.Tenant(tenant), slots, locator), scratch);
     collector.allocateRows(expectedRowCount, scratch);
-    source.readTenants(keys, collector, scratch);
+    source.readTenants(keys, erasedRows.filterRows(collector), scratch);
     return collector;
   }
 

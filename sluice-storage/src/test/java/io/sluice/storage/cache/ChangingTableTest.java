@@ -256,7 +256,7 @@ class ChangingTableTest {
         parts.stream().map(part -> new FileGroup(table, List.of(part), 0)).toList();
 
     assertThat(
-            new GroupMerge(arrivals, worker.getCache().getLoader())
+            new GroupMerge(arrivals, Map.of(), worker.getCache().getLoader())
                 .getMergedGroup()
                 .isSelfContained())
         .isTrue();

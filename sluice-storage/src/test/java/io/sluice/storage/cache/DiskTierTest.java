@@ -11,6 +11,7 @@ import io.sluice.storage.cache.resource.StoredGroups;
 import io.sluice.storage.catalog.TableSnapshot;
 import io.sluice.storage.disk.DiskTier;
 import io.sluice.storage.disk.RecordKey;
+import io.sluice.storage.segment.ErasedRows;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
@@ -198,11 +199,17 @@ class DiskTierTest {
     assertThat(groupIds).hasSize((int) (POOL_BYTES / 64 / Long.BYTES / partCount));
     assertThat(group.findDiskTier().listGroupIds()).isEqualTo(groupIds);
     assertThat(
-            groups.tryAddGroup(group.getId(), group.getTable().getDefinition(), group.getParts()))
+            groups.tryAddGroup(
+                group.getId(),
+                group.getTable().getDefinition(),
+                new StoredGroups.Content(group.getParts(), ErasedRows.NONE)))
         .isFalse();
     group.findDiskTier().deleteGroups(groupIds::contains);
     assertThat(
-            groups.tryAddGroup(group.getId(), group.getTable().getDefinition(), group.getParts()))
+            groups.tryAddGroup(
+                group.getId(),
+                group.getTable().getDefinition(),
+                new StoredGroups.Content(group.getParts(), ErasedRows.NONE)))
         .isTrue();
     assertThat(groups.findGroups(_ -> true)).containsExactly(group.getId());
   }

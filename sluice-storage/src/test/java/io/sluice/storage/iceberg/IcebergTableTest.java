@@ -11,8 +11,12 @@ import io.sluice.runtime.error.SqlState;
 import io.sluice.storage.CatalogFixture;
 import io.sluice.storage.StorageConfig;
 import io.sluice.storage.TestWorker;
+import io.sluice.storage.catalog.PartInventory;
 import io.sluice.storage.catalog.RefreshingCatalog;
 import io.sluice.storage.catalog.TableSnapshot;
+import io.sluice.storage.segment.BucketDirectory;
+import io.sluice.storage.segment.SourceChunk;
+import io.sluice.storage.source.TenantBuckets;
 import io.sluice.storage.store.RoutingObjectStore;
 import io.sluice.storage.store.StoredObject;
 import io.sluice.storage.store.TransientMemory;
@@ -285,6 +289,106 @@ class IcebergTableTest extends CatalogFixture {
         .commit();
     assertRows(catalog, "SELECT tenant_id, 'none' AS name FROM (" + ROWS + ")");
     worker.getStorage().close();
+  }
+
+  /** The groups have tenants or none, and are small or stored. Tenant 7 shares a remainder. */
+  @ParameterizedTest
+  @CsvSource({"tenant_id, 12000", "tenant_id, 150000", "absent, 12000", "absent, 150000"})
+  void erasesMaskedRowsAndStillServesOtherSnapshots(String tenantColumn, int rowCount)
+      throws Exception {
+    createTable(2, PartitionSpec.unpartitioned());
+    String rows =
+        "SELECT i::INTEGER AS id, if(i < 100, 7, i %% 7)::INTEGER AS tenant_id, 'n' || i %% 5 AS name FROM range(%d) t(i)"
+            .formatted(rowCount);
+    appendFile("a", rows, "", FIELD_IDS);
+    long firstSnapshotId = table.currentSnapshot().snapshotId();
+    RefreshingCatalog catalog =
+        new TestWorker(directory.toString(), 1 << 28).getStorage().openCatalog(tenantColumn);
+    StorageConfig config =
+        TestWorker.configureDisk(directory.toString(), directory.resolve("_cache"), 1 << 27);
+    worker = new TestWorker(config, 1 << 27);
+    assertRows(catalog, rows);
+    TableSnapshot oldSnapshot = catalog.getSnapshot().findTable("t");
+    worker.runOperations();
+
+    Path keys =
+        files.writeFile("t/data/keys.parquet", "SELECT 'n2' AS name", "FIELD_IDS {name: 3}");
+    table.newRowDelta().addDeletes(describeDeletes(keys).ofEqualityDeletes(3).build()).commit();
+    deleteTenant(1);
+    String remainingRows = "FROM (%s) WHERE name <> 'n2' AND tenant_id <> 1".formatted(rows);
+    assertRows(catalog, remainingRows);
+    worker.runOperations();
+    int remainingCount = worker.readTable(catalog.getSnapshot().findTable("t")).size();
+    assertThat(countCachedRows()).isEqualTo(remainingCount);
+    long readBytes = worker.getCache().getReadBytes();
+    assertRows(catalog, remainingRows);
+    assertThat(worker.getCache().getReadBytes()).isEqualTo(readBytes);
+
+    assertThat(worker.readTable(oldSnapshot)).hasSize(rowCount);
+    assertThat(countCachedRows()).isEqualTo(remainingCount);
+
+    worker.getStorage().close();
+    worker = new TestWorker(config, 1 << 27);
+    assertRows(catalog, remainingRows);
+    worker.runOperations();
+    assertThat(countCachedRows()).isEqualTo(remainingCount);
+    assertThat(worker.getCache().getDiskReadBytes() > 0)
+        .isEqualTo(rowCount > SourceChunk.MAX_ROW_COUNT);
+
+    table.manageSnapshots().rollbackTo(firstSnapshotId).commit();
+    for (int scan = 0; scan < 3; scan++) {
+      assertRows(catalog, rows);
+      worker.advanceTime(PartInventory.RETENTION_TIME);
+    }
+    assertThat(countCachedRows()).isEqualTo(rowCount);
+    worker.getStorage().close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"tenant_id", "absent"})
+  void erasesAllRowsOfFile(String tenantColumn) throws Exception {
+    createTable(2, PartitionSpec.unpartitioned());
+    String rows = ROWS.replace("i % 7", "1");
+    appendFile("a", rows, "", FIELD_IDS);
+    RefreshingCatalog catalog = worker.getStorage().openCatalog(tenantColumn);
+    assertRows(catalog, rows);
+    deleteTenant(1);
+    for (int scan = 0; scan < 2; scan++) {
+      assertRows(catalog, rows + " WHERE false");
+      worker.runOperations();
+    }
+    assertThat(countCachedRows()).isZero();
+  }
+
+  @Test
+  void deletesCachedPartWhoseAnnouncedDeletesNoScanReads() throws Exception {
+    createTable(2, PartitionSpec.unpartitioned());
+    appendFile("a", ROWS, "", FIELD_IDS);
+    RefreshingCatalog catalog = openCatalog();
+    PartInventory inventory = new PartInventory();
+    for (int tenant = 0; tenant < 2; tenant++) {
+      assertRows(catalog, "FROM (%s) WHERE tenant_id >= %d".formatted(ROWS, tenant));
+      inventory.updateSnapshot(catalog.getSnapshot(), 0);
+      worker.getCache().announceVersions(inventory.takeChangedVersionIds());
+      worker.runOperations();
+      assertThat(countCachedRows()).isPositive();
+      deleteTenant(tenant);
+    }
+    catalog.refreshSnapshot();
+    inventory.updateSnapshot(catalog.getSnapshot(), 0);
+    worker.getCache().announceVersions(inventory.takeChangedVersionIds());
+    worker.runOperations();
+    assertThat(worker.getCache().countGroups()).isZero();
+  }
+
+  private int countCachedRows() {
+    return worker
+        .getCache()
+        .streamTables()
+        .flatMap(cached -> cached.listGroups().stream())
+        .flatMap(group -> group.listEntries(TenantBuckets.selectAllBuckets()).stream())
+        .mapToInt(BucketDirectory.Entry::rowCount)
+        .sum();
   }
 
   @Test

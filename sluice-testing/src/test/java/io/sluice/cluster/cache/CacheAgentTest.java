@@ -28,6 +28,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -123,7 +124,7 @@ class CacheAgentTest {
     long[] unknownTableIds = {TABLE.getLocationId() + (isOwnTableUnknown ? 0 : 1)};
     sendCompleteHint(
         firstCoordinator,
-        new CacheHint(null, new long[0], unknownTableIds, new long[0], List.of()));
+        new CacheHint(null, new long[0], Map.of(), unknownTableIds, new long[0], List.of()));
 
     simulation.runFor(SWEEP_TIMEOUT);
 
@@ -156,7 +157,7 @@ class CacheAgentTest {
 
     sendCompleteHint(
         firstCoordinator,
-        new CacheHint(null, new long[0], new long[0], new long[0], List.of(target)));
+        new CacheHint(null, new long[0], Map.of(), new long[0], new long[0], List.of(target)));
     sendTargets(secondCoordinator, false);
 
     assertThat(firstReports).isEmpty();
@@ -198,7 +199,7 @@ class CacheAgentTest {
             ? List.of(new CacheHint.Target(List.of(manifest), HOT_COLUMNS, false))
             : List.of();
     sendCompleteHint(
-        coordinator, new CacheHint(null, new long[0], new long[0], new long[0], targets));
+        coordinator, new CacheHint(null, new long[0], Map.of(), new long[0], new long[0], targets));
   }
 
   /** Gives a new part a file group, and returns its id. */
@@ -213,7 +214,8 @@ class CacheAgentTest {
 
   private void sendLivePart(Transport coordinator, long partId) {
     sendCompleteHint(
-        coordinator, new CacheHint(null, new long[] {partId}, new long[0], new long[0], List.of()));
+        coordinator,
+        new CacheHint(null, new long[] {partId}, Map.of(), new long[0], new long[0], List.of()));
   }
 
   private void sendCompleteHint(Transport coordinator, CacheHint hint) {

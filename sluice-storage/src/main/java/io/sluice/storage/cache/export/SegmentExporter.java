@@ -67,7 +67,8 @@ final class SegmentExporter {
     int firstRow = 0;
     for (long partId : request.partIds()) {
       FileGroup group = table.findGroup(partId);
-      if (group == null) {
+      // The receiver's group may have the erased rows.
+      if (group == null || !group.getErasedRows().isEmpty()) {
         return null;
       } else if (!firstRowsByGroup.containsKey(group)) {
         group.getParts().forEach(part -> rowCountsByPart.put(part.id(), part.rowCount()));

@@ -4,6 +4,8 @@ import io.sluice.columnar.Batch;
 import io.sluice.columnar.Column;
 import io.sluice.storage.cache.dictionary.DictionarySet;
 import io.sluice.storage.cache.resource.CacheResources;
+import io.sluice.storage.cache.resource.StoredGroups;
+import io.sluice.storage.segment.ErasedRows;
 import io.sluice.storage.source.DeletedRows;
 import io.sluice.storage.source.FilePart;
 import io.sluice.storage.source.Manifest;
@@ -41,7 +43,8 @@ import org.roaringbitmap.RoaringBitmap;
  *
  * <p>Each known part is assigned to one group. A manifest view takes each part of its manifest from
  * that group and masks the group's other parts, so it is correct whatever merges and evictions run
- * meanwhile. Parts without a group form a new one. Eviction takes no lock of this class.
+ * meanwhile. Parts without a group form a new one, without their deleted rows. No view has a group
+ * that lacks any of its rows. Eviction takes no lock of this class.
  */
 public final class CachedTable {
   /** Coordinators may be at different snapshots, and one more is being loaded. */
@@ -156,7 +159,7 @@ public final class CachedTable {
     Map<Long, DeletedRows> deletes = new HashMap<>();
     return partDeletes.collectKnown(manifest.parts(), deletes).isEmpty()
             && listTransferableGroups(manifest.parts()).isEmpty()
-        ? createManifestView(manifest, deletes)
+        ? createManifestView(manifest, deletes, Map.of())
         : null;
   }
 
@@ -232,11 +235,20 @@ public final class CachedTable {
       Map<Long, DeletedRows> deletes,
       List<PartDeletes.CompletedRead> reads) {
     reads.forEach(read -> deletes.put(read.result().part().id(), read.result()));
+    Map<Long, ErasedRows> storedErasedRows =
+        resources
+            .storedGroups()
+            .readErasedRows(
+                manifests.stream()
+                    .flatMap(manifest -> manifest.parts().stream())
+                    .filter(part -> !groupsByPart.containsKey(part.id()))
+                    .toList());
     List<ManifestView> opened =
         manifests.stream()
             .map(manifest ->
                 Objects.requireNonNullElseGet(
-                    findKnownManifestView(manifest), () -> createManifestView(manifest, deletes)))
+                    findKnownManifestView(manifest),
+                    () -> createManifestView(manifest, deletes, storedErasedRows)))
             .toList();
     for (PartDeletes.CompletedRead read : reads) {
       FileGroup group = groupsByPart.get(read.result().part().id());
@@ -394,6 +406,14 @@ public final class CachedTable {
     return findGroups(parts.stream().filter(this::isObsolete).toList());
   }
 
+  /**
+   * Returns whether a part has a group, but the deletes of its version {@code versionId} are not
+   * known.
+   */
+  public boolean lacksDeletes(long partId, long versionId) {
+    return groupsByPart.containsKey(partId) && !partDeletes.hasVersion(partId, versionId);
+  }
+
   public @Nullable FileGroup findGroup(long partId) {
     return groupsByPart.get(partId);
   }
@@ -428,12 +448,18 @@ public final class CachedTable {
         group.getParts().stream()
             .filter(part -> groupsByPart.get(part.id()) == group && !isObsolete(part))
             .toList();
+    Map<Long, RoaringBitmap> erasedRows = new HashMap<>();
+    for (int index = 0; index < group.getParts().size(); index++) {
+      erasedRows.put(group.getParts().get(index).id(), group.listErasedRows(index));
+    }
     recordLoss(group);
     group.markRetired();
     removeOutdatedManifestViews();
     return parts.stream()
         .gather(Gatherers.windowFixed(Math.ceilDiv(group.getParts().size(), count)))
-        .map(window -> createGroup(window, group.getManifestKey(), true))
+        .map(window ->
+            createGroup(
+                window, ErasedRows.uniteParts(window, erasedRows), group.getManifestKey(), true))
         .toList();
   }
 
@@ -475,15 +501,22 @@ public final class CachedTable {
         .toList();
   }
 
-  private ManifestView createManifestView(Manifest manifest, Map<Long, DeletedRows> deletes) {
+  private ManifestView createManifestView(
+      Manifest manifest, Map<Long, DeletedRows> deletes, Map<Long, ErasedRows> storedErasedRows) {
     List<GroupView> views = new ArrayList<>();
-    assignParts(manifest)
+    assignParts(manifest, deletes, storedErasedRows)
         .forEach((group, parts) -> {
           LongPredicate partIds =
               parts.size() == group.getParts().size()
                   ? _ -> true
                   : parts.stream().map(FilePart::id).collect(Collectors.toSet())::contains;
-          views.add(new GroupView(group, manifest, partIds, deletes));
+          GroupView view = new GroupView(group, manifest, partIds, deletes);
+          if (!group.getErasedRows().isSubsetOf(view.getExcludedRows())) {
+            view = new GroupView(bypassGroup(group, parts), manifest, _ -> true, deletes);
+          } else if (!deletes.isEmpty()) {
+            getMaintenance().recordDeletes(group, deletes);
+          }
+          views.add(view);
         });
     ManifestView manifestView = new ManifestView(manifest, views);
     if (manifestView.isCurrent()) {
@@ -501,7 +534,23 @@ public final class CachedTable {
     return manifestView;
   }
 
-  private synchronized Map<FileGroup, List<FilePart>> assignParts(Manifest manifest) {
+  /**
+   * Returns an evicted group, which scans stream, for those {@code parts} of {@code group} that a
+   * manifest needs with erased rows. If that lasts, they get a new group.
+   */
+  private FileGroup bypassGroup(FileGroup group, List<FilePart> parts) {
+    if (group.recordConflict()) {
+      group.markRetired();
+      getMaintenance().discardGroup(group);
+    }
+    FileGroup streamed = new FileGroup(this, parts, group.getManifestKey());
+    streamed.releasePin();
+    resources.queue().evictItem(streamed);
+    return streamed;
+  }
+
+  private synchronized Map<FileGroup, List<FilePart>> assignParts(
+      Manifest manifest, Map<Long, DeletedRows> deletes, Map<Long, ErasedRows> storedErasedRows) {
     Map<FileGroup, List<FilePart>> partsByGroup = new LinkedHashMap<>();
     List<FilePart> newParts = new ArrayList<>();
     for (FilePart part : manifest.parts()) {
@@ -509,18 +558,28 @@ public final class CachedTable {
       (group == null ? newParts : partsByGroup.computeIfAbsent(group, _ -> new ArrayList<>()))
           .add(part);
     }
-    List<List<FilePart>> partLists = resources.storedGroups().extractGroups(newParts);
-    partLists.addAll(
+    List<StoredGroups.Content> contents =
+        resources.storedGroups().extractGroups(newParts, storedErasedRows);
+    Map<Long, RoaringBitmap> deletedRows =
+        newParts.stream()
+            .flatMap(part -> Stream.ofNullable(deletes.get(part.id())))
+            .collect(Collectors.toMap(each -> each.part().id(), DeletedRows::rows));
+    for (List<FilePart> parts :
         CachePolicy.divideNewParts(
-            newParts, manifest, !isLosingLargeFiles(), resources.queue().getCapacityBytes()));
-    for (List<FilePart> parts : partLists) {
-      partsByGroup.put(createGroup(parts, manifest.key(), partLists.size() > 1), parts);
+            newParts, manifest, !isLosingLargeFiles(), resources.queue().getCapacityBytes())) {
+      contents.add(new StoredGroups.Content(parts, ErasedRows.uniteParts(parts, deletedRows)));
+    }
+    for (StoredGroups.Content content : contents) {
+      partsByGroup.put(
+          createGroup(content.parts(), content.erasedRows(), manifest.key(), contents.size() > 1),
+          content.parts());
     }
     return partsByGroup;
   }
 
-  private FileGroup createGroup(List<FilePart> parts, long manifestKey, boolean isDivided) {
-    FileGroup group = new FileGroup(this, parts, manifestKey);
+  private FileGroup createGroup(
+      List<FilePart> parts, ErasedRows erasedRows, long manifestKey, boolean isDivided) {
+    FileGroup group = new FileGroup(this, parts, erasedRows, manifestKey);
     group.isDivided = isDivided;
     if (group.tryAdmit()) {
       parts.forEach(part -> groupsByPart.put(part.id(), group));

@@ -7,9 +7,11 @@ import io.sluice.columnar.VectorHasher;
 import io.sluice.storage.cache.resource.CacheItem;
 import io.sluice.storage.cache.resource.CacheResources;
 import io.sluice.storage.cache.resource.LoadBudget;
+import io.sluice.storage.catalog.PartInventory;
 import io.sluice.storage.disk.DiskTier;
 import io.sluice.storage.disk.RecordKey;
 import io.sluice.storage.segment.BucketDirectory;
+import io.sluice.storage.segment.ErasedRows;
 import io.sluice.storage.segment.SegmentKey;
 import io.sluice.storage.segment.SegmentMerger;
 import io.sluice.storage.segment.SliceFetcher;
@@ -38,11 +40,13 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * File parts whose rows a worker caches together, with one segment for each tenant. Grouping is
  * local to the worker, and a group's parts never change: a merge makes a new group and retires its
- * inputs. The stored rows are numbered from 0 in the order of the parts. Thread-safe.
+ * inputs. The stored rows are numbered from 0 in the order of the parts. Its {@link ErasedRows}
+ * never change either, and are part of its id. Thread-safe.
  *
  * <p>Each segment pins its group. A group that has been evicted can still be streamed.
  */
@@ -71,9 +75,13 @@ public final class FileGroup extends CacheItem {
   /** A younger group that comes from no merge has probably not been loaded yet. */
   private static final long MAX_COLD_AGE_NANOS = TimeUnit.SECONDS.toNanos(30);
 
+  /** Conflicts with a longer gap are unrelated; see {@link #recordConflict}. */
+  private static final long CONFLICT_GAP_NANOS = TimeUnit.MINUTES.toNanos(5);
+
   private final CachedTable table;
   private final List<FilePart> parts;
   private final PartIds partIds;
+  private final ErasedRows erasedRows;
   private final int[] firstRows;
   private final long id;
   private final long manifestKey;
@@ -113,7 +121,7 @@ public final class FileGroup extends CacheItem {
   /** Whether the group has got its segments from other groups. */
   public volatile boolean isMerged;
 
-  /** Whether a part has left the table. */
+  /** Whether a part, or a deleted row of one, has to leave the worker. */
   public volatile boolean hasLostParts;
 
   /** Whether decoding a chunk has taken too much memory. */
@@ -137,6 +145,12 @@ public final class FileGroup extends CacheItem {
 
   private volatile boolean isRetired;
 
+  @GuardedBy("this")
+  private long firstConflictNanos;
+
+  @GuardedBy("this")
+  private long lastConflictNanos;
+
   // What loads have covered. Eviction does not reduce these.
   @GuardedBy("this")
   private final BitSet loadedBuckets = new BitSet();
@@ -150,17 +164,35 @@ public final class FileGroup extends CacheItem {
    * @param manifestKey that of the manifest in which the parts were first seen
    */
   public FileGroup(CachedTable table, List<FilePart> parts, long manifestKey) {
-    this(table, parts, manifestKey, false);
+    this(table, parts, ErasedRows.NONE, manifestKey, false);
+  }
+
+  /** Creates such a group without {@code erasedRows}. */
+  FileGroup(CachedTable table, List<FilePart> parts, ErasedRows erasedRows, long manifestKey) {
+    this(table, parts, erasedRows, manifestKey, false);
   }
 
   /** Creates such a group for the rows of {@code sources}. */
   public FileGroup(
-      CachedTable table, List<FilePart> parts, long manifestKey, List<FileGroup> sources) {
-    this(table, parts, manifestKey, sources.stream().allMatch(FileGroup::isSelfContained));
+      CachedTable table,
+      List<FilePart> parts,
+      ErasedRows erasedRows,
+      long manifestKey,
+      List<FileGroup> sources) {
+    this(
+        table,
+        parts,
+        erasedRows,
+        manifestKey,
+        sources.stream().allMatch(FileGroup::isSelfContained));
   }
 
   private FileGroup(
-      CachedTable table, List<FilePart> parts, long manifestKey, boolean hasSelfContainedSources) {
+      CachedTable table,
+      List<FilePart> parts,
+      ErasedRows erasedRows,
+      long manifestKey,
+      boolean hasSelfContainedSources) {
     long poolBytes = table.getResources().queue().getCapacityBytes();
     this.maxSmallRowCount =
         (int)
@@ -172,19 +204,25 @@ public final class FileGroup extends CacheItem {
     this.parts = parts;
     this.partIds = new PartIds(parts.stream());
     this.creationNanos = table.getResources().clock().getNanos();
+    this.lastConflictNanos = creationNanos - CONFLICT_GAP_NANOS;
     this.vanishedEndNanos = new AtomicLong(creationNanos);
+    this.erasedRows = erasedRows;
     this.id =
-        VectorHasher.hashWords(table.getDefinition().getRowOrderId(), FilePart.hashIds(parts));
+        erasedRows.extendHash(
+            VectorHasher.hashWords(table.getDefinition().getRowOrderId(), FilePart.hashIds(parts)));
     this.manifestKey = manifestKey;
     this.firstRows = new int[parts.size() + 1];
     for (int index = 0; index < parts.size(); index++) {
       firstRows[index + 1] = Math.addExact(firstRows[index], parts.get(index).rowCount());
     }
     if (!hasTenants()) {
+      int rowCount = getRowCount() - erasedRows.getRowCount();
       directories.set(
           0,
-          new BucketDirectory(
-              List.of(new BucketDirectory.Entry(new SegmentKey.Whole(), getRowCount()))));
+          rowCount == 0
+              ? BucketDirectory.EMPTY
+              : new BucketDirectory(
+                  List.of(new BucketDirectory.Entry(new SegmentKey.Whole(), rowCount))));
     }
     if (!isSmall()) {
       table.recordLargeGroup();
@@ -369,6 +407,33 @@ public final class FileGroup extends CacheItem {
     return parts;
   }
 
+  public ErasedRows getErasedRows() {
+    return erasedRows;
+  }
+
+  /** Returns a new set of the erased rows of a part, counted from its first row. */
+  public RoaringBitmap listErasedRows(int partIndex) {
+    return erasedRows.selectRange(firstRows[partIndex], firstRows[partIndex + 1]);
+  }
+
+  /** Returns whether any of the {@code rows} of a part, counted from its first, is not erased. */
+  public boolean hasAnyRow(int partIndex, RoaringBitmap rows) {
+    return RoaringBitmap.andNotCardinality(rows, listErasedRows(partIndex)) > 0;
+  }
+
+  /**
+   * Records that a manifest needs erased rows. Returns whether that has lasted for longer than a
+   * coordinator lags behind another, as after a rollback of the table.
+   */
+  synchronized boolean recordConflict() {
+    long nanos = getResources().clock().getNanos();
+    if (nanos - lastConflictNanos >= CONFLICT_GAP_NANOS) {
+      firstConflictNanos = nanos;
+    }
+    lastConflictNanos = nanos;
+    return nanos - firstConflictNanos >= PartInventory.RETENTION_TIME.toNanos();
+  }
+
   PartIds getPartIds() {
     return partIds;
   }
@@ -442,6 +507,7 @@ public final class FileGroup extends CacheItem {
   public boolean tryAdmit() {
     if (!tryReserveBytes(
         OVERHEAD_BYTES
+            + erasedRows.getRetainedBytes()
             + parts.stream()
                 .mapToLong(part -> BYTES_PER_PART + part.estimateRetainedBytes())
                 .sum())) {

@@ -17,8 +17,8 @@ import org.roaringbitmap.RoaringBitmap;
  * memory. Thread-safe.
  */
 public final class PartDeletes {
-  /** Two versions are kept here, and the groups of each manifest view hold two further copies. */
-  private static final int BITMAP_COPY_COUNT = 2 + 2 * CachedTable.VIEWS_PER_MANIFEST;
+  /** Two versions are kept here, two for erasure, and two in the groups of each manifest view. */
+  private static final int BITMAP_COPY_COUNT = 4 + 2 * CachedTable.VIEWS_PER_MANIFEST;
 
   /** Returns the deleted rows of each part. Blocks. */
   @FunctionalInterface
@@ -133,6 +133,11 @@ public final class PartDeletes {
         merged.getParts().stream().mapToLong(part -> getEntry(part).estimateBytes()).sum())) {
       merged.getParts().forEach(this::removeDeletes);
     }
+  }
+
+  boolean hasVersion(long partId, long versionId) {
+    return entriesByPart.getOrDefault(partId, Entry.EMPTY).versions().stream()
+        .anyMatch(known -> known.part().versionId() == versionId);
   }
 
   void removeDeletes(FilePart part) {

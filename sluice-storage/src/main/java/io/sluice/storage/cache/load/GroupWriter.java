@@ -7,6 +7,7 @@ import io.sluice.storage.cache.group.CachedColumn;
 import io.sluice.storage.cache.group.FileGroup;
 import io.sluice.storage.cache.group.Segment;
 import io.sluice.storage.cache.resource.LoadBudget;
+import io.sluice.storage.cache.resource.StoredGroups;
 import io.sluice.storage.disk.DiskTier;
 import io.sluice.storage.disk.RecordKey;
 import io.sluice.storage.segment.BucketDirectory;
@@ -175,7 +176,10 @@ public final class GroupWriter implements AutoCloseable {
         || !group
             .getResources()
             .storedGroups()
-            .tryAddGroup(group.getId(), group.getTable().getDefinition(), group.getParts())) {
+            .tryAddGroup(
+                group.getId(),
+                group.getTable().getDefinition(),
+                new StoredGroups.Content(group.getParts(), group.getErasedRows()))) {
       return false;
     }
     for (int bucket = 0; bucket < TenantBuckets.COUNT; bucket++) {

@@ -539,6 +539,7 @@ public final class SegmentLoader {
             new SegmentBuilder(
                 load.group().getLayout(),
                 load.group().getRowCount(),
+                load.group().getErasedRows(),
                 prefetchedSource != null
                     ? prefetchedSource
                     : createSource(load, cause).openSource(budget),

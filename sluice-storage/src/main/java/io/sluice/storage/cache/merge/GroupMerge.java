@@ -16,6 +16,7 @@ import io.sluice.storage.cache.load.SegmentLoader;
 import io.sluice.storage.cache.resource.LoadBudget;
 import io.sluice.storage.segment.BucketDirectory;
 import io.sluice.storage.segment.EncodedColumn;
+import io.sluice.storage.segment.ErasedRows;
 import io.sluice.storage.segment.SegmentKey;
 import io.sluice.storage.segment.SegmentMerger;
 import io.sluice.storage.source.FilePart;
@@ -36,6 +37,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * One merge of file groups. It works on their cached segments, one tenant bucket at a time, and
@@ -68,12 +70,19 @@ public final class GroupMerge {
    */
   private record Source(Segment segment, int[] rows, List<SegmentKey> tenants) {}
 
-  /** Plans the merge of {@code groups}, without their obsolete parts. */
-  public GroupMerge(List<FileGroup> groups, SegmentLoader loader) {
+  /**
+   * Plans the merge of {@code groups}, without their obsolete parts.
+   *
+   * @param addedErasedRows by part id, rows that the merged group lacks besides the erased rows of
+   *     {@code groups}
+   */
+  public GroupMerge(
+      List<FileGroup> groups, Map<Long, RoaringBitmap> addedErasedRows, SegmentLoader loader) {
     this.loader = loader;
     this.largestInput = Collections.max(groups, Comparator.comparingInt(FileGroup::getRowCount));
     CachedTable table = largestInput.getTable();
     List<FilePart> parts = new ArrayList<>();
+    Map<Long, RoaringBitmap> erasedRows = new HashMap<>();
     int rowCount = 0;
     for (FileGroup group : groups) {
       int[] firstRows = new int[group.getParts().size()];
@@ -83,12 +92,23 @@ public final class GroupMerge {
         firstRows[index] = table.isObsolete(part) ? -1 : rowCount;
         if (firstRows[index] >= 0) {
           parts.add(part);
+          RoaringBitmap rows = group.listErasedRows(index);
+          if (addedErasedRows.get(part.id()) instanceof RoaringBitmap added) {
+            rows.or(added);
+          }
+          erasedRows.put(part.id(), rows);
           rowCount += part.rowCount();
         }
       }
       inputs.add(new Input(group, firstRows));
     }
-    this.merged = new FileGroup(table, parts, largestInput.getManifestKey(), groups);
+    this.merged =
+        new FileGroup(
+            table,
+            parts,
+            ErasedRows.uniteParts(parts, erasedRows),
+            largestInput.getManifestKey(),
+            groups);
     merged.isPreloaded = true;
     merged.isMerged = true;
 
@@ -205,14 +225,21 @@ public final class GroupMerge {
         }
         pinned.add(segment);
         budget.reserve(2L * Integer.BYTES * segment.getRowCount());
-        sources.add(
-            new Source(
-                segment,
-                input.group().renumberRows(segment.getSourceRows(), input.mergedFirstRows()),
-                listTenants(segment)));
+        sources.add(new Source(segment, renumberRows(input, segment), listTenants(segment)));
       }
     }
     return sources;
+  }
+
+  private int[] renumberRows(Input input, Segment segment) {
+    int[] rows = input.group().renumberRows(segment.getSourceRows(), input.mergedFirstRows());
+    ErasedRows erasedRows = merged.getErasedRows();
+    if (!erasedRows.isEmpty()) {
+      Arrays.setAll(
+          rows,
+          index -> erasedRows.containsRow(rows[index]) ? SegmentMerger.OMITTED_ROW : rows[index]);
+    }
+    return rows;
   }
 
   private List<SegmentKey> listTenants(Segment segment) {

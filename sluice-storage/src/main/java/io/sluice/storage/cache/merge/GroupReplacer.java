@@ -110,7 +110,7 @@ public final class GroupReplacer {
             });
   }
 
-  void retireGroups(List<FileGroup> groups) {
+  public void retireGroups(List<FileGroup> groups) {
     groups.forEach(FileGroup::markRetired);
     scheduleEviction(groups);
   }

@@ -29,7 +29,13 @@ public final class GroupTransfer {
 
   private GroupTransfer(FileGroup source, CachedTable table) {
     this.source = source;
-    this.target = new FileGroup(table, source.getParts(), source.getManifestKey(), List.of(source));
+    this.target =
+        new FileGroup(
+            table,
+            source.getParts(),
+            source.getErasedRows(),
+            source.getManifestKey(),
+            List.of(source));
     target.inheritSchemaHistory(source);
     for (CachedColumn column : source.listLoadedColumns()) {
       table.findEqualColumn(column).ifPresent(equal -> columns.put(column, equal));

@@ -30,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Gatherers;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Merges the file groups of a manifest as in an LSM tree, and rewrites groups that have obsolete
@@ -95,7 +96,7 @@ public final class MergeScheduler {
    * those parts, so a retry looks up their groups again.
    */
   public void rewriteGroup(FileGroup group) {
-    if (!tryStartMerge(List.of(group))) {
+    if (!tryStartMerge(List.of(group), Map.of())) {
       resources
           .timer()
           .scheduleAction(
@@ -107,6 +108,13 @@ public final class MergeScheduler {
                 eraser.requestPass();
               });
     }
+  }
+
+  /**
+   * Starts replacing {@code group} by one without {@code rowsByPart}, unless it is busy or retired.
+   */
+  void tryEraseRows(FileGroup group, Map<Long, RoaringBitmap> rowsByPart) {
+    tryStartMerge(List.of(group), rowsByPart);
   }
 
   private void examineManifest(Manifest manifest) {
@@ -152,7 +160,7 @@ public final class MergeScheduler {
                 CachePolicy.countMergeInputs(
                     bySize.stream().mapToInt(FileGroup::getRowCount).toArray(), isIdle)));
     if (!inputs.isEmpty()) {
-      tryStartMerge(candidates.stream().filter(inputs::contains).toList());
+      tryStartMerge(candidates.stream().filter(inputs::contains).toList(), Map.of());
     }
   }
 
@@ -184,7 +192,7 @@ public final class MergeScheduler {
   }
 
   /** Returns false if an input is busy or retired. */
-  private boolean tryStartMerge(List<FileGroup> inputs) {
+  private boolean tryStartMerge(List<FileGroup> inputs, Map<Long, RoaringBitmap> erasedRowsByPart) {
     List<FileGroup> claimed =
         inputs.stream()
             .filter(group -> !group.isRetired() && group.isBusy.compareAndSet(false, true))
@@ -195,7 +203,7 @@ public final class MergeScheduler {
     }
     BitSet buckets = ownership.listActiveBuckets(inputs.getFirst().getTable(), true);
     inputs.forEach(input -> SegmentLoader.recordStoredSegments(input, buckets));
-    GroupMerge merge = new GroupMerge(inputs, loader);
+    GroupMerge merge = new GroupMerge(inputs, erasedRowsByPart, loader);
     buckets.and(merge.listLoadedBuckets());
     var _ =
         steps

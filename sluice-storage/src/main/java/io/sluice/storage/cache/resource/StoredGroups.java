@@ -3,8 +3,10 @@ package io.sluice.storage.cache.resource;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.sluice.runtime.error.QueryException;
 import io.sluice.storage.disk.DiskTier;
 import io.sluice.storage.disk.RecordKey;
+import io.sluice.storage.segment.ErasedRows;
 import io.sluice.storage.source.FilePart;
 import io.sluice.storage.source.Shard;
 import io.sluice.storage.source.TableDefinition;
@@ -34,6 +36,7 @@ public final class StoredGroups {
 
   private final @Nullable DiskTier diskTier;
   private final @Nullable StateStore stateStore;
+  private final EvictionQueue queue;
   private final long limitBytes;
 
   @GuardedBy("this")
@@ -46,15 +49,22 @@ public final class StoredGroups {
   @GuardedBy("this")
   private final Map<Long, long[]> tableIdsByGroup = new HashMap<>();
 
-  /** The part ids of the largest group that begins with each part. */
+  /** The largest group that begins with each part. */
   @GuardedBy("this")
-  private final Map<Long, long[]> partIdsByFirstPart = new HashMap<>();
+  private final Map<Long, Long> groupIdsByFirstPart = new HashMap<>();
+
+  @GuardedBy("this")
+  private final Set<Long> groupIdsWithErasedRows = new HashSet<>();
+
+  /** What decides the id of a group. */
+  public record Content(List<FilePart> parts, ErasedRows erasedRows) {}
 
   /** Reads the groups of earlier processes. Blocks. */
   public StoredGroups(
       @Nullable DiskTier diskTier, @Nullable DiskTier stateTier, EvictionQueue queue) {
     this.stateStore = stateTier == null ? null : new StateStore(stateTier);
     this.diskTier = diskTier;
+    this.queue = queue;
     this.limitBytes = queue.getCapacityBytes() / POOL_DIVISOR;
     if (diskTier == null) {
       return;
@@ -73,7 +83,8 @@ public final class StoredGroups {
           putGroup(
               groupId,
               diskTier.readRecord(RecordKey.forTable(groupId), budget, StoredGroups::decodeIds),
-              partIds);
+              partIds,
+              diskTier.hasRecord(RecordKey.forErasedRows(groupId)));
         }
       }
     }
@@ -87,8 +98,8 @@ public final class StoredGroups {
     return stateStore;
   }
 
-  /** Records a group of {@code parts}, and returns whether its segments may be stored. Blocks. */
-  public boolean tryAddGroup(long groupId, TableDefinition table, List<FilePart> parts) {
+  /** Records a group, and returns whether its segments may be stored. Blocks. */
+  public boolean tryAddGroup(long groupId, TableDefinition table, Content content) {
     RecordKey key = RecordKey.forParts(groupId);
     if (diskTier != null && !(hasGroup(groupId) && diskTier.hasRecord(key))) {
       if (!hasGroup(groupId) && !tryMakeRoom(diskTier)) {
@@ -98,27 +109,81 @@ public final class StoredGroups {
           table.getLayout().findShard() instanceof Shard shard
               ? new long[] {table.getLocationId(), shard.getPlacementKey()}
               : new long[] {table.getLocationId()};
-      long[] partIds = parts.stream().mapToLong(FilePart::id).toArray();
+      long[] partIds = content.parts().stream().mapToLong(FilePart::id).toArray();
       diskTier.writeRecord(
           RecordKey.forTable(groupId), DiskTier.NO_DICTIONARY, encodeIds(tableIds));
       diskTier.writeRecord(key, DiskTier.NO_DICTIONARY, encodeIds(partIds));
-      putGroup(groupId, tableIds, partIds);
+      putGroup(groupId, tableIds, partIds, !content.erasedRows().isEmpty());
+    }
+    if (diskTier != null
+        && !content.erasedRows().isEmpty()
+        && !diskTier.hasRecord(RecordKey.forErasedRows(groupId))) {
+      diskTier.writeRecord(
+          RecordKey.forErasedRows(groupId), DiskTier.NO_DICTIONARY, content.erasedRows().encode());
     }
     return true;
   }
 
-  /** Removes the stored groups that {@code parts} contain from them, and returns those groups. */
-  public synchronized List<List<FilePart>> extractGroups(List<FilePart> parts) {
+  /**
+   * Returns the erased rows of the groups that begin with any of {@code parts}, by group id. Blocks
+   * if any has some.
+   */
+  public Map<Long, ErasedRows> readErasedRows(List<FilePart> parts) {
+    Map<Long, ErasedRows> rowsByGroup = new HashMap<>();
+    try (LoadBudget budget = new LoadBudget(queue, true, 1)) {
+      for (long groupId : listGroupsWithErasedRows(parts)) {
+        if (requireNonNull(diskTier)
+                .readRecord(RecordKey.forErasedRows(groupId), budget, ErasedRows::decode)
+            instanceof ErasedRows rows) {
+          rowsByGroup.put(groupId, rows);
+        }
+      }
+    } catch (QueryException failure) {
+      if (!LoadBudget.isRefusal(failure)) {
+        throw failure;
+      }
+    }
+    return rowsByGroup;
+  }
+
+  private synchronized List<Long> listGroupsWithErasedRows(List<FilePart> parts) {
+    List<Long> groupIds = new ArrayList<>();
+    for (FilePart part : parts) {
+      if (groupIdsByFirstPart.get(part.id()) instanceof Long groupId
+          && groupIdsWithErasedRows.contains(groupId)) {
+        groupIds.add(groupId);
+      }
+    }
+    return groupIds;
+  }
+
+  /**
+   * Removes the stored groups that {@code parts} contain from them, and returns those groups.
+   *
+   * @param erasedRowsByGroup from {@link #readErasedRows}. A group whose erased rows it lacks is
+   *     not returned
+   */
+  public synchronized List<Content> extractGroups(
+      List<FilePart> parts, Map<Long, ErasedRows> erasedRowsByGroup) {
     Map<Long, FilePart> remaining = new HashMap<>();
     parts.forEach(part -> remaining.put(part.id(), part));
-    List<List<FilePart>> groups = new ArrayList<>();
+    List<Content> groups = new ArrayList<>();
     for (FilePart part : parts) {
-      long[] partIds = partIdsByFirstPart.get(part.id());
-      if (partIds != null && Arrays.stream(partIds).allMatch(remaining::containsKey)) {
+      if (!(groupIdsByFirstPart.get(part.id()) instanceof Long groupId)) {
+        continue;
+      }
+      long[] partIds = requireNonNull(partIdsByGroup.get(groupId));
+      ErasedRows erasedRows =
+          groupIdsWithErasedRows.contains(groupId)
+              ? erasedRowsByGroup.get(groupId)
+              : ErasedRows.NONE;
+      if (erasedRows != null && Arrays.stream(partIds).allMatch(remaining::containsKey)) {
         groups.add(
-            Arrays.stream(partIds)
-                .mapToObj(partId -> requireNonNull(remaining.remove(partId)))
-                .toList());
+            new Content(
+                Arrays.stream(partIds)
+                    .mapToObj(partId -> requireNonNull(remaining.remove(partId)))
+                    .toList(),
+                erasedRows));
       }
     }
     parts.removeIf(part -> !remaining.containsKey(part.id()));
@@ -190,26 +255,33 @@ public final class StoredGroups {
     return BYTES_PER_GROUP + (long) Long.BYTES * partIds.length;
   }
 
-  private synchronized void putGroup(long groupId, long @Nullable [] tableIds, long[] partIds) {
+  private synchronized void putGroup(
+      long groupId, long @Nullable [] tableIds, long[] partIds, boolean hasErasedRows) {
+    if (hasErasedRows) {
+      groupIdsWithErasedRows.add(groupId);
+    }
     if (tableIds != null) {
       tableIdsByGroup.put(groupId, tableIds);
     }
     if (partIdsByGroup.putIfAbsent(groupId, partIds) == null) {
       retainedBytes += estimateBytes(partIds);
-      partIdsByFirstPart.merge(
-          partIds[0], partIds, (known, added) -> known.length > added.length ? known : added);
+      if (!(groupIdsByFirstPart.get(partIds[0]) instanceof Long known)
+          || requireNonNull(partIdsByGroup.get(known)).length <= partIds.length) {
+        groupIdsByFirstPart.put(partIds[0], groupId);
+      }
     }
   }
 
   private synchronized boolean removeGroup(long groupId) {
     tableIdsByGroup.remove(groupId);
+    groupIdsWithErasedRows.remove(groupId);
     long[] partIds = partIdsByGroup.remove(groupId);
     retainedBytes -= partIds == null ? 0 : estimateBytes(partIds);
-    if (partIds != null && partIdsByFirstPart.remove(partIds[0], partIds)) {
+    if (partIds != null && groupIdsByFirstPart.remove(partIds[0], groupId)) {
       // A rewritten group is smaller than the one that it replaces.
-      for (long[] other : partIdsByGroup.values()) {
-        if (other[0] == partIds[0]) {
-          partIdsByFirstPart.put(other[0], other);
+      for (Map.Entry<Long, long[]> other : partIdsByGroup.entrySet()) {
+        if (other.getValue()[0] == partIds[0]) {
+          groupIdsByFirstPart.put(partIds[0], other.getKey());
         }
       }
     }
