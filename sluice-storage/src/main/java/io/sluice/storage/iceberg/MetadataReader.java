@@ -8,7 +8,6 @@ import io.sluice.storage.store.ObjectStream;
 import io.sluice.storage.store.ReadableObject;
 import io.sluice.storage.store.StoredObject;
 import io.sluice.storage.store.TransientMemory;
-import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -17,6 +16,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.zip.GZIPInputStream;
 import org.apache.commons.io.input.BoundedInputStream;
+import org.apache.commons.io.input.UnsynchronizedBufferedInputStream;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.util.JsonUtil;
@@ -128,12 +128,14 @@ final class MetadataReader {
   private static InputStream openStream(StoredObject object, ReadableObject input)
       throws IOException {
     InputStream stream =
-        new BufferedInputStream(
-            BoundedInputStream.builder()
-                .setInputStream(new ObjectStream(input, 0))
-                .setMaxCount(object.size())
-                .get(),
-            getWindowBytes(object));
+        new UnsynchronizedBufferedInputStream.Builder()
+            .setInputStream(
+                BoundedInputStream.builder()
+                    .setInputStream(new ObjectStream(input, 0))
+                    .setMaxCount(object.size())
+                    .get())
+            .setBufferSize(getWindowBytes(object))
+            .get();
     return TableMetadataParser.Codec.fromFileName(object.location())
             == TableMetadataParser.Codec.GZIP
         ? new GZIPInputStream(stream)
