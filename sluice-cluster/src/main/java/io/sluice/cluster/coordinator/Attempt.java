@@ -352,7 +352,7 @@ final class Attempt {
     return state != State.STOPPING && state != State.ENDED;
   }
 
-  private static String describeFailure(Member member, String reason) {
+  static String describeFailure(Member member, String reason) {
     return "worker %s at %s failed: %s".formatted(member.getNodeId(), member.getAddress(), reason);
   }
 

@@ -348,6 +348,30 @@ final class AttemptSupervisor {
         && liveAttempts.stream().allMatch(Attempt::isRunning);
   }
 
+  /** Returns a worker of the committed attempt that keeps pausing while others do not, or null. */
+  @Nullable Member findIntermittentSupplier() {
+    return delivery.isCommitted()
+        ? context
+            .membership()
+            .getView()
+            .streamAvoidedWorkers()
+            .filter(
+                worker -> worker.isIntermittent() && liveAttempts.getFirst().waitsForWorker(worker))
+            .findFirst()
+            .orElse(null)
+        : null;
+  }
+
+  /** Resumes or fails the result as if {@code intermittentWorker} had been evicted. */
+  void failCommittedAttempt(Member intermittentWorker) {
+    handleFailure(
+        liveAttempts.getFirst(),
+        new QueryException(
+            SqlState.CONNECTION_FAILURE,
+            Attempt.describeFailure(intermittentWorker, "it keeps pausing")),
+        false);
+  }
+
   boolean tryHedgeStalledReads() {
     return hedger.tryHedgeStalledReads();
   }

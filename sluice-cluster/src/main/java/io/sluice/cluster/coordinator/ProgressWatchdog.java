@@ -1,5 +1,6 @@
 package io.sluice.cluster.coordinator;
 
+import io.sluice.cluster.membership.Member;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import java.time.Duration;
@@ -26,6 +27,9 @@ final class ProgressWatchdog {
   /** Earlier progress of an attempt may only repeat what preceded the wait of the previous one. */
   private static final Duration MIN_RECOVERY_TIME = Duration.ofSeconds(5);
 
+  /** A worker that keeps pausing still supplies a few rows between its pauses. */
+  private static final Duration MAX_INTERMITTENT_WAIT = Duration.ofSeconds(8);
+
   private final QueryExecution execution;
   private final MailboxTimer timer;
   private boolean isActive;
@@ -42,6 +46,9 @@ final class ProgressWatchdog {
 
   private int attemptTickCount;
 
+  /** For how long the client has waited for the latest attempt on an intermittent worker. */
+  private int intermittentTickCount;
+
   ProgressWatchdog(QueryExecution execution) {
     this.execution = execution;
     this.timer = execution.createTimer(this::handleTick);
@@ -50,6 +57,7 @@ final class ProgressWatchdog {
   void recordAttemptStart() {
     inheritedTickCount = waitTickCount;
     attemptTickCount = 0;
+    intermittentTickCount = 0;
     resumeTimer();
   }
 
@@ -103,6 +111,10 @@ final class ProgressWatchdog {
               SqlState.CONNECTION_FAILURE,
               "the query has made no progress for elapsed_millis=%d after a fault: %s"
                   .formatted(TICK_INTERVAL.toMillis() * waitTickCount, fault)));
+    } else if (supervisor.findIntermittentSupplier() instanceof Member worker) {
+      if (hasLasted(++intermittentTickCount, MAX_INTERMITTENT_WAIT)) {
+        supervisor.failCommittedAttempt(worker);
+      }
     } else if (!hasHedged && hasLasted(attemptWaitTickCount, HEDGE_DELAY)) {
       hasHedged = supervisor.tryHedgeStalledReads();
     }

@@ -26,17 +26,36 @@ final class FailureDetector {
   /** 2 s without a suspicion end a series of pauses. */
   private static final int RECOVERY_TICKS = 40;
 
+  /** Two long round trips follow each other if at most one probe interval lies between them. */
+  private static final int MAX_SILENCE_GAP_TICKS = 3;
+
+  /** Each further tick without a long round trip cancels this many with one. */
+  private static final int SILENCE_DECAY_TICKS = 5;
+
   private int ticksSinceProbe;
   private int ticksSinceSuspicion;
 
   /** The ticks under suspicion in the current series of pauses. */
   private int suspectedTicks;
 
+  /** The ticks in long round trips, whether or not earlier ones have made them unsuspicious. */
+  private int silentTicks;
+
+  /** At most {@link #MAX_SILENCE_GAP_TICKS}. */
+  private int ticksSinceSilence;
+
+  private boolean isMostlySilent;
   private boolean isProbePending;
   private double peakRoundTripTicks;
 
   void recordTick() {
     ticksSinceProbe++;
+    if (!isProbePending) {
+      addResponsiveTicks(1);
+    } else if (ticksSinceProbe >= MIN_SUSPICION_TICKS) {
+      ticksSinceSilence = 0;
+      addSilentTicks(ticksSinceProbe == MIN_SUSPICION_TICKS ? MIN_SUSPICION_TICKS : 1);
+    }
     if (isSuspected()) {
       ticksSinceSuspicion = 0;
       suspectedTicks = Math.min(EVICTION_TICKS, suspectedTicks + 1);
@@ -53,6 +72,9 @@ final class FailureDetector {
   void recordAnswer() {
     if (isProbePending) {
       isProbePending = false;
+      if (ticksSinceProbe < MIN_SUSPICION_TICKS) {
+        addResponsiveTicks(ticksSinceProbe);
+      }
       int sampleTicks = ticksSinceProbe > MAX_SAMPLE_TICKS ? 0 : ticksSinceProbe;
       peakRoundTripTicks = Math.max(sampleTicks, peakRoundTripTicks * PEAK_DECAY);
     }
@@ -73,10 +95,21 @@ final class FailureDetector {
 
   /** Returns whether a series of pauses has added up to the silence that ends a session. */
   boolean isIntermittent() {
-    return suspectedTicks == EVICTION_TICKS;
+    return suspectedTicks == EVICTION_TICKS || isMostlySilent;
   }
 
   boolean hasFailed() {
     return isProbePending && ticksSinceProbe >= EVICTION_TICKS;
+  }
+
+  private void addResponsiveTicks(int tickCount) {
+    int gapTickCount = Math.min(tickCount, MAX_SILENCE_GAP_TICKS - ticksSinceSilence);
+    ticksSinceSilence += gapTickCount;
+    addSilentTicks(-SILENCE_DECAY_TICKS * (tickCount - gapTickCount));
+  }
+
+  private void addSilentTicks(int tickCount) {
+    silentTicks = Math.clamp(silentTicks + tickCount, 0, EVICTION_TICKS);
+    isMostlySilent = silentTicks == EVICTION_TICKS || (isMostlySilent && silentTicks > 0);
   }
 }

@@ -11,6 +11,7 @@ import io.sluice.columnar.Column;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.VectorHasher;
 import io.sluice.runtime.error.QueryException;
+import io.sluice.storage.store.ReadProgress;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
@@ -289,6 +290,7 @@ public final class TableDefinition {
                   range ->
                       resolver.findDeletedRows(
                           range, ParquetSource.readFooter(requireNonNull(binder), range, footers))))
+          .peek(_ -> ReadProgress.recordOperation())
           .toList();
     }
   }

@@ -13,7 +13,7 @@ public final class RoutingObjectStore implements ObjectStore, AutoCloseable {
   private final S3Config s3Config;
   private final CredentialRegistry credentials;
 
-  /** Written under the monitor. */
+  /** Created under the monitor, which takes seconds. The answer to a probe reads it without. */
   private volatile @Nullable S3ObjectStore s3;
 
   public RoutingObjectStore(String dataLocation, S3Config s3Config) {
@@ -119,8 +119,8 @@ public final class RoutingObjectStore implements ObjectStore, AutoCloseable {
   }
 
   @Override
-  public synchronized long getReadBytes() {
-    return local.getReadBytes() + (s3 == null ? 0 : s3.getReadBytes());
+  public long getReadBytes() {
+    return local.getReadBytes() + (s3 instanceof S3ObjectStore store ? store.getReadBytes() : 0);
   }
 
   @Override
