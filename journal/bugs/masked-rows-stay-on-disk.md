@@ -9,10 +9,10 @@
 |---|---|
 | A new group | It is formed without the rows that its manifest deletes, so they are never cached. |
 | Further deletes | A round merges each affected group into one without them, 15 s after the worker has read them, and without reading Parquet. Derived values and dictionaries follow as for a deleted file. |
-| No query or hint makes the worker read the deletes | Coordinators announce the parts whose deletes have changed. After 30 minutes, a worker deletes those that it has not opened, and their groups that are only on disk. |
+| No query or hint makes the worker read the deletes | Coordinators announce the parts whose deletes have changed, and again after an older snapshot has read them. After 30 minutes, a worker deletes those that it has not opened, and their groups that are only on disk. |
 | An older snapshot needs erased rows | Its scans stream the files. If that goes on for 15 s, as after a rollback, the group is loaded anew. |
 
-- **Tests.** `IcebergTableTest.erasesMaskedRowsAndStillServesOtherSnapshots`, `erasesAllRowsOfFile` and `deletesCachedPartWhoseAnnouncedDeletesNoScanReads`, and `regression/lost_changes/masked_rows_stay_on_disk.py`.
+- **Tests.** `IcebergTableTest.erasesMaskedRowsAndStillServesOtherSnapshots`, `erasesAllRowsOfFile`, `deletesMaskedRowsThatAnOlderSnapshotHasLoaded` and `deletesCachedPartWhoseAnnouncedDeletesNoScanReads`, and `regression/lost_changes/masked_rows_stay_on_disk.py`.
 
 ## Cost
 
@@ -29,4 +29,4 @@ Making the deletes part of a part's id would have reused the erasure of files un
 
 ## Limits
 
-A cold group that only an older snapshot forms has that snapshot's rows until a query reads newer deletes, or a coordinator announces some. An extract that a decoder keeps has deleted rows too, for up to 10 minutes.
+An extract that a decoder keeps has deleted rows too, for up to 10 minutes.

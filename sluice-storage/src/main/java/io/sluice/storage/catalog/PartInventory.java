@@ -54,7 +54,10 @@ public final class PartInventory {
     tables = current;
   }
 
-  /** Makes the removed parts of {@code manifests} obsolete again, because a query has read them. */
+  /**
+   * Makes the removed parts of {@code manifests} obsolete again, because a query has read them.
+   * Parts that have got other delete files since count as changed again.
+   */
   public void addLateManifests(List<Manifest> manifests, long nanos) {
     if (manifests.isEmpty()) {
       return;
@@ -64,13 +67,25 @@ public final class PartInventory {
     Map<Long, Manifest> currentByKey = new HashMap<>();
     currentManifests.forEach(each -> currentByKey.put(each.key(), each));
     Set<Long> partIds = new HashSet<>();
+    Map<Long, Long> lateVersionIds = new HashMap<>();
     for (Manifest sharded : manifests) {
       Manifest manifest = sharded.selectShard(null);
       Manifest current = currentByKey.get(manifest.key());
       if (current == null || current.id() != manifest.id()) {
         manifest.parts().forEach(part -> partIds.add(part.id()));
         Stream.ofNullable(current).forEach(each -> subtractParts(partIds, each));
+        if (current == null || current.parts().stream().anyMatch(FilePart::hasDeletes)) {
+          manifest.parts().forEach(part -> lateVersionIds.put(part.id(), part.versionId()));
+        }
       }
+    }
+    if (!lateVersionIds.isEmpty()) {
+      currentManifests.stream()
+          .flatMap(manifest -> manifest.parts().stream())
+          .filter(part ->
+              part.hasDeletes()
+                  && lateVersionIds.getOrDefault(part.id(), part.versionId()) != part.versionId())
+          .forEach(part -> changedVersionIds.put(part.id(), part.versionId()));
     }
     partIds.removeIf(removalNanos::containsKey);
     // A part rarely moves to another manifest, so only the rest needs a search of all.

@@ -1,5 +1,7 @@
 package io.sluice.storage.catalog;
 
+import static java.util.Objects.requireNonNull;
+
 import io.sluice.columnar.Column;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
@@ -13,7 +15,6 @@ import io.sluice.storage.source.FooterCache;
 import io.sluice.storage.source.StatisticsContradiction;
 import io.sluice.storage.source.TableDefects;
 import io.sluice.storage.source.TableLayout;
-import io.sluice.storage.store.ObjectStore;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
@@ -29,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  * examined once for each schema of the table. Not thread-safe.
  */
 final class TableStateBuilder {
+  private static final int RETRIED_FILES_PER_REFRESH = 4;
+
   private final String location;
   private final TableAssembler assembler;
   private final FileReservation reservation;
@@ -43,8 +46,13 @@ final class TableStateBuilder {
   private final Set<Long> untrustedWriters = new ConcurrentSkipListSet<>();
   private int builtUntrustedWriterCount;
 
-  /** Whether the last state has a file that was denied while its defects were sought. */
-  private boolean hasDeniedFile;
+  /**
+   * The files of the last state that have a footer, but were denied while their defects were
+   * sought.
+   */
+  private final List<TableFile> deniedFiles = new ArrayList<>();
+
+  private int deniedFileIndex;
 
   private IdentityHashMap<TableFile, List<FileDefect>> defectsByFile = new IdentityHashMap<>();
 
@@ -93,24 +101,15 @@ final class TableStateBuilder {
         finder.equals(defectFinder) ? defectsByFile : new IdentityHashMap<>(files.size());
     List<TableFile.Parsed> readableFiles = new ArrayList<>(files.size());
     List<FileDefect> defects = new ArrayList<>();
-    hasDeniedFile = false;
+    deniedFiles.clear();
     for (TableFile file : files) {
       if (file instanceof TableFile.Unreadable unreadable && columns.isEmpty()) {
         throw unreadable.failure();
       }
-      List<FileDefect> fileDefects;
-      try {
-        fileDefects = nextDefectsByFile.computeIfAbsent(file, _ -> findDefects(finder, file));
-      } catch (QueryException failure) {
-        if (!ObjectStore.isDenial(failure)
-            || !(file instanceof TableFile.Parsed(CatalogFile summary, _))) {
-          throw failure;
-        }
-        hasDeniedFile = true;
-        fileDefects =
-            List.of(
-                finder.describeUnreadableFile(
-                    file.object(), summary.overlay(), summary.ranges(), failure));
+      List<FileDefect> fileDefects =
+          nextDefectsByFile.computeIfAbsent(file, _ -> findDefects(finder, file));
+      if (file instanceof TableFile.Parsed && hasProvisionalDefect(fileDefects)) {
+        deniedFiles.add(file);
       }
       fileDefects.forEach(defects::add);
       if (file instanceof TableFile.Parsed readable
@@ -154,6 +153,7 @@ final class TableStateBuilder {
   void clearFiles() {
     defectsByFile = new IdentityHashMap<>();
     publishedScopes = null;
+    deniedFiles.clear();
     assembler.clearManifests();
     verifier.clearFiles();
   }
@@ -171,10 +171,30 @@ final class TableStateBuilder {
 
   /**
    * Returns whether the last state uses statistics that have since been contradicted, or a denial
-   * may have ended.
+   * has ended. Blocks.
    */
   boolean isOutdated() {
-    return hasDeniedFile || builtUntrustedWriterCount != untrustedWriters.size();
+    return builtUntrustedWriterCount != untrustedWriters.size() || retryDeniedFiles();
+  }
+
+  /**
+   * Tries the next few denied files in turn. If one is readable again, returns true, and the next
+   * state examines all anew.
+   */
+  private boolean retryDeniedFiles() {
+    for (int count = Math.min(deniedFiles.size(), RETRIED_FILES_PER_REFRESH); count > 0; count--) {
+      deniedFileIndex = (deniedFileIndex + 1) % deniedFiles.size();
+      if (!hasProvisionalDefect(
+          findDefects(requireNonNull(defectFinder), deniedFiles.get(deniedFileIndex)))) {
+        deniedFiles.forEach(defectsByFile::remove);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean hasProvisionalDefect(List<FileDefect> defects) {
+    return !defects.isEmpty() && defects.getFirst().isProvisional();
   }
 
   /** Builds a state whose scans fail with {@code failure}. Thread-safe. */

@@ -31,8 +31,16 @@ public record DefectFinder(FileBinder binder, Set<String> overriddenKeys) {
    */
   public List<FileDefect> findDefects(
       StoredObject object, FileSchema schema, FileOverlay overlay, FooterCache footers) {
-    FileSchema verifiedSchema =
-        binder.untrustedWriters().isEmpty() ? schema : verifySchema(object, schema, footers);
+    FileSchema verifiedSchema;
+    try {
+      verifiedSchema =
+          binder.untrustedWriters().isEmpty() ? schema : verifySchema(object, schema, footers);
+    } catch (QueryException failure) {
+      if (!ObjectStore.isDenial(failure)) {
+        throw failure;
+      }
+      return List.of(describeUnreadableFile(object, overlay, Map.of(), failure));
+    }
     ColumnBinding[] bindings;
     try {
       bindings = binder.bindColumns(object, verifiedSchema, overlay);
@@ -41,9 +49,14 @@ public record DefectFinder(FileBinder binder, Set<String> overriddenKeys) {
     }
     List<FileDefect> defects = new ArrayList<>();
     List<ChunkStatistics> statistics = null;
+    boolean isDenied = false;
     for (int index = 0; index < bindings.length; index++) {
       if (bindings[index] instanceof ColumnBinding.Constant constant && constant.defect() != null) {
-        statistics = statistics != null ? statistics : summarizeColumns(bindings, object, footers);
+        if (statistics == null) {
+          ParquetFooter footer = tryReadFooter(object, footers);
+          isDenied = footer == null;
+          statistics = summarizeColumns(bindings, footer);
+        }
         if (isDeleteKey(overlay, index)) {
           return List.of(
               new FileDefect(
@@ -51,7 +64,8 @@ public record DefectFinder(FileBinder binder, Set<String> overriddenKeys) {
                   null,
                   SqlState.DATATYPE_MISMATCH,
                   FileDefect.appendLocation(constant.defect(), object.location()),
-                  statistics));
+                  statistics,
+                  isDenied));
         }
         defects.add(
             new FileDefect(
@@ -59,7 +73,8 @@ public record DefectFinder(FileBinder binder, Set<String> overriddenKeys) {
                 binder.layout().columns().get(index).name(),
                 SqlState.DATATYPE_MISMATCH,
                 constant.defect().intern(),
-                statistics));
+                statistics,
+                isDenied));
       }
     }
     return List.copyOf(defects);
@@ -83,7 +98,12 @@ public record DefectFinder(FileBinder binder, Set<String> overriddenKeys) {
         .bindPartitions(object, overlay, overriddenKeys)
         .forEach((index, constant) -> statistics.set(index, describeConstant(constant)));
     return new FileDefect(
-        object.location(), null, failure.getSqlState(), failure.getMessage(), statistics);
+        object.location(),
+        null,
+        failure.getSqlState(),
+        failure.getMessage(),
+        statistics,
+        ObjectStore.isDenial(failure));
   }
 
   /** Reads the columns in which, according to an untrusted writer, a leaf has only NULLs. */
@@ -125,8 +145,7 @@ public record DefectFinder(FileBinder binder, Set<String> overriddenKeys) {
   }
 
   private List<ChunkStatistics> summarizeColumns(
-      ColumnBinding[] bindings, StoredObject object, FooterCache footers) {
-    ParquetFooter footer = tryReadFooter(object, footers);
+      ColumnBinding[] bindings, @Nullable ParquetFooter footer) {
     return Arrays.stream(bindings)
         .map(binding ->
             switch (binding) {

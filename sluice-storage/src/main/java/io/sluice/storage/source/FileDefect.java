@@ -19,6 +19,8 @@ public final class FileDefect {
   /** By the table's column indexes, for one row that stands for all. */
   private final List<ChunkStatistics> statistics;
 
+  private final boolean isProvisional;
+
   /** The values of one column in one file. A bound is NULL if it is unknown. */
   public record ValueRange(Value min, Value max) {
     boolean containsValue(DataType type, Value value) {
@@ -51,12 +53,19 @@ public final class FileDefect {
       @Nullable String columnName,
       SqlState sqlState,
       String message,
-      List<ChunkStatistics> statistics) {
+      List<ChunkStatistics> statistics,
+      boolean isProvisional) {
+    this.isProvisional = isProvisional;
     this.location = location;
     this.columnName = columnName;
     this.sqlState = sqlState;
     this.message = message;
     this.statistics = statistics;
+  }
+
+  /** Returns whether a read of the file was denied, so that another search may find less. */
+  public boolean isProvisional() {
+    return isProvisional;
   }
 
   public Scope getScope() {

@@ -116,6 +116,7 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
             .httpClient(httpClient)
             .overrideConfiguration(overrides ->
                 overrides
+                    .addExecutionInterceptor(new ListingEchoRemover())
                     .apiCallTimeout(CALL_TIMEOUT)
                     .retryStrategy(
                         new ThrottlingRetryStrategy(

@@ -381,6 +381,25 @@ class IcebergTableTest extends CatalogFixture {
     assertThat(worker.getCache().countGroups()).isZero();
   }
 
+  @Test
+  void deletesMaskedRowsThatAnOlderSnapshotHasLoaded() throws Exception {
+    createTable(2, PartitionSpec.unpartitioned());
+    appendFile("a", ROWS, "", FIELD_IDS);
+    RefreshingCatalog catalog = openCatalog();
+    TableSnapshot oldSnapshot = catalog.getSnapshot().findTable("t");
+    deleteTenant(1);
+    catalog.refreshSnapshot();
+    PartInventory inventory = new PartInventory();
+    inventory.updateSnapshot(catalog.getSnapshot(), 0);
+    var _ = inventory.takeChangedVersionIds();
+
+    assertThat(worker.readTable(oldSnapshot)).hasSize(12000);
+    inventory.addLateManifests(TestWorker.listManifests(oldSnapshot), 0);
+    worker.getCache().announceVersions(inventory.takeChangedVersionIds());
+    worker.runOperations();
+    assertThat(worker.getCache().countGroups()).isZero();
+  }
+
   private int countCachedRows() {
     return worker
         .getCache()
