@@ -38,6 +38,7 @@ public final class JsonFunctions {
   private JsonFunctions() {}
 
   public static void registerFunctions(Registry registry) {
+    RecordChecks.registerFunctions(registry);
     for (String type : List.of("json", "jsonb")) {
       registry.addRowFunction(type + "_typeof(" + type + ") text", JsonFunctions::describeType);
       registry.addRowFunction(

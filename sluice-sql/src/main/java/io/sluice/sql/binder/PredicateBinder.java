@@ -23,7 +23,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Binds operators and predicates. Those on rows are expanded to predicates on their fields. */
@@ -131,13 +133,44 @@ final class PredicateBinder {
           instanceof Expression array) {
         return types.resolveCall("any =", operand, array);
       }
-      return combineComparisons(
-          fields.getFirst(), FunctionNames.EQUAL, false, binder.bindAll(in.values()));
+      return compareWithList(operand, binder.bindAll(in.values()));
     }
     return Expressions.combineDisjuncts(
         in.values().stream()
             .map(value -> compareRows(FunctionNames.EQUAL, fields, bindFields(value)))
             .toList());
+  }
+
+  /**
+   * As in PostgreSQL, only the items that read no column of this query level get a common type.
+   * Each other item is compared by itself.
+   */
+  private Expression compareWithList(Expression operand, List<Expression> items) {
+    Map<Boolean, List<Expression>> parts =
+        items.stream().collect(Collectors.partitioningBy(this::readsOwnColumns));
+    List<Expression> variables = Objects.requireNonNull(parts.get(true));
+    List<Expression> constants = Objects.requireNonNull(parts.get(false));
+    if (variables.isEmpty()
+        || items.stream().allMatch(item -> item.type().equals(operand.type()))) {
+      return combineComparisons(operand, FunctionNames.EQUAL, false, items);
+    }
+    List<Expression> tests = new ArrayList<>();
+    if (!constants.isEmpty()) {
+      tests.add(combineComparisons(operand, FunctionNames.EQUAL, false, constants));
+    }
+    tests.addAll(
+        compareFields(
+            FunctionNames.EQUAL, Collections.nCopies(variables.size(), operand), variables));
+    return Expressions.combineDisjuncts(tests);
+  }
+
+  private boolean readsOwnColumns(Expression item) {
+    QueryBlock block = binder.getBlock();
+    Set<Expression.ColumnReference> columns = block.builder().collectInputColumns(item);
+    if (block.environment().outerScope() instanceof OuterScope outerScope) {
+      outerScope.getCapturedColumns().forEach(columns::remove);
+    }
+    return !columns.isEmpty();
   }
 
   Expression bindQuantifiedArray(QuantifiedArray quantified) {

@@ -3,11 +3,14 @@ package io.sluice.sql.binder;
 import io.sluice.plan.FunctionNames;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.sql.ast.ExpressionNode;
+import io.sluice.sql.ast.ExpressionNode.Case;
 import io.sluice.sql.ast.ExpressionNode.Cast;
 import io.sluice.sql.ast.ExpressionNode.ColumnName;
 import io.sluice.sql.ast.ExpressionNode.FunctionCall;
 import io.sluice.sql.ast.ExpressionNode.Literal;
+import io.sluice.sql.ast.ExpressionNode.NullTest;
 import io.sluice.sql.ast.ExpressionNode.OperatorCall;
+import io.sluice.sql.ast.ExpressionNode.WhenClause;
 import io.sluice.sql.ast.QueryBody.Select;
 import io.sluice.sql.ast.QueryBody.SelectItem;
 import io.sluice.sql.ast.QueryNode;
@@ -17,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -50,7 +54,8 @@ final class RecordFunctions {
     for (int index = 0; index < function.columnTypes().size(); index++) {
       items.add(
           new SelectItem(
-              createField(alias.columnNames().get(index), function.columnTypes().get(index)),
+              createField(
+                  name.group(1), alias.columnNames().get(index), function.columnTypes().get(index)),
               null));
     }
     TableNode source =
@@ -75,18 +80,44 @@ final class RecordFunctions {
     return new TableNode.DerivedTable(QueryNode.fromSelect(select), true, alias, position);
   }
 
-  private static ExpressionNode createField(String name, TypeName type) {
+  private static ExpressionNode createField(String documentType, String name, TypeName type) {
     int position = type.position();
     if (type.array()) {
       throw BindErrors.createUnsupported("an array in a column definition list", position);
     }
+    ExpressionNode object = new ColumnName(List.of(OBJECT_NAME), position);
     List<ExpressionNode> operands =
-        List.of(
-            new ColumnName(List.of(OBJECT_NAME), position),
-            new Literal(name, false, Literal.SYNTHETIC, position));
+        List.of(object, new Literal(name, false, Literal.SYNTHETIC, position));
+    ExpressionNode text = new OperatorCall("->>", operands, position);
+    // A member that is JSON's null has no text.
+    ExpressionNode value =
+        type.name().startsWith("json")
+            ? createConditional(
+                new NullTest(text, true, position), new OperatorCall("->", operands, position))
+            : checkLength(text, type);
+    ExpressionNode objectType =
+        new FunctionCall(documentType + "_typeof", List.of(object), position);
     return new Cast(
-        new OperatorCall(type.name().startsWith("json") ? "->" : "->>", operands, position),
+        createConditional(new FunctionCall("check.object", List.of(objectType), position), value),
         type,
         position);
+  }
+
+  /** Unlike a cast, a record does not truncate a string. */
+  private static ExpressionNode checkLength(ExpressionNode text, TypeName type) {
+    if (!Set.of("varchar", "character", "bpchar").contains(type.name())
+        || (type.modifiers().isEmpty() && !type.name().equals("character"))) {
+      return text;
+    }
+    int length = type.modifiers().isEmpty() ? 1 : type.modifiers().getFirst();
+    return new FunctionCall(
+        "check.length",
+        List.of(
+            text, new Literal(Integer.toString(length), true, Literal.SYNTHETIC, type.position())),
+        type.position());
+  }
+
+  private static ExpressionNode createConditional(ExpressionNode condition, ExpressionNode value) {
+    return new Case(null, List.of(new WhenClause(condition, value)), null, value.position());
   }
 }

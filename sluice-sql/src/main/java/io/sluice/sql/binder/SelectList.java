@@ -15,7 +15,6 @@ import io.sluice.sql.ast.ExpressionNode.Literal;
 import io.sluice.sql.ast.ExpressionNode.Star;
 import io.sluice.sql.ast.QueryBody.SelectItem;
 import io.sluice.sql.ast.SyntaxEquality;
-import io.sluice.sql.optimizer.Plans;
 import io.sluice.sql.parser.Identifiers;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -231,15 +230,36 @@ final class SelectList {
 
   /**
    * Like {@link #bindKey}, but a whole row becomes a value that is NULL if an outer join lacks the
-   * row, followed by its columns.
+   * row, followed by its columns. In the fields of a row, a literal is no ordinal, and a name
+   * denotes an item only if it denotes nothing else.
    */
   List<Expression> bindSortKeys(ExpressionNode node, String construct) {
+    List<Expression> keys = new ArrayList<>();
     ColumnResolver resolver = new ColumnResolver(block.createBinder(Clause.SELECT));
-    if ((node instanceof ColumnName name && hasItem(name.parts().getFirst()))
-        || !(resolver.resolveRowColumns(node) instanceof List<Expression> columns)) {
-      return List.of(bindKey(node, Clause.SELECT, construct));
+    boolean isBare = !(node instanceof ExpressionNode.Row);
+    for (ExpressionNode field : ExpressionNode.Row.listFields(node)) {
+      boolean isItem =
+          field instanceof ColumnName(List<String> parts, _)
+              ? parts.size() == 1
+                  && hasItem(parts.getFirst())
+                  && (isBare
+                      || !(isInputName(field) || resolver.hasMatchBesideAliases(parts.getFirst())))
+              : isBare && field instanceof Literal;
+      if (isItem) {
+        keys.add(bindKey(field, Clause.SELECT, construct));
+      } else if (resolver.resolveRowColumns(field) instanceof List<Expression> columns) {
+        keys.add(resolver.resolveCountArgument(field));
+        keys.addAll(columns);
+      } else {
+        keys.add(
+            block
+                .environment()
+                .context()
+                .getTypes()
+                .resolveUntyped(bindExpression(field, Clause.SELECT)));
+      }
     }
-    return Plans.concatenateLists(List.of(resolver.resolveCountArgument(node)), columns);
+    return keys;
   }
 
   /** Binds an ordinal, the name of an item, or otherwise an expression over the input. */

@@ -41,7 +41,9 @@ public final class PartialCalls {
           "decode",
           "convert_from",
           "chr",
-          "check.range");
+          "check.range",
+          "check.object",
+          "check.length");
 
   /** Besides those named {@code regexp_*}, the functions whose second argument is a pattern. */
   private static final Set<String> PATTERN_FUNCTIONS = Set.of("~", "~*", "!~", "!~*", "similar_to");

@@ -54,7 +54,8 @@ final class QueryBuilder {
         new QueryNode(
             namedQueries,
             buildBody(context.queryBody()),
-            expressions.buildSortItems(context.orderBy()),
+            ItemReferences.markSortItems(
+                expressions.buildSortItems(context.orderBy()), context.orderBy()),
             limit == null ? null : buildLimit(limit),
             context.offset() == null ? null : expressions.visit(context.offset().expression()),
             limit != null && limit.TIES() != null,
@@ -91,22 +92,32 @@ final class QueryBuilder {
     return QueryException.createUnsupported(featureName).withPosition(findPosition(token));
   }
 
-  /** Clauses after a parenthesized query belong to that query, as long as it has no row limit. */
+  /**
+   * As in PostgreSQL, the clauses around a parenthesized query belong to that query. PostgreSQL
+   * refuses a clause that both have; here the inner query then runs first.
+   */
   private static QueryNode mergeClauses(QueryNode outer) {
-    if (outer.body() instanceof QueryNode inner
-        && outer.namedQueries().isEmpty()
-        && inner.limit() == null
-        && inner.offset() == null) {
-      return new QueryNode(
-          inner.namedQueries(),
-          inner.body(),
-          outer.orderBy().isEmpty() ? inner.orderBy() : outer.orderBy(),
-          outer.limit(),
-          outer.offset(),
-          outer.withTies(),
-          outer.position());
+    if (!(outer.body() instanceof QueryNode inner) || repeatsClause(outer, inner)) {
+      return outer;
     }
-    return outer;
+    return new QueryNode(
+        outer.namedQueries().isEmpty() ? inner.namedQueries() : outer.namedQueries(),
+        inner.body(),
+        outer.orderBy().isEmpty() ? inner.orderBy() : outer.orderBy(),
+        outer.limit() == null ? inner.limit() : outer.limit(),
+        outer.offset() == null ? inner.offset() : outer.offset(),
+        // In PostgreSQL, an outer OFFSET also replaces WITH TIES.
+        outer.limit() == null && outer.offset() == null ? inner.withTies() : outer.withTies(),
+        outer.position());
+  }
+
+  /** An inner ORDER BY without a row limit has no effect, so an outer one can replace it. */
+  private static boolean repeatsClause(QueryNode outer, QueryNode inner) {
+    boolean hasRowLimit = inner.limit() != null || inner.offset() != null;
+    return (!outer.namedQueries().isEmpty() && !inner.namedQueries().isEmpty())
+        || (!outer.orderBy().isEmpty() && !inner.orderBy().isEmpty() && hasRowLimit)
+        || (outer.limit() != null && inner.limit() != null)
+        || (outer.offset() != null && inner.offset() != null);
   }
 
   private @Nullable ExpressionNode buildLimit(LimitContext context) {
@@ -176,7 +187,7 @@ final class QueryBuilder {
     }
     return new QueryBody.Select(
         context.distinct != null && context.distinctOn == null,
-        expressions.buildList(context.distinctOn),
+        ItemReferences.markKeys(expressions.buildList(context.distinctOn), context.distinctOn),
         context.selectItem().stream().map(this::buildSelectItem).toList(),
         context.table().stream().map(this::buildTable).toList(),
         expressions.buildOptional(context.where),
