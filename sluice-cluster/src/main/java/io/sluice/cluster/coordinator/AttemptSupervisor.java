@@ -287,7 +287,10 @@ final class AttemptSupervisor {
    */
   void handleFailure(Attempt attempt, QueryException error, boolean isPlanned) {
     removeAttempt(attempt);
-    if (!isPlanned && RetryPolicy.isFault(error)) {
+    if (!RetryPolicy.isFault(error)) {
+      // What the attempt waited for has answered, as with the news of a replaced file.
+      execution.getProgressWatchdog().endWait();
+    } else if (!isPlanned) {
       recordFault(error.getMessage());
     }
     if (RetryPolicy.isTransient(error) && !liveAttempts.isEmpty()) {

@@ -77,8 +77,8 @@ final class ProgressWatchdog {
     resumeTimer();
   }
 
-  /** Ends the current wait, because the client has received rows. */
-  void recordDelivery() {
+  /** Cancels the waits so far, also those of earlier attempts. */
+  void endWait() {
     inheritedTickCount = 0;
     waitTickCount = 0;
   }

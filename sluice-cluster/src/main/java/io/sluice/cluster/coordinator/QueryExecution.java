@@ -238,7 +238,7 @@ final class QueryExecution implements QueryHandle {
   }
 
   void deliverChunk(ResultChunk chunk) {
-    progressWatchdog.recordDelivery();
+    progressWatchdog.endWait();
     if (signalTargets != null) {
       signalTargets.addRows(chunk);
     } else if (analysisReport == null) {
