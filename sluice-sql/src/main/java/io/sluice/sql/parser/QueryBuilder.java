@@ -107,7 +107,7 @@ final class QueryBuilder {
         outer.limit() == null ? inner.limit() : outer.limit(),
         outer.offset() == null ? inner.offset() : outer.offset(),
         // In PostgreSQL, an outer OFFSET also replaces WITH TIES.
-        outer.limit() == null && outer.offset() == null ? inner.withTies() : outer.withTies(),
+        (outer.limit() == null && outer.offset() == null) ? inner.withTies() : outer.withTies(),
         outer.position());
   }
 
