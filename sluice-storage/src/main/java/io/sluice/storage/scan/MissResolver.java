@@ -476,7 +476,7 @@ final class MissResolver {
     }
   }
 
-  private static boolean concernsOnlySomeFiles(QueryException failure) {
+  static boolean concernsOnlySomeFiles(QueryException failure) {
     return BAD_DATA_STATES.contains(failure.getSqlState()) || ObjectStore.isDenial(failure);
   }
 

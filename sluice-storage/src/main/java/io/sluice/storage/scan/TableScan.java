@@ -46,6 +46,7 @@ public final class TableScan {
   private static final int MIN_COLD_TASK_LIMIT = 4;
 
   private final SegmentCache cache;
+  private final List<Split> splits;
   private final ScanConditions conditions;
   private final ReadHints hints;
   private final IoExecutor ioExecutor;
@@ -108,6 +109,7 @@ public final class TableScan {
       @Nullable TaskGroup taskGroup,
       ReadProgress queryProgress) {
     this.cache = cache;
+    this.splits = splits;
     this.conditions = conditions;
     this.hints = new ReadHints(conditions.getColumns().size());
     this.ioExecutor = ioExecutor;
@@ -142,6 +144,7 @@ public final class TableScan {
 
   private TableScan(TableScan parent, CachedRunFinder emptyFinder, List<RowRun> ranges) {
     cache = parent.cache;
+    splits = List.of();
     conditions = parent.conditions;
     hints = new ReadHints(conditions.getColumns().size());
     ioExecutor = parent.ioExecutor;
@@ -457,7 +460,9 @@ public final class TableScan {
     public void openManifestView(CachedTable table, Manifest manifest) {
       openColdReads()
           .getScheduler()
-          .queueTask(new ManifestViewTask(table, manifest, TableScan.this::addManifestView));
+          .queueTask(
+              new ManifestViewTask(
+                  table, manifest, splits, conditions, TableScan.this::addManifestView));
     }
   }
 

@@ -2,7 +2,8 @@ package io.sluice.storage.source;
 
 import io.sluice.columnar.FlatVector;
 import io.sluice.runtime.error.QueryException;
-import io.sluice.runtime.memory.MemoryAccount;
+import io.sluice.runtime.error.SqlState;
+import io.sluice.runtime.memory.CacheMemory;
 import io.sluice.storage.parquet.ParquetFooter;
 import io.sluice.storage.parquet.RowGroup;
 import io.sluice.storage.store.MemoryBudget;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +26,8 @@ public final class FileVerifier implements MemoryBudget, AutoCloseable {
   private final StoredObject object;
   private final FooterCache footers;
   private final ColumnBinding[] bindings;
-  private final MemoryAccount memory;
+  private final CacheMemory memory;
+  private final AtomicLong reservedBytes = new AtomicLong();
   private boolean areRangesValid = true;
 
   public FileVerifier(
@@ -37,7 +40,7 @@ public final class FileVerifier implements MemoryBudget, AutoCloseable {
     this.object = object;
     this.footers = footers;
     this.bindings = binder.bindColumns(object, schema, overlay);
-    this.memory = footers.getPool().createQueryMemory().createAccount();
+    this.memory = footers.getVerificationMemory();
   }
 
   /**
@@ -94,18 +97,27 @@ public final class FileVerifier implements MemoryBudget, AutoCloseable {
   }
 
   @Override
-  public synchronized void reserve(long bytes) {
-    memory.reserve(bytes);
+  public void reserve(long bytes) {
+    while (!memory.tryReserve(bytes)) {
+      if (!memory.evictCaches(bytes)) {
+        throw new QueryException(
+            SqlState.OUT_OF_MEMORY,
+            "no memory for byte_count=%d to verify file \"%s\""
+                .formatted(bytes, object.location()));
+      }
+    }
+    reservedBytes.addAndGet(bytes);
   }
 
   @Override
-  public synchronized void release(long bytes) {
+  public void release(long bytes) {
+    reservedBytes.addAndGet(-bytes);
     memory.release(bytes);
   }
 
   @Override
-  public synchronized void close() {
-    memory.releaseAll();
+  public void close() {
+    memory.release(reservedBytes.getAndSet(0));
   }
 
   /** Omits the chunks that cannot be decoded. */

@@ -37,6 +37,7 @@ public final class FooterCache {
   private final ObjectStore store;
   private final MemoryPool pool;
   private final CacheMemory memory;
+  private final CacheMemory verificationMemory;
   private final Cache<StoredObject, Entry> footers;
   private final SharedInstances<BoundRanges.Key, BoundRanges> boundRanges = new SharedInstances<>();
   private final SharedInstances<ParquetSource.Key, ParquetSource> sources = new SharedInstances<>();
@@ -58,6 +59,7 @@ public final class FooterCache {
             .removalListener(this::releaseFooter)
             .build();
     this.memory = pool.registerCache((_, _) -> evictAll());
+    this.verificationMemory = pool.registerCache((_, _) -> 0);
   }
 
   public ObjectStore getStore() {
@@ -78,6 +80,11 @@ public final class FooterCache {
 
   SharedInstances<ParquetSource.Key, ParquetSource> getSources() {
     return sources;
+  }
+
+  /** Returns the memory of the {@link FileVerifier}s, which no query owns. */
+  CacheMemory getVerificationMemory() {
+    return verificationMemory;
   }
 
   MemoryPool getPool() {

@@ -12,6 +12,7 @@ import io.sluice.columnar.Value;
 import io.sluice.columnar.VectorHasher;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.storage.store.ReadProgress;
+import io.sluice.storage.store.StoredObject;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
@@ -266,8 +267,18 @@ public final class TableDefinition {
 
   /** Returns whether {@code failure} names the file of {@code part}. */
   public boolean concernsPart(QueryException failure, FilePart part) {
-    return binder != null
-        && failure.getMessage().contains('"' + decodeRange(part).object().location() + '"');
+    return binder != null && namesObject(failure, decodeRange(part).object());
+  }
+
+  /** Returns whether {@code failure} names a delete file of {@code part}. */
+  public boolean concernsDeletes(QueryException failure, FilePart part) {
+    return part.hasDeletes()
+        && decodeRange(part).overlay().deletes().stream()
+            .anyMatch(file -> namesObject(failure, file.object()));
+  }
+
+  private static boolean namesObject(QueryException failure, StoredObject object) {
+    return failure.getMessage().contains('"' + object.location() + '"');
   }
 
   /** Returns the rows that its delete files remove from each of {@code parts}. Blocks. */

@@ -11,6 +11,7 @@ import io.sluice.runtime.error.SqlState;
 import io.sluice.storage.CatalogFixture;
 import io.sluice.storage.StorageConfig;
 import io.sluice.storage.TestWorker;
+import io.sluice.storage.catalog.CatalogSnapshot;
 import io.sluice.storage.catalog.PartInventory;
 import io.sluice.storage.catalog.RefreshingCatalog;
 import io.sluice.storage.catalog.TableSnapshot;
@@ -776,6 +777,39 @@ class IcebergTableTest extends CatalogFixture {
     RefreshingCatalog catalog = openCatalog();
     assertThat(refreshAndScan(catalog, "id", "tenant_id=1")).containsExactly("1");
     assertFailure(() -> refreshAndScan(catalog, "id"), SqlState.DATA_CORRUPTED, "keys.parquet");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 10_000})
+  void limitsDeleteFileThatOnlyWorkerFindsDamagedToItsPartition(int rowCount) throws Exception {
+    createTable(2, PartitionSpec.builderFor(SCHEMA).identity("tenant_id").build());
+    for (int tenant = 1; tenant <= 3; tenant++) {
+      appendFile(
+          "rows" + tenant,
+          "SELECT i::INTEGER AS id FROM range(%d) t(i)".formatted(rowCount + 1),
+          "tenant_id=" + tenant,
+          "FIELD_IDS {id: 1}");
+      Path keys =
+          files.writeFile(
+              "t/data/keys" + tenant + ".parquet", "SELECT 0 AS id", "FIELD_IDS {id: 1}");
+      table
+          .newRowDelta()
+          .addDeletes(
+              describeDeletes(keys)
+                  .withPartitionPath("tenant_id=" + tenant)
+                  .ofEqualityDeletes(1)
+                  .build())
+          .commit();
+    }
+    CatalogSnapshot snapshot = openCatalog().getSnapshot();
+    for (String name : List.of("keys2", "keys3")) {
+      Files.write(
+          directory.resolve("t/data/" + name + ".parquet"), new byte[20], StandardOpenOption.WRITE);
+    }
+    assertThat(scanTable(snapshot, "id", "tenant_id=1")).hasSize(rowCount).doesNotContain("0");
+    assertFailure(
+        () -> scanTable(snapshot, "id", "tenant_id=3"), SqlState.DATA_CORRUPTED, "keys3.parquet");
+    assertFailure(() -> scanTable(snapshot, "id"), SqlState.DATA_CORRUPTED, "keys");
   }
 
   @Test
