@@ -17,7 +17,7 @@ final class Digests {
    * Raised when the states of a release are wrong, so that they cannot serve even where the files
    * of two builds have equal sizes and times.
    */
-  private static final int STATE_FORMAT_VERSION = 2;
+  private static final int STATE_FORMAT_VERSION = 3;
 
   /**
    * Identifies the code and the JDK, with its time zone rules. Another build may compute other

@@ -348,10 +348,11 @@ final class FunctionBinder {
           SqlState.INVALID_PARAMETER_VALUE,
           "the key of %s must be scalar, not %s".formatted(call.name(), keyType));
     }
-    if (!keyType.isDateOrTimestamp()) {
+    if (!keyType.isDateOrTimestamp() && !keyType.isBlankPadded()) {
       return arguments;
     }
-    // A key has the form of a JSON string, which for a timestamp is not its cast to text.
+    // A key has the form of a JSON string, which for a timestamp or character(n) is not its cast to
+    // text.
     TypeResolver types = binder.getContext().getTypes();
     return List.of(
         types.resolveCall(

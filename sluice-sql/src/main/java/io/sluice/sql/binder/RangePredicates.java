@@ -31,8 +31,15 @@ final class RangePredicates {
           "tstzrange",
           DataType.TIMESTAMPTZ);
 
-  /** One end of a range. A NULL {@code value} is unbounded. */
-  private record Bound(Expression value, boolean inclusive) {}
+  /**
+   * One end of a range. A NULL {@code value} is unbounded. An exclusive lower bound of a discrete
+   * range has its {@code successor}, which for an infinite date is that date again.
+   */
+  private record Bound(Expression value, boolean inclusive, @Nullable Expression successor) {
+    Bound(Expression value, boolean inclusive) {
+      this(value, inclusive, null);
+    }
+  }
 
   private record Range(Bound lower, Bound upper) {}
 
@@ -86,7 +93,7 @@ final class RangePredicates {
     boolean discrete = type.isInteger() || type.kind() == TypeKind.DATE;
     return new Range(
         discrete && !includesLower
-            ? new Bound(types.resolveCall("+", lower, TypeResolver.createInteger(1)), true)
+            ? new Bound(lower, false, types.resolveCall("+", lower, TypeResolver.createInteger(1)))
             : new Bound(lower, includesLower),
         new Bound(upper, brackets.endsWith("]")));
   }
@@ -117,6 +124,12 @@ final class RangePredicates {
 
   /** Tests whether some value lies from {@code lower} to {@code upper}. */
   private Expression testOrder(Bound lower, Bound upper) {
+    if (lower.successor != null) {
+      return Expressions.createPredicate(
+          FunctionNames.AND,
+          testOrder(new Bound(lower.successor, true), upper),
+          testOrder(new Bound(lower.value, false), upper));
+    }
     String symbol =
         lower.inclusive && upper.inclusive ? FunctionNames.LESS_OR_EQUAL : FunctionNames.LESS;
     return context.copyExpression(

@@ -58,6 +58,7 @@ final class ExpressionBuilder extends SqlBaseVisitor<ExpressionNode> {
       Set.of("default", "C", "POSIX", "ucs_basic");
 
   private final QueryBuilder queries;
+  private final CollationCheck collationCheck = new CollationCheck();
   private int depth;
 
   ExpressionBuilder(QueryBuilder queries) {
@@ -282,6 +283,13 @@ final class ExpressionBuilder extends SqlBaseVisitor<ExpressionNode> {
     if (!BYTE_ORDER_COLLATIONS.contains(collation)) {
       throw createUnsupported(
           "collation \"" + collation + "\", other than an ICU collation of a whole sort key,",
+          context.COLLATE().getSymbol());
+    }
+    if (!collation.equals("default") && collationCheck.canChangeResult(context)) {
+      throw createUnsupported(
+          "collation \""
+              + collation
+              + "\" outside a sort key or a comparison, in a statement that changes case or matches patterns,",
           context.COLLATE().getSymbol());
     }
     return visit(context.operand());

@@ -100,6 +100,7 @@ final class StringLiterals {
           case 'n' -> '\n';
           case 'r' -> '\r';
           case 't' -> '\t';
+          case 'v' -> 0x0B;
           case 'u' -> readUnicodeEscape(4);
           case 'U' -> readUnicodeEscape(8);
           default -> escape;

@@ -61,7 +61,7 @@ final class TypeBuilder {
       name = ExpressionBuilder.buildSystemName(context.qualifiedName());
       if (context.VARYING() != null) {
         name = Set.of("char", "character").contains(name) ? "varchar" : name + " varying";
-      } else if (name.equals("char")
+      } else if (Set.of("char", "character").contains(name)
           && context.qualifiedName().getChildCount() == 1
           && context.getStart().getType() == SqlParser.IDENTIFIER) {
         // Only in quotes or with a schema is this the single-byte type.

@@ -43,9 +43,6 @@ final class FloatSums {
 
   private static final int MAX_EXPONENT = 848;
 
-  /** Any two doubles that are divided by two to this power have a finite product. */
-  private static final int FACTOR_SCALE_EXPONENT = 600;
-
   /** The encoding is the exponent, the length of any superaccumulator, both limbs, and then it. */
   private static final int ENCODED_BYTES = 2 * Integer.BYTES + 2 * Long.BYTES;
 
@@ -127,16 +124,15 @@ final class FloatSums {
     }
   }
 
-  /** Adds the exact product of two finite values whose rounded product is infinite. */
-  void addOverflowingProduct(int group, double left, double right) {
-    // Both magnitudes exceed 1, so neither the scaled factors nor their product underflow.
-    double scaledLeft = Math.scalb(left, -FACTOR_SCALE_EXPONENT);
-    double scaledRight = Math.scalb(right, -FACTOR_SCALE_EXPONENT);
+  /** Adds the exact product of two finite values, even if it is outside the range of a double. */
+  void addExactProduct(int group, double left, double right) {
+    double scaledLeft = Math.scalb(left, -Math.getExponent(left));
+    double scaledRight = Math.scalb(right, -Math.getExponent(right));
+    int scaleExponent = Math.getExponent(left) + Math.getExponent(right);
     double product = scaledLeft * scaledRight;
     Superaccumulator remainder = getRemainder(group);
-    remainder.addScaledDouble(product, 2 * FACTOR_SCALE_EXPONENT);
-    remainder.addScaledDouble(
-        Math.fma(scaledLeft, scaledRight, -product), 2 * FACTOR_SCALE_EXPONENT);
+    remainder.addScaledDouble(product, scaleExponent);
+    remainder.addScaledDouble(Math.fma(scaledLeft, scaledRight, -product), scaleExponent);
   }
 
   /** Returns 0, or else the infinity or canonical NaN that is the sum. */

@@ -27,6 +27,9 @@ public final class MomentAccumulator extends FloatAccumulator {
   private static final int XX = 4;
   private static final int XY = 6;
 
+  /** The error of a smaller product can underflow. */
+  private static final double MIN_EXACT_PRODUCT = 0x1p-968;
+
   private final AggregateFunction function;
   private long[] products = {};
   private long[] errors = {};
@@ -84,6 +87,7 @@ public final class MomentAccumulator extends FloatAccumulator {
     products = arena.ensureBuffer(products, rowCount);
     errors = arena.ensureBuffer(errors, rowCount);
     long errorBits = 0;
+    boolean hasExtremeProduct = false;
     for (int row = 0; row < rowCount; row++) {
       double leftValue = longBitsToDouble(left[row]);
       double rightValue = longBitsToDouble(right[row]);
@@ -91,10 +95,10 @@ public final class MomentAccumulator extends FloatAccumulator {
       products[row] = doubleToRawLongBits(product);
       errors[row] = doubleToRawLongBits(Math.fma(leftValue, rightValue, -product));
       errorBits |= errors[row];
+      hasExtremeProduct |= isExtremeProduct(leftValue, rightValue);
     }
-    // The error of an infinite product has every bit of the exponent set.
-    if (!Double.isFinite(longBitsToDouble(errorBits))) {
-      addOverflowingProducts(sums[sumIndex], left, right, groups);
+    if (hasExtremeProduct) {
+      addExtremeProducts(sums[sumIndex], left, right, groups);
     }
     sums[sumIndex].addValues(products, groups);
     // The products of integers and of short fractions are exact.
@@ -103,16 +107,23 @@ public final class MomentAccumulator extends FloatAccumulator {
     }
   }
 
-  /** Adds the products that overflow to {@code sum} exactly, and zeroes their buffer entries. */
-  private void addOverflowingProducts(
+  /** Returns whether the product overflows, or it or its error may underflow. */
+  private static boolean isExtremeProduct(double left, double right) {
+    double magnitude = Math.abs(left * right);
+    return magnitude > Double.MAX_VALUE
+        || (magnitude < MIN_EXACT_PRODUCT && left != 0 && right != 0);
+  }
+
+  /** Adds the extreme products to {@code sum} exactly, and zeroes their buffer entries. */
+  private void addExtremeProducts(
       FloatSums sum, long[] left, long[] right, GroupAssignment groups) {
     for (int row = 0; row < groups.getRowCount(); row++) {
       double leftValue = longBitsToDouble(left[row]);
       double rightValue = longBitsToDouble(right[row]);
-      if (Double.isInfinite(longBitsToDouble(products[row]))
+      if (isExtremeProduct(leftValue, rightValue)
           && Double.isFinite(leftValue)
           && Double.isFinite(rightValue)) {
-        sum.addOverflowingProduct(groups.getGroupIds()[row], leftValue, rightValue);
+        sum.addExactProduct(groups.getGroupIds()[row], leftValue, rightValue);
         products[row] = 0;
         errors[row] = 0;
       }
@@ -132,7 +143,7 @@ public final class MomentAccumulator extends FloatAccumulator {
           function.isDeviation()
               ? comoment.computeRootOfQuotient(scale)
               : comoment.divideToDouble(scale);
-      // A product that underflows is inexact, which can leave -0. Adding 0 removes that sign.
+      // A negative result that underflows is -0. Adding 0 removes that sign.
       target.appendDouble(checkFinite(result) + 0.0);
     }
   }
@@ -174,13 +185,10 @@ public final class MomentAccumulator extends FloatAccumulator {
   private Dyadic computeScaledComoment(int group, int left, int right) {
     int product = left != right ? XY : left == X ? XX : YY;
     checkFinite(sums[product].getNonFiniteSum(group));
-    Dyadic result =
-        sums[product]
-            .getFiniteSum(group)
-            .add(sums[product + 1].getFiniteSum(group))
-            .multiply(Dyadic.fromLong(counts.getCount(group), 0))
-            .subtract(sums[left].getFiniteSum(group).multiply(sums[right].getFiniteSum(group)));
-    // Only products that underflow are inexact, and can make a variance negative.
-    return left == right && result.getSign() < 0 ? Dyadic.ZERO : result;
+    return sums[product]
+        .getFiniteSum(group)
+        .add(sums[product + 1].getFiniteSum(group))
+        .multiply(Dyadic.fromLong(counts.getCount(group), 0))
+        .subtract(sums[left].getFiniteSum(group).multiply(sums[right].getFiniteSum(group)));
   }
 }

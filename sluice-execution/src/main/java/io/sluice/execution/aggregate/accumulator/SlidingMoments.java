@@ -116,9 +116,6 @@ public final class SlidingMoments {
               .add(outlierSquareSum)
               .multiply(count)
               .subtract(exactSum.multiply(exactSum));
-      if (scaled.getSign() < 0) {
-        return 0;
-      }
       Dyadic scale = count.multiply(Dyadic.fromLong(divisor, 0));
       return checkFinite(
           function.isDeviation()
@@ -137,7 +134,6 @@ public final class SlidingMoments {
     return sum.convertToDyadic(unitExponent).add(outlierSum);
   }
 
-  /** A square is its rounded value and its error, as in {@link MomentAccumulator}. */
   private void changeOutlier(double value, int sign) {
     if (!Double.isFinite(value)) {
       positiveInfinityCount += value < 0 ? 0 : sign;
@@ -146,15 +142,9 @@ public final class SlidingMoments {
     }
     outlierCount += sign;
     outlierSum = outlierSum.add(convertToDyadic(sign * value));
-    double square = value * value;
-    if (hasSquares && Double.isInfinite(square)) {
+    if (hasSquares) {
       outlierSquareSum =
           outlierSquareSum.add(convertToDyadic(sign * value).multiply(convertToDyadic(value)));
-    } else if (hasSquares) {
-      outlierSquareSum =
-          outlierSquareSum
-              .add(convertToDyadic(sign * square))
-              .add(convertToDyadic(sign * Math.fma(value, value, -square)));
     }
   }
 
