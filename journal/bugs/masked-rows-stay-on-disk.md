@@ -14,6 +14,8 @@
 
 - **Tests.** `IcebergTableTest.erasesMaskedRowsAndStillServesOtherSnapshots`, `erasesAllRowsOfFile`, `deletesMaskedRowsThatAnOlderSnapshotHasLoaded` and `deletesCachedPartWhoseAnnouncedDeletesNoScanReads`, and `regression/lost_changes/masked_rows_stay_on_disk.py`.
 
+The first version failed cold loads with XX000 after a whole tenant was deleted: a batch without remaining rows did not reach the counter of tenants. A model that tested the fix independently found that, and `loadsColdGroupWithoutDeletedTenant` shows it.
+
 ## Cost
 
 None of this was measured.

@@ -132,9 +132,8 @@ public final class ErasedRows {
           keptRows[keptCount++] = sourceRows[index];
         }
       }
-      if (keptCount > 0) {
-        target.addCodes(Arrays.copyOf(keptRows, keptCount));
-      }
+      // Even without rows, the target must learn the coder's new tenants.
+      target.addCodes(Arrays.copyOf(keptRows, keptCount));
     }
   }
 }

@@ -361,6 +361,16 @@ class IcebergTableTest extends CatalogFixture {
     assertThat(countCachedRows()).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void loadsColdGroupWithoutDeletedTenant(int tenant) throws Exception {
+    createTable(2, PartitionSpec.unpartitioned());
+    String rows = ROWS.replace("i % 7", "i // 4096");
+    appendFile("a", rows, "", FIELD_IDS);
+    deleteTenant(tenant);
+    assertRows(openCatalog(), "FROM (%s) WHERE tenant_id <> %d".formatted(rows, tenant));
+  }
+
   @Test
   void deletesCachedPartWhoseAnnouncedDeletesNoScanReads() throws Exception {
     createTable(2, PartitionSpec.unpartitioned());
