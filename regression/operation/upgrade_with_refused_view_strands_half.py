@@ -19,7 +19,8 @@ def find_violations() -> list[str]:
                 cluster.run_command("upgrade")
             except RuntimeError as error:
                 assert "total.sql" in str(error), error
-                return [f"the refused upgrade has restarted node_id={node['node_id']}" for node in cluster.list_nodes() if node not in nodes]
+                return [*(f"the refused upgrade has restarted node_id={node['node_id']}" for node in cluster.list_nodes() if node not in nodes),
+                        *(f"the refused upgrade has left {path=}" for path in cluster.state_directory.rglob("upgrad*"))]
             return [] if IS_CONTROL else ["the upgrade has accepted the view"]
 
 

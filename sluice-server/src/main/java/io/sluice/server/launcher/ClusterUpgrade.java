@@ -67,18 +67,30 @@ public record ClusterUpgrade(
       restart.waitUntilReady(nodes);
       // Upgraded workers are useless until a coordinator follows them.
       cluster.checkRolesStartable(nodes);
+      List<Long> initialPids = listPids();
       try {
         divideUnits(coordinators, first.workers);
-      } catch (ConfigurationException failure) {
-        cluster.deleteUpgradeFiles();
+        Files.createFile(cluster.getUpgradeMarker());
+        restartHalves(first, second);
+      } catch (ConfigurationException | IOException failure) {
+        // The halves would replace the failure domains of a cluster that has not changed.
+        if (listPids().equals(initialPids)) {
+          cluster.deleteUpgradeFiles();
+        }
         throw failure;
       }
-      Files.createFile(cluster.getUpgradeMarker());
-      restartHalves(first, second);
     }
     restart.waitUntilRestarted(nodes);
     cluster.deleteUpgradeFiles();
     restart.printProgress("all nodes run this build and are ready");
+  }
+
+  /** Returns the process id of each node that runs. */
+  private List<Long> listPids() {
+    return cluster.listNodes().stream()
+        .flatMap(node -> node.findProcess().stream())
+        .map(ProcessHandle::pid)
+        .toList();
   }
 
   private void restartHalves(Half first, Half second) throws IOException, InterruptedException {

@@ -1,6 +1,7 @@
 package io.sluice.server.launcher;
 
 import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.Closeable;
@@ -53,13 +54,16 @@ final class CommandLock implements Closeable {
     return lockRange(stateDirectory.resolve("maintenance.lock"), 0, 1);
   }
 
-  /** Returns whether {@code cluster stop} waits for this lock of nodes. */
+  /**
+   * Returns whether the {@code cluster stop} of another process waits for this lock of nodes. The
+   * probe is a shared lock, so only a stop conflicts with it, and no other probe.
+   */
   boolean isStopWaiting() {
-    try (FileLock lock = channel.tryLock(STOP_POSITION, 1, false)) {
+    try (FileLock lock = channel.tryLock(STOP_POSITION, 1, true)) {
       return lock == null;
     } catch (OverlappingFileLockException _) {
-      // Another thread of this process holds the lock.
-      return true;
+      // The lock of another thread of this process may be a probe too.
+      return false;
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
@@ -72,7 +76,8 @@ final class CommandLock implements Closeable {
 
   private static CommandLock lockRange(Path file, long position, long size)
       throws IOException, InterruptedException {
-    return new CommandLock(FileChannel.open(file, CREATE, WRITE)).waitForRange(position, size);
+    return new CommandLock(FileChannel.open(file, CREATE, READ, WRITE))
+        .waitForRange(position, size);
   }
 
   private CommandLock waitForRange(long position, long size)
