@@ -7,6 +7,7 @@ import com.sun.net.httpserver.HttpServer;
 import io.sluice.columnar.Column;
 import io.sluice.columnar.ColumnPath;
 import io.sluice.columnar.DataType;
+import io.sluice.columnar.VectorHasher;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.storage.CatalogFixture;
 import io.sluice.storage.StorageConfig;
@@ -32,6 +33,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -39,6 +41,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.apache.avro.file.DataFileConstants;
 import org.apache.avro.file.DataFileStream;
 import org.apache.avro.file.DataFileWriter;
@@ -369,6 +373,97 @@ class IcebergTableTest extends CatalogFixture {
     appendFile("a", rows, "", FIELD_IDS);
     deleteTenant(tenant);
     assertRows(openCatalog(), "FROM (%s) WHERE tenant_id <> %d".formatted(rows, tenant));
+  }
+
+  /**
+   * Each snapshot gives the rows that it gave on a new worker, whatever has been erased, merged,
+   * copied or evicted since.
+   */
+  @ParameterizedTest
+  @CsvSource({"1, tenant_id", "2, tenant_id", "3, absent"})
+  void keepsRowsOfEverySnapshotDuringErasures(int seed, String tenantColumn) throws Exception {
+    Random random = new Random(seed);
+    createTable(2, PartitionSpec.unpartitioned());
+    RefreshingCatalog catalog =
+        new TestWorker(directory.toString(), 1 << 28).getStorage().openCatalog(tenantColumn);
+    TestWorker[] workers = new TestWorker[2];
+    IntConsumer starter =
+        index -> {
+          workers[index] =
+              new TestWorker(
+                  TestWorker.configureDisk(
+                      directory.toString(), directory.resolve("_cache" + index), 1 << 27),
+                  48 << 20);
+          workers[index]
+              .getCache()
+              .getLoader()
+              .setPeers((request, _) -> workers[1 - index].answerRequest(request), 1 + seed % 2);
+        };
+    IntStream.range(0, workers.length).forEach(starter);
+    List<Long> snapshotIds = new ArrayList<>();
+    List<Map.Entry<TableSnapshot, Long>> checksums = new ArrayList<>();
+    for (int step = 0; step < 14; step++) {
+      int kind = step < 2 ? 0 : random.nextInt(6);
+      if (kind == 0) {
+        int rowCount = random.nextBoolean() ? 30_000 : 9000;
+        appendFile(
+            "rows" + step,
+            "SELECT (i + %d)::INTEGER AS id, (i * i // %d)::INTEGER AS tenant_id, 'n' || i %% 50 AS name FROM range(%d) t(i)"
+                .formatted(step * 100_000, rowCount * rowCount / 8, rowCount),
+            "",
+            FIELD_IDS);
+      } else if (kind == 1) {
+        table
+            .manageSnapshots()
+            .setCurrentSnapshot(snapshotIds.get(random.nextInt(snapshotIds.size())))
+            .commit();
+      } else {
+        boolean deletesTenant = kind == 2;
+        Path keys =
+            files.writeFile(
+                "t/data/keys" + step + ".parquet",
+                deletesTenant
+                    ? "SELECT %d AS tenant_id".formatted(random.nextInt(8))
+                    : "SELECT 'n%d' AS name".formatted(random.nextInt(50)),
+                deletesTenant ? "FIELD_IDS {tenant_id: 2}" : "FIELD_IDS {name: 3}");
+        table
+            .newRowDelta()
+            .addDeletes(describeDeletes(keys).ofEqualityDeletes(deletesTenant ? 2 : 3).build())
+            .commit();
+      }
+      snapshotIds.add(table.currentSnapshot().snapshotId());
+      catalog.refreshSnapshot();
+      TableSnapshot latest = catalog.getSnapshot().findTable("t");
+      checksums.add(
+          Map.entry(latest, sumRowHashes(new TestWorker(directory.toString(), 1 << 28), latest)));
+      for (int scan = 0; scan < 4; scan++) {
+        int index = random.nextInt(workers.length);
+        TestWorker reader = workers[index];
+        var expected =
+            random.nextInt(3) > 0
+                ? checksums.getLast()
+                : checksums.get(random.nextInt(checksums.size()));
+        reader.setScanInterleaving(() -> reader.runRandomOperation(random));
+        assertThat(sumRowHashes(reader, expected.getKey())).isEqualTo(expected.getValue());
+        reader.advanceTime(Duration.ofSeconds(random.nextInt(20)));
+        switch (random.nextInt(5)) {
+          case 0 -> reader.evictBytes(random.nextInt(1 << 20));
+          case 1 -> {
+            reader.getStorage().close();
+            starter.accept(index);
+          }
+          default -> reader.runOperations();
+        }
+      }
+    }
+    Arrays.stream(workers).forEach(each -> each.getStorage().close());
+  }
+
+  private static long sumRowHashes(TestWorker reader, TableSnapshot snapshot) {
+    return reader.readTable(snapshot).stream()
+        .mapToLong(row ->
+            row.stream().mapToLong(VectorHasher::hashValue).reduce(0, VectorHasher::hashWords))
+        .sum();
   }
 
   @Test
