@@ -2,11 +2,15 @@ package io.sluice.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.simulation.SimulatedNode;
 import io.sluice.simulation.Simulation;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -50,6 +54,35 @@ class RepeatedPausesTest {
     } else {
       assertThat(query.getError().getSqlState()).isEqualTo(SqlState.CONNECTION_FAILURE);
     }
+  }
+
+  @Test
+  void retriesAnInteractiveAttemptThatIsTooCostlyForAHedge() {
+    RecordedQuery query =
+        IntStream.range(0, SimulatedCluster.TENANT_COUNT)
+            .mapToObj(tenant ->
+                cluster.startQuery(
+                    "SELECT count(*) FROM events, generate_series(1, 100000000 + amount) n WHERE tenant_id = "
+                        + tenant,
+                    1))
+            .filter(this::keepIfOnPausingWorker)
+            .findFirst()
+            .orElseThrow();
+    cluster.runUntil(() -> query.getHandle().takeSnapshot().cpuMillis() > 2_500);
+    cluster.listProcesses().forEach(process -> process.host().setCpuSlowdown(2_000));
+
+    pauseWorkerUntil(3_000, () -> query.getHandle().takeSnapshot().attemptCount() > 1);
+
+    assertThat(query.getHandle().takeSnapshot().workerIds()).containsExactly("w0");
+  }
+
+  private boolean keepIfOnPausingWorker(RecordedQuery query) {
+    cluster.runUntil(() -> !query.getHandle().takeSnapshot().workerIds().isEmpty());
+    if (query.getHandle().takeSnapshot().workerIds().equals(List.of("w1"))) {
+      return true;
+    }
+    query.getHandle().cancelQuery(new QueryException(SqlState.QUERY_CANCELED, "another worker"));
+    return false;
   }
 
   private void pauseWorkerUntil(int pauseMillis, BooleanSupplier condition) {

@@ -351,22 +351,22 @@ final class AttemptSupervisor {
         && liveAttempts.stream().allMatch(Attempt::isRunning);
   }
 
-  /** Returns a worker of the committed attempt that keeps pausing while others do not, or null. */
-  @Nullable Member findIntermittentSupplier() {
-    return delivery.isCommitted()
-        ? context
+  /** Returns a worker of the oldest attempt that keeps pausing while others do not, or null. */
+  @Nullable Member findIntermittentWorker() {
+    return liveAttempts.isEmpty()
+        ? null
+        : context
             .membership()
             .getView()
             .streamAvoidedWorkers()
             .filter(
                 worker -> worker.isIntermittent() && liveAttempts.getFirst().waitsForWorker(worker))
             .findFirst()
-            .orElse(null)
-        : null;
+            .orElse(null);
   }
 
-  /** Resumes or fails the result as if {@code intermittentWorker} had been evicted. */
-  void failCommittedAttempt(Member intermittentWorker) {
+  /** Ends the oldest attempt as if {@code intermittentWorker} had been evicted. */
+  void failOldestAttempt(Member intermittentWorker) {
     handleFailure(
         liveAttempts.getFirst(),
         new QueryException(

@@ -46,7 +46,7 @@ final class ProgressWatchdog {
 
   private int attemptTickCount;
 
-  /** For how long the client has waited for the latest attempt on an intermittent worker. */
+  /** The wait for intermittent workers since the start of the latest attempt. */
   private int intermittentTickCount;
 
   ProgressWatchdog(QueryExecution execution) {
@@ -111,9 +111,9 @@ final class ProgressWatchdog {
               SqlState.CONNECTION_FAILURE,
               "the query has made no progress for elapsed_millis=%d after a fault: %s"
                   .formatted(TICK_INTERVAL.toMillis() * waitTickCount, fault)));
-    } else if (supervisor.findIntermittentSupplier() instanceof Member worker) {
+    } else if (supervisor.findIntermittentWorker() instanceof Member worker) {
       if (hasLasted(++intermittentTickCount, MAX_INTERMITTENT_WAIT)) {
-        supervisor.failCommittedAttempt(worker);
+        supervisor.failOldestAttempt(worker);
       }
     } else if (!hasHedged && hasLasted(attemptWaitTickCount, HEDGE_DELAY)) {
       hasHedged = supervisor.tryHedgeStalledReads();

@@ -18,6 +18,7 @@ import io.sluice.storage.cache.load.SegmentLoad;
 import io.sluice.storage.cache.load.SegmentLoader;
 import io.sluice.storage.segment.ChunkRead;
 import io.sluice.storage.segment.FileRowSource;
+import io.sluice.storage.segment.PeerWaits;
 import io.sluice.storage.segment.RowGroupStream;
 import io.sluice.storage.segment.SegmentKey;
 import io.sluice.storage.source.FilePart;
@@ -108,10 +109,7 @@ final class MissResolver {
       return;
     }
     Plan plan =
-        readGroup(() ->
-            tryBypassLoad(miss)
-                ? null
-                : miss.listsTenants() ? planTenants(miss) : planBuckets(miss));
+        readUntilDeadline(miss, () -> miss.listsTenants() ? planTenants(miss) : planBuckets(miss));
     if (plan == null) {
       if (!miss.listsTenants() && group.getMissHistory().recordMiss(List.of(), columns)) {
         cache.getPreloader().requestStores(group, miss.listBuckets(), columns);
@@ -124,14 +122,18 @@ final class MissResolver {
     }
   }
 
+  /** Like {@link #readGroup}, and also returns null once {@code miss} is to be streamed. */
+  private <T> @Nullable T readUntilDeadline(GroupMiss miss, Supplier<@Nullable T> reader) {
+    return readGroup(() -> PeerWaits.runLoad(() -> tryBypassLoad(miss), reader));
+  }
+
   /** Returns whether to stream {@code miss}, because the scan has waited long enough for peers. */
   private boolean tryBypassLoad(GroupMiss miss) {
     LoadDeadline deadline = reads.getLoadDeadline();
     if (!deadline.hasPassed() || !loader.usesPeers(group, LoadCause.DEMAND)) {
       return false;
     }
-    RowGroupIndex index =
-        group.isMergedFromSmallParts() ? group.findIndex() : group.openData().getIndex();
+    RowGroupIndex index = group.findIndex();
     return deadline.tryChargeRows(
         index == null ? group.getRowCount() : index.countRows(findRowGroups(miss, index)));
   }
@@ -349,8 +351,7 @@ final class MissResolver {
   }
 
   private void runLoad(SegmentLoad load, LoadCause cause, GroupMiss miss, ColdTask.Output output) {
-    LoadOutcome outcome =
-        readGroup(() -> tryBypassLoad(miss) ? null : loader.loadSegments(load, cause));
+    LoadOutcome outcome = readUntilDeadline(miss, () -> loader.loadSegments(load, cause));
     if (outcome instanceof LoadOutcome.Loaded(var segments)) {
       try {
         deliverRuns(miss.expandBuckets(), output);

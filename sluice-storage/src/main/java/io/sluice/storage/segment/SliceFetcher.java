@@ -45,7 +45,7 @@ public final class SliceFetcher {
   private static final Duration LOAD_TIMEOUT = Duration.ofSeconds(5);
 
   /** A load that waits this long for a reply leaves its I/O thread to other operations. */
-  private static final Duration DETACH_DELAY = Duration.ofMillis(50);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
   /** Whether a load asks other owners for their segments. */
   public enum CopyMode {
@@ -229,27 +229,25 @@ public final class SliceFetcher {
 
   private byte[] awaitReply(CompletableFuture<Optional<byte[]>> reply) {
     BlockingCalls.checkMonitors();
-    detachIfLate(reply);
-    if (priority.isRepeatable()) {
-      return reply.join().orElseGet(() -> new byte[0]);
+    long maxPollCount =
+        priority.isRepeatable()
+            ? Long.MAX_VALUE
+            : peers == ExtractSource.NONE ? 0 : LOAD_TIMEOUT.dividedBy(POLL_INTERVAL);
+    for (long pollCount = 0; !reply.isDone(); pollCount++) {
+      if (pollCount > 0) {
+        ThreadPoolIoExecutor.detachCurrentOperation();
+      }
+      PeerWaits.checkCurrentLoad();
+      if (pollCount == maxPollCount) {
+        peers = ExtractSource.NONE;
+        return new byte[0];
+      }
+      var _ =
+          reply
+              .copy()
+              .completeOnTimeout(Optional.empty(), POLL_INTERVAL.toNanos(), TimeUnit.NANOSECONDS)
+              .join();
     }
-    long timeoutNanos = peers == ExtractSource.NONE ? 0 : LOAD_TIMEOUT.toNanos();
-    Optional<byte[]> content =
-        reply.copy().completeOnTimeout(Optional.empty(), timeoutNanos, TimeUnit.NANOSECONDS).join();
-    if (!reply.isDone()) {
-      peers = ExtractSource.NONE;
-    }
-    return content.orElse(new byte[0]);
-  }
-
-  private static void detachIfLate(CompletableFuture<Optional<byte[]>> reply) {
-    var _ =
-        reply
-            .copy()
-            .completeOnTimeout(Optional.empty(), DETACH_DELAY.toNanos(), TimeUnit.NANOSECONDS)
-            .join();
-    if (!reply.isDone()) {
-      ThreadPoolIoExecutor.detachCurrentOperation();
-    }
+    return reply.join().orElseGet(() -> new byte[0]);
   }
 }

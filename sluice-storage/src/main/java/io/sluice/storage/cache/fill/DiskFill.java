@@ -57,6 +57,11 @@ public final class DiskFill {
 
   private static final Duration RESTART_DELAY = Duration.ofSeconds(1);
 
+  /** Peers may have been busy or unreachable. The delay doubles with each retry of a target. */
+  private static final Duration FIRST_RETRY_DELAY = Duration.ofSeconds(10);
+
+  private static final int MAX_RETRY_COUNT = 8;
+
   private static final class Target {
     volatile Manifest manifest;
     volatile BitSet hotColumns = new BitSet();
@@ -69,6 +74,11 @@ public final class DiskFill {
 
     /** By stage, the buckets that their last batch has given up on. */
     final BitSet[] omittedBuckets = createBucketSets();
+
+    /** The retries of the omitted buckets since the latest pass began. */
+    int retryCount;
+
+    boolean isRetryScheduled;
 
     Target(Manifest manifest) {
       this.manifest = manifest;
@@ -196,6 +206,7 @@ public final class DiskFill {
       if (targets.get(manifestKey) instanceof Target target
           && !target.hotColumns.isEmpty()
           && resources.hasFreeDiskSpace()) {
+        target.retryCount = 0;
         BitSet hotBuckets = target.addUnstoredBuckets(newBuckets, FillStage::isHot);
         BitSet coldBuckets = target.addUnstoredBuckets(newBuckets, stage -> !stage.isHot());
         for (FillStage stage : FillStage.values()) {
@@ -348,6 +359,16 @@ public final class DiskFill {
       }
     }
     return items;
+  }
+
+  private void retryOmissions(Target target) {
+    synchronized (this) {
+      target.isRetryScheduled = false;
+      for (FillStage stage : FillStage.values()) {
+        target.pendingBuckets[stage.ordinal()].or(target.omittedBuckets[stage.ordinal()]);
+      }
+    }
+    startRunners();
   }
 
   private synchronized BitSet listPendingBuckets(Target target, FillStage stage) {
@@ -546,7 +567,15 @@ public final class DiskFill {
 
     private void recordOmission(FillBatch.Item item) {
       synchronized (DiskFill.this) {
-        requireNonNull(currentTarget).omittedBuckets[stage.ordinal()].or(item.buckets());
+        Target target = requireNonNull(currentTarget);
+        target.omittedBuckets[stage.ordinal()].or(item.buckets());
+        if (!target.isRetryScheduled && target.retryCount < MAX_RETRY_COUNT) {
+          target.isRetryScheduled = true;
+          resources
+              .timer()
+              .scheduleAction(
+                  FIRST_RETRY_DELAY.toNanos() << target.retryCount++, () -> retryOmissions(target));
+        }
       }
     }
 

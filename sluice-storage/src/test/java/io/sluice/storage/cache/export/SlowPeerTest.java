@@ -13,6 +13,8 @@ import io.sluice.storage.source.ColumnConstraint;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -62,5 +64,36 @@ class SlowPeerTest {
     assertThat(rows).hasSize(FILE_COUNT * (listsTenant ? 1_400 : 140_000));
     assertThat(Duration.ofNanos(worker.getNanos()))
         .isBetween(EXTRACT_DELAY, Duration.ofSeconds(15));
+  }
+
+  @Test
+  void abandonsALoadThatStillWaitsAtTheDeadline(@TempDir Path directory) throws Exception {
+    TestWorker worker = new TestWorker(directory.toString(), 64 << 20);
+    TestWorker peer = new TestWorker(directory.toString(), 64 << 20);
+    try (DuckDbFiles files = new DuckDbFiles(directory)) {
+      files.writeFile(
+          "events/0.parquet", "SELECT i % 100 AS tenant_id, i AS id FROM range(140000) t(i)");
+    }
+    TableSnapshot table =
+        worker.getStorage().openCatalog("tenant_id").getSnapshot().findTable("events");
+    worker
+        .getCache()
+        .getLoader()
+        .setPeers(
+            (request, _) -> {
+              if (request instanceof ExtractRequest extract
+                  && extract.columnIndexes().contains(1)) {
+                worker.advanceTime(Duration.ofSeconds(6));
+                return new CompletableFuture<>();
+              }
+              return peer.answerRequest(request);
+            },
+            8);
+    assertThat(worker.readTable(table)).hasSize(140_000);
+    long readBytes = worker.getCache().getReadBytes();
+
+    assertThat(worker.readTable(table)).hasSize(140_000);
+
+    assertThat(worker.getCache().getReadBytes()).as("streamed again").isGreaterThan(readBytes);
   }
 }

@@ -214,6 +214,31 @@ class ClusterFillTest {
   }
 
   @Test
+  void retriesWhatTheFillHasGivenUpWhileItsPeersWereBusy() throws Exception {
+    startCluster("tenant_id, event_time");
+    TestWorker worker = workers.getFirst();
+    AtomicInteger extractCount = new AtomicInteger();
+    worker
+        .getCache()
+        .getLoader()
+        .setPeers(
+            (request, _) ->
+                !(request instanceof UnitRequest) && extractCount.incrementAndGet() <= 100
+                    ? CompletableFuture.completedFuture(Optional.of(PeerReplies.createBusy()))
+                    : workers.get(1).answerRequest(request),
+            WORKER_COUNT);
+    worker.getCache().setOwnership(new OwnedRows(TenantBuckets.selectAllBuckets(), new BitSet()));
+    Manifest manifest = TestWorker.listManifests(table).getFirst();
+    DiskFill fill = worker.getCache().getDiskFill();
+    fill.updateTarget(manifest, BitSet.valueOf(new long[] {0b11}), 300_000);
+    fill.startFill(manifest.key(), TenantBuckets.selectAllBuckets());
+
+    worker.runOperations();
+
+    assertThat(fill.computeFillShare()).isOne();
+  }
+
+  @Test
   void continuesTheFillAfterUnexpectedFailures() throws Exception {
     startCluster("tenant_id, event_time");
     TestWorker worker = workers.getFirst();
