@@ -78,7 +78,10 @@ record BoundRanges(List<BoundRowGroup> rowGroups, boolean isRemote, long retaine
         ranges.stream().allMatch(range -> footers.getStore().isRemote(range.object().location()));
     Stream<List<BoundRowGroup>> files =
         isRemote
-            ? ranges.stream().gather(Gatherers.mapConcurrent(CONCURRENT_FOOTER_READS, reader))
+            ? ranges.stream()
+                .gather(
+                    Gatherers.mapConcurrent(
+                        CONCURRENT_FOOTER_READS, ReadProgress.bindCurrent(reader)))
             : ranges.stream().map(reader);
     List<BoundRowGroup> rowGroups =
         files.peek(_ -> ReadProgress.recordOperation()).flatMap(List::stream).toList();

@@ -298,9 +298,10 @@ public final class TableDefinition {
           .gather(
               Gatherers.mapConcurrent(
                   concurrency,
-                  range ->
+                  ReadProgress.bindCurrent((RowGroupRange range) ->
                       resolver.findDeletedRows(
-                          range, ParquetSource.readFooter(requireNonNull(binder), range, footers))))
+                          range,
+                          ParquetSource.readFooter(requireNonNull(binder), range, footers)))))
           .peek(_ -> ReadProgress.recordOperation())
           .toList();
     }

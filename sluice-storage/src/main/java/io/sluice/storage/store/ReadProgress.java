@@ -2,6 +2,7 @@ package io.sluice.storage.store;
 
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Tells whether the reads of a query, a scan or a load keep ending. Thread-safe. */
@@ -26,6 +27,18 @@ public final class ReadProgress {
   /** Runs {@code reader}, whose operations count as progress of these reads. */
   public <T> T runReads(Supplier<T> reader) {
     return ScopedValue.where(CURRENT, this).call(reader::get);
+  }
+
+  /**
+   * Returns {@code reader} for other threads, whose operations then count like those of the calling
+   * one.
+   */
+  public static <T, R> Function<T, R> bindCurrent(Function<T, R> reader) {
+    if (!CURRENT.isBound()) {
+      return reader;
+    }
+    ReadProgress progress = CURRENT.get();
+    return input -> progress.runReads(() -> reader.apply(input));
   }
 
   /** Makes the reads of the calling thread, if it has any, wait for these. */

@@ -12,13 +12,17 @@ import io.sluice.runtime.error.SqlState;
 import io.sluice.storage.CatalogFixture;
 import io.sluice.storage.StorageConfig;
 import io.sluice.storage.TestWorker;
+import io.sluice.storage.cache.group.CachedTable;
+import io.sluice.storage.cache.group.PartDeletes;
 import io.sluice.storage.catalog.CatalogSnapshot;
 import io.sluice.storage.catalog.PartInventory;
 import io.sluice.storage.catalog.RefreshingCatalog;
 import io.sluice.storage.catalog.TableSnapshot;
 import io.sluice.storage.segment.BucketDirectory;
 import io.sluice.storage.segment.SourceChunk;
+import io.sluice.storage.source.Manifest;
 import io.sluice.storage.source.TenantBuckets;
+import io.sluice.storage.store.ReadProgress;
 import io.sluice.storage.store.RoutingObjectStore;
 import io.sluice.storage.store.StoredObject;
 import io.sluice.storage.store.TransientMemory;
@@ -464,6 +468,33 @@ class IcebergTableTest extends CatalogFixture {
         .mapToLong(row ->
             row.stream().mapToLong(VectorHasher::hashValue).reduce(0, VectorHasher::hashWords))
         .sum();
+  }
+
+  /** The second delete file fails the read, so no part's deletes are complete. */
+  @Test
+  void countsEachReadOfDeleteFileAsProgressOfAllWaiters() throws Exception {
+    createTable(2, PartitionSpec.unpartitioned());
+    appendFile("a", ROWS, "", FIELD_IDS);
+    deleteTenant(1);
+    deleteTenant(2);
+    Manifest manifest =
+        TestWorker.listManifests(openCatalog().getSnapshot().findTable("t")).getFirst();
+    Files.delete(directory.resolve("t/data/keys2.parquet"));
+    CachedTable cached = worker.getCache().getTable(manifest.table());
+    ReadProgress first = new ReadProgress();
+    ReadProgress second = new ReadProgress();
+    PartDeletes.Reader reader =
+        (definition, parts) -> {
+          assertThat(second.runReads(() -> cached.tryOpenManifestView(manifest, _ -> {}) == null))
+              .isTrue();
+          return definition.findDeletedRows(parts, cached.getResources().footers());
+        };
+
+    assertFailure(
+        () -> first.runReads(() -> cached.openManifestViews(List.of(manifest), reader)),
+        SqlState.UNDEFINED_FILE,
+        "keys2");
+    assertThat(List.of(first.pollProgress(), second.pollProgress())).containsOnly(true);
   }
 
   @Test

@@ -12,6 +12,7 @@ import io.sluice.storage.source.Manifest;
 import io.sluice.storage.source.SourceData;
 import io.sluice.storage.source.TableDefinition;
 import io.sluice.storage.source.TableLayout;
+import io.sluice.storage.store.ReadProgress;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -71,9 +72,10 @@ public final class CachedTable {
   /** Parts that have left the table. The next merge of their group omits them. */
   private final Set<Long> obsoletePartIds = ConcurrentHashMap.newKeySet();
 
-  /** The end of the running read of delete files. One runs at a time, which bounds their memory. */
-  private final AtomicReference<@Nullable CompletableFuture<Void>> deleteReadEnd =
-      new AtomicReference<>();
+  private record DeleteRead(CompletableFuture<Void> end, ReadProgress progress) {}
+
+  /** One read of delete files runs at a time, which bounds their memory. */
+  private final AtomicReference<@Nullable DeleteRead> runningDeleteRead = new AtomicReference<>();
 
   private final AtomicInteger scanCount = new AtomicInteger();
   private final MissHistory smallGroupMisses = new MissHistory();
@@ -209,13 +211,14 @@ public final class CachedTable {
     listTransferableGroups(parts).forEach(group -> getMaintenance().transferGroup(group, this));
     Map<Long, DeletedRows> deletes = new HashMap<>();
     List<PartDeletes.PendingRead> reads = partDeletes.planReads(parts, deletes);
-    if (reads.stream().noneMatch(read -> read.unread().hasDeletes())) {
+    if (reads.stream().noneMatch(pending -> pending.unread().hasDeletes())) {
       return createManifestViews(manifests, deletes, partDeletes.readDeletes(reads, reader));
     }
-    CompletableFuture<Void> end = new CompletableFuture<>();
-    CompletableFuture<Void> otherEnd = deleteReadEnd.compareAndExchange(null, end);
-    if (otherEnd != null) {
-      deferralListener.accept(otherEnd);
+    DeleteRead read = new DeleteRead(new CompletableFuture<>(), new ReadProgress());
+    DeleteRead otherRead = runningDeleteRead.compareAndExchange(null, read);
+    Objects.requireNonNullElse(otherRead, read).progress().addCurrentWaiter();
+    if (otherRead != null) {
+      deferralListener.accept(otherRead.end());
       return null;
     }
     try {
@@ -223,10 +226,12 @@ public final class CachedTable {
       return createManifestViews(
           manifests,
           deletes,
-          partDeletes.readDeletes(partDeletes.planReads(parts, deletes), reader));
+          read.progress()
+              .runReads(
+                  () -> partDeletes.readDeletes(partDeletes.planReads(parts, deletes), reader)));
     } finally {
-      deleteReadEnd.set(null);
-      end.complete(null);
+      runningDeleteRead.set(null);
+      read.end().complete(null);
     }
   }
 
