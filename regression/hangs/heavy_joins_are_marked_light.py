@@ -18,13 +18,14 @@ TENANT_ROW_COUNT = 40_000
 SMALL_TENANT_ROW_COUNT = 10
 MAX_CPU_RATIO = 2
 HEAVY_SQL = "SELECT count(*) FROM events a JOIN events b ON a.c0 <> b.c1 AND a.c0 || b.c1 LIKE '%abcde%'"
+FILTERED_SQL = HEAVY_SQL.replace("%", "%%") + " WHERE md5(a.c0) < %s"
 LIGHT_SQL = "SELECT max(md5(c0 || n)) FROM events, generate_series(1, 4) s(n)"
 CPU_SQL = "SELECT cpu_millis FROM system.queries WHERE sql LIKE '{}%' ORDER BY query_id"
 
 
-def run_heavy_query(connection: psycopg.Connection) -> None:
+def run_heavy_query(connection: psycopg.Connection, has_parameter: bool) -> None:
     with contextlib.suppress(psycopg.Error):
-        connection.execute(HEAVY_SQL)
+        connection.execute(*((FILTERED_SQL, ["g"]) if has_parameter else (HEAVY_SQL,)))
 
 
 def list_cpu_millis(cluster: Cluster, sql: str) -> list[float]:
@@ -39,7 +40,7 @@ def time_light_queries(connection: psycopg.Connection, query_count: int) -> floa
     return (time.monotonic() - start_time) / query_count
 
 
-def find_violations(*, shares_row_group: bool = False) -> list[str]:
+def find_violations(*, shares_row_group: bool = False, has_parameter: bool = False) -> list[str]:
     with create_temp_directory() as data:
         (data / "events").mkdir()
         small_start = TENANT_ROW_COUNT * (JOIN_COUNT + 2)
@@ -55,12 +56,15 @@ def find_violations(*, shares_row_group: bool = False) -> list[str]:
             time_light_queries(light, 20)
             idle_seconds = time_light_queries(light, 5)
             if not IS_CONTROL:
-                with cluster.connect(options=f"-c sluice.tenant={JOIN_COUNT + 2} -c sluice.reuse_partial_results=off") as small:
-                    small.execute(HEAVY_SQL)
-                executor.submit(run_heavy_query, first)
+                if has_parameter:
+                    first.execute(FILTERED_SQL, ["0000"])
+                else:
+                    with cluster.connect(options=f"-c sluice.tenant={JOIN_COUNT + 2} -c sluice.reuse_partial_results=off") as small:
+                        small.execute(HEAVY_SQL)
+                executor.submit(run_heavy_query, first, has_parameter)
                 assert wait_until(lambda: sum(list_cpu_millis(cluster, HEAVY_SQL)) > 1200, 60), "the first join did not run"
             for connection in others:
-                executor.submit(run_heavy_query, connection)
+                executor.submit(run_heavy_query, connection, has_parameter)
             assert wait_until(lambda: sum(millis > 200 for millis in list_cpu_millis(cluster, HEAVY_SQL)) >= JOIN_COUNT, 90), "the joins did not run"
             heavy_millis, light_millis = (-sum(list_cpu_millis(cluster, sql)) for sql in (HEAVY_SQL, LIGHT_SQL))
             loaded_seconds = time_light_queries(light, 8)

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RunQueue {
   private static final int BACKLOG_LEVEL = PriorityLevels.LOWEST - 1;
+  private static final int LAST_FOREGROUND = PriorityLevels.FIRST_BACKGROUND - 1;
   private static final int BACKLOG_HOLD_QUANTA = 50;
 
   /** Several times the wait of a heavy group for its floor. */
@@ -73,10 +74,12 @@ final class RunQueue {
   private Map<String, Double> tenantWeights = Map.of();
   private final StarvationFloor floor;
   private final TenantShares shares;
+  private final int maxLargeLightCount;
   private final int maxBacklogCount;
   private final long backlogHoldNanos;
   private final long heavyHoldNanos;
   private int waitingMask;
+  private int largeLightCount;
   private long sequence;
 
   /** The CPU time of all turns, which is the clock of the deadlines. */
@@ -98,6 +101,7 @@ final class RunQueue {
     }
     floor = new StarvationFloor(threadCount, quantumNanos);
     shares = new TenantShares(threadCount, quantumNanos);
+    maxLargeLightCount = 2 + 2 * threadCount;
     maxBacklogCount = 12 + 3 * threadCount;
     backlogHoldNanos = BACKLOG_HOLD_QUANTA * quantumNanos * threadCount;
     heavyHoldNanos = HEAVY_HOLD_QUANTA * quantumNanos * threadCount;
@@ -234,18 +238,25 @@ final class RunQueue {
   /**
    * Beside heavy groups, a light one descends no further than the last foreground level. Their
    * exchanges, spills and garbage collection would take the cores from a background thread.
+   *
+   * <p>That prediction can be wrong. So none stays there while many such groups wait, or beside a
+   * group of its tenant that is there in its own right.
    */
-  private int selectLevel(ScheduledGroup group) {
-    if (group.isExpedited()) {
-      return 0;
-    }
-    return totalRunNanos < heavyEndNanos && group.isLight()
-        ? Math.min(group.getPriority(), PriorityLevels.FIRST_BACKGROUND - 1)
-        : group.getPriority();
+  private boolean mayKeepInForeground(TenantState tenant) {
+    return totalRunNanos < heavyEndNanos
+        && largeLightCount <= maxLargeLightCount
+        && tenant.queuedCounts[LAST_FOREGROUND] == tenant.keptCount;
   }
 
   private void attachGroup(ScheduledGroup group, TenantState tenant) {
-    int level = selectLevel(group);
+    int level = group.isExpedited() ? 0 : group.getPriority();
+    group.isLargeLight = level > LAST_FOREGROUND && group.isLight();
+    largeLightCount += group.isLargeLight ? 1 : 0;
+    group.isKept = group.isLargeLight && mayKeepInForeground(tenant);
+    if (group.isKept) {
+      level = LAST_FOREGROUND;
+      tenant.keptCount++;
+    }
     group.countedLevel =
         level < PriorityLevels.FIRST_BACKGROUND && !group.isExpedited() ? level : -1;
     if (group.countedLevel >= 0) {
@@ -281,7 +292,9 @@ final class RunQueue {
     }
   }
 
-  private static void detachGroup(ScheduledGroup group, TenantState tenant) {
+  private void detachGroup(ScheduledGroup group, TenantState tenant) {
+    largeLightCount -= group.isLargeLight ? 1 : 0;
+    tenant.keptCount -= group.isKept ? 1 : 0;
     if (group.countedLevel >= 0) {
       tenant.queuedCounts[group.countedLevel]--;
     }

@@ -20,6 +20,12 @@ final class ScheduledGroup implements TaskGroup {
   /** The element of {@link TenantState#queuedCounts} that includes the queued group, or -1. */
   int countedLevel;
 
+  /** Whether the queued group is marked as light, and has passed the foreground levels. */
+  boolean isLargeLight;
+
+  /** Whether the queued group is at a foreground level only because it is marked as light. */
+  boolean isKept;
+
   /** How many of the group's queued tasks one turn takes. */
   int burstLength = 1;
 

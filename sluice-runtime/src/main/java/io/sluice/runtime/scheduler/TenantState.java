@@ -23,6 +23,9 @@ final class TenantState {
   /** The tenant's queued groups, by their own foreground level. */
   final int[] queuedCounts = new int[PriorityLevels.FIRST_BACKGROUND];
 
+  /** Those of them that are {@linkplain ScheduledGroup#isKept kept} in the foreground. */
+  int keptCount;
+
   private final @Nullable TenantQueue[] queues = new TenantQueue[PriorityLevels.COUNT];
 
   TenantState(String name, double weight) {

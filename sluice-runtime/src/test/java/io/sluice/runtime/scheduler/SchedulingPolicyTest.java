@@ -53,6 +53,27 @@ class SchedulingPolicyTest {
     assertThat(heavy.getCpuNanos() / TURN_NANOS).isBetween(750L, 900L);
   }
 
+  @ParameterizedTest
+  @CsvSource({"3, 1", "24, 1", "24, 24"})
+  void wronglyMarkedQueriesLeaveAThirdToALightOne(int joinCount, int tenantCount) {
+    startLongQuery("heavy");
+    runTurns(1);
+    for (int index = 0; index < joinCount; index++) {
+      TaskGroup join = scheduler.createGroup("tenant" + index % tenantCount);
+      join.markLight();
+      join.setRemoteCpuNanos(PriorityLevels.BACKGROUND_CPU_NANOS);
+      join.createTask(_ -> TaskStatus.YIELDED).wake();
+    }
+    runTurns(80 * joinCount);
+
+    TaskGroup light = scheduler.createGroup("tenant0");
+    light.setInitialCpuNanos(40 * TURN_NANOS);
+    light.createTask(_ -> TaskStatus.YIELDED).wake();
+    runTurns(150);
+
+    assertThat(light.getCpuNanos() / TURN_NANOS).isGreaterThanOrEqualTo(150 / 3);
+  }
+
   @Test
   void turnIsNoLongerThanTheSmallestQueryThatWaitsForIt() {
     TaskGroup large = scheduler.createGroup("large");
