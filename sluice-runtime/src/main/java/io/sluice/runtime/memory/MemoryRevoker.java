@@ -76,7 +76,12 @@ final class MemoryRevoker {
         priority == MemoryPriority.LIGHT ? waitedNanos < LIGHT_SPILL_TIMEOUT_NANOS : !isOverdue;
     long remainingBytes = awaitsSpills ? missingBytes - spillingBytes : missingBytes;
     List<Holder> victims =
-        listVictims(usage, holder -> mayPreempt(usage, request, priority, holder, isOverdue));
+        listVictims(
+            usage,
+            holder ->
+                mayPreempt(usage, request, priority, holder, isOverdue)
+                    || (waitedNanos >= MAX_WAIT_NANOS
+                        && exceedsTenantShare(usage, request, priority, holder)));
     if (sumBytes(victims) < remainingBytes) {
       return !isOverdue;
     }
@@ -230,7 +235,34 @@ final class MemoryRevoker {
     return isOverdue
         && !(request instanceof MemoryRequest.Admission)
         && owner.getArrivalOrder() < victim.owner().getArrivalOrder()
-        && (usage.isOldest(owner) || !victim.priority().isHigherThan(priority));
+        && (usage.isOldest(owner)
+            || !(victim.priority().isHigherThan(priority)
+                || hasSmallerTenant(usage, victim, request)));
+  }
+
+  /** Returns whether the requesting tenant's other attempts hold more than the victim's tenant. */
+  private static boolean hasSmallerTenant(
+      UsageSnapshot usage, Holder victim, MemoryRequest<?> request) {
+    QueryMemory requester = request.query;
+    return usage.getHeldBytes(victim.owner().getTenant())
+        < usage.getHeldBytes(requester.getOwner().getTenant())
+            - requester.getGrantedBytes()
+            - requester.getPinnedBytes();
+  }
+
+  /**
+   * Returns whether the tenant of {@code victim} has more memory even without it than that of
+   * {@code request} would. Age alone would let one tenant's endless queries keep all others
+   * waiting.
+   */
+  private static boolean exceedsTenantShare(
+      UsageSnapshot usage, MemoryRequest<?> request, MemoryPriority priority, Holder victim) {
+    return priority.isRunning()
+        && !victim.priority().isHigherThan(priority)
+        && !victim.isDelivering()
+        && !usage.isOldest(victim.owner())
+        && usage.getHeldBytes(victim.owner().getTenant()) - victim.bytes()
+            >= usage.getHeldBytes(request.query.getOwner().getTenant()) + request.getBytes();
   }
 
   /** Returns the attempts that {@code filter} accepts, those whose loss costs least first. */

@@ -31,6 +31,9 @@ final class UsageSnapshot {
   private final Map<MemoryPriority, Map<String, Long>> tenantBytes =
       new EnumMap<>(MemoryPriority.class);
 
+  /** For each tenant, all that its attempts have reserved or pinned. */
+  private final Map<String, Long> heldBytes = new HashMap<>();
+
   private final long[] priorityBytes = new long[MemoryPriority.values().length];
   private @Nullable MemoryOwner oldest;
   private @Nullable MemoryOwner oldestLight;
@@ -50,6 +53,7 @@ final class UsageSnapshot {
             owner.isDelivering(),
             memory.getGrantedBytes() + memory.getPinnedBytes());
     holders.add(holder);
+    heldBytes.merge(owner.getTenant(), holder.bytes(), Long::sum);
     long chargedBytes = computeCharge(memory.getGrantedBytes());
     priorityBytes[holder.priority().ordinal()] += chargedBytes;
     tenantBytes
@@ -84,6 +88,10 @@ final class UsageSnapshot {
   long countCompetingBytes(MemoryPriority priority, String tenant) {
     return getTenantBytes(MemoryPriority.CLIENT_BLOCKED, tenant)
         + (priority == MemoryPriority.CLIENT_BLOCKED ? 0 : getTenantBytes(priority, tenant));
+  }
+
+  long getHeldBytes(String tenant) {
+    return heldBytes.getOrDefault(tenant, 0L);
   }
 
   long getTenantBytes(MemoryPriority priority, String tenant) {

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -230,6 +231,58 @@ class MemoryArbitratorTest {
     assertThat(admission).isNotDone();
     loop.advanceMillis(2_000);
     assertThat(admission).isCompleted();
+  }
+
+  @Test
+  void longQueryPreemptsATenantWhoseOlderQueriesFillThePool() {
+    List<TestAttempt> holders =
+        Stream.generate(() -> new TestAttempt("greedy", MemoryPriority.UNBOUNDED, 11))
+            .limit(8)
+            .toList();
+    CompletableFuture<QueryMemory> ownAdmission =
+        new TestAttempt("greedy", MemoryPriority.LONG, 0).memory.requestAdmission(MEBIBYTE);
+    loop.advanceMillis(20_000);
+    assertThat(holders).noneMatch(holder -> holder.isRevoked);
+
+    CompletableFuture<QueryMemory> admission =
+        new TestAttempt("other", MemoryPriority.LONG, 0).memory.requestAdmission(MEBIBYTE);
+    loop.advanceMillis(9_000);
+    assertThat(holders).noneMatch(holder -> holder.isRevoked);
+    assertThat(admission).isNotDone();
+    assertThat(ownAdmission).isNotDone();
+    loop.advanceMillis(1_500);
+
+    assertThat(holders).filteredOn(holder -> holder.isRevoked).containsExactly(holders.getLast());
+    holders.getLast().endAttempt();
+    assertThat(admission).isCompleted();
+  }
+
+  @Test
+  void tenantWithManyQueriesPreemptsAnotherOnlyForTheOldest() {
+    TestAttempt oldest = new TestAttempt("greedy", MemoryPriority.LONG, 50);
+    TestAttempt second = new TestAttempt("greedy", MemoryPriority.LONG, 20);
+    TestAttempt other = new TestAttempt("other", MemoryPriority.LONG, 20);
+
+    CompletableFuture<MemoryGrant> grant = second.requestGrant(10);
+    loop.advanceMillis(15_000);
+    assertThat(grant).isNotDone();
+    assertThat(other.isRevoked).isFalse();
+
+    var _ = oldest.requestGrant(32);
+    loop.advanceMillis(3_000);
+    assertThat(other.isRevoked).isTrue();
+  }
+
+  @Test
+  void longQueryPreemptsNoTenantThatHasOnlyOneQuery() {
+    List<TestAttempt> holders =
+        IntStream.range(0, 8)
+            .mapToObj(index -> new TestAttempt("tenant" + index, MemoryPriority.UNBOUNDED, 11))
+            .toList();
+    var _ = new TestAttempt("other", MemoryPriority.LONG, 0).memory.requestAdmission(MEBIBYTE);
+    loop.advanceMillis(20_000);
+
+    assertThat(holders).noneMatch(holder -> holder.isRevoked);
   }
 
   @Test
