@@ -1,7 +1,7 @@
-"""Fails if these bugs return: the rows of a catalog table, or a constant that planning evaluates, end the coordinator.
+"""Fails if these bugs return: the rows of a catalog table, a constant that planning evaluates or grouping sets end the coordinator.
 
-Trigger: on nodes of 256 MB, eight clients read the catalog's columns of 120 tables with 500 columns each, and compare with
-constants whose casts multiply their size.
+Trigger: on nodes of 256 MB, eight clients read the catalog's columns of 120 tables with 500 columns each, compare with
+constants whose casts multiply their size, and roll up 4,000 keys.
 Expected: the right rows, or an error that names a limit. Both nodes keep running.
 CONTROL=1 has two tables and short constants.
 """
@@ -14,6 +14,7 @@ import pyarrow.parquet as pq
 from harness import IS_CONTROL, Cluster, create_temp_directory, run_check, wait_until
 
 TABLE_COUNT, COLUMN_COUNT, CLIENT_COUNT = 2 if IS_CONTROL else 120, 500, 8
+KEY_COUNT = 2 if IS_CONTROL else 4000
 ACCEPTED_SQLSTATES = () if IS_CONTROL else ("53000", "53200", "54000", "54001")
 
 
@@ -28,6 +29,7 @@ EXPECTED_COUNTS = {
     f"SELECT count(*) FROM (SELECT FROM t0 LIMIT ({create_constant(28)} = 'a')::int) limited": 0,
     f"SELECT count(*) FROM t0 WHERE c0 IN ({', '.join(create_constant(20) + f" || {index}" for index in range(200))})": 0,
     f"SELECT count(current_setting({create_constant(28)}, true))": 0,
+    f"SELECT count(*) FROM (SELECT FROM t0 GROUP BY ROLLUP ({', '.join(f'c1 + {index}' for index in range(KEY_COUNT))})) sets": KEY_COUNT + 1,
 }
 
 

@@ -56,7 +56,7 @@ POLYMORPHIC_TYPES = ["text", "text", "text", "int4", "jsonb", "bytea", "numeric"
 TEMPLATES = {
     "array": "ARRAY[{all}]", "in": "{0} IN ({all})", "subscript": "({0})[{1}]", "slice": "({0})[{1}:]", "like": "{0} LIKE {1}", "ilike": "{0} ILIKE {1}",
     "similar_to": "{0} SIMILAR TO {1}", "is_not_distinct_from": "{0} IS NOT DISTINCT FROM {1}", "is_null": "{0} IS NULL", "is_not_null": "{0} IS NOT NULL",
-    "normalize": "normalize({0}, NFKD)", "is_normalized": "{0} IS NFKD NORMALIZED", "collation.key": '{0} COLLATE "en-x-icu" < {1}',
+    "normalize": "normalize({0}, 'NFKD')", "collation.key": '{0} COLLATE "en-x-icu" < {1}',
     "row.text": "ROW({all})::text", "row.in": "({0}, {0}) IN (({0}, {0}), ({0}, NULL))", "json_each.key": "json_each({0})", "jsonb_each.key": "jsonb_each({0})",
     "json_each_text.key": "json_each_text({0})", "jsonb_each_text.key": "jsonb_each_text({0})", "cast.char": "{0}::char(10000000)",
     "extract": "date_part({all})", "overlay": "overlay({0} PLACING {1} FROM {2})",

@@ -156,6 +156,7 @@ final class ComparisonKernel implements Kernel {
 
   private void compareWithString(Invocation call, long[] target) {
     if (expected == null) {
+      call.reserveWorkspace(((BytesVector) call.getVector(1)).getLength(0));
       expected = new ByteSearcher(call.getVector(1).getValue(0).toBytes());
     }
     ByteSearcher searcher = expected;

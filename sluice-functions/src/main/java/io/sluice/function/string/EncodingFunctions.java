@@ -11,7 +11,9 @@ import io.sluice.function.kernel.RowKernel;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
+import java.nio.CharBuffer;
+import java.nio.charset.CharsetDecoder;
+import java.nio.charset.CoderResult;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -25,6 +27,9 @@ import java.util.UUID;
 
 /** Functions on code points, binary encodings, digests and UUIDs. */
 public final class EncodingFunctions {
+  /** A longer string is validated in parts of this many characters. */
+  private static final int MAX_VALIDATED_LENGTH = 1024;
+
   private static final int BASE64_LINE_LENGTH = 76;
 
   /** The JVM's digest loops have no safepoint, so a pause of all threads waits for one chunk. */
@@ -203,11 +208,14 @@ public final class EncodingFunctions {
     if (!row.getText(1).replace("-", "").equalsIgnoreCase("UTF8")) {
       throw QueryException.createUnsupported("encoding \"" + row.getText(1) + "\"");
     }
-    try {
-      StandardCharsets.UTF_8
-          .newDecoder()
-          .decode(ByteBuffer.wrap(row.getData(0), row.getStart(0), row.getLength(0)));
-    } catch (CharacterCodingException _) {
+    CharsetDecoder decoder = StandardCharsets.UTF_8.newDecoder();
+    ByteBuffer bytes = ByteBuffer.wrap(row.getData(0), row.getStart(0), row.getLength(0));
+    CharBuffer characters = CharBuffer.allocate(Math.min(row.getLength(0), MAX_VALIDATED_LENGTH));
+    CoderResult result;
+    do {
+      result = decoder.decode(bytes, characters.clear(), true);
+    } while (result.isOverflow() && characters.position() > 0);
+    if (!result.isUnderflow()) {
       throw new QueryException(
           SqlState.CHARACTER_NOT_IN_REPERTOIRE, "invalid byte sequence for encoding \"UTF8\"");
     }

@@ -5,6 +5,7 @@ import static io.sluice.sql.ast.ExpressionNode.Row.listFields;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.sql.ast.ExpressionNode;
+import io.sluice.sql.budget.PlanningBudget;
 import io.sluice.sql.parser.grammar.SqlParser.GroupingElementContext;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,6 +14,9 @@ import java.util.stream.Stream;
 /** Expands a GROUP BY clause to its list of grouping sets. */
 final class GroupingSetBuilder {
   private static final int MAX_SET_COUNT = 4096;
+
+  /** A key of one set, in this list and in the hash set that the binder makes of it. */
+  private static final int BYTES_PER_KEY = 48;
 
   private final ExpressionBuilder expressions;
 
@@ -48,6 +52,7 @@ final class GroupingSetBuilder {
       if (element.CUBE() != null) {
         sets = multiplySets(sets, List.of(listFields(unit), List.of()));
       } else {
+        chargeKeys(sets.getFirst().size() + listFields(unit).size());
         sets.addFirst(concatenateSets(sets.getFirst(), listFields(unit)));
         checkSetCount(sets.size());
       }
@@ -58,6 +63,9 @@ final class GroupingSetBuilder {
   private static List<List<ExpressionNode>> multiplySets(
       List<List<ExpressionNode>> leftSets, List<List<ExpressionNode>> rightSets) {
     checkSetCount(leftSets.size() * rightSets.size());
+    // The product replaces leftSets.
+    chargeKeys(
+        countKeys(leftSets) * (rightSets.size() - 1) + countKeys(rightSets) * leftSets.size());
     List<List<ExpressionNode>> product = new ArrayList<>();
     leftSets.forEach(left -> rightSets.forEach(right -> product.add(concatenateSets(left, right))));
     return product;
@@ -66,6 +74,14 @@ final class GroupingSetBuilder {
   private static List<ExpressionNode> concatenateSets(
       List<ExpressionNode> left, List<ExpressionNode> right) {
     return Stream.concat(left.stream(), right.stream()).toList();
+  }
+
+  private static long countKeys(List<List<ExpressionNode>> sets) {
+    return sets.stream().mapToLong(List::size).sum();
+  }
+
+  private static void chargeKeys(long keyCount) {
+    PlanningBudget.chargeMemory(BYTES_PER_KEY * keyCount);
   }
 
   private static void checkSetCount(int setCount) {
