@@ -38,6 +38,7 @@ import io.sluice.runtime.scheduler.TaskStatus;
 import io.sluice.runtime.scheduler.WaitReason;
 import io.sluice.runtime.transport.NodeAddress;
 import io.sluice.runtime.transport.Transport;
+import io.sluice.storage.cache.SegmentCache;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -85,6 +86,9 @@ final class WorkerAttempt implements InstanceListener {
   // Confined to the thread that handles the session's probes.
   private long reportedCpuNanos;
   private long reportedStepCount;
+
+  @GuardedBy("this")
+  private long reportedReadBytes;
 
   // Confined to the thread that calls countIoWaitTick.
   private long tickCpuNanos;
@@ -291,6 +295,7 @@ final class WorkerAttempt implements InstanceListener {
   /** CPU time shows no progress, because a read that times out and is repeated takes some too. */
   private AttemptUsage.Activity pollActivity() {
     boolean hasRead = scanInputs.getReadProgress().pollProgress();
+    boolean isInAdvancingQueue = pollWorkerReads() && scanInputs.getReadProgress().hasQueuedTasks();
     if (pollInstanceProgress() || hasRead || taskGroup.hasQueuedTasks()) {
       return AttemptUsage.Activity.PROGRESSING;
     }
@@ -300,7 +305,17 @@ final class WorkerAttempt implements InstanceListener {
         && worker.getServices().segmentCache().hasStalledRead()) {
       return AttemptUsage.Activity.WAITING_FOR_STALLED_READ;
     }
-    return waitsForOtherQuery ? AttemptUsage.Activity.PROGRESSING : AttemptUsage.Activity.WAITING;
+    return waitsForOtherQuery || isInAdvancingQueue
+        ? AttemptUsage.Activity.PROGRESSING
+        : AttemptUsage.Activity.WAITING;
+  }
+
+  /** Returns whether the worker has read any file or disk record since the last call. */
+  private synchronized boolean pollWorkerReads() {
+    SegmentCache cache = worker.getServices().segmentCache();
+    long previousBytes = reportedReadBytes;
+    reportedReadBytes = cache.getReadBytes() + cache.getDiskReadBytes();
+    return reportedReadBytes != previousBytes;
   }
 
   /** Returns whether an instance has run a step since the last call, is in one, or needs memory. */

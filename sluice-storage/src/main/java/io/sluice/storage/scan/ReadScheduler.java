@@ -190,6 +190,7 @@ final class ReadScheduler {
 
   private void submitTask(ColdTask task, @Nullable CompletableFuture<MemoryGrant> awaitedGrant) {
     TaskRun run = new TaskRun(task, awaitedGrant);
+    progress.addQueuedTasks(1);
     if (task.isDiskRead()) {
       ioExecutor.executeDiskRead(taskGroup, run);
     } else {
@@ -236,6 +237,7 @@ final class ReadScheduler {
       runningTaskCount++;
       grantRequests.add(request);
     }
+    progress.addQueuedTasks(1);
     if (isClosed()) {
       request.cancel(false);
     }
@@ -246,6 +248,7 @@ final class ReadScheduler {
             grantRequests.removeIf(CompletableFuture::isDone);
           }
           submitTask(task, request);
+          progress.addQueuedTasks(-1);
         });
   }
 
@@ -331,6 +334,7 @@ final class ReadScheduler {
 
     @Override
     public void run() {
+      progress.addQueuedTasks(-1);
       QueryException taskFailure = null;
       try {
         runTask();

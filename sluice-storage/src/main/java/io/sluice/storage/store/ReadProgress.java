@@ -2,6 +2,7 @@ package io.sluice.storage.store;
 
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -15,12 +16,18 @@ public final class ReadProgress {
   /** Those that wait for these reads, and so share their progress. */
   private final Set<ReadProgress> waiters = ConcurrentHashMap.newKeySet(0);
 
+  /** Shared by a query and its scans. */
+  private final AtomicInteger queuedTaskCount;
+
   private volatile boolean hasProgress;
 
-  public ReadProgress() {}
+  public ReadProgress() {
+    this.queuedTaskCount = new AtomicInteger();
+  }
 
   /** Creates the progress of some of the reads of {@code parent}. */
   public ReadProgress(ReadProgress parent) {
+    this.queuedTaskCount = parent.queuedTaskCount;
     waiters.add(parent);
   }
 
@@ -46,6 +53,17 @@ public final class ReadProgress {
     if (CURRENT.isBound()) {
       waiters.add(CURRENT.get());
     }
+  }
+
+  /**
+   * Adds {@code count}, which may be negative, to the tasks that wait for a thread or for memory.
+   */
+  public void addQueuedTasks(int count) {
+    queuedTaskCount.addAndGet(count);
+  }
+
+  public boolean hasQueuedTasks() {
+    return queuedTaskCount.get() > 0;
   }
 
   /** Returns whether an operation has ended since the last call. One thread at a time may call. */
