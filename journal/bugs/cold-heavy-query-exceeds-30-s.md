@@ -3,7 +3,8 @@
 **Open.**
 
 - **Found by.** A model's check of recorded requests, with six workers of 200 MB and two coordinators on eight cores, under faults.
-- **Symptom.** The first query of all tenants, which needs about 12 s of CPU time, has no row for 49 to 69 s. It has not ended when a file is deleted after 25 s, and the first faults restart it again.
+- **Symptom.** The first query of all tenants, which needs about 12 s of CPU time, has no row for 49 to 71 s. It has not ended when a file is deleted after 25 s, and the first faults restart it again.
 - **Cause.** It is computing. The cores are saturated for the first 35 s, a third of them by the compilers. The I/O threads that decode for it have nice 10, and on its last worker it got 15% of a core.
+- **Not explained.** In one run its last attempt then used under 0.2 s of CPU time in 22 s, while one of its workers was stopped for 80% of the time and not ejected. A light query of all tenants took 40 s in that run.
 - **Attempts.** Ending its [waits for other workers](waits-for-peers-add-up.md) removed the periods without CPU time, but its first attempt still lacked a few seconds. One kernel priority for all threads was tried only before that, and did not help. Giving the reads of heavy queries the normal priority on busy cores was not tried; it would cost light queries their latency.
 - **Test.** `regression/hangs/cold_heavy_query_gets_tenth_of_busy_cores.py`, an expected failure, shows the share of a core.

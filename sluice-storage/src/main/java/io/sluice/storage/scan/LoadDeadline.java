@@ -25,6 +25,10 @@ final class LoadDeadline {
     this.deadlineNanos = clock.getNanos() + TIMEOUT.toNanos();
   }
 
+  Duration getRemainingTime() {
+    return Duration.ofNanos(deadlineNanos - clock.getNanos());
+  }
+
   boolean hasPassed() {
     return clock.getNanos() - deadlineNanos >= 0;
   }

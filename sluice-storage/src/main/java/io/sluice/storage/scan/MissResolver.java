@@ -34,9 +34,11 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.PrimitiveIterator;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -359,12 +361,16 @@ final class MissResolver {
         segments.forEach(Segment::releasePin);
       }
     } else if (outcome instanceof LoadOutcome.Deferred(var end)) {
+      // The other load may be one that no deadline ends, and may wait for a slow peer.
+      LoadDeadline deadline = reads.getLoadDeadline();
       output.addTaskAfter(
-          end,
+          deadline.hasPassed() || !loader.usesPeers(group, LoadCause.DEMAND)
+              ? end
+              : CompletableFuture.anyOf(end, cache.createDelay(deadline.getRemainingTime())),
           next -> {
             // Repeating a load whose files do not answer would make each waiter wait for its own
             // timeout.
-            if (end.join().orElse(null) instanceof QueryException failure) {
+            if (end.getNow(Optional.empty()).orElse(null) instanceof QueryException failure) {
               handleGroupFailure(failure);
               next.addTasks(planStreams(miss));
             } else {
