@@ -14,6 +14,7 @@ TABLE = pa.table({"name": ["Émile"], "code": ["a"]})
 POSTGRES_COLUMNS = "name text, code text"
 MAY_REFUSE_PATTERN = re.compile("COLLATE|substring")
 STATEMENTS = [
+    ('SELECT lower(mode() WITHIN GROUP (ORDER BY name COLLATE "C")) FROM samples', "SELECT lower(code) FROM samples"),
     ('SELECT upper(n) FROM (SELECT name COLLATE "POSIX" AS n FROM samples) t', "SELECT upper(code) FROM samples"),
     ("SELECT daterange('-infinity', NULL, '()') && daterange(NULL, '-infinity', '(]')", "SELECT daterange('2020-01-01', NULL, '()') && daterange(NULL, '2020-01-01', '(]')"),
     ("SELECT json_object_agg(1, code::char(3)) ->> '1' FROM samples", "SELECT json_object_agg(1, code) ->> '1' FROM samples"),

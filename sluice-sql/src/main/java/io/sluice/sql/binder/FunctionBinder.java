@@ -118,7 +118,7 @@ final class FunctionBinder {
       case "position" -> bindScalar("strpos", binder.bindAll(call.arguments()));
       case FunctionCall.JSON_OBJECT -> bindJsonConstructor("_build_object", call);
       case FunctionCall.JSON_ARRAY -> bindJsonConstructor("_build_array", call);
-      case "row_to_json" -> bindScalar("to_json", bindJsonArguments(binder, call));
+      case "row_to_json" -> bindScalar("to_json", JsonAggregates.bindArguments(binder, call));
       case "to_json",
           "to_jsonb",
           "array_to_json",
@@ -126,7 +126,7 @@ final class FunctionBinder {
           "jsonb_build_object",
           "json_build_array",
           "jsonb_build_array" ->
-          bindScalar(name, bindJsonArguments(binder, call));
+          bindScalar(name, JsonAggregates.bindArguments(binder, call));
       default ->
           bindScalar(name, binder.bindAll(CastBinder.removePathCast(name, call.arguments())));
     };
@@ -134,7 +134,7 @@ final class FunctionBinder {
 
   /** As in PostgreSQL, the result is {@code jsonb} if any argument is. */
   private Expression bindJsonConstructor(String nameSuffix, FunctionCall call) {
-    List<Expression> arguments = bindJsonArguments(binder, call);
+    List<Expression> arguments = JsonAggregates.bindArguments(binder, call);
     boolean hasJsonb = arguments.stream().anyMatch(value -> value.type().equals(DataType.JSONB));
     return bindScalar((hasJsonb ? "jsonb" : "json") + nameSuffix, arguments);
   }
@@ -229,6 +229,11 @@ final class FunctionBinder {
       operandBinder = operandBinder.addGuard(filter, true);
     }
     List<Expression> arguments = bindAggregateArguments(operandBinder, call);
+    List<Expression> distinctKeys = JsonAggregates.listDistinctKeys(operandBinder, call, arguments);
+    arguments =
+        !distinctKeys.isEmpty() && JsonAggregates.comparesAsJsonb(call) && arguments.size() == 1
+            ? List.of(types.convertType(arguments.getFirst(), DataType.JSONB))
+            : JsonAggregates.convertKey(types, call, arguments);
     List<BoundSortItem> order = operandBinder.bindSortItems(modifiers.orderBy());
     if (checkpoint != null
         && checkpoint.hasNewCaptures()
@@ -268,11 +273,18 @@ final class FunctionBinder {
       order = List.of();
     }
     if (modifiers.distinct()
-        && !arguments.containsAll(order.stream().map(BoundSortItem::expression).toList())) {
+        && !Stream.concat(arguments.stream(), distinctKeys.stream())
+            .toList()
+            .containsAll(order.stream().map(BoundSortItem::expression).toList())) {
       throw new QueryException(
           SqlState.INVALID_COLUMN_REFERENCE,
           "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list");
     }
+    order =
+        Stream.concat(
+                order.stream(),
+                distinctKeys.stream().map(key -> new BoundSortItem(key, false, false)))
+            .toList();
     DataType type = signature.resultType();
     if (selectsFirstElement
         && !modifiers.distinct()
@@ -325,41 +337,9 @@ final class FunctionBinder {
           .map(new ColumnResolver(operandBinder)::resolveCountArgument)
           .toList();
     }
-    return call.name().startsWith("json")
-        ? bindJsonArguments(operandBinder, call)
+    return JsonAggregates.isJsonAggregate(call)
+        ? JsonAggregates.bindArguments(operandBinder, call)
         : operandBinder.bindAll(listArguments(call));
-  }
-
-  /** Binds the arguments of a function that converts them to JSON, which may be whole rows. */
-  private static List<Expression> bindJsonArguments(ExpressionBinder binder, FunctionCall call) {
-    List<Expression> arguments =
-        call.arguments().stream()
-            .map(new ColumnResolver(binder)::resolveJsonArgument)
-            .map(binder.getContext().getTypes().getDisplayForms()::formatValue)
-            .toList();
-    if (!call.name().endsWith("_object_agg") || arguments.size() != 2) {
-      return arguments;
-    }
-    DataType keyType = arguments.getFirst().type();
-    if (keyType.kind() == TypeKind.ARRAY
-        || keyType.kind() == TypeKind.JSON
-        || keyType.kind() == TypeKind.JSONB) {
-      throw new QueryException(
-          SqlState.INVALID_PARAMETER_VALUE,
-          "the key of %s must be scalar, not %s".formatted(call.name(), keyType));
-    }
-    if (!keyType.isDateOrTimestamp() && !keyType.isBlankPadded()) {
-      return arguments;
-    }
-    // A key has the form of a JSON string, which for a timestamp or character(n) is not its cast to
-    // text.
-    TypeResolver types = binder.getContext().getTypes();
-    return List.of(
-        types.resolveCall(
-            "->>",
-            types.resolveCall("to_jsonb", arguments.getFirst()),
-            TypeResolver.createInteger(0)),
-        arguments.getLast());
   }
 
   /** An aggregate belongs to the innermost query whose columns it reads. */

@@ -88,12 +88,18 @@ final class WindowCalls {
         modifiers.filter() == null
             ? null
             : binder.separateRepetition(binder.bindCondition(modifiers.filter(), "FILTER"));
+    ExpressionBinder operandBinder = filter == null ? binder : binder.addGuard(filter, true);
+    // Whole rows are refused here, since only a grouping has the aggregate for them.
+    List<Expression> operands = operandBinder.bindAll(FunctionBinder.listArguments(call));
+    if (JsonAggregates.isJsonAggregate(call)) {
+      operands =
+          JsonAggregates.convertKey(
+              types, call, operands.stream().map(types.getDisplayForms()::formatValue).toList());
+    }
     List<Expression> arguments =
-        (filter == null ? binder : binder.addGuard(filter, true))
-            .bindAll(FunctionBinder.listArguments(call)).stream()
-                .map(
-                    modifiers.ignoresNulls() ? binder::isolateVolatile : binder::separateRepetition)
-                .toList();
+        operands.stream()
+            .map(modifiers.ignoresNulls() ? binder::isolateVolatile : binder::separateRepetition)
+            .toList();
     WindowCatalog.Signature signature = resolveSignature(call, arguments);
     UnaryOperator<Expression> shareKey =
         key ->

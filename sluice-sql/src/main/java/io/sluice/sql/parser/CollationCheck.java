@@ -27,13 +27,7 @@ final class CollationCheck {
 
   /** Returns whether the collation of {@code context} can reach a call that classifies letters. */
   boolean canChangeResult(CollateContext context) {
-    ParserRuleContext consumer = context.getParent();
-    while (consumer.getChildCount() == 1 && consumer instanceof SqlParser.ExpressionContext) {
-      consumer = consumer.getParent();
-    }
-    if (isStatementChecked
-        || consumer instanceof SortItemContext
-        || consumer instanceof BinaryComparisonContext) {
+    if (isStatementChecked || isOnlyCompared(context)) {
       return false;
     }
     isStatementChecked = true;
@@ -42,6 +36,38 @@ final class CollationCheck {
       root = root.getParent();
     }
     return hasClassifyingCall(root);
+  }
+
+  /** Returns whether a sort key or a comparison takes the value of {@code context} as it is. */
+  private static boolean isOnlyCompared(CollateContext context) {
+    ParserRuleContext consumer = context.getParent();
+    while (isWrapper(consumer)) {
+      consumer = consumer.getParent();
+    }
+    return switch (consumer) {
+      // An ordered-set aggregate returns its key, with the collation.
+      case SortItemContext item ->
+          !(item.getParent().getParent() instanceof FunctionCallContext call
+              && call.withinGroup != null);
+      case BinaryComparisonContext _, SqlParser.BetweenContext _, SqlParser.InContext _ -> true;
+      case SqlParser.PredicatedContext operand ->
+          operand.predicate() instanceof SqlParser.BetweenContext
+              || operand.predicate() instanceof SqlParser.InContext;
+      // Its only direct list of expressions is that of DISTINCT ON.
+      case SqlParser.SelectContext _ -> true;
+      default -> false;
+    };
+  }
+
+  private static boolean isWrapper(ParserRuleContext node) {
+    return switch (node) {
+      case SqlParser.PredicatedContext operand -> operand.predicate() == null;
+      case SqlParser.PrimaryOperandContext _,
+          SqlParser.ExpressionListContext _,
+          SqlParser.ParenthesizedContext _ ->
+          true;
+      default -> false;
+    };
   }
 
   private static boolean hasClassifyingCall(ParseTree root) {
@@ -62,9 +88,10 @@ final class CollationCheck {
   private static boolean isClassifying(ParseTree node) {
     return switch (node) {
       case FunctionCallContext call ->
-          CLASSIFYING_FUNCTION
-              .matcher(ExpressionBuilder.buildSystemName(call.qualifiedName()))
-              .matches();
+          call.qualifiedName() != null
+              && CLASSIFYING_FUNCTION
+                  .matcher(ExpressionBuilder.buildSystemName(call.qualifiedName()))
+                  .matches();
       case SubstringContext _ -> true;
       case TerminalNode token ->
           switch (token.getSymbol().getType()) {
