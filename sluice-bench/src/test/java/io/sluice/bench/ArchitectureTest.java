@@ -33,6 +33,12 @@ class ArchitectureTest {
 
   @Test
   void keepsSimulatorOutOfProduct() {
-    noClasses().should().dependOnClassesThat().resideInAPackage("..simulation..").check(CLASSES);
+    noClasses()
+        .that()
+        .resideOutsideOfPackage("..simulation..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("..simulation..")
+        .check(CLASSES);
   }
 }
