@@ -90,7 +90,10 @@ final class BranchingEvaluator extends Evaluator {
     if (literals == null) {
       BytesVector values = new BytesVector();
       for (Evaluator branch : branches) {
-        values.appendRow(branch.evaluateOperand(batch), 0);
+        FlatVector literal = branch.evaluateOperand(batch);
+        // The dictionary, which may have doubled, and the copy by which duplicates are found.
+        context.addCacheBytes(3 * literal.getUsedBytes());
+        values.appendRow(literal, 0);
       }
       literals =
           new Dictionary(

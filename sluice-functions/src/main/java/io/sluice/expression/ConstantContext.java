@@ -27,14 +27,21 @@ public final class ConstantContext implements AutoCloseable {
     if (!(expression.getSource() instanceof Expression.Call)) {
       return expression.evaluateConstant(query.getParameters(), query.getFormatSettings());
     }
-    if (memory == null || evaluation == null) {
-      memory = query.getMemory().createAccount();
-      evaluation = new EvaluationContext(query, memory::reserve);
+    if (evaluation == null) {
+      evaluation = new EvaluationContext(query, this::reserveCopy);
     }
     return expression
         .createEvaluator(evaluation)
         .evaluateOperand(ScalarEvaluator.ONE_ROW)
         .getValue(0);
+  }
+
+  /** Reserves {@code byteCount} bytes for a value or its copy, until the context is closed. */
+  public void reserveCopy(long byteCount) {
+    if (memory == null) {
+      memory = query.getMemory().createAccount();
+    }
+    memory.reserve(byteCount);
   }
 
   @Override

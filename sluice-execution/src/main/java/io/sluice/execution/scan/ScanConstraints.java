@@ -27,11 +27,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 
 /** The compiled predicates of a scan, from which coordinators prune and workers filter. */
 public final class ScanConstraints {
   private static final long MAX_PRUNING_BYTES = 1 << 20;
+
+  /** Pruning omits the predicates whose copies of long operands would together exceed this. */
+  private static final long MAX_PRUNING_OPERAND_BYTES = 4 << 20;
+
+  /** A copy of this size is no larger than the predicate's part of the plan. */
+  private static final int MAX_UNRESERVED_OPERAND_BYTES = 1 << 10;
 
   /** Sorting more elements would take too long for one step, and megabytes outside the pool. */
   private static final int MAX_LISTED_ELEMENT_COUNT = 1 << 15;
@@ -74,7 +81,7 @@ public final class ScanConstraints {
     if (compiledCalls.isEmpty()
         || (long) callNodeCount * findMaxLength(parameters) <= MAX_PRUNING_BYTES) {
       try {
-        return bindOperands(scan.predicates(), parameters, evaluator);
+        return bindOperands(scan.predicates(), parameters, evaluator, createPruningLimit());
       } catch (QueryException e) {
         if (e.getSqlState() != SqlState.PROGRAM_LIMIT_EXCEEDED) {
           throw e;
@@ -87,7 +94,17 @@ public final class ScanConstraints {
                 predicate.operands().stream().noneMatch(Expression.Call.class::isInstance))
             .toList(),
         parameters,
-        evaluator);
+        evaluator,
+        createPruningLimit());
+  }
+
+  private static LongPredicate createPruningLimit() {
+    long[] totalBytes = {0};
+    return byteCount -> {
+      boolean fits = totalBytes[0] + byteCount <= MAX_PRUNING_OPERAND_BYTES;
+      totalBytes[0] += fits ? byteCount : 0;
+      return fits;
+    };
   }
 
   private static int findMaxLength(List<Value> values) {
@@ -103,14 +120,23 @@ public final class ScanConstraints {
   /** Evaluates the operands within the memory of {@code query}. */
   List<ColumnConstraint> bindConstraints(QueryContext query) {
     try (ConstantContext constants = new ConstantContext(query)) {
-      return bindOperands(scan.predicates(), query.getParameters(), constants::evaluate);
+      return bindOperands(
+          scan.predicates(),
+          query.getParameters(),
+          constants::evaluate,
+          byteCount -> {
+            constants.reserveCopy(byteCount);
+            return true;
+          });
     }
   }
 
+  /** Omits each predicate for whose copy of the operands' strings {@code reserver} is false. */
   private List<ColumnConstraint> bindOperands(
       List<ScanPredicate> predicates,
       List<Value> parameters,
-      Function<CompiledExpression, Value> evaluator) {
+      Function<CompiledExpression, Value> evaluator,
+      LongPredicate reserver) {
     List<ColumnConstraint> constraints = new ArrayList<>(predicates.size());
     for (ScanPredicate predicate : predicates) {
       List<Value> values = new ArrayList<>(predicate.operands().size());
@@ -121,6 +147,13 @@ public final class ScanConstraints {
               case Expression.Parameter parameter -> parameters.get(parameter.index());
               default -> evaluator.apply(Objects.requireNonNull(compiledCalls.get(operand)));
             });
+      }
+      long stringBytes = 0;
+      for (Value value : values) {
+        stringBytes += value instanceof Value.Bytes(byte[] bytes) ? bytes.length : 0;
+      }
+      if (stringBytes > MAX_UNRESERVED_OPERAND_BYTES && !reserver.test(stringBytes)) {
+        continue;
       }
       Column column = scan.columns().get(predicate.columnIndex());
       if (predicate.comparison() == Comparison.IN

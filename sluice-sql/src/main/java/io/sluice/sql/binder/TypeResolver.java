@@ -15,6 +15,7 @@ import io.sluice.plan.Expressions;
 import io.sluice.plan.FunctionNames;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
+import io.sluice.sql.budget.PlanningBudget;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -84,6 +85,7 @@ final class TypeResolver {
   }
 
   static Expression createText(String text) {
+    PlanningBudget.chargeMemory(text.length());
     return new Constant(Value.fromText(text), DataType.TEXT);
   }
 
