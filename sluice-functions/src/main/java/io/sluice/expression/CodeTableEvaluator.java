@@ -151,10 +151,9 @@ final class CodeTableEvaluator extends PerCodeEvaluator {
     }
     if (states.length == 0) {
       long tableBytes = (long) entryCount * (predicate ? 1 : 1 + Long.BYTES);
-      if (tableBytes > seenRowCount * MAX_TABLE_BYTES_PER_ROW) {
+      if (tableBytes > seenRowCount * MAX_TABLE_BYTES_PER_ROW || !trySetCacheBytes(tableBytes)) {
         return false;
       }
-      setCacheBytes(tableBytes);
       states = new byte[entryCount];
       values = predicate ? NO_VALUES : new long[entryCount];
     }

@@ -21,6 +21,7 @@ final class DefaultValueEvaluator extends PerCodeEvaluator {
   private final Evaluator defaultValue;
   private final DictionaryVector result = context.createCodeBuffer();
   private @Nullable Dictionary derived;
+  private boolean isRefused;
 
   DefaultValueEvaluator(
       CompiledExpression expression,
@@ -43,6 +44,7 @@ final class DefaultValueEvaluator extends PerCodeEvaluator {
   @Override
   void clearCache() {
     derived = null;
+    isRefused = false;
   }
 
   @Override
@@ -51,11 +53,13 @@ final class DefaultValueEvaluator extends PerCodeEvaluator {
     if (!column.mayHaveNulls()) {
       derived = source;
     } else if (derived == null
+        && !isRefused
         && source.isDistinct()
         && source.getValues().getUsedBytes()
             <= Math.min(MAX_DICTIONARY_BYTES, seenRowCount * MAX_BYTES_PER_ROW)) {
-      derived = replaceNull((BytesVector) source.getValues());
-      setCacheBytes(derived.getValues().getRetainedBytes());
+      Dictionary replaced = replaceNull((BytesVector) source.getValues());
+      isRefused = !trySetCacheBytes(replaced.getValues().getRetainedBytes());
+      derived = isRefused ? null : replaced;
     }
     return derived != null;
   }

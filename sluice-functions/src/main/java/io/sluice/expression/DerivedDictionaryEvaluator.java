@@ -62,10 +62,11 @@ final class DerivedDictionaryEvaluator extends PerCodeEvaluator {
         && source.getEntryCount() <= seenRowCount * MAX_ENTRIES_PER_ROW) {
       FlatVector mapped =
           mappedEntries != null ? mappedEntries : expression.getType().createVector();
-      abandoned = !mapEntries(source, mapped);
+      abandoned = !mapEntries(source, mapped) || !trySetCacheBytes(mapped.getRetainedBytes());
       mappedEntries = abandoned ? null : mapped;
-      setCacheBytes(abandoned ? 0 : mapped.getRetainedBytes());
-      if (!abandoned && mapped.getRowCount() == source.getEntryCount()) {
+      if (abandoned) {
+        releaseCacheBytes();
+      } else if (mapped.getRowCount() == source.getEntryCount()) {
         derived = new Dictionary(mapped, false);
       }
     }

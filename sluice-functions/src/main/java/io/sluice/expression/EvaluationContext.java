@@ -70,6 +70,12 @@ public final class EvaluationContext implements CallBudget {
   private @Nullable ExpressionEnvironment environment;
   private long cacheBytes;
 
+  /** The part of {@link #cacheBytes} that counts against the {@link CodeCacheQuota}. */
+  private long codeCacheBytes;
+
+  /** What that quota has granted, which later caches reuse. */
+  private long grantedCodeCacheBytes;
+
   /** False once a {@link NumericEvaluator} has failed, whose operands would then fail in turn. */
   boolean unpacksNumerics = true;
 
@@ -93,7 +99,7 @@ public final class EvaluationContext implements CallBudget {
   private long resumableRowId = NOT_RESUMABLE;
 
   /** The buffers and caches that existed at some time. */
-  public record MemoryMark(int bufferCount, long cacheBytes) {}
+  public record MemoryMark(int bufferCount, long cacheBytes, long codeCacheBytes) {}
 
   /** Creates a context for constants outside the pool, which throws 54000 unless they are small. */
   public EvaluationContext(List<Value> parameters, FormatSettings formatSettings) {
@@ -160,13 +166,14 @@ public final class EvaluationContext implements CallBudget {
   }
 
   public MemoryMark markMemory() {
-    return new MemoryMark(buffers.size(), cacheBytes);
+    return new MemoryMark(buffers.size(), cacheBytes, codeCacheBytes);
   }
 
   /** Lets other evaluators use the memory of those that were created after {@code mark}. */
   public void releaseMemory(MemoryMark mark) {
     buffers.subList(mark.bufferCount(), buffers.size()).clear();
     cacheBytes = mark.cacheBytes();
+    codeCacheBytes = mark.codeCacheBytes();
     measureBuffers();
   }
 
@@ -242,6 +249,22 @@ public final class EvaluationContext implements CallBudget {
     reserveRetainedBytes(0);
   }
 
+  /**
+   * Like {@link #addCacheBytes} for an optional cache, which must not grow if this returns false.
+   */
+  boolean tryAddCodeCacheBytes(long byteCount) {
+    long missingBytes = codeCacheBytes + byteCount - grantedCodeCacheBytes;
+    if (missingBytes > 0) {
+      if (environment != null && !environment.getCodeCacheQuota().tryAcquireBytes(missingBytes)) {
+        return false;
+      }
+      grantedCodeCacheBytes += missingBytes;
+    }
+    codeCacheBytes += byteCount;
+    addCacheBytes(byteCount);
+    return true;
+  }
+
   /** Reserves the buffers of the evaluated batch, and {@code outputBytes} of the caller's. */
   public void finishBatch(long outputBytes) {
     measureBuffers();
@@ -284,6 +307,7 @@ public final class EvaluationContext implements CallBudget {
     buffers.clear();
     bufferBytes = 0;
     cacheBytes = 0;
+    codeCacheBytes = 0;
   }
 
   /** Rethrows {@code exception} unless it was caused by the value of a row. */

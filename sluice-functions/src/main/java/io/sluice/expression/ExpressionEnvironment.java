@@ -20,5 +20,7 @@ public interface ExpressionEnvironment {
 
   TaskGroup getTaskGroup();
 
+  CodeCacheQuota getCodeCacheQuota();
+
   DictionaryMapping.@Nullable Cache findMappingCache();
 }

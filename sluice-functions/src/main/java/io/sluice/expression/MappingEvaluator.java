@@ -124,9 +124,9 @@ final class MappingEvaluator extends PerCodeEvaluator {
       if (isFirstBatch
           && cached.mapping().findSnapshot() instanceof DictionaryMapping.Snapshot latest
           && latest.sourceCount() >= source.getEntryCount()
-          && latest.byteCount() <= cached.maxBytes()) {
+          && latest.byteCount() <= cached.maxBytes()
+          && trySetCacheBytes(latest.byteCount())) {
         ExpressionCounters.DICTIONARY_MAPPING_HITS.increment();
-        setCacheBytes(latest.byteCount());
         snapshot = latest;
       }
     }

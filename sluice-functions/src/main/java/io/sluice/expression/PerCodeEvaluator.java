@@ -45,7 +45,7 @@ abstract class PerCodeEvaluator extends Evaluator {
     if (column.getDictionary() != dictionary) {
       dictionary = column.getDictionary();
       seenRowCount = 0;
-      setCacheBytes(0);
+      releaseCacheBytes();
       clearCache();
     }
     seenRowCount += batch.getRowCount();
@@ -87,8 +87,16 @@ abstract class PerCodeEvaluator extends Evaluator {
     }
   }
 
-  final void setCacheBytes(long byteCount) {
-    context.addCacheBytes(byteCount - cacheBytes);
+  /** Returns false, and changes nothing, if the cache may not grow to {@code byteCount}. */
+  final boolean trySetCacheBytes(long byteCount) {
+    if (!context.tryAddCodeCacheBytes(byteCount - cacheBytes)) {
+      return false;
+    }
     cacheBytes = byteCount;
+    return true;
+  }
+
+  final void releaseCacheBytes() {
+    trySetCacheBytes(0);
   }
 }

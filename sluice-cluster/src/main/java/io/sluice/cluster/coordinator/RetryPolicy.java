@@ -2,12 +2,14 @@ package io.sluice.cluster.coordinator;
 
 import io.sluice.cluster.membership.Member;
 import io.sluice.cluster.placement.Placement;
+import io.sluice.cluster.placement.PlanVariant.StageOutline;
 import io.sluice.execution.spill.SpillFile;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.runtime.scheduler.PriorityLevels;
 import io.sluice.runtime.transport.TransportConfig;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -230,9 +232,26 @@ final class RetryPolicy {
       case OUT_OF_MEMORY ->
           placement.canRaiseMinimum(memoryFailureCount++, maxMemoryBytes)
                   || placement.partitionCount() > placement.shares().size()
+                  || tryUseSingleInstance(placement)
               ? FIRST_BACKOFF_NANOS
               : NO_RETRY;
       default -> NO_RETRY;
     };
+  }
+
+  /**
+   * Moves the query to one instance if that may need less memory. It has no exchanges, and reads
+   * its inputs in turn, whereas all stages start together.
+   */
+  private boolean tryUseSingleInstance(Placement placement) {
+    List<StageOutline> stages = placement.variant().stages();
+    long sourceCount = stages.stream().filter(stage -> stage.inputStageIds().isEmpty()).count();
+    int workerCount = placement.shares().size();
+    boolean mayNeedLess =
+        stages.size() > 1
+            && (workerCount == 1 || sourceCount > workerCount)
+            && workerCount <= MAX_REPLACED_WORKER_COUNT;
+    avoidsLinks |= mayNeedLess;
+    return mayNeedLess;
   }
 }

@@ -2,6 +2,7 @@ package io.sluice.execution.operator;
 
 import io.sluice.columnar.Value;
 import io.sluice.columnar.text.FormatSettings;
+import io.sluice.expression.CodeCacheQuota;
 import io.sluice.expression.DictionaryMapping;
 import io.sluice.expression.ExpressionEnvironment;
 import io.sluice.runtime.io.IoExecutor;
@@ -58,6 +59,12 @@ public final class QueryContext implements ExpressionEnvironment {
   @Override
   public DictionaryMapping.@Nullable Cache findMappingCache() {
     return findService(DictionaryMapping.Cache.class);
+  }
+
+  @Override
+  public CodeCacheQuota getCodeCacheQuota() {
+    return getSharedState(
+        CodeCacheQuota.class, CodeCacheQuota.class, () -> new CodeCacheQuota(getMemory()));
   }
 
   public IoExecutor getIoExecutor() {
