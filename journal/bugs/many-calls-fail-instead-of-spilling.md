@@ -9,3 +9,6 @@ Found by `bench fuzz --large`, run by the model that wrote that mode. Under `--m
 **Open.** Three other queries of that run were refused, two of them again after the fix. In the one that was examined, the buffers of an uncached scan of 3.2 kB strings held 45 MB.
 
 **Test.** `MemoryCapTest.groupsWithManyCallsSpill`.
+
+**A later attempt to reproduce the rest** ran 450 of these queries on two workers of 1 GB with four threads and 48 MB, at 0, 1 and 5 partitions, and 400 of the fuzzer's further queries at 0 and 5. None was refused,
+so the share of 4% no longer holds for that setup. Two other causes of 53200 were found and fixed: [tables of codes](code-tables-exceed-query-memory.md) and [many source stages](union-of-many-groupings-exceeds-memory.md).

@@ -21,3 +21,6 @@ Of 10 first attempts at 24 MB, all failed before the fix, 5 with half of the lim
 ## Open
 
 The share is checked between batches, so it is no strict bound: one table had twice its share. At 20 MB the query still fails intermittently.
+
+Since [the last retry runs as one instance](union-of-many-groupings-exceeds-memory.md), a like query with six aggregates answered 10 of 10 times at 20 MB, and 6 of 10 before. At 12 MB it answered 9 of 10 times, and 10 of 10 before.
+The remaining failure was not examined, and has no test.

@@ -9,14 +9,15 @@ outer join, or with the division in a recursive `WITH` query or a nondeterminist
 `SubqueryGuard` skips the join keys of a correlated subquery, recursions, volatile plans, and nondeterministic `WITH` queries, whose references must stay alike.
 
 **Fix.** Every guard that was tried in the first plan made valid statements slow or wrong (see below), so the first plan stays as it is. After an error of class 21 or 22,
-and before any row has left, the coordinator plans the statement again. `SubquerySkipping` replaces each subquery that can fail with a volatile call, which raises an
-error that nothing suppresses. A plan that completes has never evaluated that call, so its result holds for any value of the subquery. If a row does reach it, `SubqueryRetry` restores
-that one subquery and tries again, until the plan would be the first one. These plans also compute the select list of a `LEFT JOIN LATERAL` only where it is read.
+and before any row has left, the coordinator plans the statement again. `SubquerySkipping` replaces each subquery that can fail with a call of its outer values, which raises an
+error that nothing turns into a value. A plan that completes has never evaluated that call, so its result holds for any value of the subquery. If a row does reach it, `SubqueryRetry` restores
+that one subquery and tries again, until the plan would be the first one.
 
 The unread column was a tie-breaker. It is now omitted if it is an uncorrelated subquery, and otherwise NULL where it fails.
 
-A call that is the same for all rows was rejected: the optimizer may drop such a key of `ORDER BY` or `DISTINCT` without evaluating it. A nested subquery that reads an enclosing query is
-not skipped in a volatile statement, since that could remove the correlation that makes each outer row draw again.
+**The first version was wrong,** as a model that tested it found. Its call was volatile. That kept a `WITH` query with an unordered `LIMIT` from being shared, so its references had different rows, and it took the key from a
+hash join. Nested `WITH` queries were also misnumbered. The call is now what the subquery is to the optimizer, a deterministic function of the outer values, and is not inlined across NULL extension. A correlated volatile subquery is no such
+function, and is not skipped. That version also computed the select list of a `LEFT JOIN LATERAL` above the join, which answered a ninth statement. It was removed, because a `WHERE` on that item could no longer become a key.
 
 **Cost.** A statement that succeeds runs once. One that fails with a data error runs up to once more for each subquery that can fail, within the 13 attempts of a query.
 
@@ -25,9 +26,10 @@ not skipped in a volatile statement, since that could remove the correlation tha
 | Case | Why it is open |
 |---|---|
 | A row that a join removes, below a further condition | Exact outer values [made joins quadratic](exact-domain-blocks-join-condition.md). In a retry they would turn a valid error into such a join. |
+| The select list of a `LEFT JOIN LATERAL` with a condition | See above. |
 | Outer join | A guard [gave wrong answers](left-join-redraws-volatile-input.md) and [cross products](left-join-alternative-is-quadratic.md). |
 | A join key of a correlated subquery | A guard would pair its relation with all outer values. |
 
 Guards in the first plan [drew a volatile subquery again for each row](guarded-subquery-is-redrawn.md), and would [store all pairs](compared-select-list-overtakes-filter.md) of a lateral join.
 
-**Test.** `logic/skipped_subqueries.test`. `regression/errors/unneeded_subquery_fails.py` is expected to fail for one of its ten statements. All SQL cases also passed on a build whose first plan skipped every subquery.
+**Test.** `logic/skipped_subqueries.test`. `regression/errors/unneeded_subquery_fails.py` is expected to fail for two of its ten statements. `regression/hangs/retry_turns_hash_join_into_cross_product.py` covers the key.

@@ -1,6 +1,6 @@
 """A subquery that PostgreSQL does not evaluate raises no error, and the statement returns PostgreSQL's rows.
 
-Each subquery divides by the column `divisor`, which is 0 in one row. CONTROL=1 stores no 0. Only `removed_outer_row` still fails.
+Each subquery divides by the column `divisor`, which is 0 in one row. CONTROL=1 stores no 0. Only `removed_outer_row` and `lateral_select_list` still fail.
 """
 
 import psycopg

@@ -20,7 +20,8 @@ from harness import BASE_PORT, IS_CONTROL, SecureCluster, create_temp_directory,
 from token_keys import KeyHandler, KeyServer, create_key, create_token
 
 KEY_PORT = BASE_PORT + 50
-STALENESS_SECONDS = 5
+STALENESS_SECONDS = 12
+FILE_POLL_SECONDS = 0.5
 KEY_POLL_SECONDS = 10
 TIMEOUT_SECONDS = 60
 
@@ -66,6 +67,24 @@ def create_user_client(cluster: SecureCluster, user: str) -> Client:
     return Client(cluster, user, subprocess.check_output(command, text=True).strip())
 
 
+def check_expiry(clients: dict[str, Client], start_seconds: float, failure_seconds: float) -> list[str]:
+    """Checks both bounds. The sources began to fail between `start_seconds` and `failure_seconds`."""
+    pending_clients = dict(clients)
+    while pending_clients:
+        for name, client in list(pending_clients.items()):
+            poll_seconds = KEY_POLL_SECONDS if client.user == "token" else FILE_POLL_SECONDS
+            is_overdue = time.monotonic() > failure_seconds + poll_seconds + STALENESS_SECONDS
+            outcomes = client.list_outcomes()
+            # On busy cores, the last successful poll can have begun late or taken long.
+            is_early = time.monotonic() < start_seconds + STALENESS_SECONDS / 2
+            if (is_overdue and outcomes != {"expired"}) or (is_early and outcomes != {"accepted"}):
+                return [f"during the failure: {name=} {is_early=} {is_overdue=} {outcomes=}"]
+            if is_overdue:
+                del pending_clients[name]
+        time.sleep(0.1)
+    return []
+
+
 def find_violations() -> list[str]:
     os.environ["SLUICE_MAX_CREDENTIAL_STALENESS"] = f"{STALENESS_SECONDS}s"
     with create_temp_directory() as directory, KeyServer(("127.0.0.1", KEY_PORT), KeyHandler) as server:
@@ -90,10 +109,10 @@ def find_violations() -> list[str]:
             def list_outcomes() -> dict[str, set[str]]:
                 return {name: client.list_outcomes() for name, client in clients.items()}
 
+            start_seconds = time.monotonic()
             publish_credentials(is_valid=IS_CONTROL)
-            time.sleep(KEY_POLL_SECONDS + STALENESS_SECONDS + 1)
-            if not IS_CONTROL and (actual := list_outcomes()) != {name: {"expired"} for name in clients}:
-                return [f"during the failure: expected only 'expired', {actual=}"]
+            if not IS_CONTROL and (violations := check_expiry(clients, start_seconds, time.monotonic())):
+                return violations
             publish_credentials(is_valid=True)
             expected = {name: {"refused" if name.startswith("removed") else "accepted"} for name in clients}
             if not wait_until(lambda: list_outcomes() == expected, TIMEOUT_SECONDS):

@@ -15,7 +15,6 @@ import io.sluice.function.kernel.CallBudget;
 import io.sluice.function.kernel.Invocation;
 import io.sluice.plan.Expression;
 import io.sluice.runtime.error.QueryException;
-import io.sluice.runtime.error.SkippedSubqueryError;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.runtime.memory.AllocationMeter;
 import java.util.ArrayList;
@@ -314,7 +313,6 @@ public final class EvaluationContext implements CallBudget {
   void rethrowResourceError(QueryException exception) {
     if (exception.getSqlState() == SqlState.OUT_OF_MEMORY
         || exception.getSqlState() == SqlState.QUERY_CANCELED
-        || SkippedSubqueryError.parseException(exception) != null
         || asksForRepetition(exception)) {
       throw exception;
     }

@@ -5,6 +5,7 @@ import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Values;
 import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SkippedSubqueryError;
 import org.jspecify.annotations.Nullable;
 
 /** Evaluates its argument, with NULL for each row that raises an error. */
@@ -51,6 +52,9 @@ final class TryEvaluator extends Evaluator {
       hasSucceeded = true;
     } catch (QueryException exception) {
       context.rethrowResourceError(exception);
+      if (SkippedSubqueryError.parseException(exception) != null) {
+        throw exception;
+      }
     }
     attempt = null;
     context.releaseMemory(current.mark());

@@ -21,8 +21,7 @@ public final class Expressions {
   public static final Expression TRUE = new Constant(Values.TRUE, DataType.BOOLEAN);
   public static final Expression FALSE = new Constant(Values.FALSE, DataType.BOOLEAN);
 
-  private static final Set<String> VOLATILE_FUNCTIONS =
-      Set.of("random", "gen_random_uuid", FunctionNames.SKIPPED_SUBQUERY);
+  private static final Set<String> VOLATILE_FUNCTIONS = Set.of("random", "gen_random_uuid");
 
   private Expressions() {}
 

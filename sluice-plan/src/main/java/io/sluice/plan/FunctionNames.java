@@ -75,7 +75,10 @@ public final class FunctionNames {
   /** Returns its argument, or NULL for a row in which that raises an error. */
   public static final String TRY = "try";
 
-  /** Raises a {@code SkippedSubqueryError} with the index in its argument, a constant. */
+  /**
+   * Raises a {@code SkippedSubqueryError}. Its arguments are two constants, the indexes of the
+   * subquery and of its column, and the outer values.
+   */
   public static final String SKIPPED_SUBQUERY = "skipped_subquery";
 
   private FunctionNames() {}

@@ -4,7 +4,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Tells a coordinator that a row needs a subquery which the plan has skipped. No expression may
- * suppress it, and no client receives it.
+ * turn it into a value, and no client receives it.
  */
 public record SkippedSubqueryError(int subqueryIndex) {
   private static final String MESSAGE_PREFIX = "a row needs the skipped subquery_index=";

@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The objects of one S3 directory that have a prefix and match a glob. Thread-safe. */
 final class S3Source implements ConfigSource {
+  private static final Duration MAX_RETRY_INTERVAL = Duration.ofSeconds(5);
+
   private final RoutingObjectStore store;
   private final String prefix;
   private final PathMatcher nameMatcher;
@@ -90,6 +92,10 @@ final class S3Source implements ConfigSource {
       contents.keySet().retainAll(Set.copyOf(objects));
     } catch (RuntimeException e) {
       listingError = ConfigurationException.describeFailure(e);
+      // Users expire during a failure, which therefore must not last for a long interval.
+      if (listingInterval.compareTo(MAX_RETRY_INTERVAL) > 0) {
+        nextListingNanos = System.nanoTime() + MAX_RETRY_INTERVAL.toNanos();
+      }
     }
   }
 

@@ -1,18 +1,15 @@
 package io.sluice.sql.optimizer;
 
-import io.sluice.columnar.DataType;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.ColumnReference;
 import io.sluice.plan.Expressions;
 import io.sluice.plan.FunctionNames;
 import io.sluice.sql.logical.Assignment;
 import io.sluice.sql.logical.BoundQuery;
-import io.sluice.sql.logical.ColumnAllocator;
 import io.sluice.sql.logical.LogicalPlan;
 import io.sluice.sql.logical.LogicalPlan.DependentJoin;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -21,27 +18,24 @@ import java.util.function.IntPredicate;
 /**
  * Replaces subqueries that can fail with calls of {@link FunctionNames#SKIPPED_SUBQUERY}. A
  * subquery is a join, which runs even if no row reads its value, whereas that call fails only for a
- * row that does. The call is volatile, so a plan that completes has a result that holds for any
- * values of the skipped subqueries.
+ * row that does.
  *
- * <p>A LEFT JOIN LATERAL instead computes a select list that can fail only where it is read.
- *
- * <p>Subqueries are numbered by their position in the bound plan, whichever of them are skipped.
+ * <p>Invariant: like its subquery, each call is a deterministic function of the outer values, which
+ * are its arguments. So it prevents no join key and no shared evaluation, and a plan that completes
+ * has a result that holds for every such function.
  */
 public final class SubquerySkipping {
-  private final LogicalPlan root;
-  private final ColumnAllocator allocator;
+  /** The same in all references to a WITH query, which therefore skip the same subqueries. */
+  private record SubqueryId(int withQueryId, int ordinal) {}
+
+  /** {@code calls} can replace those outputs of {@code plan} that are results of subqueries. */
+  private record Rewrite(LogicalPlan plan, Map<ColumnReference, Expression> calls) {}
+
   private final IntPredicate isSkipped;
-  private final Map<ColumnReference, Expression> replacements = new HashMap<>();
+  private final Map<SubqueryId, Integer> indexes = new HashMap<>();
+  private SubqueryId nextId = new SubqueryId(-1, 0);
 
-  /** All references to a WITH query skip the same subqueries, so that they stay alike. */
-  private final Map<Integer, Integer> firstIndexesByQueryId = new HashMap<>();
-
-  private int nextIndex;
-
-  private SubquerySkipping(BoundQuery query, IntPredicate isSkipped) {
-    this.root = query.root();
-    this.allocator = query.allocator();
+  private SubquerySkipping(IntPredicate isSkipped) {
     this.isSkipped = isSkipped;
   }
 
@@ -50,97 +44,89 @@ public final class SubquerySkipping {
     if (Plans.countNodes(query.root(), DependentJoin.class) == 0) {
       return 0;
     }
-    SubquerySkipping pass = new SubquerySkipping(query, _ -> false);
+    SubquerySkipping pass = new SubquerySkipping(_ -> false);
     pass.rewritePlan(query.root());
-    return pass.nextIndex;
+    return pass.indexes.size();
   }
 
   /** Skips all of them, except those at {@code requiredIndexes}. */
   public static BoundQuery skipSubqueries(BoundQuery query, Set<Integer> requiredIndexes) {
-    SubquerySkipping pass = new SubquerySkipping(query, index -> !requiredIndexes.contains(index));
-    return query.withRoot(pass.inlineReplacements(pass.rewritePlan(query.root())));
+    SubquerySkipping pass = new SubquerySkipping(index -> !requiredIndexes.contains(index));
+    return query.withRoot(pass.rewritePlan(query.root()).plan());
   }
 
-  private LogicalPlan rewritePlan(LogicalPlan plan) {
-    if (plan instanceof LogicalPlan.WithReference reference
-        && firstIndexesByQueryId.putIfAbsent(reference.queryId(), nextIndex)
-            instanceof Integer firstIndex) {
-      int followingIndex = nextIndex;
-      nextIndex = firstIndex;
-      LogicalPlan rewritten = PlanRewriter.mapInputs(plan, this::rewritePlan);
-      nextIndex = followingIndex;
-      return rewritten;
+  private Rewrite rewritePlan(LogicalPlan plan) {
+    if (plan instanceof LogicalPlan.WithReference reference) {
+      SubqueryId followingId = nextId;
+      nextId = new SubqueryId(reference.queryId(), 0);
+      LogicalPlan input = rewritePlan(reference.input()).plan();
+      nextId = followingId;
+      return new Rewrite(Plans.replaceInput(reference, input), Map.of());
     }
-    LogicalPlan node = PlanRewriter.mapInputs(plan, this::rewritePlan);
-    if (!(plan instanceof DependentJoin join) || !(canSkip(join) || hasEagerSelectList(join))) {
-      return node;
+    // A call moves into the branches that read its column, but not across NULL extension.
+    List<LogicalPlan> preservedInputs =
+        switch (plan) {
+          case LogicalPlan.Project _, LogicalPlan.Filter _ -> plan.getInputs();
+          case LogicalPlan.Join join -> Plans.getSidesWithoutNullExtension(join);
+          case DependentJoin join -> List.of(join.left());
+          default -> List.of();
+        };
+    Map<ColumnReference, Expression> inputCalls = new HashMap<>();
+    Map<ColumnReference, Expression> outputCalls = new HashMap<>();
+    LogicalPlan node =
+        PlanRewriter.mapInputs(
+            plan,
+            input -> {
+              Rewrite rewrite = rewritePlan(input);
+              inputCalls.putAll(rewrite.calls());
+              if (preservedInputs.stream().anyMatch(preserved -> preserved == input)) {
+                outputCalls.putAll(rewrite.calls());
+              }
+              return rewrite.plan();
+            });
+    if (plan instanceof DependentJoin join && canSkip(join)) {
+      int index = indexes.computeIfAbsent(nextId, _ -> indexes.size());
+      nextId = new SubqueryId(nextId.withQueryId(), nextId.ordinal() + 1);
+      if (isSkipped.test(index)) {
+        List<Assignment<Expression>> calls = createCalls(join, index);
+        calls.forEach(call -> outputCalls.put(call.column(), call.value()));
+        return new Rewrite(Plans.addProject(((DependentJoin) node).left(), calls), outputCalls);
+      }
     }
-    int index = nextIndex++;
-    if (!isSkipped.test(index)) {
-      return node;
-    } else if (join.isLateral()) {
-      return postponeSelectList((DependentJoin) node);
+    if (!preservedInputs.isEmpty() || plan instanceof LogicalPlan.Join) {
+      node = PlanRewriter.mapExpressions(node, each -> Plans.substituteColumns(each, inputCalls));
     }
-    List<Assignment<Expression>> calls =
-        join.getResults().stream()
-            .map(column ->
-                new Assignment<Expression>(
-                    column,
-                    Expressions.createCall(
-                        FunctionNames.SKIPPED_SUBQUERY,
-                        column.type(),
-                        Expressions.createBigint(index))))
-            .toList();
-    calls.forEach(call -> replacements.put(call.column(), call.value()));
-    return Plans.addProject(((DependentJoin) node).left(), calls);
+    return new Rewrite(node, outputCalls);
+  }
+
+  private static List<Assignment<Expression>> createCalls(DependentJoin join, int index) {
+    Set<ColumnReference> outerColumns = Plans.collectReadColumns(join.right());
+    if (join.kind() == LogicalPlan.SubqueryKind.ANY) {
+      Expressions.collectColumns(join.condition(), outerColumns);
+    }
+    outerColumns.removeAll(Plans.collectDefinedColumns(join.right()));
+    List<Assignment<Expression>> calls = new ArrayList<>();
+    for (ColumnReference column : join.getResults()) {
+      List<Expression> arguments =
+          Plans.concatenateLists(
+              List.of(Expressions.createBigint(index), Expressions.createBigint(calls.size())),
+              outerColumns);
+      calls.add(
+          new Assignment<>(
+              column,
+              new Expression.Call(FunctionNames.SKIPPED_SUBQUERY, arguments, column.type())));
+    }
+    return calls;
   }
 
   /**
-   * An enclosing subquery that lost its last outer column would no longer repeat its volatile calls
-   * for each outer row.
+   * A volatile subquery runs once unless it is correlated; then it is no function of its values.
    */
-  private boolean canSkip(DependentJoin join) {
+  private static boolean canSkip(DependentJoin join) {
     return !join.isLateral()
         && (canFail(join) || containsFailingNode(join.right()))
-        && !(Plans.isCorrelated(join) && Plans.isVolatile(root));
-  }
-
-  /** The condition may make a key of the select list, which is then computed before WHERE. */
-  private static boolean hasEagerSelectList(DependentJoin join) {
-    if (join.kind() != LogicalPlan.SubqueryKind.LEFT_LATERAL
-        || join.condition().equals(Expressions.TRUE)) {
-      return false;
-    }
-    Map<ColumnReference, Expression> definitions = new HashMap<>();
-    Plans.collectDefinitions(join.right(), definitions);
-    return definitions.values().stream().anyMatch(PartialCalls::failsOnOrdinaryValues)
-        && !Plans.isVolatile(join.right());
-  }
-
-  /** Computes the select list in the condition, and again for the rows that have a match. */
-  private LogicalPlan postponeSelectList(DependentJoin join) {
-    Map<ColumnReference, Expression> definitions = new LinkedHashMap<>();
-    LogicalPlan source = Plans.collectDefinitions(join.right(), definitions);
-    ColumnReference hasMatch = allocator.allocateColumn(DataType.BOOLEAN);
-    List<Assignment<Expression>> items = new ArrayList<>();
-    definitions.forEach((column, value) ->
-        items.add(
-            new Assignment<>(
-                column,
-                Expressions.createCall(
-                    FunctionNames.CASE,
-                    column.type(),
-                    hasMatch,
-                    value,
-                    Expressions.createNull(column.type())))));
-    return Plans.addProject(
-        new DependentJoin(
-            join.kind(),
-            join.left(),
-            Plans.addColumn(source, hasMatch, Expressions.TRUE),
-            Plans.substituteColumns(join.condition(), definitions),
-            null),
-        items);
+        && !Expressions.isVolatile(join.condition())
+        && !(Plans.isVolatile(join.right()) && Plans.isCorrelated(join.right()));
   }
 
   private static boolean containsFailingNode(LogicalPlan plan) {
@@ -155,15 +141,5 @@ public final class SubquerySkipping {
             && !Plans.hasExactlyOneRow(join.right()))
         || PartialCalls.hasPartialCall(node)
         || Plans.listOwnExpressions(node).stream().anyMatch(Predicates::needsGuard);
-  }
-
-  /** Moves the calls into the branches that read their columns. */
-  private LogicalPlan inlineReplacements(LogicalPlan plan) {
-    LogicalPlan node = PlanRewriter.mapInputs(plan, this::inlineReplacements);
-    return switch (node) {
-      case LogicalPlan.Project _, LogicalPlan.Filter _, LogicalPlan.Join _, DependentJoin _ ->
-          PlanRewriter.mapExpressions(node, each -> Plans.substituteColumns(each, replacements));
-      default -> node;
-    };
   }
 }
