@@ -51,6 +51,8 @@ public final class PlanSize {
         elements.forEach(this::addObject);
       }
       case byte[] bytes -> addBytes((long) BYTES_PER_CONSTANT_BYTE * bytes.length);
+      // A name or a path is shared in the heap, but each of its uses is encoded.
+      case String text -> addBytes((long) BYTES_PER_CONSTANT_BYTE * text.length());
       // Types are shared, so only their encoding repeats.
       case DataType _ -> addBytes(RECORD_BYTES / 4);
       case Record node -> addRecord(node);
