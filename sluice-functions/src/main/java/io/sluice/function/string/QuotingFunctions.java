@@ -60,6 +60,7 @@ public final class QuotingFunctions {
         "quote_literal(any) text", row -> row.returnText(quoteLiteral(castArgument(row))));
     registry.addNonStrictFunction(
         "quote_nullable(any) text", row -> row.returnText(quoteLiteral(castArgument(row))));
+    ObjectNames.registerFunctions(registry);
     registry.addRowFunction("parse_ident(text, bool?) text[]", QuotingFunctions::parseIdentifier);
     registry.addNonStrictFunction("format(text) text", FormatTemplate::formatText);
     registry.addNonStrictFunction("format(text, any...) text", FormatTemplate::formatText);
@@ -102,13 +103,7 @@ public final class QuotingFunctions {
     BytesVector parts = (BytesVector) row.startElements();
     Matcher matcher = NAME_PART.matcher(text);
     for (int start = 0; matcher.region(start, text.length()).lookingAt(); start = matcher.end()) {
-      String quoted = matcher.group(1);
-      parts.appendText(
-          quoted != null
-              ? quoted.replace("\"\"", "\"")
-              : ASCII_UPPERCASE
-                  .matcher(matcher.group(2))
-                  .replaceAll(letters -> letters.group().toLowerCase(Locale.ROOT)));
+      parts.appendText(readNamePart(matcher));
       if (matcher.group(3).isEmpty()) {
         if (matcher.end() < text.length() && row.getInt(1, 1) != 0) {
           break;
@@ -119,6 +114,18 @@ public final class QuotingFunctions {
     }
     throw new QueryException(
         SqlState.INVALID_PARAMETER_VALUE, "string is not a valid identifier: \"" + text + "\"");
+  }
+
+  /** Returns the quoted name in group 1 of {@code matcher}, or else the folded one in group 2. */
+  static String readNamePart(Matcher matcher) {
+    String quoted = matcher.group(1);
+    return quoted != null ? quoted.replace("\"\"", "\"") : foldCase(matcher.group(2));
+  }
+
+  static String foldCase(String name) {
+    return ASCII_UPPERCASE
+        .matcher(name)
+        .replaceAll(letters -> letters.group().toLowerCase(Locale.ROOT));
   }
 
   private static void formatRow(Row row) {

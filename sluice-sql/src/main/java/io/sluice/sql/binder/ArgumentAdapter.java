@@ -105,10 +105,6 @@ final class ArgumentAdapter {
         TEXT_FUNCTIONS.contains(name)
             && !(name.equals("||")
                 && arguments.stream().anyMatch(value -> value.type().element() != null));
-    boolean comparesWithName =
-        COMPARISONS.contains(name)
-            && arguments.stream().anyMatch(types.getDisplayForms()::hasForm)
-            && arguments.stream().anyMatch(this::isObjectName);
     if (name.equals("collation.key") && arguments.getFirst().type().element() != null) {
       throw QueryException.createUnsupported("an ICU collation of an array");
     }
@@ -119,11 +115,13 @@ final class ArgumentAdapter {
       throw QueryException.createUnsupported(
           "substring with two untyped arguments, which PostgreSQL takes as a pattern and its escape character rather than as integers,");
     }
-    List<Expression> adapted = new ArrayList<>(arguments);
+    List<Expression> adapted =
+        new ArrayList<>(
+            COMPARISONS.contains(name) ? types.getDisplayForms().parseNames(arguments) : arguments);
     if (arguments.stream().anyMatch(this::isZonedTime)) {
       checkZonedTimeOperands(operator, arguments);
     }
-    if (formats || comparesWithName || JSON_FUNCTIONS.contains(name)) {
+    if (formats || JSON_FUNCTIONS.contains(name)) {
       adapted.replaceAll(types.getDisplayForms()::formatValue);
     }
 
@@ -245,12 +243,5 @@ final class ArgumentAdapter {
     return element != null && element.kind() == TypeKind.ARRAY
         ? flattenArray(Expressions.createCall("array.flatten", element, value))
         : value;
-  }
-
-  /** Returns whether {@code value} is a string literal that is no OID or time. */
-  private boolean isObjectName(Expression value) {
-    return TypeResolver.isUntyped(value)
-        && types.readLiteral(value) instanceof String text
-        && text.chars().anyMatch(Character::isLetter);
   }
 }

@@ -58,6 +58,11 @@ final class CastBinder {
   }
 
   Expression bindCast(Cast cast) {
+    return bindCast(cast, false);
+  }
+
+  /** If {@code isElement}, an operand that is an array is cast to an array of the named type. */
+  private Expression bindCast(Cast cast, boolean isElement) {
     TypeName name = resolveDomain(cast.type());
     if (CatalogFunctions.isObjectIdentifierType(name.name())) {
       return name.array()
@@ -98,6 +103,9 @@ final class CastBinder {
                 && cast.operand() instanceof ExpressionNode.Placeholder placeholder
             ? binder.getContext().getParameters().bindPlaceholder(placeholder.number())
             : binder.bindExpression(cast.operand());
+    if (isElement && operand.type().kind() == TypeKind.ARRAY) {
+      name = new TypeName(name.name(), name.modifiers(), true, name.position());
+    }
     operand =
         baseType.getDataType().kind() == TypeKind.TEXT
             ? types.getDisplayForms().formatValue(operand)
@@ -254,18 +262,21 @@ final class CastBinder {
       return new Constant(
           ArrayCodec.encodeArray(elementType, List.of()), DataType.createArray(elementType));
     }
-    List<ExpressionNode> elements = new ArrayList<>();
+    List<Expression> elements = new ArrayList<>();
+    boolean hasSubarray = false;
     for (ExpressionNode element : array.elements()) {
-      TypeName elementName =
-          new TypeName(
-              name.name(),
-              name.modifiers(),
-              element instanceof ArrayConstructor
-                  || (element instanceof Cast cast && cast.type().array()),
-              name.position());
-      elements.add(new Cast(element, elementName, element.position()));
+      // A literal has no type of its own, and so follows the preceding elements.
+      boolean isArray =
+          element instanceof ArrayConstructor
+              || (hasSubarray
+                  && (element instanceof ExpressionNode.Literal
+                      || element instanceof ExpressionNode.NullLiteral));
+      TypeName elementName = new TypeName(name.name(), name.modifiers(), isArray, name.position());
+      Cast cast = new Cast(element, elementName, element.position());
+      elements.add(binder.bindWith(cast, () -> bindCast(cast, true)));
+      hasSubarray |= elements.getLast().type().kind() == TypeKind.ARRAY;
     }
-    return binder.bindExpression(new ArrayConstructor(elements, array.position()));
+    return binder.createArray(elements);
   }
 
   private static DataType resolveType(TypeName name, PostgresType baseType, DataType source) {

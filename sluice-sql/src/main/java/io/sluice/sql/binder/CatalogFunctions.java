@@ -5,6 +5,7 @@ import io.sluice.columnar.DataType;
 import io.sluice.columnar.PostgresType;
 import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.Value;
+import io.sluice.function.string.ObjectNames;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.Constant;
 import io.sluice.plan.Expressions;
@@ -102,13 +103,9 @@ final class CatalogFunctions {
           "pg_has_role" ->
           Expressions.TRUE;
       case "pg_is_other_temp_schema", "pg_relation_is_publishable" -> Expressions.FALSE;
-      case "has_table_privilege",
-          "has_column_privilege",
-          "has_any_column_privilege",
-          "has_schema_privilege",
-          "has_database_privilege" ->
-          types.resolveCall(
-              "~*", arguments.getLast(), TypeResolver.createText("select|usage|connect"));
+      case "has_table_privilege", "has_any_column_privilege" -> testTablePrivilege(arguments, 2);
+      case "has_column_privilege" -> testTablePrivilege(arguments, 3);
+      case "has_schema_privilege", "has_database_privilege" -> testPrivilege(arguments.getLast());
       case "obj_description",
           "col_description",
           "shobj_description",
@@ -132,6 +129,29 @@ final class CatalogFunctions {
           UNKNOWN_SIZE;
       default -> null;
     };
+  }
+
+  private Expression testPrivilege(Expression privilege) {
+    return types.resolveCall("~*", privilege, TypeResolver.createText("select|usage|connect"));
+  }
+
+  /**
+   * The table is the first of the last {@code trailingCount} arguments. An unknown OID gives NULL.
+   */
+  private @Nullable Expression testTablePrivilege(List<Expression> arguments, int trailingCount) {
+    if (arguments.size() < trailingCount) {
+      return null;
+    }
+    return Expressions.createCall(
+        FunctionNames.CASE,
+        DataType.BOOLEAN,
+        types.resolveCall(
+            "any =",
+            castObjectIdentifier(arguments.get(arguments.size() - trailingCount), "regclass"),
+            createArray(
+                DataType.BIGINT, catalog.mapOidsToNames("regclass").keySet(), Value::fromLong)),
+        testPrivilege(arguments.getLast()),
+        Expressions.createNull(DataType.BOOLEAN));
   }
 
   /** Returns whether {@code node} may be a catalog column of type regproc, which holds a name. */
@@ -168,7 +188,19 @@ final class CatalogFunctions {
         .attachForm(
             oid,
             TypeKind.valueOf(typeName.toUpperCase(Locale.ROOT)),
-            value -> findName(value, typeName));
+            value -> findName(value, typeName),
+            name -> parseComparedName(name, typeName));
+  }
+
+  /** A type that only PostgreSQL has equals no OID. */
+  private Expression parseComparedName(String name, String typeName) {
+    return typeName.equals("regtype") && !hasObject(name, typeName)
+        ? Expressions.createBigint(-1)
+        : requireOid(TypeResolver.createText(name), typeName);
+  }
+
+  private boolean hasObject(String name, String typeName) {
+    return catalog.mapNamesToOids(typeName).containsKey(ObjectNames.normalizeName(name, typeName));
   }
 
   private Expression findName(Expression oid, String typeName) {
@@ -193,7 +225,7 @@ final class CatalogFunctions {
     if (constantName.toText().matches("\\d{1,10}")) {
       return Expressions.createBigint(Long.parseLong(constantName.toText()));
     }
-    if (!catalog.mapNamesToOids(typeName).containsKey(constantName.toText().replace("\"", ""))) {
+    if (!hasObject(constantName.toText(), typeName)) {
       throw new QueryException(
           typeName.equals("regclass") ? SqlState.UNDEFINED_TABLE : SqlState.UNDEFINED_OBJECT,
           "%s \"%s\" does not exist"
@@ -217,9 +249,8 @@ final class CatalogFunctions {
   /** As in PostgreSQL, a text of digits is the OID itself. */
   private Expression findOid(Expression name, String typeName) {
     Map<String, Long> oids = catalog.mapNamesToOids(typeName);
-    Expression unquoted =
-        types.resolveCall(
-            "replace", name, TypeResolver.createText("\""), TypeResolver.createText(""));
+    Expression normalized =
+        types.resolveCall(ObjectNames.NORMALIZE_NAME, name, TypeResolver.createText(typeName));
     return Expressions.createCall(
         FunctionNames.CASE,
         DataType.BIGINT,
@@ -227,33 +258,20 @@ final class CatalogFunctions {
             "~", context.copyExpression(name), TypeResolver.createText("^[0-9]{1,10}$")),
         types.convertType(context.copyExpression(name), DataType.BIGINT),
         types.findEntry(
-            unquoted,
+            normalized,
             createArray(DataType.TEXT, oids.keySet(), Value::fromText),
             createArray(DataType.BIGINT, oids.values(), Value::fromLong)));
   }
 
-  /** Only a decimal has a modifier, which packs its precision and scale. */
   private Expression formatType(Expression oid, Expression modifier) {
-    Expression name = findName(types.requireType(oid, DataType.BIGINT, "format_type"), "regtype");
-    Expression digits =
-        types.resolveCall(
-            "-",
+    return types.resolveCall(
+        ObjectNames.ADD_MODIFIER,
+        findName(types.requireType(oid, DataType.BIGINT, "format_type"), "regtype"),
+        Expressions.createCall(
+            FunctionNames.COALESCE,
+            DataType.BIGINT,
             types.requireType(modifier, DataType.BIGINT, "format_type"),
-            TypeResolver.createInteger(Integer.BYTES));
-    Expression scaleRange = TypeResolver.createInteger(1 << Short.SIZE);
-    return Expressions.createCall(
-        FunctionNames.CASE,
-        DataType.TEXT,
-        types.resolveCall(
-            FunctionNames.GREATER_OR_EQUAL, context.copyExpression(digits), scaleRange),
-        types.resolveCall(
-            "concat",
-            TypeResolver.createText("numeric("),
-            types.resolveCall("/", context.copyExpression(digits), scaleRange),
-            TypeResolver.createText(","),
-            types.resolveCall("%", digits, scaleRange),
-            TypeResolver.createText(")")),
-        name);
+            Expressions.createBigint(-1)));
   }
 
   static <T> Expression createArray(

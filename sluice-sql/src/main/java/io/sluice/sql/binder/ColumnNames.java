@@ -15,18 +15,27 @@ import io.sluice.sql.ast.ExpressionNode.Subscript;
 import io.sluice.sql.ast.QueryBody;
 import io.sluice.sql.ast.QueryBody.SelectItem;
 import io.sluice.sql.ast.QueryNode;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** PostgreSQL's rules for naming a result column. */
 final class ColumnNames {
+  /** Stands for a name that only the expansion of a star shows. */
+  private static final String STAR_NAME = "*";
+
   private ColumnNames() {}
 
   static String deriveName(SelectItem item) {
+    return deriveName(item, _ -> "?column?");
+  }
+
+  /** {@code nameBinder} returns the column name of a scalar subquery that selects a star. */
+  static String deriveName(SelectItem item, Function<QueryNode, String> nameBinder) {
     if (item.alias() != null) {
       return item.alias();
     }
     ExpressionNode node = item.expression();
-    String name = findInheritedName(node);
+    String name = findInheritedName(node, nameBinder);
     if (name != null) {
       return name;
     }
@@ -41,9 +50,11 @@ final class ColumnNames {
   }
 
   /** Returns the name of a column or function, which passes through casts and ELSE. */
-  private static @Nullable String findInheritedName(ExpressionNode node) {
+  private static @Nullable String findInheritedName(
+      ExpressionNode node, Function<QueryNode, String> nameBinder) {
     return switch (node) {
       case ColumnName name -> name.parts().getLast();
+      case ExpressionNode.Star _ -> STAR_NAME;
       case FieldAccess access -> access.name();
       case FunctionCall call ->
           switch (call.name()) {
@@ -51,18 +62,21 @@ final class ColumnNames {
             case FunctionCall.JSON_ARRAY -> "json_array";
             default -> call.name();
           };
-      case Cast cast -> findInheritedName(cast.operand());
-      case Subscript subscript -> findInheritedName(subscript.operand());
-      case Slice slice -> findInheritedName(slice.operand());
+      case Cast cast -> findInheritedName(cast.operand(), nameBinder);
+      case Subscript subscript -> findInheritedName(subscript.operand(), nameBinder);
+      case Slice slice -> findInheritedName(slice.operand(), nameBinder);
       case Case caseNode ->
-          caseNode.otherwise() == null ? null : findInheritedName(caseNode.otherwise());
+          caseNode.otherwise() == null ? null : findInheritedName(caseNode.otherwise(), nameBinder);
       case ArrayConstructor _ -> "array";
       case OperatorCall call -> call.symbol().equals("overlaps") ? "overlaps" : null;
       case Subquery subquery ->
           switch (subquery.kind()) {
             case EXISTS -> "exists";
             case ARRAY -> "array";
-            case SCALAR -> findFirstName(subquery.query());
+            case SCALAR -> {
+              String name = findFirstName(subquery.query());
+              yield STAR_NAME.equals(name) ? nameBinder.apply(subquery.query()) : name;
+            }
           };
       default -> null;
     };
@@ -74,7 +88,7 @@ final class ColumnNames {
       case QueryBody.SetOperation operation -> findFirstName(operation.operands().getFirst());
       case QueryBody.Values _ -> "column1";
       case QueryBody.Select select when select.items().isEmpty() -> null;
-      case QueryBody.Select select -> deriveName(select.items().getFirst());
+      case QueryBody.Select select -> deriveName(select.items().getFirst(), _ -> STAR_NAME);
     };
   }
 }

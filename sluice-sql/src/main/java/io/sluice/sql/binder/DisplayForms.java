@@ -13,6 +13,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -45,8 +46,14 @@ final class DisplayForms {
   /** The further functions whose result has the zone offset of a time argument. */
   private static final Set<String> TIME_FUNCTIONS = Set.of("+", "-", "min", "max");
 
-  /** A declared type, and the function that builds the text of its values. */
-  private record Form(TypeKind kind, UnaryOperator<Expression> formatter) {}
+  /**
+   * A declared type, the function that builds the text of its values, and the one that finds the
+   * value of an object name.
+   */
+  private record Form(
+      TypeKind kind,
+      UnaryOperator<Expression> formatter,
+      @Nullable Function<String, Expression> nameParser) {}
 
   private final TypeResolver types;
   private final Map<Expression, Form> forms = new HashMap<>();
@@ -60,13 +67,22 @@ final class DisplayForms {
    * builds.
    */
   Expression attachForm(Expression value, TypeKind kind, UnaryOperator<Expression> formatter) {
+    return attachForm(value, kind, formatter, null);
+  }
+
+  /** For an object identifier type, {@code nameParser} returns the OID of a name. */
+  Expression attachForm(
+      Expression value,
+      TypeKind kind,
+      UnaryOperator<Expression> formatter,
+      @Nullable Function<String, Expression> nameParser) {
     // The identity call distinguishes it from equal expressions with another form or none.
     Expression tracked =
         Expressions.createCall(
             TypeModifiers.DECLARE_PREFIX + kind.name().toLowerCase(Locale.ROOT),
             value.type(),
             value);
-    forms.put(tracked, new Form(kind, formatter));
+    forms.put(tracked, new Form(kind, formatter, nameParser));
     return tracked;
   }
 
@@ -85,6 +101,26 @@ final class DisplayForms {
   /** Notes that {@code result} is that of an aggregate or window function. */
   void deriveForm(String function, List<Expression> arguments, Expression result) {
     copyForm(new Expression.Call(function, arguments, result.type()), result);
+  }
+
+  /**
+   * Replaces the literal names among {@code operands} with OIDs, if one is an object identifier.
+   */
+  List<Expression> parseNames(List<Expression> operands) {
+    for (Expression operand : operands) {
+      if (findForm(operand) instanceof Form form
+          && form.nameParser() instanceof Function<String, Expression> parser) {
+        return operands.stream()
+            .map(value ->
+                TypeResolver.isUntyped(value)
+                        && types.readLiteral(value) instanceof String text
+                        && text.chars().anyMatch(Character::isLetter)
+                    ? parser.apply(text)
+                    : value)
+            .toList();
+      }
+    }
+    return operands;
   }
 
   boolean hasForm(Expression value) {

@@ -44,6 +44,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Binds the expressions of one clause. The result may still have type UNKNOWN. */
@@ -108,10 +109,15 @@ final class ExpressionBinder {
   }
 
   Expression bindExpression(ExpressionNode node) {
+    return bindWith(node, () -> bindNode(node));
+  }
+
+  /** Returns the result of {@code nodeBinder}, and records it as the binding of {@code node}. */
+  Expression bindWith(ExpressionNode node, Supplier<Expression> nodeBinder) {
     context.countExpression();
     context.getParameters().getPlaceholderUses().recordNode(node);
     try {
-      Expression expression = bindNode(node);
+      Expression expression = nodeBinder.get();
       block.grouping().getKeyMatcher().recordSyntax(node, expression);
       types.getPrecisions().recordNode(node, expression);
       return expression;
@@ -341,6 +347,10 @@ final class ExpressionBinder {
       throw new QueryException(
           SqlState.INDETERMINATE_DATATYPE, "cannot determine type of empty array");
     }
-    return types.resolveCall("array", types.unifyTypes("ARRAY", bindAll(array.elements())));
+    return createArray(bindAll(array.elements()));
+  }
+
+  Expression createArray(List<Expression> elements) {
+    return types.resolveCall("array", types.unifyTypes("ARRAY", elements));
   }
 }

@@ -337,6 +337,10 @@ final class Grouping {
       return keyColumn;
     }
     if (expression instanceof Call call) {
+      if (keyMatcher.concatenatesCastKey(call) && isGroupedExpression(call, droppedColumns)) {
+        throw QueryException.createUnsupported(
+            "an implicit cast of an operand of || that equals one key of grouping sets");
+      }
       List<Expression> arguments = new ArrayList<>();
       for (Expression argument : call.arguments()) {
         boolean skipsCast =

@@ -1,9 +1,11 @@
 package io.sluice.sql.binder;
 
+import io.sluice.columnar.DataType;
 import io.sluice.columnar.PostgresType;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.Call;
 import io.sluice.plan.Expression.Parameter;
+import io.sluice.plan.Expressions;
 import io.sluice.plan.FunctionNames;
 import io.sluice.sql.ast.ExpressionNode;
 import java.util.Collections;
@@ -37,11 +39,13 @@ final class GroupingKeyMatcher {
    * Adds {@code key}, and returns it or the earlier key that it repeats.
    *
    * @param definition the select item if {@code node} is its alias, and otherwise {@code node}
+   * @param item the select item if {@code node} is its alias or ordinal, and otherwise {@code node}
    */
-  Expression addKey(ExpressionNode node, ExpressionNode definition, Expression key) {
+  Expression addKey(
+      ExpressionNode node, ExpressionNode definition, ExpressionNode item, Expression key) {
     explicitUses.add(key);
     Expression first = findKey(key);
-    nodesByKey.putIfAbsent(first, node);
+    nodesByKey.putIfAbsent(first, item);
     ExpressionNode firstNode = definitionsByKey.putIfAbsent(first, definition);
     if (firstNode != null
         && isRelabeling(firstNode) != isRelabeling(definition)
@@ -85,6 +89,16 @@ final class GroupingKeyMatcher {
     return !nodesByKey.isEmpty() && !explicitUses.contains(call);
   }
 
+  /** Returns whether {@code call} concatenates a value whose cast to text is a key. */
+  boolean concatenatesCastKey(Call call) {
+    return call.name().equals("||")
+        && call.type().equals(DataType.TEXT)
+        && call.arguments().stream()
+            .filter(argument -> !argument.type().equals(DataType.TEXT))
+            .map(argument -> Expressions.createCall(FunctionNames.CAST, DataType.TEXT, argument))
+            .anyMatch(cast -> nodesByKey.containsKey(findKey(cast)));
+  }
+
   /** Returns whether {@code node} may change only a modifier, which PostgreSQL counts as a type. */
   private static boolean isRelabeling(ExpressionNode node) {
     return node instanceof ExpressionNode.Cast cast
@@ -106,9 +120,8 @@ final class GroupingKeyMatcher {
   }
 
   private static boolean hasSameSyntax(@Nullable ExpressionNode key, ExpressionNode node) {
-    // An ordinal or a name stands for a select item, or for the merged column of USING.
-    return key instanceof ExpressionNode.Literal
-        || key instanceof ExpressionNode.ColumnName
+    // A name may stand for the merged column of USING.
+    return key instanceof ExpressionNode.ColumnName
         || (key != null && key.getClass() == node.getClass());
   }
 

@@ -277,10 +277,11 @@ final class PredicateBinder {
   }
 
   /**
-   * PostgreSQL converts several constants of a list, but not {@code operand}, to their common type.
+   * PostgreSQL converts several items that read no column of this query level, but not {@code
+   * operand}, to their common type.
    */
   private List<Expression> convertConstants(Expression operand, List<Expression> items) {
-    List<Expression> constants = items.stream().filter(Expressions::isRowIndependent).toList();
+    List<Expression> constants = items.stream().filter(item -> !readsOwnColumns(item)).toList();
     if (constants.size() < 2
         || Stream.concat(Stream.of(operand), constants.stream())
             .anyMatch(value -> !value.type().isNumeric() && !TypeResolver.isUntyped(value))) {
@@ -290,9 +291,7 @@ final class PredicateBinder {
         types.findCommonType("IN", Stream.concat(Stream.of(operand), constants.stream()).toList());
     return items.stream()
         .map(item ->
-            type.isFloatingPoint() && Expressions.isRowIndependent(item)
-                ? types.convertType(item, type)
-                : item)
+            type.isFloatingPoint() && !readsOwnColumns(item) ? types.convertType(item, type) : item)
         .toList();
   }
 

@@ -36,6 +36,7 @@ final class RecursionBinder {
   /** The struct and map types of the columns that the step reads. */
   private List<Set<NestedType>> objectTypes = List.of();
 
+  private List<ColumnReference> firstColumns = List.of();
   private List<String> names = List.of();
   private final Set<Integer> referencePositions = new HashSet<>();
 
@@ -62,6 +63,7 @@ final class RecursionBinder {
         .subList(0, union.operands().size() - 1)
         .forEach(operand -> operands.add(binder.bindBody(operand)));
     names = operands.getFirst().names();
+    firstColumns = operands.getFirst().columns();
     List<DataType> current = operations.findColumnTypes(union.operator(), operands);
     objectTypes = findObjectTypes(operands);
     for (int round = 0; round < MAX_ROUND_COUNT; round++) {
@@ -104,7 +106,7 @@ final class RecursionBinder {
     if (referencePositions.add(position) && referencePositions.size() > 1) {
       throw createInvalidReference("more than once");
     }
-    List<ColumnReference> columns = allocateColumns(types);
+    List<ColumnReference> columns = allocateResultColumns(types);
     for (int index = 0; index < columns.size(); index++) {
       context
           .getNestedValues()
@@ -212,7 +214,7 @@ final class RecursionBinder {
     if (!keepsDuplicates) {
       removeKnownRows(stepBuilder, stepColumns);
     }
-    List<ColumnReference> outputs = allocateColumns(columnTypes);
+    List<ColumnReference> outputs = allocateResultColumns(columnTypes);
     context.getNestedValues().copyRowOrigins(List.of(anchorColumns, stepColumns), outputs);
     context.getTypes().getPrecisions().combineRows(List.of(anchorColumns), outputs);
     return new Relation(
@@ -254,6 +256,15 @@ final class RecursionBinder {
         new LogicalPlan.DependentJoin(
             LogicalPlan.SubqueryKind.EXISTS, input, matches, Expressions.TRUE, isKnown));
     builder.addFilter(PredicateBinder.negatePredicate(isKnown));
+  }
+
+  /** The columns have the display forms of the first operand. */
+  private List<ColumnReference> allocateResultColumns(List<DataType> columnTypes) {
+    List<ColumnReference> columns = allocateColumns(columnTypes);
+    for (int index = 0; index < columns.size(); index++) {
+      context.getTypes().getDisplayForms().copyForm(firstColumns.get(index), columns.get(index));
+    }
+    return columns;
   }
 
   private List<ColumnReference> allocateColumns(List<DataType> columnTypes) {

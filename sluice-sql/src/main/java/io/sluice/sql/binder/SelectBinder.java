@@ -100,6 +100,9 @@ final class SelectBinder {
         select.distinctOn().stream()
             .flatMap(key -> selectList.bindSortKeys(key, "DISTINCT ON").stream())
             .toList();
+    if (distinctOn.isEmpty() && !select.distinctOn().isEmpty()) {
+      throw BindErrors.createUnsupported("DISTINCT ON a row without fields", select.position());
+    }
 
     List<Expression> orderExpressions = order.stream().map(BoundSortItem::expression).toList();
     selectList.rejectRepeatedKeys(
@@ -212,7 +215,8 @@ final class SelectBinder {
                   ? block
                       .grouping()
                       .getKeyMatcher()
-                      .addKey(node, selectList.resolveAlias(node), key)
+                      .addKey(
+                          node, selectList.resolveAlias(node), selectList.resolveItem(node), key)
                   : key);
           keyNodes.add(node);
           block.grouping().recordKeySyntax(selectList.resolveItem(node), key);

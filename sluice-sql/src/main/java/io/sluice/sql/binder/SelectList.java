@@ -57,7 +57,11 @@ final class SelectList {
         expandStar(star);
       } else {
         aliasedItems.set(names.size(), item.alias() != null);
-        names.add(ColumnNames.deriveName(item));
+        names.add(
+            ColumnNames.deriveName(
+                item,
+                query ->
+                    new SubqueryBinder(block.createBinder(Clause.SELECT)).bindColumnName(query)));
         nodes.add(item.expression());
       }
     }

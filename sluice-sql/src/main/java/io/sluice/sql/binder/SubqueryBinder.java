@@ -54,6 +54,11 @@ final class SubqueryBinder {
         : collectArray(relation);
   }
 
+  /** Returns the name of the first column of {@code query}, and adds no join for it. */
+  String bindColumnName(QueryNode query) {
+    return bindQuery(query).names().stream().findFirst().orElse("?column?");
+  }
+
   /** Binds a subquery of at most one row, and returns its columns. */
   List<ColumnReference> bindRow(QueryNode query) {
     Relation relation = bindQuery(query);

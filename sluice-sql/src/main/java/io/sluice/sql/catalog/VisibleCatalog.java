@@ -2,6 +2,7 @@ package io.sluice.sql.catalog;
 
 import io.sluice.columnar.Column;
 import io.sluice.columnar.PostgresType;
+import io.sluice.function.string.ObjectNames;
 import io.sluice.function.string.QuotingFunctions;
 import io.sluice.plan.catalog.CatalogMetadata;
 import io.sluice.plan.catalog.TableMetadata;
@@ -218,11 +219,11 @@ public final class VisibleCatalog {
     Map<String, Long> oids = new LinkedHashMap<>();
     for (String schema : addSystemSchema(sessionSearchPath)) {
       Identifiers.addFoldedNames(oidsBySchema.getOrDefault(schema, Map.of()))
-          .forEach(oids::putIfAbsent);
+          .forEach((name, oid) -> oids.putIfAbsent(ObjectNames.joinName(List.of(name)), oid));
     }
     oidsBySchema.forEach((schema, tables) ->
         Identifiers.addFoldedNames(tables)
-            .forEach((name, oid) -> oids.put(schema + "." + name, oid)));
+            .forEach((name, oid) -> oids.put(ObjectNames.joinName(List.of(schema, name)), oid)));
     return oids;
   }
 
@@ -245,7 +246,7 @@ public final class VisibleCatalog {
     return names;
   }
 
-  /** Returns the OID for each unquoted spelling of an object's name, the preferred one first. */
+  /** Returns the OID for each normalized spelling of an object's name, the preferred one first. */
   public Map<String, Long> mapNamesToOids(String identifierType) {
     Map<String, Long> oids = new LinkedHashMap<>();
     switch (identifierType) {

@@ -77,7 +77,8 @@ final class Decorrelator {
     int increment =
         plan instanceof Filter
                 || plan instanceof Join
-                || (plan instanceof DependentJoin join && join.isLateral())
+                || (plan instanceof DependentJoin join
+                    && join.kind() == LogicalPlan.SubqueryKind.INNER_LATERAL)
             ? 1
             : 0;
     conditionDepth += increment;
@@ -161,7 +162,23 @@ final class Decorrelator {
     return Plans.countNodes(join.right(), DependentJoin.class) > MAX_INNER_FIRST_SUBQUERY_COUNT
             && !getOuterColumns(left, join.right()).isEmpty()
         ? decorrelatePlan(replaceJoin(join.withInputs(left, join.right())))
-        : replaceJoin(join.withInputs(left, decorrelatePlan(join.right())));
+        : replaceJoin(join.withInputs(left, decorrelateRight(join)));
+  }
+
+  /** The condition of a LEFT JOIN LATERAL restricts its right input, but never its left one. */
+  private LogicalPlan decorrelateRight(DependentJoin join) {
+    int increment = join.kind() == LogicalPlan.SubqueryKind.LEFT_LATERAL ? 1 : 0;
+    conditionDepth += increment;
+    LogicalPlan right = decorrelatePlan(join.right());
+    conditionDepth -= increment;
+    return right;
+  }
+
+  /** Returns whether {@code plan} only computes the values of exactly one row. */
+  private static boolean isComputedRow(LogicalPlan plan) {
+    return plan instanceof Project project
+        ? isComputedRow(project.input())
+        : plan instanceof ValuesList values && values.rows().size() == 1;
   }
 
   private LogicalPlan replaceJoin(DependentJoin join) {
@@ -176,7 +193,10 @@ final class Decorrelator {
       case ANY -> joinAny(left, right, join.condition(), Objects.requireNonNull(join.mark()));
       case INNER_LATERAL ->
           Plans.addFilter(joinLateral(left, right), splitConjuncts(join.condition()));
-      case LEFT_LATERAL -> joinSubquery(JoinType.LEFT, left, right, join.condition(), null);
+      case LEFT_LATERAL ->
+          join.condition().equals(Expressions.TRUE) && isComputedRow(right)
+              ? joinLateral(left, right)
+              : joinSubquery(JoinType.LEFT, left, right, join.condition(), null);
     };
   }
 
