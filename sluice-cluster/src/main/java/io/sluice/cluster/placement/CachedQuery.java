@@ -26,6 +26,11 @@ import org.jspecify.annotations.Nullable;
 
 /** What the coordinator keeps in the plan cache for one statement shape. Thread-safe. */
 public final class CachedQuery {
+  /**
+   * The history and the tenants' state keep each name, so none is longer than a setting's value.
+   */
+  private static final int MAX_TENANT_LENGTH = 1024;
+
   private record TableScan(String tableName, List<Column> columns, ScanConstraints constraints) {}
 
   private final Map<Topology, PlanVariant> variants = new LinkedHashMap<>();
@@ -153,8 +158,12 @@ public final class CachedQuery {
       if (constraint.isEnumeration()
           && constraint.getOperands().getRowCount() == 1
           && constraint.getColumn().name().equals(tenantColumn.name())) {
-        return TextFormatter.formatValue(
-            tenantColumn.type(), constraint.getOperands().getValue(0), formatSettings.timeZone());
+        String tenant =
+            TextFormatter.formatValue(
+                tenantColumn.type(),
+                constraint.getOperands().getValue(0),
+                formatSettings.timeZone());
+        return tenant.length() <= MAX_TENANT_LENGTH ? tenant : null;
       }
     }
     return null;
