@@ -19,6 +19,7 @@ import io.sluice.columnar.Value;
 import io.sluice.execution.result.ChunkEncoder;
 import io.sluice.execution.result.ResultChunk;
 import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SkippedSubqueryError;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.sql.PlanRequest;
 import io.sluice.sql.PlannedStatement;
@@ -406,6 +407,15 @@ final class QueryExecution implements QueryHandle {
       PreparedQuery query = prepareQuery(planRequest, statement, virtualRows);
       submitUnlessEnded(() -> runQuery(query, statement));
     } catch (QueryException error) {
+      if (SkippedSubqueryError.parseException(error) != null) {
+        // The pruning of a scan has read the value of an uncorrelated subquery.
+        submitUnlessEnded(() -> {
+          if (!tryRetryWithoutSubqueries(error)) {
+            failQuery(error);
+          }
+        });
+        return;
+      }
       boolean isUncertain =
           error.getSqlState() == SqlState.SNAPSHOT_TOO_OLD
               && statement.plan().listTableNames().stream()
