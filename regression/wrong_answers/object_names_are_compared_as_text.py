@@ -21,6 +21,8 @@ TABLE = pa.table({
 POSTGRES_COLUMNS = "id bigint, name text, is_active boolean, created timestamp, tags text[], ratio real"
 # Each statement, and its form without the trigger.
 STATEMENTS = [
+    ("SELECT oid::regclass::text, pg_table_is_visible(oid), to_regclass(quote_ident(relname)) = oid FROM pg_class WHERE relname = 'My Table'",
+     "SELECT oid::regclass::text, pg_table_is_visible(oid) FROM pg_class WHERE relname = 'samples'"),
     ("""SELECT to_regtype(x)::text FROM unnest(ARRAY['"char"', 'char varying(2)', '_int4', 'INT ARRAY', 'int[3][]', 'float(3)', 'float(30)',
         'timestamp(3) with time zone', 'Double  Precision', 'numeric(10, 2)[]', '"int4"', '"integer"', 'interval day to second']) x""",
      "SELECT to_regtype('integer[]')::text"),
@@ -53,9 +55,10 @@ def fetch_text_rows(connection: psycopg.Connection, sql: str) -> list[list[bytes
 def find_violations() -> list[str]:
     violations = []
     with create_temp_directory() as data_directory, start_postgres() as postgres:
-        (data_directory / "samples").mkdir()
-        pq.write_table(TABLE, data_directory / "samples" / "0.parquet")
-        postgres.execute(f"CREATE TABLE samples ({POSTGRES_COLUMNS})")
+        for name in ("samples", "My Table"):
+            (data_directory / name).mkdir()
+            pq.write_table(TABLE, data_directory / name / "0.parquet")
+            postgres.execute(f'CREATE TABLE "{name}" ({POSTGRES_COLUMNS})')
         with postgres.cursor().copy("COPY samples FROM STDIN") as copy:
             for row in TABLE.to_pylist():
                 copy.write_row(list(row.values()))

@@ -203,7 +203,8 @@ public final class VisibleCatalog {
   public List<Long> listOidsOnSearchPath() {
     Map<String, Long> oids = mapRelationNamesToOids();
     return assignOids().entrySet().stream()
-        .filter(table -> table.getKey().equals(oids.get(table.getValue().name())))
+        .filter(table ->
+            table.getKey().equals(oids.get(ObjectNames.joinName(List.of(table.getValue().name())))))
         .map(Map.Entry::getKey)
         .toList();
   }
