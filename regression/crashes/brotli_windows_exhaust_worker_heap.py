@@ -1,7 +1,9 @@
-"""Fails if this bug returns: one ordinary query ends a worker: the window of a streamed Brotli page is not reserved.
+"""One ordinary query of streamed Brotli pages must not end a worker.
 
 Trigger: 80 bigint columns with Brotli pages of 8 MB, as from a writer that puts a column chunk in one page.
+Promises: B10, B11.
 Expected: the right rows or an error that names a limit, and both nodes keep running.
+Cause: nothing was reserved for the ring buffer of each stream, which has 4 MB here.
 CONTROL=1 uses gzip.
 """
 
@@ -16,6 +18,7 @@ from harness import IS_CONTROL, Cluster, create_temp_directory, run_check
 
 MEMORY = os.environ.get("MEMORY", "256MB")
 CLIENT_COUNT, ROUND_COUNT, COLUMN_COUNT, ROW_COUNT = 1, 1, int(os.environ.get("COLUMN_COUNT", "80")), 1_000_000
+EXPECTED_SQLSTATES = {"00000", "53200", "57014"}
 SQL = f"SELECT {', '.join(f'max(c{index})' for index in range(COLUMN_COUNT))} FROM events"
 
 
@@ -45,7 +48,10 @@ def find_violations() -> list[str]:
                 if violations := [f"node_id={path.parent.name} has had an OutOfMemoryError"
                                   for path in cluster.state_directory.glob("*/node.log") if "OutOfMemoryError" in path.read_text()]:
                     return violations
-            return []
+                if unexpected_sqlstates := sqlstates - EXPECTED_SQLSTATES:
+                    return [f"{unexpected_sqlstates=}"]
+            rows = cluster.run_query("SELECT max(c0), max(c1) FROM events")
+            return [] if rows == [(ROW_COUNT // 1000 - 1,) * 2] else [f"a query of two columns returned {rows=}"]
 
 
 run_check(find_violations)

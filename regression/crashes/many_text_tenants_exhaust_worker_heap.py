@@ -1,7 +1,10 @@
-"""Fails if this bug returns: ordinary queries end a worker that loads a table with many distinct text tenants.
+"""Ordinary queries must not end a worker that loads a table with many distinct text tenants.
 
-Trigger: 2 million rows, each with a tenant id of 36 characters of its own. TENANT_COUNT and TENANT_LENGTH change both.
+Trigger: 2 million rows, each with a tenant id of 36 characters of its own, and six clients (one also suffices, less often).
+TENANT_COUNT and TENANT_LENGTH change both.
+Promises: B10, B11.
 Expected: the right rows or an error that names a limit, and both nodes keep running.
+Cause: the distinct tenants were reserved only after each fourfold growth of their count.
 CONTROL=1 has 1,000 tenants.
 """
 
@@ -15,8 +18,9 @@ import pyarrow.parquet as pq
 from harness import IS_CONTROL, Cluster, create_temp_directory, run_check
 
 MEMORY = os.environ.get("MEMORY", "256MB")
-CLIENT_COUNT, ROUND_COUNT = int(os.environ.get("CLIENT_COUNT", "1")), 6
+CLIENT_COUNT, ROUND_COUNT = int(os.environ.get("CLIENT_COUNT", "6")), 6
 ROW_COUNT, TENANT_LENGTH = int(os.environ.get("TENANT_COUNT", "2000000")), int(os.environ.get("TENANT_LENGTH", "36"))
+EXPECTED_SQLSTATES = {"00000", "53200", "57014"}
 SQL = "SELECT count(DISTINCT tenant_id), sum(amount) FROM events"
 
 
@@ -45,6 +49,8 @@ def find_violations() -> list[str]:
                 if violations := [f"node_id={path.parent.name} has had an OutOfMemoryError"
                                   for path in cluster.state_directory.glob("*/node.log") if "OutOfMemoryError" in path.read_text()]:
                     return violations
+                if unexpected_sqlstates := sqlstates - EXPECTED_SQLSTATES:
+                    return [f"{unexpected_sqlstates=}"]
             return []
 
 

@@ -26,14 +26,7 @@ final class PageDecompressor {
   static final int MAX_BUFFERED_PAGE_BYTES = 4 << 20;
 
   private static final int STREAM_WINDOW_BYTES = 64 * 1024;
-  private static final int MAX_STREAMED_ZSTD_WINDOW_BYTES = 4 << 20;
-
-  /** The library buffers up to four windows of a ZSTD frame, within this limit. */
-  private static final int MAX_ZSTD_BUFFER_BYTES = 8 << 20;
-
-  /** The tables and the input buffer of a ZSTD or Brotli stream. */
-  private static final int STREAM_STATE_BYTES = 1 << 20;
-
+  private static final int ZSTD_WINDOW_LIMIT_BYTES = 8 << 20;
   private static final int HADOOP_BLOCK_HEADER_BYTES = 2 * Integer.BYTES;
 
   private final ScopedBudget streamBudget;
@@ -103,7 +96,7 @@ final class PageDecompressor {
           STREAM_WINDOW_BYTES);
     } else if (isStreamed(codec, pageBytes, source)) {
       if (codec == CompressionCodec.BROTLI) {
-        streamBudget.reserveAtLeast(STREAM_STATE_BYTES + readBrotliWindowBytes(source));
+        streamBudget.reserveAtLeast(StreamWindows.measureBrotliDecoder(source, pageBytes));
       }
       target.resetToStream(
           openStream(codec, source, compressedBytes), pageBytes, STREAM_WINDOW_BYTES);
@@ -150,27 +143,8 @@ final class PageDecompressor {
       case UNCOMPRESSED, SNAPPY, LZ4_RAW, GZIP, BROTLI -> pageBytes > MAX_BUFFERED_PAGE_BYTES;
       case ZSTD ->
           pageBytes > MAX_BUFFERED_PAGE_BYTES
-              && readZstdWindowBytes(source) <= MAX_STREAMED_ZSTD_WINDOW_BYTES;
+              && StreamWindows.readZstdWindowBytes(source) < ZSTD_WINDOW_LIMIT_BYTES;
     };
-  }
-
-  /**
-   * Reads the frame header (RFC 8878). A single-segment frame needs its whole content as the
-   * window.
-   */
-  private static long readZstdWindowBytes(ByteInput source) {
-    int offset = source.requireBytes(Integer.BYTES + 2) + Integer.BYTES;
-    byte[] header = source.getBuffer();
-    boolean isSingleSegment = (header[offset] & 0x20) != 0;
-    int windowLog = 10 + ((header[offset + 1] & 0xFF) >>> 3);
-    return isSingleSegment ? Long.MAX_VALUE : 1L << windowLog;
-  }
-
-  /** Returns an upper bound of the window in the stream's header (RFC 7932). */
-  private static int readBrotliWindowBytes(ByteInput source) {
-    int offset = source.requireBytes(1);
-    int header = source.getBuffer()[offset];
-    return 1 << ((header & 1) == 0 ? 16 : 17 + ((header >> 1) & 7));
   }
 
   private static boolean hasZstdChecksum(ByteInput source) {
@@ -187,9 +161,7 @@ final class PageDecompressor {
       case BROTLI -> new BrotliInputStream(compressed);
       case LZ4_RAW -> new BlockLZ4CompressorInputStream(compressed);
       case ZSTD -> {
-        streamBudget.reserveAtLeast(
-            STREAM_STATE_BYTES
-                + 4 * Math.min(readZstdWindowBytes(source), MAX_ZSTD_BUFFER_BYTES / 4));
+        streamBudget.reserveAtLeast(StreamWindows.measureZstdDecoder(source));
         yield new ZstdInputStream(compressed);
       }
       case UNCOMPRESSED -> compressed;

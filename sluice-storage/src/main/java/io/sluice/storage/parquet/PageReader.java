@@ -89,6 +89,8 @@ final class PageReader {
     int length = compressedBytes;
     Supplier<ByteInput> rereader = () -> rereadBytes(position, length);
     if (!header.isSetCrc()) {
+      // Drops the previous page's decoder, because only one is reserved.
+      valueInput.resetToLength(0);
       decompressor.verifyStream(pageCodec, chunkInput, compressedBytes, pageBytes, rereader);
     }
     decompressor.decompressPage(

@@ -1,6 +1,5 @@
 package io.sluice.storage.segment;
 
-import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.Dictionary;
 import io.sluice.columnar.DictionaryVector;
@@ -9,7 +8,6 @@ import io.sluice.columnar.Int64Vector;
 import io.sluice.storage.parquet.ColumnCursor;
 import io.sluice.storage.source.TableLayout;
 import io.sluice.storage.store.MemoryBudget;
-import io.sluice.storage.store.ScopedBudget;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -23,14 +21,8 @@ final class TenantCoder {
   private int[] codesByEntry = {};
 
   TenantCoder(TableLayout layout, MemoryBudget budget) {
-    FlatVector tenants = layout.getType(layout.tenantColumnIndex()).createVector();
-    if (tenants instanceof BytesVector strings) {
-      ScopedBudget stringBudget = new ScopedBudget(budget);
-      // A growth needs both arrays.
-      strings.setGrowthListener((_, addedBytes) ->
-          stringBudget.reserveAtLeast(2 * strings.getRetainedBytes() + addedBytes));
-    }
-    this.interner = new ValueInterner(tenants, budget);
+    this.interner =
+        new ValueInterner(layout.getType(layout.tenantColumnIndex()).getLayout(), budget);
   }
 
   /** Returns the tenants that have been seen, by code. */

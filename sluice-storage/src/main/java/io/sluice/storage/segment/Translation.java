@@ -63,7 +63,7 @@ public final class Translation {
     int rowCount = values.getRowCount();
     int[] rowCodes = new int[rowCount];
     RowPlacement.fillAscending(rowCodes, 0, 0, rowCount);
-    ValueInterner interner = new ValueInterner(layout.createVector(), scratch);
+    ValueInterner interner = new ValueInterner(layout, scratch);
     interner.internRows(values, rowCodes, 0, rowCount, rowCodes);
     CodeArray.translateCodes(
         rowCodes, rowCount, domain.internValues(interner.getValues(), mayBuildIndex, scratch));

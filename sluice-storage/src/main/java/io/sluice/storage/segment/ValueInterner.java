@@ -4,6 +4,7 @@ import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int64Vector;
+import io.sluice.columnar.Layout;
 import io.sluice.columnar.LittleEndian;
 import io.sluice.columnar.VectorHasher;
 import io.sluice.columnar.order.ValueOrder;
@@ -24,6 +25,8 @@ final class ValueInterner {
   /** Strings of one to four words are hashed and compared without a branch on their length. */
   private static final int MAX_SHORT_BYTES = 4 * Long.BYTES;
 
+  private static final int VALUES_PER_RESERVATION = 1024;
+
   private static final long[] HASH_KEYS = new SplittableRandom().longs(4).toArray();
 
   private final ScopedBudget budget;
@@ -42,9 +45,23 @@ final class ValueInterner {
   private long[] spareSlots = {};
   private int slotCount = INITIAL_SLOT_COUNT;
   private int usedSlotCount;
+  private boolean reservesFixedWidthValues;
+
+  /** Creates an interner with a vector of its own, whose growth it reserves in advance. */
+  ValueInterner(Layout layout, MemoryBudget budget) {
+    this(layout.createVector(), budget);
+    if (values instanceof BytesVector strings) {
+      // A growth needs the old array and the new one.
+      strings.setGrowthListener((_, addedBytes) ->
+          this.budget.reserveAtLeast(2 * strings.getRetainedBytes() + addedBytes));
+    } else {
+      reservesFixedWidthValues = true;
+    }
+  }
 
   /**
    * Creates an interner that appends to {@code values}. It does not know the rows that others add.
+   * The caller reserves the growth of {@code values}.
    */
   ValueInterner(FlatVector values, MemoryBudget budget) {
     this.values = values;
@@ -188,6 +205,10 @@ final class ValueInterner {
 
   private int insertRow(FlatVector source, int row, int hash, int index) {
     int code = values.getRowCount();
+    if (reservesFixedWidthValues && code % VALUES_PER_RESERVATION == 0) {
+      // A full array is copied to one of twice its size.
+      budget.reserveAtLeast(3 * values.getUsedBytes());
+    }
     slots[index] = createSlot(hash, code);
     if (source.isNull(row)) {
       values.appendNull();
