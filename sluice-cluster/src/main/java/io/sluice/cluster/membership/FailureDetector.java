@@ -45,6 +45,7 @@ final class FailureDetector {
   private int ticksSinceSilence;
 
   private boolean isMostlySilent;
+  private boolean isLatestRoundTripLong;
   private boolean isProbePending;
   private double peakRoundTripTicks;
 
@@ -72,7 +73,8 @@ final class FailureDetector {
   void recordAnswer() {
     if (isProbePending) {
       isProbePending = false;
-      if (ticksSinceProbe < MIN_SUSPICION_TICKS) {
+      isLatestRoundTripLong = ticksSinceProbe >= MIN_SUSPICION_TICKS;
+      if (!isLatestRoundTripLong) {
         addResponsiveTicks(ticksSinceProbe);
       }
       int sampleTicks = ticksSinceProbe > MAX_SAMPLE_TICKS ? 0 : ticksSinceProbe;
@@ -84,8 +86,12 @@ final class FailureDetector {
     return isProbePending;
   }
 
+  /**
+   * A probe follows a long round trip at once, so that the verdict on a node does not depend on
+   * {@code intervalTicks}, which is longer for an idle one.
+   */
   boolean isProbeDue(int intervalTicks) {
-    return !isProbePending && ticksSinceProbe >= intervalTicks;
+    return !isProbePending && (isLatestRoundTripLong || ticksSinceProbe >= intervalTicks);
   }
 
   boolean isSuspected() {

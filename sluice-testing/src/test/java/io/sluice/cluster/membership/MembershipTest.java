@@ -74,6 +74,28 @@ class MembershipTest {
   }
 
   @Test
+  void judgesBusyAndIdleWorkersAlikeUnderUniformLatency() {
+    for (int intervalTicks : new int[] {2, 20}) {
+      for (int roundTripTicks : new int[] {4, 7}) {
+        FailureDetector detector = new FailureDetector();
+        int answerTick = -1;
+        for (int tick = 0; tick < 400; tick++) {
+          detector.recordTick();
+          if (tick == answerTick) {
+            detector.recordAnswer();
+          } else if (detector.isProbeDue(intervalTicks)) {
+            detector.recordProbe();
+            answerTick = tick + roundTripTicks;
+          }
+        }
+        assertThat(detector.isIntermittent())
+            .as("interval_ticks=%d round_trip_ticks=%d", intervalTicks, roundTripTicks)
+            .isEqualTo(roundTripTicks == 7);
+      }
+    }
+  }
+
+  @Test
   void suspectsLaterAfterASlowRoundTripButNotAfterAPause() {
     FailureDetector detector = new FailureDetector();
     assertThat(countTicksToSuspicion(detector, 10)).isEqualTo(6);
