@@ -19,6 +19,9 @@ The unread column was a tie-breaker. It is now omitted if it is an uncorrelated 
 hash join. Nested `WITH` queries were also misnumbered. The call is now what the subquery is to the optimizer, a deterministic function of the outer values, and is not inlined across NULL extension. A correlated volatile subquery is no such
 function, and is not skipped. That version also computed the select list of a `LEFT JOIN LATERAL` above the join, which answered a ninth statement. It was removed, because a `WHERE` on that item could no longer become a key.
 
+A build whose first plan skips every subquery then ran the SQL cases. It showed that the pruning of a scan can reach the call on the coordinator, and that a retry could run under the expired time limit of the previous plan. Both
+gave the first error instead of the result, and are fixed.
+
 **Cost.** A statement that succeeds runs once. One that fails with a data error runs up to once more for each subquery that can fail, within the 13 attempts of a query.
 
 **Open.** A subquery that some rows need still runs for others in these cases.

@@ -24,6 +24,7 @@ import io.sluice.runtime.error.SqlState;
 import io.sluice.sql.PlanRequest;
 import io.sluice.sql.PlannedStatement;
 import io.sluice.sql.ast.ExplainOptions;
+import io.sluice.sql.budget.PlanningBudget;
 import io.sluice.sql.session.BackendSignal;
 import io.sluice.storage.catalog.CatalogSnapshot;
 import io.sluice.storage.catalog.PartInventory;
@@ -355,7 +356,10 @@ final class QueryExecution implements QueryHandle {
 
   private void awaitSnapshot(CompletableFuture<CatalogSnapshot> refresh) {
     changeState(State.REFRESHING);
-    var _ = refresh.thenAccept(snapshot -> submitUnlessEnded(() -> planQuery(snapshot)));
+    // The mailbox may run on the thread that made the previous plan, whose time limit can be over.
+    var _ =
+        refresh.thenAccept(snapshot ->
+            submitUnlessEnded(() -> PlanningBudget.runWithoutBudget(() -> planQuery(snapshot))));
   }
 
   private void planQuery(CatalogSnapshot snapshot) {

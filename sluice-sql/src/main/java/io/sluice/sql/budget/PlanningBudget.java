@@ -24,6 +24,11 @@ public final class PlanningBudget {
     return ScopedValue.where(CURRENT, enforcer).call(action::get);
   }
 
+  /** Runs {@code action} outside any budget of the current thread. */
+  public static void runWithoutBudget(Runnable action) {
+    ScopedValue.where(CURRENT, _ -> {}).run(action);
+  }
+
   /** Announces {@code byteCount} bytes that may stay in use until planning ends. */
   public static void chargeMemory(long byteCount) {
     if (CURRENT.isBound()) {
