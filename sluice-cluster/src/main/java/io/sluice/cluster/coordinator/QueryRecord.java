@@ -69,6 +69,9 @@ final class QueryRecord {
   /** What the registry has charged for the query. Confined to the query's mailbox. */
   long chargedBytes;
 
+  /** The virtual rows that {@link #chargedBytes} omits. Confined to the query's mailbox. */
+  long excessRowBytes;
+
   QueryRecord(CoordinatorContext context, SessionState session, String sql) {
     this.clock = context.runtime().clock();
     this.coordinatorId = context.settings().nodeId();

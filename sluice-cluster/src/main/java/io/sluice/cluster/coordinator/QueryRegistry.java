@@ -2,6 +2,7 @@ package io.sluice.cluster.coordinator;
 
 import io.sluice.cluster.api.AccessScope;
 import io.sluice.cluster.protocol.AttemptDefinition;
+import io.sluice.cluster.protocol.ResultDefinition;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.runtime.io.Clock;
@@ -35,6 +36,8 @@ final class QueryRegistry {
 
   private final long budgetBytes;
   private final QueueMemory memory;
+  private final QueueMemory excessRowMemory;
+  private final AtomicLong excessRowBytes = new AtomicLong();
   private final Map<Long, QueryExecution> executions = new ConcurrentHashMap<>();
   private final AtomicLong chargedBytes = new AtomicLong();
   private final Map<String, Long> tenantBytes = new ConcurrentHashMap<>();
@@ -52,6 +55,7 @@ final class QueryRegistry {
         new TenantRegistry(
             Math.clamp(pool.getCapacityBytes() / POOL_BYTES_PER_TENANT, 1000, 10_000), clock);
     this.memory = new QueueMemory(pool, budgetBytes);
+    this.excessRowMemory = new QueueMemory(pool, budgetBytes);
     this.budgetBytes = budgetBytes;
   }
 
@@ -67,22 +71,20 @@ final class QueryRegistry {
 
   /** Charges a planned query to its tenant, or throws a retryable error. */
   void chargeTenant(QueryRecord record, PreparedQuery query) {
-    long rowBytes = 0;
-    for (List<byte[]> batches : query.virtualRows().values()) {
-      rowBytes += batches.stream().mapToLong(batch -> batch.length).sum();
-    }
+    long rowBytes = ResultDefinition.countRowBytes(query.virtualRows());
     // The request's own parameters are reserved by its connection, but not what literals expand to.
     long literalBytes =
         Math.max(
             0,
             AttemptDefinition.countValueBytes(query.parameters())
                 - AttemptDefinition.countValueBytes(query.request().parameters()));
-    // One large system table must not exclude all other queries.
+    // One large system table must not exclude all other queries, so its rest has its own budget.
+    long queuedRowBytes = Math.min(rowBytes, budgetBytes / MAX_VIRTUAL_ROWS_DIVISOR);
+    if (rowBytes > queuedRowBytes) {
+      chargeExcessRows(record, rowBytes - queuedRowBytes);
+    }
     chargeBytes(
-        record,
-        (long) SPLIT_BYTES * query.pruned().countSplits()
-            + literalBytes
-            + Math.min(rowBytes, budgetBytes / MAX_VIRTUAL_ROWS_DIVISOR));
+        record, (long) SPLIT_BYTES * query.pruned().countSplits() + literalBytes + queuedRowBytes);
     record.recordPlan(query.tenant(), query.pruned().estimatedRowCount());
     long bytes = tenantBytes.merge(query.tenant(), record.chargedBytes, Long::sum);
     long limitBytes = (long) (budgetBytes * TENANT_SHARE);
@@ -100,6 +102,10 @@ final class QueryRegistry {
   void finishQuery(QueryRecord record, @Nullable QueryException error) {
     long bytes = record.chargedBytes;
     memory.tryCoverBytes(Math.min(budgetBytes, chargedBytes.addAndGet(-bytes)));
+    if (record.excessRowBytes > 0) {
+      excessRowMemory.tryCoverBytes(
+          Math.min(budgetBytes, excessRowBytes.addAndGet(-record.excessRowBytes)));
+    }
     String tenant = record.getTenant();
     if (tenant != null) {
       tenantBytes.computeIfPresent(tenant, (_, total) -> total == bytes ? null : total - bytes);
@@ -147,6 +153,20 @@ final class QueryRegistry {
     if (!fits && totalBytes > record.chargedBytes) {
       throw createQueueFullError("the coordinator", budgetBytes);
     }
+  }
+
+  /** Admits any size if no other query has such rows, so that every table stays readable. */
+  private void chargeExcessRows(QueryRecord record, long bytes) {
+    long totalBytes = excessRowBytes.addAndGet(bytes);
+    boolean isOnlyHolder = totalBytes == bytes;
+    boolean fits =
+        (isOnlyHolder || totalBytes <= budgetBytes)
+            && excessRowMemory.tryCoverBytes(Math.min(budgetBytes, totalBytes));
+    if (!fits && !isOnlyHolder) {
+      excessRowBytes.addAndGet(-bytes);
+      throw createQueueFullError("large system tables", budgetBytes);
+    }
+    record.excessRowBytes += bytes;
   }
 
   private QueryException createQueueFullError(String owner, long limitBytes) {

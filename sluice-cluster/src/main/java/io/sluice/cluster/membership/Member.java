@@ -7,6 +7,7 @@ import io.sluice.cluster.protocol.NodeDescription;
 import io.sluice.cluster.protocol.NodeUsage;
 import io.sluice.cluster.protocol.PlacementMap;
 import io.sluice.cluster.protocol.ProbeMessage;
+import io.sluice.cluster.protocol.ResultDefinition;
 import io.sluice.cluster.protocol.StartEncoder;
 import io.sluice.cluster.protocol.StartMessage;
 import io.sluice.cluster.protocol.StatusMessage;
@@ -232,8 +233,8 @@ public final class Member {
    * Starts an attempt. A worker without splits has no work until another sends it rows, so under a
    * backlog its start message may share a packet with a later one.
    *
-   * @param memory holds the message's copy of the parameters and manifests until the link has
-   *     written it
+   * @param memory holds the message's copy of the parameters, virtual rows and manifests until the
+   *     link has written it
    */
   public void sendAssignment(Assignment assignment, ClientMemory.Account memory) {
     if (encoder == null) {
@@ -247,17 +248,23 @@ public final class Member {
     // Only encoding the plan can fail after the reservation, and a plan is encoded once.
     assignment.attempt().plan().getEncodedPlan();
     synchronized (encoder) {
-      long messageBytes =
+      long copiedBytes =
           assignment.attempt().countParameterBytes()
               + checkManifestBytes(encoder.countUnsentBytes(assignment));
+      long messageBytes =
+          copiedBytes
+              + (assignment.result() instanceof ResultDefinition result
+                  ? ResultDefinition.countRowBytes(result.virtualRows())
+                  : 0);
       if (messageBytes <= UNRESERVED_MESSAGE_BYTES) {
         sendMessage(encoder.encodeAssignment(assignment, isDeferrable));
         return;
       }
-      // The encoder's buffer is a second copy.
-      memory.addBytes(2 * messageBytes);
+      // The encoder's buffer is a second copy. That of virtual rows is not reserved, or a small
+      // node would refuse a single query of a full history.
+      memory.addBytes(messageBytes + copiedBytes);
       StartMessage message = encoder.encodeAssignment(assignment, isDeferrable);
-      memory.addBytes(-messageBytes);
+      memory.addBytes(-copiedBytes);
       sendMessage(message.withDequeueAction(() -> memory.addBytes(-messageBytes)));
     }
   }

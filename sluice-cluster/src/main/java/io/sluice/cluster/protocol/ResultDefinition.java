@@ -31,6 +31,15 @@ public record ResultDefinition(
     return buffer.array();
   }
 
+  /** Returns the size of the batches in {@code virtualRows}. */
+  public static long countRowBytes(Map<String, List<byte[]>> virtualRows) {
+    long byteCount = 0;
+    for (List<byte[]> batches : virtualRows.values()) {
+      byteCount += batches.stream().mapToLong(batch -> batch.length).sum();
+    }
+    return byteCount;
+  }
+
   /** Returns the rows of the virtual scans of {@code plan}. */
   public VirtualTableRows decodeVirtualRows(QueryPlan plan) {
     Map<String, List<Batch>> tables = new HashMap<>();
@@ -64,6 +73,7 @@ public record ResultDefinition(
     format.encode(output);
     deliveredPrefix.encode(output);
     output.writeInt(virtualRows.size());
+    output.ensureWritable(Math.toIntExact(countRowBytes(virtualRows)));
     virtualRows.forEach((tableName, batches) -> {
       WirePrimitives.writeText(output, tableName);
       WirePrimitives.writeList(output, batches, batch -> WirePrimitives.writeBytes(output, batch));
