@@ -23,5 +23,7 @@
   | Only the first compiler, which does not vectorize | 280 MB |
 
   With faults and these options, two runs on four cores peaked at 311 and 330 MB. In a third, the peaks coincided with up to 163 threads instead of 72: the pool for long queries' S3 requests started a new thread for each request up to 128, even beside idle ones. It now reuses them, has one for each 4 MB of heap, and gives further requests virtual threads.
+
+  Two later runs peaked at 327 MB, and at 317 MB with the tracking. One run without any of these changes peaked at 325 MB, so the runs with faults show no gain beyond their spread. The 347 MB did not recur. All these runs had four saturated cores of a busy machine, and failed the check's limit of 30 s without progress, with and without the changes. A run on eight idle cores is missing.
 - **Cost.** Such a node allocates a buffer for each larger read of a file, and a very large method keeps unoptimized code. Requests beyond the platform threads run at the normal priority instead of waiting. The time was not measured.
 - **Test.** `RequestThreadsTest` counts the threads. `regression/operation/aot_cache_exceeds_resident_bound.py` measures the bound with TLS and S3. Its load did not exceed it without the class cache, so only the longer check shows the options' effect.
