@@ -1,6 +1,5 @@
 package io.sluice.server.config;
 
-import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.storage.store.ReadableObject;
 import io.sluice.storage.store.RoutingObjectStore;
 import io.sluice.storage.store.StoredObject;
@@ -19,7 +18,10 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** The objects of one S3 directory that have a prefix and match a glob. Thread-safe. */
+/**
+ * The objects of one S3 directory that have a prefix and match a glob. Not thread-safe: after its
+ * first load, only its part's reload thread uses it.
+ */
 final class S3Source implements ConfigSource {
   private static final Duration MAX_RETRY_INTERVAL = Duration.ofSeconds(5);
 
@@ -29,16 +31,12 @@ final class S3Source implements ConfigSource {
   private final Duration listingInterval;
 
   /** Spares the requests for unchanged files. */
-  @GuardedBy("this")
   private final Map<StoredObject, String> contents = new HashMap<>();
 
-  @GuardedBy("this")
   private List<StoredObject> objects = List.of();
 
-  @GuardedBy("this")
   private @Nullable String listingError;
 
-  @GuardedBy("this")
   private long nextListingNanos = System.nanoTime();
 
   S3Source(RoutingObjectStore store, String prefix, String glob, Duration listingInterval) {
@@ -58,13 +56,13 @@ final class S3Source implements ConfigSource {
   }
 
   @Override
-  public synchronized String readVersion() {
+  public String readVersion() {
     refreshListing();
     return listingError != null ? listingError : objects.toString();
   }
 
   @Override
-  public synchronized SortedMap<String, String> readFiles() {
+  public SortedMap<String, String> readFiles() {
     refreshListing();
     if (listingError != null) {
       throw createError(listingError);
@@ -76,7 +74,6 @@ final class S3Source implements ConfigSource {
     return files;
   }
 
-  @GuardedBy("this")
   private void refreshListing() {
     if (System.nanoTime() - nextListingNanos < 0) {
       return;
@@ -100,7 +97,7 @@ final class S3Source implements ConfigSource {
   }
 
   /** Makes the next call list the objects again. */
-  synchronized void expireListing() {
+  void expireListing() {
     nextListingNanos = System.nanoTime();
   }
 

@@ -117,6 +117,12 @@ final class ColumnResolver {
         : null;
   }
 
+  /** Returns whether {@code node} is a whole row in which two columns have the same name. */
+  boolean hasDuplicateNames(ExpressionNode node) {
+    return findWholeRow(node) instanceof WholeRow row
+        && row.fields().stream().map(Scope.Field::name).distinct().count() < row.fields().size();
+  }
+
   boolean isWholeRow(ExpressionNode node) {
     return findWholeRow(node) != null;
   }

@@ -231,7 +231,9 @@ final class FunctionBinder {
     List<Expression> arguments = bindAggregateArguments(operandBinder, call);
     List<Expression> distinctKeys = JsonAggregates.listDistinctKeys(operandBinder, call, arguments);
     arguments =
-        !distinctKeys.isEmpty() && JsonAggregates.comparesAsJsonb(call) && arguments.size() == 1
+        !distinctKeys.isEmpty()
+                && JsonAggregates.comparesAsJsonb(operandBinder, call)
+                && arguments.size() == 1
             ? List.of(types.convertType(arguments.getFirst(), DataType.JSONB))
             : JsonAggregates.convertKey(types, call, arguments);
     List<BoundSortItem> order = operandBinder.bindSortItems(modifiers.orderBy());

@@ -81,7 +81,7 @@ final class JsonAggregates {
       }
     }
     for (Expression key : keys) {
-      if (!hasUniqueText(key.type(), call)) {
+      if (!hasUniqueText(key.type(), comparesAsJsonb(binder, call))) {
         throw QueryException.createUnsupported(
             "DISTINCT in %s of a row or key with type %s".formatted(call.name(), key.type()));
       }
@@ -90,18 +90,22 @@ final class JsonAggregates {
   }
 
   /** Returns whether the aggregate sees equal values of {@code type} as equal, but for -0 and 0. */
-  private static boolean hasUniqueText(DataType type, FunctionCall call) {
+  private static boolean hasUniqueText(DataType type, boolean isJsonb) {
     if (type.element() instanceof DataType element) {
-      return hasUniqueText(element, call);
+      return hasUniqueText(element, isJsonb);
     }
     return type.hasBitwiseEquality()
         || type.isFloatingPoint()
-        || (comparesAsJsonb(call) && type.kind() != TypeKind.INTERVAL);
+        || (isJsonb && type.kind() != TypeKind.INTERVAL);
   }
 
-  /** Returns whether whole rows are converted to jsonb, whose equality ignores trailing zeros. */
-  static boolean comparesAsJsonb(FunctionCall call) {
-    return call.name().equals("jsonb_agg");
+  /**
+   * Returns whether whole rows are converted to jsonb, whose equality ignores trailing zeros. It
+   * keeps only the last of two columns with the same name.
+   */
+  static boolean comparesAsJsonb(ExpressionBinder binder, FunctionCall call) {
+    return call.name().equals("jsonb_agg")
+        && !new ColumnResolver(binder).hasDuplicateNames(call.arguments().getLast());
   }
 
   private static boolean buildsObject(FunctionCall call) {

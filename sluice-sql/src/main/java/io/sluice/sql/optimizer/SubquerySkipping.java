@@ -31,11 +31,13 @@ public final class SubquerySkipping {
   /** {@code calls} can replace those outputs of {@code plan} that are results of subqueries. */
   private record Rewrite(LogicalPlan plan, Map<ColumnReference, Expression> calls) {}
 
+  private final boolean hasVolatileCall;
   private final IntPredicate isSkipped;
   private final Map<SubqueryId, Integer> indexes = new HashMap<>();
   private SubqueryId nextId = new SubqueryId(-1, 0);
 
-  private SubquerySkipping(IntPredicate isSkipped) {
+  private SubquerySkipping(BoundQuery query, IntPredicate isSkipped) {
+    this.hasVolatileCall = Plans.isVolatile(query.root());
     this.isSkipped = isSkipped;
   }
 
@@ -44,14 +46,14 @@ public final class SubquerySkipping {
     if (Plans.countNodes(query.root(), DependentJoin.class) == 0) {
       return 0;
     }
-    SubquerySkipping pass = new SubquerySkipping(_ -> false);
+    SubquerySkipping pass = new SubquerySkipping(query, _ -> false);
     pass.rewritePlan(query.root());
     return pass.indexes.size();
   }
 
   /** Skips all of them, except those at {@code requiredIndexes}. */
   public static BoundQuery skipSubqueries(BoundQuery query, Set<Integer> requiredIndexes) {
-    SubquerySkipping pass = new SubquerySkipping(index -> !requiredIndexes.contains(index));
+    SubquerySkipping pass = new SubquerySkipping(query, index -> !requiredIndexes.contains(index));
     return query.withRoot(pass.rewritePlan(query.root()).plan());
   }
 
@@ -120,12 +122,14 @@ public final class SubquerySkipping {
   }
 
   /**
-   * A volatile subquery runs once unless it is correlated; then it is no function of its values.
+   * A volatile subquery runs once unless it is correlated; then it is no function of its values. An
+   * enclosing one that lost its last outer column would stop repeating its volatile calls.
    */
-  private static boolean canSkip(DependentJoin join) {
+  private boolean canSkip(DependentJoin join) {
     return !join.isLateral()
         && (canFail(join) || containsFailingNode(join.right()))
         && !Expressions.isVolatile(join.condition())
+        && !(hasVolatileCall && Plans.isCorrelated(join))
         && !(Plans.isVolatile(join.right()) && Plans.isCorrelated(join.right()));
   }
 
