@@ -9,6 +9,7 @@ import io.sluice.execution.result.ResultFormat;
 import io.sluice.plan.PlanNode;
 import io.sluice.plan.QueryPlan;
 import io.sluice.plan.Stage;
+import io.sluice.runtime.memory.MemoryAccount;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
@@ -40,8 +41,8 @@ public record ResultDefinition(
     return byteCount;
   }
 
-  /** Returns the rows of the virtual scans of {@code plan}. */
-  public VirtualTableRows decodeVirtualRows(QueryPlan plan) {
+  /** Returns the rows of the virtual scans of {@code plan}, reserved in {@code memory}. */
+  public VirtualTableRows decodeVirtualRows(QueryPlan plan, MemoryAccount memory) {
     Map<String, List<Batch>> tables = new HashMap<>();
     for (Stage stage : plan.stages()) {
       for (PlanNode.VirtualScan scan : stage.listNodes(PlanNode.VirtualScan.class)) {
@@ -49,12 +50,18 @@ public record ResultDefinition(
             scan.tableName(),
             name ->
                 Objects.requireNonNull(virtualRows.get(name), name).stream()
-                    .map(batch ->
-                        BatchCodec.decodeBatch(ByteBuffer.wrap(batch), scan.getOutputTypes()))
+                    .map(batch -> decodeBatch(batch, scan, memory))
                     .toList());
       }
     }
     return name -> Objects.requireNonNull(tables.get(name), name);
+  }
+
+  private static Batch decodeBatch(
+      byte[] encoded, PlanNode.VirtualScan scan, MemoryAccount memory) {
+    Batch batch = BatchCodec.decodeBatch(ByteBuffer.wrap(encoded), scan.getOutputTypes());
+    memory.reserve(batch.getRetainedBytes());
+    return batch;
   }
 
   static ResultDefinition decode(ByteBuf input) {

@@ -434,7 +434,8 @@ final class WorkerAttempt implements InstanceListener {
     }
     ResultDefinition result = assignment.result();
     if (result != null && !result.virtualRows().isEmpty()) {
-      query.registerService(VirtualTableRows.class, result.decodeVirtualRows(plan.plan()));
+      query.registerService(
+          VirtualTableRows.class, result.decodeVirtualRows(plan.plan(), planMemory));
     }
     return query;
   }
