@@ -2,7 +2,7 @@
 
 Trigger: 1,500 terms `row_count + id = row_count * n`, joined by OR, over 5,000 groups, with `sluice.partition_count = 1024`, which every
 session may set. There is one client, and one worker of 256 MB. 500 calls of to_char in place of the terms do the same.
-Expected: the result, or an explicit error such as 53200, and the worker keeps running.
+Expected: the result, or an explicit error such as 53200, and the worker keeps running without its heap guard.
 CONTROL=1 leaves `sluice.partition_count` at 0.
 """
 
@@ -42,6 +42,8 @@ def find_violations() -> list[str]:
             for log_path in sorted(cluster.state_directory.glob("*/node.log")):
                 if "OutOfMemoryError" in log_path.read_text():
                     violations.insert(0, f"node_id={log_path.parent.name} ended with OutOfMemoryError")
+                if "Failed an attempt" in log_path.read_text():
+                    violations.append(f"node_id={log_path.parent.name} has needed its heap guard")
     return violations
 
 

@@ -51,6 +51,9 @@ public final class EvaluationContext implements CallBudget {
   /** An evaluator's objects, with its invocation and result vector, but no array of rows. */
   private static final int EVALUATOR_BYTES = 384;
 
+  /** New evaluators are reserved in groups, so at most 48 kB of them are not. */
+  private static final int EVALUATORS_PER_RESERVATION = 128;
+
   /** The work after which a batch is divided or a row suspended, in units of roughly 10 ns. */
   private static final long MAX_STEP_WORK = 500_000;
 
@@ -68,6 +71,7 @@ public final class EvaluationContext implements CallBudget {
   private final List<ColumnVector> buffers = new ArrayList<>();
   private @Nullable ExpressionEnvironment environment;
   private long cacheBytes;
+  private int evaluatorCount;
 
   /** The part of {@link #cacheBytes} that counts against the {@link CodeCacheQuota}. */
   private long codeCacheBytes;
@@ -237,9 +241,12 @@ public final class EvaluationContext implements CallBudget {
     return buffer;
   }
 
-  /** Counts a new evaluator, which the next reservation includes. */
+  /** Counts a new evaluator. Its operator may wait for long before it evaluates a batch. */
   void addEvaluator() {
     cacheBytes += EVALUATOR_BYTES;
+    if (++evaluatorCount % EVALUATORS_PER_RESERVATION == 0) {
+      reserveRetainedBytes(0);
+    }
   }
 
   @Override

@@ -203,6 +203,8 @@ public final class RowGroupStream implements AutoCloseable {
         reader;
         tenantReader) {
       queuedRowGroups.clear();
+      // A closed stream may stay referenced, and its readers are no longer reserved.
+      Arrays.stream(cursors).forEach(SourceCursor::dropReader);
     }
   }
 
