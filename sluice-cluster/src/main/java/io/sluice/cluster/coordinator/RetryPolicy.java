@@ -33,13 +33,16 @@ final class RetryPolicy {
   static final long LINK_TIMEOUT_NANOS =
       TransportConfig.DEFAULT_HEARTBEAT_INTERVAL.toNanos() * TransportConfig.MISSED_HEARTBEAT_LIMIT;
 
-  /** Bounds the consecutive waits for links of a light query, which then runs on one worker. */
-  private static final long MAX_LIGHT_LINK_WAIT_NANOS = TimeUnit.SECONDS.toNanos(20);
+  /**
+   * Bounds the consecutive waits for links of a query that then runs on one worker. Within 30 s,
+   * that leaves its scans their 5 s for peers behind the same links, and time to run.
+   */
+  private static final long MAX_REPLACEABLE_LINK_WAIT_NANOS = TimeUnit.SECONDS.toNanos(20);
 
   /** One worker would take too long for a heavy query of more workers, which fails instead. */
   private static final int MAX_REPLACED_WORKER_COUNT = 8;
 
-  /** Bounds those of a heavy query. */
+  /** Bounds those of a query that then fails. */
   private static final long MAX_LINK_WAIT_NANOS = TimeUnit.SECONDS.toNanos(25);
 
   /** After shorter waits, the timeout of a link's handshake bounds their sum well enough. */
@@ -149,11 +152,12 @@ final class RetryPolicy {
     linkWaitNanos = waitNanos + (hasProgressed ? 0 : linkWaitNanos);
     boolean exceedsLimit =
         Math.max(waitNanos, LINK_TIMEOUT_NANOS) > computeRemainingLinkWait(placement);
-    avoidsLinks |=
-        exceedsLimit
-            && (placement.isInteractive()
-                || placement.shares().size() <= MAX_REPLACED_WORKER_COUNT);
+    avoidsLinks |= exceedsLimit && canRunOnOneWorker(placement);
     hasExhaustedLinkWait = exceedsLimit && !avoidsLinks;
+  }
+
+  private static boolean canRunOnOneWorker(Placement placement) {
+    return placement.isInteractive() || placement.shares().size() <= MAX_REPLACED_WORKER_COUNT;
   }
 
   /** Returns whether the waits for failed links leave less time than a handshake may take. */
@@ -163,7 +167,7 @@ final class RetryPolicy {
 
   /** Returns the nanoseconds that the current series of waits for links may still last. */
   long computeRemainingLinkWait(Placement placement) {
-    return (placement.isInteractive() ? MAX_LIGHT_LINK_WAIT_NANOS : MAX_LINK_WAIT_NANOS)
+    return (canRunOnOneWorker(placement) ? MAX_REPLACEABLE_LINK_WAIT_NANOS : MAX_LINK_WAIT_NANOS)
         - linkWaitNanos;
   }
 
