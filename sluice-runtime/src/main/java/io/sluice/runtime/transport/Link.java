@@ -8,6 +8,7 @@ import io.netty.handler.codec.CorruptedFrameException;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
@@ -65,7 +66,11 @@ final class Link extends ByteToMessageDecoder {
   }
 
   void requestFailure(String reason) {
-    eventLoop.execute(() -> failLink(reason));
+    try {
+      eventLoop.execute(() -> failLink(reason));
+    } catch (RejectedExecutionException _) {
+      // The node is stopping. An event loop that has terminated has closed its channels.
+    }
   }
 
   void failLink(String reason) {
