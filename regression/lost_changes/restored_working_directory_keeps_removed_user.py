@@ -21,15 +21,21 @@ def run_security_command(directory: Path, *arguments: str) -> None:
                    stdout=subprocess.DEVNULL)
 
 
-def run_query(cluster: Cluster, user: str, password_file: Path, sql: str) -> list[tuple] | None:
-    """Returns None if the password is refused."""
+def connect_user(cluster: Cluster, user: str, password_file: Path) -> psycopg.Connection:
+    return cluster.connect(user=user, password=password_file.read_text().strip(), sslmode="require")
+
+
+def is_sign_in_refused(cluster: Cluster, user: str, password_file: Path) -> bool:
+    """Sends no statement, because the removal of a user also ends a session that has just signed in."""
     try:
-        with cluster.connect(user=user, password=password_file.read_text().strip(), sslmode="require") as connection:
-            return connection.execute(sql).fetchall()
+        connect_user(cluster, user, password_file).close()
     except psycopg.OperationalError as error:
+        if "was removed or changed" in str(error):
+            return False  # The node read the removal during this sign-in. The next one must get 28P01.
         if "password authentication failed" not in str(error):
             raise
-        return None
+        return True
+    return False
 
 
 def find_violations() -> list[str]:
@@ -46,13 +52,12 @@ def find_violations() -> list[str]:
             cluster = stack.enter_context(Cluster("data", "--workers", "1", "--memory", "256MB", "--security-directory",
                                                   f"{prefix}secrets", "--tenant-limits", f"{prefix}limits.json"))
 
-        def read_amounts() -> list[tuple] | None:
-            return run_query(cluster, "acme", root / "acme.password", "SELECT amount FROM events")
+        def read_limits_version() -> list[tuple]:
+            with connect_user(cluster, "sluice", directory / "secrets/sluice.password") as connection:
+                return connection.execute(LIMITS_SQL).fetchall()
 
-        def read_limits_version() -> list[tuple] | None:
-            return run_query(cluster, "sluice", directory / "secrets/sluice.password", LIMITS_SQL)
-
-        assert read_amounts() == [(10,)]
+        with connect_user(cluster, "acme", root / "acme.password") as connection:
+            assert connection.execute("SELECT amount FROM events").fetchall() == [(10,)]
         initial_version = read_limits_version()
         subprocess.run(["tar", "-cf", "backup.tar", "service"], cwd=root, check=True)
         directory.rename(root / "service.old")
@@ -60,8 +65,8 @@ def find_violations() -> list[str]:
         (directory / "limits.json").write_text('{"1": {"concurrency": 1}}')
         run_security_command(directory, "remove-user", "acme")
         violations = []
-        if not wait_until(lambda: read_amounts() is None, TIMEOUT_SECONDS):
-            violations.append(f"{TIMEOUT_SECONDS} s after remove-user: expected=28P01 actual={read_amounts()}")
+        if not wait_until(lambda: is_sign_in_refused(cluster, "acme", root / "acme.password"), TIMEOUT_SECONDS):
+            violations.append(f"{TIMEOUT_SECONDS} s after remove-user: expected=28P01, but user=acme signs in")
         if not wait_until(lambda: read_limits_version() != initial_version, TIMEOUT_SECONDS):
             violations.append(f"tenant_limits still has version={initial_version}")
         return violations
