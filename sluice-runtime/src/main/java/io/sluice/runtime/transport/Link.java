@@ -5,10 +5,10 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.CorruptedFrameException;
+import io.sluice.runtime.io.EventLoop;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
@@ -58,7 +58,7 @@ final class Link extends ByteToMessageDecoder {
     this.transport = transport;
     this.eventLoop = eventLoop;
     this.peer = peer;
-    this.writer = new LinkWriter(eventLoop);
+    this.writer = new LinkWriter(EventLoop.wrapExecutor(eventLoop));
   }
 
   LinkWriter getWriter() {
@@ -66,11 +66,8 @@ final class Link extends ByteToMessageDecoder {
   }
 
   void requestFailure(String reason) {
-    try {
-      eventLoop.execute(() -> failLink(reason));
-    } catch (RejectedExecutionException _) {
-      // The node is stopping. An event loop that has terminated has closed its channels.
-    }
+    // An event loop that has terminated has closed its channels, so the request may be dropped.
+    EventLoop.wrapExecutor(eventLoop).execute(() -> failLink(reason));
   }
 
   void failLink(String reason) {

@@ -4,11 +4,11 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.sluice.runtime.io.EventLoop;
 import io.sluice.runtime.scheduler.PriorityLevels;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +32,7 @@ final class LinkWriter {
 
   private static final long DEFERRAL_MILLIS = 10;
 
-  private final ScheduledExecutorService eventLoop;
+  private final EventLoop eventLoop;
   private final Runnable writeAction = this::writeMessages;
 
   /** A large message that is being sent, and its bytes that are not yet written. */
@@ -64,7 +64,7 @@ final class LinkWriter {
   private @Nullable Channel channel;
   private boolean hasWritten;
 
-  LinkWriter(ScheduledExecutorService eventLoop) {
+  LinkWriter(EventLoop eventLoop) {
     this.eventLoop = eventLoop;
     for (int priority = Transport.CONTROL_PRIORITY; priority < PriorityLevels.COUNT; priority++) {
       queues.add(new ArrayDeque<>(2));
@@ -154,7 +154,9 @@ final class LinkWriter {
       }
       deferredWriteScheduled = true;
     }
-    eventLoop.schedule(this::writeDeferredMessages, DEFERRAL_MILLIS, TimeUnit.MILLISECONDS);
+    var _ =
+        eventLoop.scheduleAction(
+            TimeUnit.MILLISECONDS.toNanos(DEFERRAL_MILLIS), this::writeDeferredMessages);
   }
 
   private void writeDeferredMessages() {

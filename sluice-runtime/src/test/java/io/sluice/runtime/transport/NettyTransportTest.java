@@ -1,6 +1,7 @@
 package io.sluice.runtime.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -101,6 +102,19 @@ class NettyTransportTest {
     assertThat(sender.failures().take()).isNotEmpty();
     assertThat(sender.transport().getPeerCount()).isZero();
     assertThat(receiver.failures()).isEmpty();
+  }
+
+  @Test
+  void linkDropsRequestsOnceItsEventLoopHasTerminated() throws Exception {
+    Peer peer = startPeer(TransportConfig.createLoopback());
+    EventLoops stoppedLoops = new EventLoops(1);
+    Link link = new Link(peer.transport(), stoppedLoops.getGroup().next(), peer.getAddress());
+    stoppedLoops.close();
+    assertThat(stoppedLoops.getGroup().isShutdown()).isTrue();
+
+    assertThatNoException().isThrownBy(() -> link.requestFailure("the counterpart has failed"));
+    assertThatNoException()
+        .isThrownBy(() -> link.getWriter().tryQueueMessage(3, new Numbered(1, 0)));
   }
 
   @Test
