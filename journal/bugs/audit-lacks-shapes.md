@@ -1,6 +1,6 @@
 # Filters lost rows of audited writers, in shapes that the audit lacked
 
-- **Found by.** A model that tested the system independently (the first two rows), and the extended audit.
+- **Found by.** A model that tested the system independently (the first two rows, with `dictionary_member_null_count_loses_rows.py` and `appended_categorical_bounds_lose_rows.py`), and the extended audit.
 - **Cause.** The audit had almost only flat columns of one writer for each file, ran once, and gave trust to all columns of a writer.
 
 | Writer | Wrong statistic | Now ignored |

@@ -1,6 +1,6 @@
 # A bound user's error named a worker
 
-**Found by.** A model that tested security independently.
+**Found by.** A model that tested security independently. The finder's script is `bound_user_error_names_worker.py`.
 
 **Symptom.** After a worker was killed, 08006 and `system.queries` showed a bound user the worker's id and address.
 

@@ -1,6 +1,6 @@
 # One unreadable table kept the deleted rows of all others
 
-- **Found by.** A model that tested release 0.4.0 independently.
+- **Found by.** A model that tested release 0.4.0 independently. The finder's script is `broken_table_blocks_erasure_of_others.py`.
 - **Symptom.** Beside an Iceberg table without its manifest list, a restarted worker kept all 140,000 values of a table that was dropped while it was down.
 - **Cause.** One flag told whether the parts of the whole catalog were known, and a worker deleted nothing without it.
 - **Fix.** The complete hint always lists the known parts, and names the tables that may have others. A stored group has a record with its table. A worker gets the hint again when one of those tables recovers or leaves.

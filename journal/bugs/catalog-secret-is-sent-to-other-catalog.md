@@ -8,4 +8,6 @@
 
 **Fix.** They are added only for a catalog that uses OAuth and has no secret of its own. Beside SigV4, OAuth must be requested.
 
+**Cost.** A catalog with both SigV4 and OAuth must request OAuth.
+
 **Test.** `RestCatalogClientTest.addsSecretsOnlyForCatalogThatUsesThem`

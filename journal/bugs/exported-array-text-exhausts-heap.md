@@ -1,6 +1,6 @@
 # An exported array of padded text ended two workers
 
-**Found by.** A model that tested result formats independently.
+**Found by.** A model that tested result formats independently. The finder's script is `exported_array_text_exhausts_heap.py`.
 
 **Symptom.** `array_agg(name::char(4096))` over 200,000 rows as Arrow or Parquet ended the worker of each attempt with OutOfMemoryError.
 

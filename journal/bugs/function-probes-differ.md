@@ -4,4 +4,5 @@
 - **Symptom.** The [earlier probes](../function-probing.md) were not kept, so their 51 and 23 differences cannot be counted again. A new set, `experiments/function-probes/compare.py`, calls each function, operator and cast of PostgreSQL 18.6 that Sluice has on boundary values. Of 111,830 statements, 11 returned another value: `current_schemas(NULL)`, `to_regclass('1')` and its two relatives, five covariances of a subnormal, which were -0, and two sums of -0.
 - **Cause.** NULL counted as false, digits were looked up as a name, and a product underflowed.
 - **Fix.** With another seed, 2 of 111,726 statements now differ. Both are the sum of -0, which is documented as 0. In 14 more, a double differs by less than 10^-15 of its value. 291 are errors that PostgreSQL does not raise, and 88 are answered although PostgreSQL refuses them, such as casts of `json` to numbers. The queries of PostgreSQL's regression suite were not run again.
+- **Cost.** None known; not measured.
 - **Test.** `catalogs.test`.

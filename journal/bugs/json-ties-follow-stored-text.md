@@ -1,6 +1,6 @@
 # Ties followed the stored text of a JSON column
 
-- **Found by.** A model that tested the system independently.
+- **Found by.** A model that tested the system independently. The finder's script is `json_ties_follow_stored_text.py`.
 - **Symptom.** `ORDER BY kind LIMIT 4` returned the documents 1, 10, 11, 12, and `LIMIT 100` began with 1, 2, 3.
 - **Cause.** The binder selected the stored text in order to convert it after the limit, so that text became the tie-breaker.
 - **Fix.** A scan of a bound plan returns `jsonb`. `DocumentConversion` places the conversions after the tie-breakers have been chosen. Under a short limit, it converts only the rows of the first ranks.

@@ -8,4 +8,6 @@
 
 **Fix.** The limit is 16 kB, which holds the 10,000 bytes of the PostgreSQL port.
 
+**Cost.** A request may hold 16 kB of headers.
+
 **Test.** `HttpApiTest.acceptsHeaderOfTheLargestToken`

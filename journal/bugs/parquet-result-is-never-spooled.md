@@ -1,6 +1,6 @@
 # A result of large chunks was never spooled
 
-**Found by.** A model that tested result formats independently.
+**Found by.** A model that tested result formats independently. The finder's script is `parquet_result_is_never_spooled.py`.
 
 **Symptom.** A paused Parquet export failed with 08006 when its workers were restarted, and nothing was spooled. Rows of over 256 kB had the
 same cause.
@@ -10,5 +10,7 @@ reused the bytes that its client had read.
 
 **Fix.** A spooling result gets credit for each spooled chunk. The connection still holds only one waiting large chunk. A spool file that
 cannot grow is a ring.
+
+**Cost.** A slow client's Parquet result takes spool space.
 
 **Test.** `FailureHandlingTest.spoolsLargeChunksInADrain`, `ResultSpoolTest`

@@ -1,6 +1,6 @@
 # A paused coordinator accepted a removed key
 
-**Found by.** A model that tested security independently.
+**Found by.** A model that tested security independently. The finder's script is `paused_coordinator_accepts_removed_key.py`.
 
 **Symptom.** After a pause of 13 s, a session ran a statement although its key had left the key URL.
 

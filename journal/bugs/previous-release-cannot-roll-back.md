@@ -1,6 +1,6 @@
 # The documented rollback to 0.3.0 did not exist
 
-- **Found by.** A model that tested the operator's tools independently.
+- **Found by.** A model that tested the operator's tools independently. The finder's script is `previous_release_cannot_roll_back.py`.
 - **Symptom.** That release has no `cluster upgrade`.
 - **Cause.** The manual described the command of any previous release.
 - **Fix.** It gives the steps back to 0.3.0.

@@ -1,6 +1,7 @@
 # Rare keys, subqueries and recursions differed from PostgreSQL
 
 - **Found by.** A model that looked for wrong answers independently.
+- **Cost.** Not measured.
 - **Test.** `regression/wrong_answers/rare_binder_results_differ.py`.
 
 | Symptom | Cause | Fix |

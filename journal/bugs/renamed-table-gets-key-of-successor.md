@@ -10,4 +10,6 @@
 **Fix.** The scope is derived from the schema and the table's UUID and location. The last keys of a table that has left its catalog are kept
 for an hour, for its open snapshots.
 
+**Cost.** The keys of a table that has left stay in memory for an hour.
+
 **Test.** `regression/errors/renamed_table_gets_key_of_successor.py`

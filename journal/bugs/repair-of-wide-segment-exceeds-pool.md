@@ -5,4 +5,5 @@
 - **Cause.** The repair loaded all lost columns of the segment together.
 - **Fix.** If that load is refused, the repair loads and stores one column after another, and the scan continues from disk.
 - **Limit.** It still fails if one column's load exceeds half of the pool, or if the disk loses the new records too.
+- **Cost.** Such a repair makes one load for each column; not measured.
 - **Test.** `RepairTaskTest`.

@@ -8,4 +8,6 @@
 
 **Fix.** All reloaded files are read through absolute paths.
 
+**Cost.** None known; not measured.
+
 **Test.** `regression/lost_changes/restored_working_directory_keeps_removed_user.py`

@@ -1,6 +1,6 @@
 # A rotation replaced nothing
 
-**Found by.** A model that tested security independently.
+**Found by.** A model that tested security independently. The finder's script is `rotation_keeps_old_key.py`.
 
 **Symptom.** With the `.next` files of an earlier rotation in the directory, all three steps exited with 0 and the old `node.key` stayed
 valid. Those of an older backup could reinstall a retired authority.

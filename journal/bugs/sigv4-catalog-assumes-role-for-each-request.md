@@ -8,4 +8,6 @@
 
 **Fix.** All of them delegate to one provider of the node.
 
+**Cost.** None known; not measured.
+
 **Test.** `regression/errors/sigv4_catalog_assumes_role_for_each_request.py`

@@ -9,4 +9,6 @@
 **Fix.** After a rejection, a worker accepts only a key that S3 has not rejected for this request, and fails once no coordinator has
 another. This needs no expiration time, which catalogs may omit.
 
+**Cost.** After a rejection, a worker may ask each coordinator for a key.
+
 **Test.** `regression/errors/stale_coordinator_gives_workers_expired_key.py`

@@ -1,6 +1,6 @@
 # A wide Parquet export's footer filled the coordinator
 
-**Found by.** A model that tested result formats independently.
+**Found by.** A model that tested result formats independently. The finder's script is `wide_parquet_export_exceeds_client_memory.py`.
 
 **Symptom.** An export of 1,600 columns failed with 53200 after 12,000 rows on a coordinator of 128 MB, although its client read at once.
 

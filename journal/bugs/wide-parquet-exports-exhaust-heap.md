@@ -1,6 +1,6 @@
 # Wide Parquet exports ended the workers
 
-**Found by.** A model that tested result formats independently.
+**Found by.** A model that tested result formats independently. The finder's script is `wide_parquet_exports_exhaust_heap.py`.
 
 **Symptom.** 32 concurrent exports of 1,000 columns ended workers of 256 MB with OutOfMemoryError.
 
