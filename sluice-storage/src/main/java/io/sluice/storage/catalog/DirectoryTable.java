@@ -323,8 +323,10 @@ final class DirectoryTable {
     files.forEach(file -> ForeignFormats.checkContent(context.location(), file));
     int skippedFileCount =
         (int) (listing.getFiles().streamFiles().count() - streamIncludedFiles().count());
-    List<Column> columns =
-        SchemaMerger.mergeSchemas(context.location(), context.tenantColumn(), files);
+    SchemaMerger merger = new SchemaMerger(context.location());
+    files.forEach(merger::addFile);
+    List<Column> columns = merger.buildColumns(context.tenantColumn());
+    nullColumns.setUncertainKeys(merger.getUncertainKeys());
     if (files.isEmpty()) {
       TableSnapshot previous = state.snapshot();
       if (previous == null) {

@@ -39,6 +39,7 @@ final class NullColumnResolver {
   private IdentityHashMap<TableFile, TableFile> resolvedFiles = new IdentityHashMap<>();
 
   private LongDecimalFinder longDecimals;
+  private List<String> uncertainKeys = List.of();
 
   /**
    * The files whose last probe was denied. They count as unreadable, since their types are unknown,
@@ -56,6 +57,11 @@ final class NullColumnResolver {
     return longDecimals.pollNewValue() || !deniedFiles.isEmpty();
   }
 
+  /** Makes the next {@link #addConflicts} add {@code keys}. */
+  void setUncertainKeys(List<String> keys) {
+    uncertainKeys = keys;
+  }
+
   /** Adds the columns of {@code state} that have a conflict, and returns whether any is new. */
   boolean addConflicts(TableState state, Stream<TableFile> files) {
     List<String> names = new ArrayList<>(state.defects().listColumnNames());
@@ -67,6 +73,7 @@ final class NullColumnResolver {
     });
     Set<String> uncertainNames = findUncertainNames(schemas);
     names.addAll(uncertainNames);
+    names.addAll(uncertainKeys);
     boolean hasNewName = false;
     Map<String, NestedType> nestedTypesByName = new HashMap<>();
     for (Column column :

@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Derives a table's columns from its files: their union by name, then the partition keys. Names
@@ -30,6 +31,7 @@ final class SchemaMerger {
   private final IdentityHashMap<FileSchema, Long> rowCounts = new IdentityHashMap<>();
   private final List<FileSchema> schemas = new ArrayList<>();
   private final Map<String, Partition> partitions = new LinkedHashMap<>();
+  private final List<String> uncertainKeys = new ArrayList<>();
   private String previousLocation = "";
 
   private record Partition(String name, Set<String> values) {}
@@ -52,11 +54,12 @@ final class SchemaMerger {
     this.tableLocation = tableLocation;
   }
 
-  static List<Column> mergeSchemas(
-      String tableLocation, String tenantColumn, List<TableFile> files) {
-    SchemaMerger merger = new SchemaMerger(tableLocation);
-    files.forEach(merger::addFile);
-    return merger.schemas.isEmpty() ? List.of() : merger.buildColumns(tenantColumn);
+  /**
+   * Returns the partition keys whose types in {@link #buildColumns} would change if a read found
+   * only NULLs in the files that store them.
+   */
+  List<String> getUncertainKeys() {
+    return uncertainKeys;
   }
 
   void addSchema(FileSchema schema, long rowCount) {
@@ -66,7 +69,7 @@ final class SchemaMerger {
     rowCounts.merge(schema, rowCount, Long::sum);
   }
 
-  private void addFile(TableFile file) {
+  void addFile(TableFile file) {
     if (file instanceof TableFile.Parsed(CatalogFile summary, FileSchema schema)) {
       addSchema(schema, summary.rowCount());
     }
@@ -85,12 +88,16 @@ final class SchemaMerger {
   }
 
   List<Column> buildColumns(String tenantColumn) {
+    if (schemas.isEmpty()) {
+      return List.of();
+    }
     Set<String> ambiguousNames = new HashSet<>();
     schemas.forEach(schema ->
         ambiguousNames.addAll(
             FileSchema.findAmbiguousNames(
                 schema.root().members().stream().map(ParquetField.Member::name).toList())));
     Map<String, StoredColumn> storedColumns = new LinkedHashMap<>();
+    Set<String> keysWithValues = new HashSet<>();
     for (FileSchema schema : schemas) {
       List<ParquetField.Member> members = schema.root().members();
       for (int index = 0; index < members.size(); index++) {
@@ -104,10 +111,12 @@ final class SchemaMerger {
           NestedType bigint = NestedType.createScalar(DataType.BIGINT);
           type = new StoredType(bigint, bigint);
         }
+        String key = NestedTypeMerger.getKey(name, ambiguousNames);
+        if (rowCount > 0 && !schema.uncertainMembers().get(index)) {
+          keysWithValues.add(key);
+        }
         storedColumns
-            .computeIfAbsent(
-                NestedTypeMerger.getKey(name, ambiguousNames),
-                _ -> new StoredColumn(name, new LinkedHashMap<>()))
+            .computeIfAbsent(key, _ -> new StoredColumn(name, new LinkedHashMap<>()))
             .usages()
             .merge(
                 type,
@@ -130,7 +139,18 @@ final class SchemaMerger {
         columns.put(
             key,
             new Column(partition.name(), HivePartitions.inferType(partition.values(), isTenant)));
-      } else if (!isTenant
+        continue;
+      }
+      if (!keysWithValues.contains(key)
+          && findTypeBesideNulls(stored, partition, isTenant) instanceof DataType type) {
+        if (requireNonNull(storedColumns.get(key)).usages().values().stream()
+            .allMatch(usage -> usage.rowCount() == 0)) {
+          columns.put(key, new Column(stored.name(), type));
+          continue;
+        }
+        uncertainKeys.add(stored.name());
+      }
+      if (!isTenant
           && !HivePartitions.holdsValues(stored.type(), partition.values())
           && HivePartitions.findStorableType(partition.values()) instanceof DataType storableType
           && TypeWidening.findCommonType(stored.type(), storableType) instanceof DataType widened) {
@@ -138,6 +158,21 @@ final class SchemaMerger {
       }
     }
     return List.copyOf(columns.values());
+  }
+
+  /**
+   * Returns the type of {@code partition} if {@code stored} has only NULLs, or null if that is the
+   * declared type. A declared type that holds the values, such as boolean, precedes text.
+   */
+  private static @Nullable DataType findTypeBesideNulls(
+      Column stored, Partition partition, boolean isTenant) {
+    DataType type = HivePartitions.inferType(partition.values(), isTenant);
+    boolean keepsType =
+        partition.values().isEmpty()
+            || type.equals(stored.type())
+            || (type.equals(DataType.TEXT)
+                && HivePartitions.holdsValues(stored.type(), partition.values()));
+    return keepsType ? null : type;
   }
 
   private static NestedType chooseType(Map<StoredType, TypeUsage> usages) {

@@ -1,7 +1,9 @@
 package io.sluice.storage.catalog;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sluice.columnar.TypeKind;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.storage.CatalogFixture;
 import org.junit.jupiter.api.Test;
@@ -69,6 +71,27 @@ class PartitionTypeTest extends CatalogFixture {
     files.writeFile("t/part=1.0/c.parquet", "SELECT 3 AS id");
     files.writeFile("t/part=1.5/d.parquet", "SELECT 4 AS id");
     assertThat(refreshAndScan(openCatalog(), "part")).containsExactly("1.0", "1.0", "1.5", "7.0");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "VARCHAR,10,BIGINT",
+    "VARCHAR,2024-01-01,DATE",
+    "DOUBLE,10,BIGINT",
+    "INTEGER,a,TEXT",
+    "INTEGER[],10,BIGINT",
+    "BOOLEAN,true,BOOLEAN",
+    "VARCHAR,NULL,TEXT"
+  })
+  void ignoresTypeOfColumnOfNulls(String declaredType, String value, TypeKind expectedKind)
+      throws Exception {
+    writeFiles("NULL::" + declaredType, value);
+    RefreshingCatalog catalog = openCatalog();
+    assertThat(refreshAndScan(catalog, "part", "id=1")).containsExactly("");
+    assertThat(refreshAndScan(catalog, "part", "id=2")).hasSize(1);
+    assertThat(
+            requireNonNull(catalog.getSnapshot().findTable("t")).getColumns().get(1).type().kind())
+        .isEqualTo(expectedKind);
   }
 
   private void writeFiles(String stored, String value) throws Exception {
