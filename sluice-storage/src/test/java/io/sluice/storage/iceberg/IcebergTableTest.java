@@ -13,6 +13,7 @@ import io.sluice.storage.CatalogFixture;
 import io.sluice.storage.StorageConfig;
 import io.sluice.storage.TestWorker;
 import io.sluice.storage.cache.group.CachedTable;
+import io.sluice.storage.cache.group.FileGroup;
 import io.sluice.storage.cache.group.PartDeletes;
 import io.sluice.storage.catalog.CatalogSnapshot;
 import io.sluice.storage.catalog.PartInventory;
@@ -41,9 +42,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
@@ -535,6 +538,29 @@ class IcebergTableTest extends CatalogFixture {
     worker.getCache().announceVersions(inventory.takeChangedVersionIds());
     worker.runOperations();
     assertThat(worker.getCache().countGroups()).isZero();
+  }
+
+  @Test
+  void keepsGroupWhileOlderAndCurrentSnapshotAlternate() throws Exception {
+    createTable(2, PartitionSpec.unpartitioned());
+    appendFile("a", ROWS, "", FIELD_IDS);
+    RefreshingCatalog catalog = openCatalog();
+    Manifest older = TestWorker.listManifests(catalog.getSnapshot().findTable("t")).getFirst();
+    deleteTenant(1);
+    catalog.refreshSnapshot();
+    Manifest current = TestWorker.listManifests(catalog.getSnapshot().findTable("t")).getFirst();
+    CachedTable cached = worker.getCache().getTable(current.table());
+
+    Set<FileGroup> currentGroups = new HashSet<>();
+    for (int round = 0; round < 10; round++) {
+      currentGroups.add(cached.openManifestView(current).views().getFirst().getGroup());
+      var _ = cached.openManifestView(older);
+      worker.advanceTime(PartInventory.RETENTION_TIME);
+    }
+    assertThat(currentGroups).hasSize(2);
+
+    worker.runOperations();
+    assertThat(cached.listGroups()).noneMatch(group -> group.getErasedRows().isEmpty());
   }
 
   private int countCachedRows() {

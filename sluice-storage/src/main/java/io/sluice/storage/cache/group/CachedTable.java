@@ -509,20 +509,27 @@ public final class CachedTable {
   private ManifestView createManifestView(
       Manifest manifest, Map<Long, DeletedRows> deletes, Map<Long, ErasedRows> storedErasedRows) {
     List<GroupView> views = new ArrayList<>();
-    assignParts(manifest, deletes, storedErasedRows)
-        .forEach((group, parts) -> {
-          LongPredicate partIds =
-              parts.size() == group.getParts().size()
-                  ? _ -> true
-                  : parts.stream().map(FilePart::id).collect(Collectors.toSet())::contains;
-          GroupView view = new GroupView(group, manifest, partIds, deletes);
-          if (!group.getErasedRows().isSubsetOf(view.getExcludedRows())) {
-            view = new GroupView(bypassGroup(group, parts), manifest, _ -> true, deletes);
-          } else if (!deletes.isEmpty()) {
-            getMaintenance().recordDeletes(group, deletes);
-          }
-          views.add(view);
-        });
+    for (var entry : assignParts(manifest, deletes, storedErasedRows).entrySet()) {
+      FileGroup group = entry.getKey();
+      List<FilePart> parts = entry.getValue();
+      LongPredicate partIds =
+          parts.size() == group.getParts().size()
+              ? _ -> true
+              : parts.stream().map(FilePart::id).collect(Collectors.toSet())::contains;
+      GroupView view = new GroupView(group, manifest, partIds, deletes);
+      if (!group.getErasedRows().isSubsetOf(view.getExcludedRows())) {
+        if (group.recordConflict()) {
+          // This manifest forms the new group, since that of a newer one would conflict again.
+          group.markRetired();
+          getMaintenance().discardGroup(group);
+          return createManifestView(manifest, deletes, Map.of());
+        }
+        view = new GroupView(bypassGroup(group, parts), manifest, _ -> true, deletes);
+      } else if (!deletes.isEmpty()) {
+        getMaintenance().recordDeletes(group, deletes);
+      }
+      views.add(view);
+    }
     ManifestView manifestView = new ManifestView(manifest, views);
     if (manifestView.isCurrent()) {
       manifestViews.merge(
@@ -541,13 +548,9 @@ public final class CachedTable {
 
   /**
    * Returns an evicted group, which scans stream, for those {@code parts} of {@code group} that a
-   * manifest needs with erased rows. If that lasts, they get a new group.
+   * manifest needs with erased rows.
    */
   private FileGroup bypassGroup(FileGroup group, List<FilePart> parts) {
-    if (group.recordConflict()) {
-      group.markRetired();
-      getMaintenance().discardGroup(group);
-    }
     FileGroup streamed = new FileGroup(this, parts, group.getManifestKey());
     streamed.releasePin();
     resources.queue().evictItem(streamed);
