@@ -14,7 +14,8 @@ public final class AccessCheck {
 
   /**
    * Throws a {@link QueryException} if a node could not use one of {@code locations}. A coordinator
-   * must list them to start. A worker outlasts an outage, so only a denial by S3 counts for it.
+   * must list them to serve them. A worker outlasts an outage, so only a denial by S3 counts for
+   * it.
    */
   public static void checkLocations(
       Collection<String> locations, S3Config s3Config, boolean isCoordinator) {

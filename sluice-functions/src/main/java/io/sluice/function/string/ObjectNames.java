@@ -62,7 +62,8 @@ public final class ObjectNames {
     return parts.stream().map(QuotingFunctions::quoteIdentifier).collect(Collectors.joining("."));
   }
 
-  private static List<String> splitName(String text) {
+  /** Returns the parts of a qualified name, or none if it is malformed. */
+  public static List<String> splitName(String text) {
     List<String> parts = new ArrayList<>();
     Matcher matcher = NAME_PART.matcher(text);
     for (int start = 0; matcher.region(start, text.length()).lookingAt(); start = matcher.end()) {

@@ -15,6 +15,13 @@ public interface CatalogMetadata {
    */
   @Nullable TableMetadata findTable(String name);
 
+  /**
+   * Returns why the names of the tables of {@code schema} are unknown, or null if they are known.
+   */
+  default @Nullable String findListingError(String schema) {
+    return null;
+  }
+
   /** Returns the tables in the order of their names. */
   List<? extends TableMetadata> listTables();
 

@@ -226,6 +226,9 @@ final class CatalogFunctions {
       return Expressions.createBigint(Long.parseLong(constantName.toText()));
     }
     if (!hasObject(constantName.toText(), typeName)) {
+      if (typeName.equals("regclass")) {
+        catalog.checkSchemasListed(ObjectNames.splitName(constantName.toText()));
+      }
       throw new QueryException(
           typeName.equals("regclass") ? SqlState.UNDEFINED_TABLE : SqlState.UNDEFINED_OBJECT,
           "%s \"%s\" does not exist"

@@ -160,6 +160,21 @@ public final class VisibleCatalog {
     return null;
   }
 
+  /** Throws if a schema whose tables are unknown may have {@code [[database.]schema.]table}. */
+  public void checkSchemasListed(List<String> parts) {
+    listSchemas(parts).forEach(this::checkSchemaListed);
+  }
+
+  private void checkSchemaListed(String schema) {
+    if (snapshot.findListingError(schema) instanceof String error) {
+      // The cause names a location, which a restricted session must not see.
+      throw new QueryException(
+          SqlState.SNAPSHOT_TOO_OLD,
+          "the tables of schema \"%s\" have not been listed since the coordinator's start%s"
+              .formatted(schema, restriction == TenantRestriction.NONE ? ": " + error : ""));
+    }
+  }
+
   /** Returns the OID of each schema. Like that of a table, it derives from the name. */
   Map<String, Long> assignSchemaOids() {
     Map<String, Long> oids = new TreeMap<>(BUILT_IN_SCHEMA_OIDS);
@@ -219,6 +234,10 @@ public final class VisibleCatalog {
                 .put(table.name(), oid));
     Map<String, Long> oids = new LinkedHashMap<>();
     for (String schema : addSystemSchema(sessionSearchPath)) {
+      if (snapshot.findListingError(schema) != null) {
+        // Its tables may hide those of the later schemas.
+        break;
+      }
       Identifiers.addFoldedNames(oidsBySchema.getOrDefault(schema, Map.of()))
           .forEach((name, oid) -> oids.putIfAbsent(ObjectNames.joinName(List.of(name)), oid));
     }
@@ -335,6 +354,7 @@ public final class VisibleCatalog {
   }
 
   private @Nullable CatalogTable findDataTable(String schema, String name) {
+    checkSchemaListed(schema);
     String storedName = findSpelling(schema, name, listResolvableNames());
     CatalogTable table = dataTables.get(storedName);
     if (table != null) {

@@ -23,22 +23,25 @@ public final class CatalogSnapshot implements CatalogMetadata {
   private final Map<String, TableDefects> defectsByTable;
   private final Map<String, SkipWarning> warningsByTable;
   private final Map<String, Integer> shardKeyIndexes;
+  private final Map<String, String> listingErrorsBySchema;
   private final long schemaVersion;
 
   public CatalogSnapshot(List<TableSnapshot> tables) {
-    this(tables, Map.of(), Map.of(), Map.of());
+    this(tables, Map.of(), Map.of(), Map.of(), Map.of());
   }
 
   CatalogSnapshot(
       List<TableSnapshot> tables,
       Map<String, TableDefects> defectsByTable,
       Map<String, SkipWarning> warningsByTable,
-      Map<String, String> declaredShardKeys) {
+      Map<String, String> declaredShardKeys,
+      Map<String, String> listingErrorsBySchema) {
+    this.listingErrorsBySchema = listingErrorsBySchema;
     this.warningsByTable = warningsByTable;
     this.defectsByTable = defectsByTable;
     this.tables = tables.stream().sorted(Comparator.comparing(TableSnapshot::getName)).toList();
     this.shardKeyIndexes = ShardKeySelector.selectKeys(this.tables, declaredShardKeys);
-    long hash = 0;
+    long hash = listingErrorsBySchema.size();
     for (TableSnapshot table : this.tables) {
       tablesByName.put(table.getName(), table);
       hash = VectorHasher.hashWords(hash, table.getSchemaHash());
@@ -54,6 +57,11 @@ public final class CatalogSnapshot implements CatalogMetadata {
       table.checkReadable();
     }
     return table;
+  }
+
+  @Override
+  public @Nullable String findListingError(String schema) {
+    return listingErrorsBySchema.get(schema);
   }
 
   /**

@@ -61,7 +61,7 @@ public final class RefreshingCatalog implements Catalog, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(RefreshingCatalog.class);
 
   /** By the prefix of their tables' names: a schema and a dot, or nothing for the default one. */
-  private final Map<String, TableNamespace> namespaces = new HashMap<>();
+  private final Map<String, NamespaceLister> listers = new HashMap<>();
 
   private final String tenantColumn;
   private final PhysicalDesign design;
@@ -70,7 +70,6 @@ public final class RefreshingCatalog implements Catalog, AutoCloseable {
   private final VerificationScheduler verifications = new VerificationScheduler();
   private final MemoryPool pool;
   private final Clock clock;
-  private final List<RefreshTask> listingTasks;
   private final Map<String, TableTracker> trackers = new ConcurrentHashMap<>();
   private final Set<String> ignoredNames = ConcurrentHashMap.newKeySet();
   private volatile CatalogSnapshot snapshot = new CatalogSnapshot(List.of());
@@ -104,27 +103,27 @@ public final class RefreshingCatalog implements Catalog, AutoCloseable {
       MemoryPool pool,
       Clock clock) {
     locations.forEach((prefix, location) ->
-        namespaces.put(
+        listers.put(
             prefix,
-            location.startsWith(RestCatalogClient.SCHEME_PREFIX)
-                ? new RestNamespace(prefix, new RestCatalogClient(location, prefix, store))
-                : new DirectoryNamespace(store, location, guessesIcebergVersion)));
+            new NamespaceLister(
+                () ->
+                    location.startsWith(RestCatalogClient.SCHEME_PREFIX)
+                        ? new RestNamespace(prefix, new RestCatalogClient(location, prefix, store))
+                        : new DirectoryNamespace(store, location, guessesIcebergVersion),
+                (namespace, names) -> updateTrackers(prefix, namespace, names),
+                this::publishSnapshot,
+                clock)));
     this.tenantColumn = tenantColumn;
     this.design = design;
     this.footers = footers;
     this.pool = pool;
     this.clock = clock;
-    this.listingTasks =
-        namespaces.entrySet().stream()
-            .map(
-                entry -> new RefreshTask(() -> listTables(entry.getKey(), entry.getValue()), clock))
-            .toList();
   }
 
   /**
    * Lists {@code locations}, whose keys are the prefixes of their tables' names, and reads all
    * footers, blocking until the first snapshot is ready. In it, the scans of a table whose reads
-   * have stalled fail.
+   * have stalled fail, and so does each name in a further schema whose location is unreachable.
    */
   public static RefreshingCatalog openCatalog(
       Map<String, String> locations,
@@ -142,9 +141,14 @@ public final class RefreshingCatalog implements Catalog, AutoCloseable {
     startupMemory.tryResize(startupMemory.getLimitBytes() / STARTUP_MEMORY_DIVISOR);
     try {
       long startNanos = clock.getNanos();
+      catalog.awaitListings(locations.keySet());
       Set<String> stalledNames = catalog.refreshUntilStalled(Set.of());
       if (clock.getNanos() - startNanos > PAUSE_THRESHOLD.toNanos()) {
         // The listings have aged while the footers were read.
+        catalog.awaitListings(
+            locations.keySet().stream()
+                .filter(prefix -> requireNonNull(catalog.listers.get(prefix)).findError() == null)
+                .toList());
         catalog.refreshUntilStalled(stalledNames);
       }
     } finally {
@@ -186,8 +190,11 @@ public final class RefreshingCatalog implements Catalog, AutoCloseable {
 
   @Override
   public Map<String, TableStatus> getTableStatuses() {
-    return trackers.entrySet().stream()
-        .collect(Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue().getStatus()));
+    Map<String, TableStatus> statuses = new HashMap<>();
+    trackers.forEach((name, tracker) -> statuses.put(name, tracker.getStatus()));
+    listers.forEach(
+        (prefix, lister) -> statuses.computeIfAbsent(prefix + "*", _ -> lister.findErrorStatus()));
+    return statuses;
   }
 
   /** Refreshes all tables. Blocks, and fails if they cannot be listed. */
@@ -203,9 +210,25 @@ public final class RefreshingCatalog implements Catalog, AutoCloseable {
     }
   }
 
+  /**
+   * Lists the tables of {@code prefixes} for the start. That fails if the default schema cannot be
+   * listed, or if another location refuses the listing.
+   */
+  private void awaitListings(Collection<String> prefixes) {
+    List<CompletableFuture<?>> listings = new ArrayList<>();
+    for (String prefix : prefixes) {
+      NamespaceLister lister = requireNonNull(listers.get(prefix));
+      listings.add(
+          prefix.isEmpty()
+              ? lister.getTask().requestRun()
+              : lister.requestOptionalRun(Duration.ofSeconds(MAX_STALLED_START_SECONDS)));
+    }
+    listings.forEach(RefreshingCatalog::awaitRefresh);
+    publishSnapshot();
+  }
+
   /** Refreshes all tables but {@code skippedNames}, and returns those that stall meanwhile. */
   private Set<String> refreshUntilStalled(Set<String> skippedNames) {
-    awaitRefresh(requestListings());
     Map<String, CompletableFuture<?>> pending = new TreeMap<>();
     trackers.forEach((name, tracker) -> {
       if (!skippedNames.contains(name)) {
@@ -232,7 +255,10 @@ public final class RefreshingCatalog implements Catalog, AutoCloseable {
       progress = CatalogReads.getEndedCount() + footers.getStore().getReadBytes() - pending.size();
       stalledSeconds = progress == previousProgress ? stalledSeconds + 1 : 0;
     }
-    pending.keySet().forEach(name -> requireNonNull(trackers.get(name)).failUnlistedState());
+    for (String name : pending.keySet()) {
+      LOGGER.warn("the start no longer waits for the refresh of table={}", name);
+      requireNonNull(trackers.get(name)).failUnlistedState();
+    }
     publishSnapshot();
     return pending.keySet();
   }
@@ -251,7 +277,7 @@ public final class RefreshingCatalog implements Catalog, AutoCloseable {
   public void close() {
     schedule = null;
     verifications.stopBackgroundReads();
-    namespaces.values().forEach(TableNamespace::close);
+    listers.values().forEach(NamespaceLister::close);
   }
 
   private void checkTables(Timer timer) {
@@ -261,7 +287,7 @@ public final class RefreshingCatalog implements Catalog, AutoCloseable {
           Math.min(CHECK_INTERVAL.toNanos(), current.interval().toNanos()),
           () -> checkTables(timer));
       detectPause();
-      listingTasks.forEach(task -> task.startIfDue(current.interval()));
+      listers.values().forEach(lister -> lister.getTask().startIfDue(current.interval()));
       for (TableTracker tracker : trackers.values()) {
         tracker.getTask().startIfDue(current.interval());
       }
@@ -299,9 +325,13 @@ public final class RefreshingCatalog implements Catalog, AutoCloseable {
     lastCheckNanos = nowNanos;
   }
 
+  /** Lists the schemas whose tables are known. The others keep their periodic attempts. */
   private CompletableFuture<?> requestListings() {
     return CompletableFuture.allOf(
-        listingTasks.stream().map(RefreshTask::requestRun).toArray(CompletableFuture<?>[]::new));
+        listers.values().stream()
+            .filter(lister -> lister.findError() == null)
+            .map(lister -> lister.getTask().requestRun())
+            .toArray(CompletableFuture<?>[]::new));
   }
 
   private CompletableFuture<?> requestRefreshes(Collection<String> tableNames) {
@@ -337,24 +367,29 @@ public final class RefreshingCatalog implements Catalog, AutoCloseable {
     }
   }
 
-  /** Returns the key in {@link #namespaces} to which {@code tableName} belongs. */
+  /** Returns the key in {@link #listers} to which {@code tableName} belongs. */
   private String findPrefix(String tableName) {
     String prefix = tableName.substring(0, tableName.indexOf('.') + 1);
-    return namespaces.containsKey(prefix) ? prefix : "";
+    return listers.containsKey(prefix) ? prefix : "";
   }
 
-  private void listTables(String prefix, TableNamespace namespace) {
-    Set<String> names;
-    try {
-      names = namespace.listTableNames().stream().map(prefix::concat).collect(Collectors.toSet());
-    } catch (QueryException failure) {
-      LOGGER.warn("could not list the tables: {}", failure.getMessage());
-      throw failure;
-    }
+  private void updateTrackers(String prefix, TableNamespace namespace, Set<String> localNames) {
+    Set<String> names = localNames.stream().map(prefix::concat).collect(Collectors.toSet());
+    boolean mayHaveQueries =
+        !prefix.isEmpty() && requireNonNull(listers.get(prefix)).findError() != null;
     for (String name : names) {
       if (findPrefix(name).equals(prefix)) {
         trackers.computeIfAbsent(
-            name, _ -> createTracker(name, namespace, name.substring(prefix.length())));
+            name,
+            _ -> {
+              TableTracker tracker =
+                  createTracker(name, namespace, name.substring(prefix.length()));
+              if (mayHaveQueries) {
+                // The schema's error ends before the table's first refresh does.
+                tracker.failUnlistedState();
+              }
+              return tracker;
+            });
       } else if (ignoredNames.add(name)) {
         LOGGER.warn("table={} of --data is ignored, because its name starts with a schema", name);
       }
@@ -405,6 +440,13 @@ public final class RefreshingCatalog implements Catalog, AutoCloseable {
   }
 
   private CatalogSnapshot buildSnapshot() {
+    // A lister has created its trackers once its error ends, so the errors are read first.
+    Map<String, String> listingErrors = new HashMap<>();
+    listers.forEach((prefix, lister) -> {
+      if (!prefix.isEmpty() && lister.findError() instanceof String error) {
+        listingErrors.put(prefix.substring(0, prefix.length() - 1), error);
+      }
+    });
     List<TableSnapshot> tables = new ArrayList<>();
     Map<String, TableDefects> defectsByTable = new HashMap<>();
     Map<String, SkipWarning> warningsByTable = new HashMap<>();
@@ -418,6 +460,7 @@ public final class RefreshingCatalog implements Catalog, AutoCloseable {
         warningsByTable.put(name, state.warning());
       }
     });
-    return new CatalogSnapshot(tables, defectsByTable, warningsByTable, design.shardKeys());
+    return new CatalogSnapshot(
+        tables, defectsByTable, warningsByTable, design.shardKeys(), listingErrors);
   }
 }

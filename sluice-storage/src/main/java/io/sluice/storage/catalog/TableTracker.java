@@ -58,6 +58,9 @@ final class TableTracker {
   @GuardedBy("this")
   private long failedRefreshCount;
 
+  @GuardedBy("this")
+  private boolean hasOutcome;
+
   /** The result of the last refresh, if that is partial and an exact state still serves. */
   @GuardedBy("this")
   private @Nullable PartialResult partialResult;
@@ -170,7 +173,6 @@ final class TableTracker {
           new QueryException(
               SqlState.SNAPSHOT_TOO_OLD,
               "table \"%s\" has no snapshot: its first refresh has not finished".formatted(name));
-      LOGGER.warn("{}", lastFailure.getMessage());
       state = context.stateBuilder().buildFailedState(state, lastFailure);
     }
   }
@@ -249,10 +251,11 @@ final class TableTracker {
       lastSuccess = timing;
     } else {
       failedRefreshCount++;
-      if (previousState.snapshot() == null || !TableFile.isTransient(failure)) {
+      if (!hasOutcome || previousState.snapshot() == null || !TableFile.isTransient(failure)) {
         state = context.stateBuilder().buildFailedState(previousState, failure);
       }
     }
+    hasOutcome = true;
     String error = getLastError();
     if (error != null && !error.equals(previousError)) {
       LOGGER.warn("table \"{}\": {}", name, error);

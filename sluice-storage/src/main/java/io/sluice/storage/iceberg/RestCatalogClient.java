@@ -29,7 +29,9 @@ import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.SessionCatalog;
 import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.exceptions.BadRequestException;
 import org.apache.iceberg.exceptions.ForbiddenException;
+import org.apache.iceberg.exceptions.NoSuchNamespaceException;
 import org.apache.iceberg.exceptions.NoSuchTableException;
 import org.apache.iceberg.exceptions.NotAuthorizedException;
 import org.apache.iceberg.exceptions.RESTException;
@@ -123,6 +125,14 @@ public final class RestCatalogClient implements AutoCloseable {
       properties.computeIfAbsent("token", _ -> environment.get("ICEBERG_TOKEN"));
       properties.computeIfAbsent("credential", _ -> environment.get("ICEBERG_CREDENTIAL"));
     }
+  }
+
+  /** Returns whether a catalog has rejected the credentials or the namespace. */
+  public static boolean isRejection(QueryException failure) {
+    return failure.getCause() instanceof NotAuthorizedException
+        || failure.getCause() instanceof ForbiddenException
+        || failure.getCause() instanceof BadRequestException
+        || failure.getCause() instanceof NoSuchNamespaceException;
   }
 
   public Set<String> listTableNames() {
