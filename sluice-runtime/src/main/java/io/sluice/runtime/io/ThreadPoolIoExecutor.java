@@ -334,7 +334,10 @@ public final class ThreadPoolIoExecutor implements IoExecutor, AutoCloseable {
     return null;
   }
 
-  /** Waits until a light request is overdue, and takes the one of the highest priority. */
+  /**
+   * Waits until a light request is overdue, and takes the one of the highest priority. No local
+   * variable may refer to a request: a waiting thread would retain it after another has run it.
+   */
   private @Nullable Request takeOverdueRequest() throws InterruptedException {
     boolean isChecking = false;
     while (true) {
@@ -344,15 +347,12 @@ public final class ThreadPoolIoExecutor implements IoExecutor, AutoCloseable {
         if (closed) {
           return null;
         }
-        List<Request> heads = listFirstLightRequests();
-        long nowNanos = System.nanoTime();
-        long waitNanos =
-            heads.stream().mapToLong(head -> nowNanos - head.arrivalNanos()).max().orElse(0);
+        long waitNanos = measureLongestLightWait();
         if (waitNanos >= MAX_LIGHT_WAIT_NANOS) {
           scheduleCheck();
-          return levels.get(heads.getFirst().level()).remove();
+          return levels.get(listFirstLightRequests().getFirst().level()).remove();
         }
-        if (heads.isEmpty() || isCheckPending) {
+        if (waitNanos < 0 || isCheckPending) {
           parkedForegroundCount++;
           delayNanos = 0;
         } else {
@@ -367,6 +367,16 @@ public final class ThreadPoolIoExecutor implements IoExecutor, AutoCloseable {
       }
       isChecking = true;
     }
+  }
+
+  /** Returns the age of the oldest queued light request in nanoseconds, or -1 if there is none. */
+  @GuardedBy("this")
+  private long measureLongestLightWait() {
+    long nowNanos = System.nanoTime();
+    return listFirstLightRequests().stream()
+        .mapToLong(request -> nowNanos - request.arrivalNanos())
+        .max()
+        .orElse(-1);
   }
 
   @GuardedBy("this")

@@ -9,6 +9,7 @@ import io.sluice.runtime.scheduler.PriorityLevels;
 import io.sluice.runtime.scheduler.SteppedScheduler;
 import io.sluice.runtime.scheduler.TaskGroup;
 import java.io.IOException;
+import java.lang.ref.WeakReference;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -98,6 +99,42 @@ class ThreadPoolIoExecutorTest {
     } finally {
       gate.release(2);
     }
+  }
+
+  @Test
+  void idleForegroundThreadRetainsNoFinishedOperation() throws InterruptedException {
+    Semaphore ordinaryGate = new Semaphore(0);
+    Semaphore foregroundGate = new Semaphore(0);
+    try (ThreadPoolIoExecutor executor = new ThreadPoolIoExecutor(2)) {
+      for (Semaphore gate : List.of(ordinaryGate, ordinaryGate, foregroundGate)) {
+        CountDownLatch started = new CountDownLatch(1);
+        executor.execute(
+            lightGroup,
+            () -> {
+              started.countDown();
+              gate.acquireUninterruptibly();
+            });
+        started.await();
+      }
+      // The first foreground thread becomes idle while the second awaits the operation's deadline.
+      WeakReference<Runnable> operation = executeNewOperation(executor);
+      foregroundGate.release();
+      Thread.sleep(30);
+      ordinaryGate.release(2);
+
+      long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(30);
+      while (!operation.refersTo(null)) {
+        assertThat(System.nanoTime() - deadlineNanos).as("the operation is reachable").isNegative();
+        Thread.sleep(100);
+        System.gc();
+      }
+    }
+  }
+
+  private WeakReference<Runnable> executeNewOperation(IoExecutor executor) {
+    Runnable operation = new CountDownLatch(1)::countDown;
+    executor.execute(lightGroup, operation);
+    return new WeakReference<>(operation);
   }
 
   @Test
