@@ -257,6 +257,10 @@ public final class MemoryArbitrator {
     if (exceeded == QueryMemory.Limit.TENANT && blockedQuotaBytes > 0 && priority.isRunning()) {
       revoker.revokeForQuota(usage, request, priority, blockedQuotaBytes, waitedNanos, nanos);
       return null;
+    } else if (request instanceof MemoryRequest.Grant
+        && request.getBytes() > pool.getMaxGrantableBytes()) {
+      failRequest(request, exceeded);
+      return null;
     } else if (exceeded != QueryMemory.Limit.NODE
         || request.getBytes() > request.query.getMaxBytes()) {
       handleOwnLimit(request, exceeded, waitedNanos);

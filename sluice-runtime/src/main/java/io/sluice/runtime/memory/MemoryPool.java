@@ -186,6 +186,11 @@ public final class MemoryPool {
     return peakBytes;
   }
 
+  /** Returns the most that queries can hold after a request that waits, even in an empty pool. */
+  long getMaxGrantableBytes() {
+    return capacityBytes - reserveBytes + reserveBytes / 2;
+  }
+
   MissRate getLightMissRate() {
     return lightMissRate;
   }

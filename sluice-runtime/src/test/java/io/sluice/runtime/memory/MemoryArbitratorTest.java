@@ -404,6 +404,14 @@ class MemoryArbitratorTest {
   }
 
   @Test
+  void requestThatAnEmptyPoolCouldNotGrantFailsAtOnce() {
+    TestAttempt attempt = new TestAttempt(MemoryPriority.LONG, 0);
+
+    assertThat(attempt.requestGrant(96).exceptionNow()).hasMessageContaining("memory_limit_bytes");
+    assertThat(attempt.requestGrant(95)).isCompleted();
+  }
+
+  @Test
   void oldestRequestFailsIfNothingCanBeRevoked() {
     pool.createQueryMemory().createAccount().reserve(60 * MEBIBYTE);
     CompletableFuture<MemoryGrant> grant = new TestAttempt(MemoryPriority.LONG, 0).requestGrant(50);
