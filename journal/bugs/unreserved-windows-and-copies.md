@@ -14,5 +14,5 @@
   | The binder's copy of a key or name | 500 references to 1 MB | Charges the planning budget | `bound_text_constants_exhaust_coordinator_heap.py` |
 
 - **Failed attempt.** The first fix reserved four ZSTD windows, which is 9 MB for a column with DuckDB's defaults. Its decoder retained 2.5 to 4 MB at that level.
-- **Cost.** A scan of pages above 4 MB reserves up to 9 MB for each ZSTD column and 17 MB for each Brotli column, so fewer fit in a pool. A worker of 256 MB read 32 columns with DuckDB's default ZSTD pages of 12 MB at once. It now reads 24, and refuses 32 with 53200 after 46 s of waits and retries. A ZSTD page is measured by its first frame, and the decoder of a page up to 4 MB, which lives for one call, is not reserved. A worker's copies of operands are not reserved after the scan has started; the heap guard covers them.
+- **Cost.** A scan of pages above 4 MB reserves up to 9 MB for each ZSTD column and 17 MB for each Brotli column, so fewer fit in a pool. A worker of 256 MB read 32 columns with DuckDB's default ZSTD pages of 12 MB at once. It now reads 24, and refuses 32 with 53200. The decoder of a page up to 4 MB, which lives for one call, is not reserved. A worker's copies of operands are not reserved after the scan has started; the heap guard covers them.
 - **Test.** The scripts above, each of which failed before the fix, and `ValueInternerTest`.

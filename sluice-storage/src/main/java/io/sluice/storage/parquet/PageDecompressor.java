@@ -56,7 +56,7 @@ final class PageDecompressor {
     if (isStreamed(codec, pageBytes, source)
         && (codec == CompressionCodec.GZIP
             || (codec == CompressionCodec.ZSTD && hasZstdChecksum(source)))) {
-      try (InputStream stream = openStream(codec, rereader.get(), compressedBytes)) {
+      try (InputStream stream = openStream(codec, rereader.get(), compressedBytes, pageBytes)) {
         // Gzip computes its checksum from this buffer, and the default one is shared by all
         // threads.
         byte[] buffer = new byte[IOUtils.DEFAULT_BUFFER_SIZE];
@@ -99,11 +99,11 @@ final class PageDecompressor {
         streamBudget.reserveAtLeast(StreamWindows.measureBrotliDecoder(source, pageBytes));
       }
       target.resetToStream(
-          openStream(codec, source, compressedBytes), pageBytes, STREAM_WINDOW_BYTES);
+          openStream(codec, source, compressedBytes, pageBytes), pageBytes, STREAM_WINDOW_BYTES);
     } else if (codec == CompressionCodec.UNCOMPRESSED) {
       source.moveBytes(compressedBytes, target);
     } else if (codec == CompressionCodec.GZIP || codec == CompressionCodec.BROTLI) {
-      try (InputStream stream = openStream(codec, source, compressedBytes)) {
+      try (InputStream stream = openStream(codec, source, compressedBytes, pageBytes)) {
         // Reading past the end makes gzip verify its own checksum.
         if (stream.readNBytes(target.resetToLength(pageBytes), 0, pageBytes) < pageBytes
             || stream.read() >= 0) {
@@ -152,7 +152,8 @@ final class PageDecompressor {
     return (source.getBuffer()[offset] & 0x04) != 0;
   }
 
-  private InputStream openStream(CompressionCodec codec, ByteInput source, int compressedBytes)
+  private InputStream openStream(
+      CompressionCodec codec, ByteInput source, int compressedBytes, int pageBytes)
       throws IOException {
     InputStream compressed =
         BoundedInputStream.builder().setInputStream(source).setMaxCount(compressedBytes).get();
@@ -160,10 +161,8 @@ final class PageDecompressor {
       case GZIP -> new GZIPInputStream(compressed, 8192);
       case BROTLI -> new BrotliInputStream(compressed);
       case LZ4_RAW -> new BlockLZ4CompressorInputStream(compressed);
-      case ZSTD -> {
-        streamBudget.reserveAtLeast(StreamWindows.measureZstdDecoder(source));
-        yield new ZstdInputStream(compressed);
-      }
+      case ZSTD ->
+          new ZstdInputStream(new ZstdFrameInput(source, compressedBytes, pageBytes, streamBudget));
       case UNCOMPRESSED -> compressed;
       case SNAPPY, LZ4, LZO ->
           throw QueryException.createUnsupported("Parquet compression " + codec);

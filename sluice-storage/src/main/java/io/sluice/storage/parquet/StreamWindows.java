@@ -33,12 +33,15 @@ final class StreamWindows {
 
   /**
    * The decoder doubles its buffer until that holds the window and one block. Full blocks end just
-   * below twice the window, so the bound is not rounded up to another heap region.
+   * below twice the window, so the bound is not rounded up to another heap region. Beyond {@link
+   * #MAX_ZSTD_BUFFER_BYTES}, it copies the buffer for each block.
    */
-  static long measureZstdDecoder(ByteInput source) {
-    long windowBytes = Math.min(readZstdWindowBytes(source), MAX_ZSTD_BUFFER_BYTES);
-    long bufferBytes = Math.min(2 * (windowBytes + ZSTD_BLOCK_BYTES), MAX_ZSTD_BUFFER_BYTES);
-    return ZSTD_STATE_BYTES + bufferBytes;
+  static long measureZstdDecoder(ByteInput source, int pageBytes) {
+    long requiredBytes = Math.min(readZstdWindowBytes(source), pageBytes) + ZSTD_BLOCK_BYTES;
+    return ZSTD_STATE_BYTES
+        + (requiredBytes > MAX_ZSTD_BUFFER_BYTES
+            ? 2 * HeapRegions.measureArray(requiredBytes)
+            : Math.min(2 * requiredBytes, MAX_ZSTD_BUFFER_BYTES));
   }
 
   /**
