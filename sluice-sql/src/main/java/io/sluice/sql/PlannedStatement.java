@@ -12,12 +12,14 @@ import org.jspecify.annotations.Nullable;
  * A statement that is ready to run.
  *
  * @param plan the same instance for all executions that share a cached plan
+ * @param planBytes the estimated memory of {@code plan}
  * @param parameters the values of the plan's parameters in this execution
  * @param signal what the coordinator sends instead of returning the rows of the plan
  * @param skippableSubqueryCount see {@link PlanRequest#requiredSubqueries}
  */
 public record PlannedStatement<P>(
     P plan,
+    long planBytes,
     List<Value> parameters,
     @Nullable ExplainOptions explain,
     @Nullable BackendSignal signal,

@@ -288,6 +288,7 @@ public final class StatementPlanner<P> {
         createInputs(shape, request).evaluateParameters(plan.parameterSources());
     return new PlannedStatement<>(
         plan.plan(),
+        plan.planBytes(),
         parameters,
         plan.explain(),
         plan.signal() == null ? null : plan.signal().evaluateSignal(parameters),

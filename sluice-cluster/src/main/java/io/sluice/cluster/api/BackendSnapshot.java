@@ -19,4 +19,17 @@ public record BackendSnapshot(
     Instant startTime,
     String state,
     String sql,
-    @Nullable Instant queryStartTime) {}
+    @Nullable Instant queryStartTime) {
+  public BackendSnapshot withSql(String newSql) {
+    return new BackendSnapshot(
+        processId,
+        user,
+        applicationName,
+        clientAddress,
+        clientPort,
+        startTime,
+        state,
+        newSql,
+        queryStartTime);
+  }
+}

@@ -3,6 +3,7 @@ package io.sluice.cluster.api;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,6 +68,32 @@ public record QuerySnapshot(
         sqlstate,
         errorMessage,
         List.of(),
+        stages);
+  }
+
+  /** Returns this query with {@code mapper} applied to its statement and its error. */
+  public QuerySnapshot mapTexts(UnaryOperator<String> mapper) {
+    return new QuerySnapshot(
+        queryId,
+        coordinatorId,
+        startTime,
+        endTime,
+        user,
+        tenant,
+        state,
+        mapper.apply(sql),
+        attemptCount,
+        stageCount,
+        instanceCount,
+        queuedMillis,
+        cpuMillis,
+        elapsedMillis,
+        scannedRowCount,
+        estimatedRowCount,
+        memoryBytes,
+        sqlstate,
+        errorMessage == null ? null : mapper.apply(errorMessage),
+        workerIds,
         stages);
   }
 

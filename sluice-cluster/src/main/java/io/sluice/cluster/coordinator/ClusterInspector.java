@@ -44,6 +44,9 @@ final class ClusterInspector {
   private static final Duration SUSPECTED_NODE_TIMEOUT = Duration.ofMillis(300);
   private static final int MAX_FRAGMENT_COUNT = 2_000;
 
+  /** The reports of all coordinators may together take this fraction of the smallest pool. */
+  private static final int REPORT_POOL_DIVISOR = 8;
+
   /** The inspections that wait for each other. A filtered one never waits for a whole table. */
   private record Requester(AccessScope scope, boolean isLocal, boolean isFiltered) {}
 
@@ -155,7 +158,17 @@ final class ClusterInspector {
                 inspection.includesTenants() ? listTenants(requester) : List.of(),
                 inspection.includesBackends()
                     ? context.backends().listBackends(requester)
-                    : List.of()));
+                    : List.of()))
+        .thenApply(report -> ReportLimiter.shortenTexts(report, computeMaxReportBytes()));
+  }
+
+  private long computeMaxReportBytes() {
+    List<Member> peers = context.membership().getView().listPeerCoordinators();
+    long minPoolBytes =
+        peers.stream()
+            .mapToLong(peer -> peer.getDescription().poolBytes())
+            .reduce(context.runtime().pool().getCapacityBytes(), Math::min);
+    return minPoolBytes / REPORT_POOL_DIVISOR / (peers.size() + 1);
   }
 
   private List<TenantSnapshot> listTenants(AccessScope requester) {

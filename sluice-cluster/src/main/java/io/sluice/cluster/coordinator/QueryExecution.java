@@ -478,6 +478,7 @@ final class QueryExecution implements QueryHandle {
 
   private void runQuery(PreparedQuery query, PlannedStatement<CachedQuery> statement) {
 
+    context.queries().retainPlan(record, query, statement.planBytes());
     context.queries().retainSplits(this, query, context.catalog().peekSnapshot());
     splits = query.pruned().splits();
     subqueryRetry.recordPlan(statement.skippableSubqueryCount());
@@ -592,6 +593,8 @@ final class QueryExecution implements QueryHandle {
     admissionWait.endWait(false);
     if (tenantSlot != null) {
       context.tenantSlots().releaseSlot(tenantSlot);
+      // Its action refers to the plan, and a portal can keep an ended query.
+      tenantSlot = null;
     }
     if (request.session().statement().pinsSnapshot()
         || context.runtime().clock().getNanos() - startNanos > LATE_READ_TIME.toNanos()) {

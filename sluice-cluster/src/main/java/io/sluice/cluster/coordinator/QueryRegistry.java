@@ -44,10 +44,12 @@ final class QueryRegistry {
   private final QueryHistory history;
   private final TenantRegistry tenants;
   private final RetainedManifests manifests;
+  private final RetainedPlans plans;
   private volatile boolean isDraining;
 
   QueryRegistry(MemoryPool pool, long budgetBytes, Clock clock) {
     this.manifests = new RetainedManifests(pool);
+    this.plans = new RetainedPlans(pool, budgetBytes);
     this.history =
         new QueryHistory(
             Math.clamp(pool.getCapacityBytes() / POOL_BYTES_PER_RETAINED_QUERY, 256, 2048));
@@ -99,6 +101,11 @@ final class QueryRegistry {
         execution.getRecord().getSequenceId(), execution, query.pruned().splits(), latest);
   }
 
+  /** Charges each new plan of a registered query, or throws a retryable error. */
+  void retainPlan(QueryRecord record, PreparedQuery query, long planBytes) {
+    plans.retainPlan(record.getSequenceId(), query.tenant(), query.pruned().statement(), planBytes);
+  }
+
   void finishQuery(QueryRecord record, @Nullable QueryException error) {
     long bytes = record.chargedBytes;
     memory.tryCoverBytes(Math.min(budgetBytes, chargedBytes.addAndGet(-bytes)));
@@ -112,6 +119,7 @@ final class QueryRegistry {
     }
     history.addRecord(record, record.recordEnd(error), error);
     manifests.releaseSplits(record.getSequenceId());
+    plans.releasePlan(record.getSequenceId());
     executions.remove(record.getSequenceId());
   }
 

@@ -53,8 +53,12 @@ public final class PlanSize {
       case byte[] bytes -> addBytes((long) BYTES_PER_CONSTANT_BYTE * bytes.length);
       // A name or a path is shared in the heap, but each of its uses is encoded.
       case String text -> addBytes((long) BYTES_PER_CONSTANT_BYTE * text.length());
-      // Types are shared, so only their encoding repeats.
-      case DataType _ -> addBytes(RECORD_BYTES / 4);
+      // Scalar types are shared, so only their encoding repeats. An array encodes every level.
+      case DataType type when type.element() == null -> addBytes(RECORD_BYTES / 4);
+      case DataType type -> {
+        addBytes(RECORD_BYTES);
+        addObject(type.element());
+      }
       case Record node -> addRecord(node);
       case null, default -> {}
     }
