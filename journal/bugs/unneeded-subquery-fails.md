@@ -31,7 +31,7 @@ gave the first error instead of the result, and are fixed.
 | A row that a join removes, below a further condition | Exact outer values [made joins quadratic](exact-domain-blocks-join-condition.md). In a retry they would turn a valid error into such a join. |
 | The select list of a `LEFT JOIN LATERAL` with a condition | See above. |
 | Outer join | A guard [gave wrong answers](left-join-redraws-volatile-input.md) and [cross products](left-join-alternative-is-quadratic.md). |
-| A join key of a correlated subquery | A guard would pair its relation with all outer values. |
+| A join key that a correlated subquery computes from its own table | A guard would pair that table with all outer values. A key of [only outer values](guards-miss-lengths-and-outer-keys.md) is guarded. |
 
 Guards in the first plan [drew a volatile subquery again for each row](guarded-subquery-is-redrawn.md), and would [store all pairs](compared-select-list-overtakes-filter.md) of a lateral join.
 

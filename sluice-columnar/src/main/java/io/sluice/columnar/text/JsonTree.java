@@ -17,7 +17,9 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.TokenStreamFactory;
+import tools.jackson.core.exc.StreamConstraintsException;
 import tools.jackson.core.json.JsonFactory;
 
 /**
@@ -30,8 +32,25 @@ public final class JsonTree {
   public static final Object NULL = JsonToken.VALUE_NULL;
 
   private static final int MAX_NUMBER_SCALE = 1_000;
+
+  /** A factory retains thousands of the keys that it has read, outside any memory reservation. */
+  private static final int MAX_RETAINED_KEY_LENGTH = 256;
+
   private static final JsonFactory FACTORY =
-      JsonFactory.builder().disable(TokenStreamFactory.Feature.CHARSET_DETECTION).build();
+      JsonFactory.builder()
+          .disable(TokenStreamFactory.Feature.CHARSET_DETECTION)
+          .streamReadConstraints(
+              StreamReadConstraints.builder().maxNameLength(MAX_RETAINED_KEY_LENGTH).build())
+          .build();
+
+  /** Is slower, but retains no keys. */
+  private static final JsonFactory LONG_KEY_FACTORY =
+      FACTORY
+          .rebuild()
+          .disable(TokenStreamFactory.Feature.CANONICALIZE_PROPERTY_NAMES)
+          .streamReadConstraints(
+              StreamReadConstraints.builder().maxNameLength(Integer.MAX_VALUE).build())
+          .build();
 
   /** Shorter keys come first, and keys of one length are in byte order. */
   private static final Comparator<String> BYTE_KEY_ORDER =
@@ -155,8 +174,21 @@ public final class JsonTree {
 
   private static <T> T parseDocument(
       byte[] data, int offset, int length, Function<JsonParser, T> reader) {
-    try (JsonParser parser =
-        FACTORY.createParser(ObjectReadContext.empty(), data, offset, length)) {
+    try {
+      try {
+        return readDocument(
+            FACTORY.createParser(ObjectReadContext.empty(), data, offset, length), reader);
+      } catch (StreamConstraintsException _) {
+        return readDocument(
+            LONG_KEY_FACTORY.createParser(ObjectReadContext.empty(), data, offset, length), reader);
+      }
+    } catch (JacksonException exception) {
+      throw createSyntaxError(exception.getOriginalMessage());
+    }
+  }
+
+  private static <T> T readDocument(JsonParser parser, Function<JsonParser, T> reader) {
+    try (parser) {
       if (parser.nextToken() == null) {
         throw createSyntaxError("the input is empty");
       }
@@ -165,8 +197,6 @@ public final class JsonTree {
         throw createSyntaxError("expected the end of the input");
       }
       return node;
-    } catch (JacksonException exception) {
-      throw createSyntaxError(exception.getOriginalMessage());
     }
   }
 

@@ -276,10 +276,17 @@ public final class AggregateCatalog {
             ? createSignature(type, type, type)
             : null;
       }
-      case JSON_OBJECT_AGG -> createSignature(DataType.JSON, TEXT, replaceUnknown(second, TEXT));
-      case JSONB_OBJECT_AGG -> createSignature(DataType.JSONB, TEXT, replaceUnknown(second, TEXT));
+      case JSON_OBJECT_AGG ->
+          createSignature(DataType.JSON, findKeyType(first), replaceUnknown(second, TEXT));
+      case JSONB_OBJECT_AGG ->
+          createSignature(DataType.JSONB, findKeyType(first), replaceUnknown(second, TEXT));
       default -> null;
     };
+  }
+
+  /** A {@code numeric} key of an object keeps its type, since equal ones can have other texts. */
+  private static DataType findKeyType(DataType key) {
+    return key.kind() == TypeKind.NUMERIC ? key : TEXT;
   }
 
   private static @Nullable AggregateSignature resolveOrderedSet(

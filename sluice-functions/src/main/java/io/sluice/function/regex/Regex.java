@@ -1,6 +1,8 @@
 package io.sluice.function.regex;
 
 import io.sluice.columnar.text.Utf8;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -53,23 +55,31 @@ public final class Regex {
   public static String convertSimilarPattern(String pattern, int escapeCharacter) {
     StringBuilder regex = new StringBuilder("^(?:");
     boolean escaped = false;
-    boolean inClass = false;
+    int separatorCount = 0;
+    int bracketDepth = 0;
     int classStart = 0;
     for (int character : pattern.codePoints().toArray()) {
       String text = Character.toString(character);
-      if (escaped || character == escapeCharacter) {
-        regex.append(!escaped ? "" : character == '"' && !inClass ? ")(?:" : "\\" + text);
+      if (escaped && character == '"' && bracketDepth == 0) {
+        if (++separatorCount > 2) {
+          throw new QueryException(
+              SqlState.INVALID_ESCAPE_SEQUENCE,
+              "a SIMILAR pattern has more than two escape-double-quote separators");
+        }
+        // The first part matches as little as possible, and the second, which is group 1, as much.
+        regex.append(separatorCount == 1 ? "){1,1}?(" : "){1,1}(?:");
+        escaped = false;
+      } else if (escaped || character == escapeCharacter) {
+        regex.append(escaped ? "\\" + text : "");
         escaped = !escaped;
-      } else if (inClass || character == '[') {
-        regex.append(character == '\\' ? "\\\\" : text);
-        classStart = inClass ? classStart : regex.length();
+      } else if (bracketDepth > 0 || character == '[') {
         // A bracket that is the first member does not end the class.
-        int firstMember =
-            classStart + (classStart < regex.length() && regex.charAt(classStart) == '^' ? 1 : 0);
-        inClass =
-            character != ']'
-                || regex.length() == firstMember + 1
-                || regex.charAt(regex.length() - 2) == ':';
+        boolean isFirstMember =
+            regex.length() == classStart
+                || (regex.length() == classStart + 1 && regex.charAt(classStart) == '^');
+        regex.append(character == '\\' ? "\\\\" : text);
+        classStart = bracketDepth == 0 ? regex.length() : classStart;
+        bracketDepth += character == '[' ? 1 : character == ']' && !isFirstMember ? -1 : 0;
       } else {
         regex.append(
             switch (character) {

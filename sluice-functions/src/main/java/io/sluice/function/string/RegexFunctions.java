@@ -38,7 +38,11 @@ public final class RegexFunctions {
     registry.addRowFunction(
         "regexp_like(text, text, text?) bool",
         row -> row.returnBoolean(matchText(row, getRegex(row, 2))));
-    registry.addRowFunction("substring(text, text) text", RegexFunctions::findSubstring);
+    registry.addRowFunction(
+        "substring(text, text) text", row -> findSubstring(row, getRegex(row, 2)));
+    registry.addRowFunction(
+        "substring(text, text, text) text",
+        row -> findSubstring(row, row.getPrepared(1, 2, Regex.class, similarCompiler)));
     registry.addRowFunction(
         "regexp_substr(text, text, int4?, int4?, text?, int4?) text",
         RegexFunctions::findOccurrenceText);
@@ -101,8 +105,7 @@ public final class RegexFunctions {
     return regex.findFirst(row.getData(0), row.getStart(0), row.getEnd(0));
   }
 
-  private static void findSubstring(Row row) {
-    Regex regex = getRegex(row, 2);
+  private static void findSubstring(Row row, Regex regex) {
     if (findFirstMatch(row, regex)) {
       appendGroup(row, regex, Math.min(regex.getGroupCount(), 1), (BytesVector) row.getResult());
     } else {

@@ -4,6 +4,7 @@ import java.lang.reflect.RecordComponent;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -12,34 +13,43 @@ public final class SyntaxEquality {
   private SyntaxEquality() {}
 
   public static boolean isEquivalent(@Nullable Object left, @Nullable Object right) {
+    return left instanceof ExpressionNode.Literal literal
+        ? right instanceof ExpressionNode.Literal other
+            && literal.numeric() == other.numeric()
+            && literal.text().equals(other.text())
+        : compareChildren(left, right, SyntaxEquality::isEquivalent);
+  }
+
+  /** Returns whether two nodes have the same class, and their children satisfy {@code test}. */
+  public static boolean compareChildren(
+      @Nullable Object left,
+      @Nullable Object right,
+      BiPredicate<@Nullable Object, @Nullable Object> test) {
     return switch (left) {
-      case ExpressionNode.Literal literal ->
-          right instanceof ExpressionNode.Literal other
-              && literal.numeric() == other.numeric()
-              && literal.text().equals(other.text());
       case Record node ->
           right != null
               && node.getClass() == right.getClass()
-              && hasEquivalentComponents(node, right);
+              && compareComponents(node, right, test);
       case List<?> list ->
           right instanceof List<?> other
               && list.size() == other.size()
               && IntStream.range(0, list.size())
-                  .allMatch(index -> isEquivalent(list.get(index), other.get(index)));
+                  .allMatch(index -> test.test(list.get(index), other.get(index)));
       case Map<?, ?> map ->
           right instanceof Map<?, ?> other
               && map.size() == other.size()
               && map.entrySet().stream()
-                  .allMatch(entry -> isEquivalent(entry.getValue(), other.get(entry.getKey())));
+                  .allMatch(entry -> test.test(entry.getValue(), other.get(entry.getKey())));
       case null, default -> Objects.equals(left, right);
     };
   }
 
-  private static boolean hasEquivalentComponents(Record left, Object right) {
+  private static boolean compareComponents(
+      Record left, Object right, BiPredicate<@Nullable Object, @Nullable Object> test) {
     try {
       for (RecordComponent component : left.getClass().getRecordComponents()) {
         if (!component.getName().equals("position")
-            && !isEquivalent(
+            && !test.test(
                 component.getAccessor().invoke(left), component.getAccessor().invoke(right))) {
           return false;
         }

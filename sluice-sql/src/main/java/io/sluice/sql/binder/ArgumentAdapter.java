@@ -108,13 +108,6 @@ final class ArgumentAdapter {
     if (name.equals("collation.key") && arguments.getFirst().type().element() != null) {
       throw QueryException.createUnsupported("an ICU collation of an array");
     }
-    if (name.equals("substring")
-        && arguments.size() == 3
-        && arguments.getFirst().type().kind() != TypeKind.BYTEA
-        && arguments.stream().skip(1).allMatch(TypeResolver::isUntyped)) {
-      throw QueryException.createUnsupported(
-          "substring with two untyped arguments, which PostgreSQL takes as a pattern and its escape character rather than as integers,");
-    }
     List<Expression> adapted =
         new ArrayList<>(
             COMPARISONS.contains(name) ? types.getDisplayForms().parseNames(arguments) : arguments);

@@ -262,21 +262,31 @@ final class CastBinder {
       return new Constant(
           ArrayCodec.encodeArray(elementType, List.of()), DataType.createArray(elementType));
     }
-    List<Expression> elements = new ArrayList<>();
+    // A literal has no type of its own, and so is bound after the elements that decide its type.
+    List<@Nullable Expression> typedElements = new ArrayList<>();
     boolean hasSubarray = false;
     for (ExpressionNode element : array.elements()) {
-      // A literal has no type of its own, and so follows the preceding elements.
-      boolean isArray =
-          element instanceof ArrayConstructor
-              || (hasSubarray
-                  && (element instanceof ExpressionNode.Literal
-                      || element instanceof ExpressionNode.NullLiteral));
-      TypeName elementName = new TypeName(name.name(), name.modifiers(), isArray, name.position());
-      Cast cast = new Cast(element, elementName, element.position());
-      elements.add(binder.bindWith(cast, () -> bindCast(cast, true)));
-      hasSubarray |= elements.getLast().type().kind() == TypeKind.ARRAY;
+      Expression value =
+          element instanceof ExpressionNode.Literal || element instanceof ExpressionNode.NullLiteral
+              ? null
+              : bindElement(element, name, element instanceof ArrayConstructor);
+      typedElements.add(value);
+      hasSubarray |= value != null && value.type().kind() == TypeKind.ARRAY;
+    }
+    List<Expression> elements = new ArrayList<>();
+    for (int index = 0; index < typedElements.size(); index++) {
+      Expression value = typedElements.get(index);
+      elements.add(
+          value != null ? value : bindElement(array.elements().get(index), name, hasSubarray));
     }
     return binder.createArray(elements);
+  }
+
+  private Expression bindElement(ExpressionNode element, TypeName arrayName, boolean isArray) {
+    TypeName name =
+        new TypeName(arrayName.name(), arrayName.modifiers(), isArray, arrayName.position());
+    Cast cast = new Cast(element, name, element.position());
+    return binder.bindWith(cast, () -> bindCast(cast, true));
   }
 
   private static DataType resolveType(TypeName name, PostgresType baseType, DataType source) {

@@ -14,6 +14,7 @@ import io.sluice.sql.ast.ExpressionNode.ColumnName;
 import io.sluice.sql.ast.ExpressionNode.FieldAccess;
 import io.sluice.sql.ast.ExpressionNode.FunctionCall;
 import io.sluice.sql.ast.ExpressionNode.Star;
+import io.sluice.sql.parser.NestingLimit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -186,6 +187,7 @@ final class ColumnResolver {
   /** A path is {@code [[schema.]table.]column[.field]...}; the longest qualifier wins. */
   private Expression resolvePath(ColumnName name, boolean asText) {
     List<String> parts = name.parts();
+    NestingLimit.EXPRESSIONS.checkDepth(parts.size(), name.position());
     for (int columnIndex = Math.min(parts.size() - 1, 2); columnIndex >= 0; columnIndex--) {
       String tableName = columnIndex == 0 ? null : parts.get(columnIndex - 1);
       if (columnIndex == 2 && !binder.getContext().getCatalog().hasSchema(parts.getFirst())) {

@@ -27,7 +27,9 @@ import io.sluice.sql.ast.ExpressionNode.Star;
 import io.sluice.sql.ast.ExpressionNode.Subscript;
 import io.sluice.sql.ast.TypeName;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -359,8 +361,17 @@ final class FunctionBinder {
 
   private static List<ExpressionNode> orderIntervalArguments(FunctionCall call) {
     List<ExpressionNode> arguments = new ArrayList<>();
+    Set<Integer> assignedIndexes = new HashSet<>();
+    boolean hasNamedArgument = false;
     for (ExpressionNode argument : call.arguments()) {
       if (!(argument instanceof NamedArgument(String name, ExpressionNode value, int position))) {
+        if (hasNamedArgument) {
+          throw createError(
+              SqlState.SYNTAX_ERROR,
+              argument.position(),
+              "a positional argument cannot follow a named argument");
+        }
+        assignedIndexes.add(arguments.size());
         arguments.add(argument);
         continue;
       }
@@ -372,6 +383,11 @@ final class FunctionBinder {
             "function make_interval has no argument \"%s\"",
             name);
       }
+      if (!assignedIndexes.add(index)) {
+        throw createError(
+            SqlState.SYNTAX_ERROR, position, "argument \"%s\" is given more than once", name);
+      }
+      hasNamedArgument = true;
       while (arguments.size() <= index) {
         arguments.add(new Literal("0", true, Literal.SYNTHETIC, position));
       }

@@ -45,7 +45,11 @@ final class GroupingKeyMatcher {
       ExpressionNode node, ExpressionNode definition, ExpressionNode item, Expression key) {
     explicitUses.add(key);
     Expression first = findKey(key);
-    nodesByKey.putIfAbsent(first, item);
+    if (nodesByKey.putIfAbsent(first, item) instanceof ExpressionNode firstItem
+        && !KeySyntax.haveSameConstructs(firstItem, item)) {
+      throw BindErrors.createUnsupported(
+          "writing one key of grouping sets with different constructs", node.position());
+    }
     ExpressionNode firstNode = definitionsByKey.putIfAbsent(first, definition);
     if (firstNode != null
         && isRelabeling(firstNode) != isRelabeling(definition)
@@ -75,8 +79,7 @@ final class GroupingKeyMatcher {
     if (nodesByKey.isEmpty() || !(expression instanceof Call call)) {
       return;
     }
-    // The parser turns NOT IN and the like into a negation at the position of its operand.
-    if (node instanceof ExpressionNode.Not not && not.position() == not.operand().position()) {
+    if (KeySyntax.isInfixNegation(node)) {
       explicitUses.remove(call.getArgument(0));
     }
     if (hasSameSyntax(nodesByKey.get(findKey(call)), node)) {
@@ -122,7 +125,9 @@ final class GroupingKeyMatcher {
   private static boolean hasSameSyntax(@Nullable ExpressionNode key, ExpressionNode node) {
     // A name may stand for the merged column of USING.
     return key instanceof ExpressionNode.ColumnName
-        || (key != null && key.getClass() == node.getClass());
+        || (key != null
+            && key instanceof ExpressionNode.Cast == node instanceof ExpressionNode.Cast
+            && KeySyntax.haveSameConstructs(key, node));
   }
 
   private boolean areEquivalent(Expression first, Expression second) {

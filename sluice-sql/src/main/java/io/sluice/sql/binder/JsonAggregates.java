@@ -61,7 +61,9 @@ final class JsonAggregates {
       return List.of();
     }
     List<Expression> keys = new ArrayList<>();
-    if (buildsObject(call) && !TypeResolver.isUntyped(arguments.getFirst())) {
+    if (buildsObject(call)
+        && !TypeResolver.isUntyped(arguments.getFirst())
+        && arguments.getFirst().type().kind() != TypeKind.NUMERIC) {
       if (Expressions.isVolatile(arguments.getFirst())) {
         throw QueryException.createUnsupported("DISTINCT of a volatile key in " + call.name());
       }

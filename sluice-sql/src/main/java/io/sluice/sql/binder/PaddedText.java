@@ -2,6 +2,7 @@ package io.sluice.sql.binder;
 
 import io.sluice.columnar.ArrayCodec;
 import io.sluice.columnar.DataType;
+import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.text.TextParser;
 import io.sluice.function.ResolvedFunction;
@@ -68,6 +69,30 @@ final class PaddedText {
   Expression convertBranch(Expression branch) {
     return types.convertType(
         types.resolveCall(TypeModifiers.REQUIRE_UNPADDED, restorePadding(branch)), UNBOUNDED);
+  }
+
+  /**
+   * Converts the operand and the constant items of IN, if some are {@code character(n)}. As in
+   * PostgreSQL, the first typed value decides whether trailing spaces count, unless one is a name.
+   */
+  List<Expression> unifyInList(List<Expression> values) {
+    List<Expression> typed =
+        values.stream().filter(value -> !TypeResolver.isUntyped(value)).toList();
+    if (typed.stream().noneMatch(value -> value.type().isBlankPadded())
+        || typed.stream().anyMatch(value -> value.type().kind() != TypeKind.TEXT)) {
+      return values;
+    }
+    boolean ignoresSpaces =
+        typed.getFirst().type().isBlankPadded()
+            && typed.stream().noneMatch(types.getNameValues()::isName);
+    return values.stream()
+        .map(value ->
+            types.convertType(
+                ignoresSpaces && value.type().equals(DataType.TEXT)
+                    ? types.resolveCall("rtrim", value)
+                    : value,
+                ignoresSpaces ? UNBOUNDED : DataType.TEXT))
+        .toList();
   }
 
   /** Converts the elements of the text array {@code array} to {@link #UNBOUNDED}. */

@@ -150,13 +150,19 @@ final class PredicateBinder {
         items.stream().collect(Collectors.partitioningBy(this::readsOwnColumns));
     List<Expression> variables = Objects.requireNonNull(parts.get(true));
     List<Expression> constants = Objects.requireNonNull(parts.get(false));
-    if (variables.isEmpty()
-        || items.stream().allMatch(item -> item.type().equals(operand.type()))) {
+    if (items.stream().allMatch(item -> item.type().equals(operand.type()))) {
       return combineComparisons(operand, FunctionNames.EQUAL, false, items);
     }
     List<Expression> tests = new ArrayList<>();
     if (!constants.isEmpty()) {
-      tests.add(combineComparisons(operand, FunctionNames.EQUAL, false, constants));
+      List<Expression> values = Stream.concat(Stream.of(operand), constants.stream()).toList();
+      values = constants.size() > 1 ? types.getPaddedText().unifyInList(values) : values;
+      tests.add(
+          combineComparisons(
+              values.getFirst(), FunctionNames.EQUAL, false, values.subList(1, values.size())));
+    }
+    if (variables.isEmpty()) {
+      return tests.getFirst();
     }
     tests.addAll(
         compareFields(

@@ -246,7 +246,18 @@ final class SelectBinder {
     nodes.sort(
         Comparator.comparingInt(
             node -> selectList.findKeyItem(node, Objects.requireNonNull(keys.get(node)))));
-    nodes.forEach(node -> keys.computeIfPresent(node, selectList::separateKey));
+    // However they are spelled, equal expressions all denote the first item that one of them does.
+    Map<Expression, ExpressionNode> firstExpressions = new HashMap<>();
+    for (ExpressionNode node : nodes) {
+      Expression key = Objects.requireNonNull(keys.get(node));
+      boolean isWrittenItem =
+          !(node instanceof ExpressionNode.Literal || node instanceof ExpressionNode.ColumnName)
+              && selectList.findKeyItem(node, key) >= 0;
+      keys.put(
+          node,
+          selectList.separateKey(
+              isWrittenItem ? firstExpressions.computeIfAbsent(key, _ -> node) : node, key));
+    }
     firstNodes.forEach(
         (key, node) -> block.grouping().defineMaskKey(key, Objects.requireNonNull(keys.get(node))));
   }

@@ -104,7 +104,10 @@ final class SubqueryBinder {
     Relation relation =
         new QueryBinder(block.environment().withOuterScope(outerScope)).bindQuery(query);
     return binder.hasGuard()
-        ? new Relation(guard.guardPlan(relation.plan()), relation.columns(), relation.names())
+        ? new Relation(
+            guard.guardPlan(relation.plan(), outerScope.getCapturedColumns()),
+            relation.columns(),
+            relation.names())
         : relation;
   }
 

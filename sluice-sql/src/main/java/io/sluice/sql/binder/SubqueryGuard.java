@@ -11,8 +11,10 @@ import io.sluice.sql.optimizer.PartialCalls;
 import io.sluice.sql.optimizer.PlanRewriter;
 import io.sluice.sql.optimizer.Plans;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +28,7 @@ final class SubqueryGuard {
   private final BindContext context;
   private final Supplier<Expression> flagFactory;
   private @Nullable Expression flag;
+  private Set<Expression.ColumnReference> outerColumns = Set.of();
 
   /** {@code flagFactory} returns a column of the outer query, or a row-independent expression. */
   SubqueryGuard(BindContext context, Supplier<Expression> flagFactory) {
@@ -38,7 +41,8 @@ final class SubqueryGuard {
     return flag == null ? Expressions.TRUE : flag;
   }
 
-  LogicalPlan guardPlan(LogicalPlan plan) {
+  LogicalPlan guardPlan(LogicalPlan plan, Collection<Expression.ColumnReference> capturedColumns) {
+    outerColumns = Set.copyOf(capturedColumns);
     return guardPlan(plan, !Plans.isCorrelated(plan));
   }
 
@@ -128,7 +132,10 @@ final class SubqueryGuard {
         return mapArguments(call, key -> guardKey(key, inputs));
       }
       if (isEquality) {
-        return call;
+        // With the flag, a key of only outer values still is one.
+        return mapArguments(
+            call,
+            key -> Plans.readsOnly(key, outerColumns) ? guardExpression(key, node, null) : key);
       }
       if (mayBeIndexed) {
         // The index of a range join tolerates the errors of rows that an earlier conjunct rejects.

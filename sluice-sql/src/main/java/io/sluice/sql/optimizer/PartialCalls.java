@@ -28,6 +28,13 @@ public final class PartialCalls {
           "log",
           "log10",
           "power",
+          "pow",
+          "factorial",
+          "get_byte",
+          "trim_array",
+          "parse_ident",
+          "jsonb_set",
+          "#-",
           "^",
           "asin",
           "acos",
@@ -107,13 +114,18 @@ public final class PartialCalls {
       case FunctionNames.CAST ->
           parsesValue(first.getScalarType().kind(), call.type().getScalarType().kind());
       case "to_timestamp" -> first.kind() == TypeKind.TEXT;
+      case "-" -> first.kind() == TypeKind.JSONB;
+      // A length must not be negative, and a pattern must be valid.
+      case "substring", "substr" ->
+          dependsOnRow(call, 2)
+              || (call.getArgument(1).type().kind() == TypeKind.TEXT && dependsOnRow(call, 1));
+      case "split_part", "overlay" -> dependsOnRow(call, 2);
       case "timezone" -> !Expressions.isRowIndependent(call.getArgument(0));
       default ->
           PARTIAL_FUNCTIONS.contains(name)
               || ((PATTERN_FUNCTIONS.contains(name) || name.startsWith("regexp_"))
                   // With one argument, "~" is the bitwise complement.
-                  && call.arguments().size() > 1
-                  && !Expressions.isRowIndependent(call.getArgument(1)))
+                  && dependsOnRow(call, 1))
               || (name.startsWith("json") && CONTAINER_FUNCTIONS.stream().anyMatch(name::contains))
               || ((EXTRACTION_OPERATORS.contains(name) || name.startsWith("json_extract_path"))
                   && first.kind() == TypeKind.TEXT);
@@ -229,6 +241,11 @@ public final class PartialCalls {
             && !Expressions.isCall(call.getArgument(0), FunctionNames.PREFILTER)
         ? call.getArgument(0)
         : conjunct;
+  }
+
+  private static boolean dependsOnRow(Call call, int argumentIndex) {
+    return argumentIndex < call.arguments().size()
+        && !Expressions.isRowIndependent(call.getArgument(argumentIndex));
   }
 
   /** The arrays that array_agg collects must have equal dimensions. */

@@ -89,7 +89,7 @@ final class ExpressionBuilder extends SqlBaseVisitor<ExpressionNode> {
    * Returns the content of the parentheses that only enclose an expression, or else {@code
    * context}.
    */
-  private static ParserRuleContext skipParentheses(ParserRuleContext context) {
+  static ParserRuleContext skipParentheses(ParserRuleContext context) {
     ParserRuleContext current = context;
     while (true) {
       switch (current) {
@@ -435,11 +435,20 @@ final class ExpressionBuilder extends SqlBaseVisitor<ExpressionNode> {
 
   @Override
   public ExpressionNode visitSubstring(SubstringContext context) {
-    List<ExpressionNode> arguments = new ArrayList<>(visitAll(context.expression()));
-    if (context.FROM() == null) {
-      arguments.add(1, new Literal("1", true, Literal.SYNTHETIC, findPosition(context)));
+    int position = findPosition(context);
+    List<ExpressionNode> arguments = new ArrayList<>(List.of(visit(context.expression(0))));
+    if (context.begin == null) {
+      arguments.add(new Literal("1", true, Literal.SYNTHETIC, position));
+      arguments.add(
+          new Cast(
+              visit(context.length), new TypeName("int4", List.of(), false, position), position));
+    } else {
+      arguments.add(visit(context.begin));
+      if (context.length != null) {
+        arguments.add(visit(context.length));
+      }
     }
-    return new FunctionCall("substring", arguments, findPosition(context));
+    return new FunctionCall("substring", arguments, position);
   }
 
   @Override
@@ -486,13 +495,15 @@ final class ExpressionBuilder extends SqlBaseVisitor<ExpressionNode> {
               SqlState.SYNTAX_ERROR, "cannot use multiple ORDER BY clauses with WITHIN GROUP")
           .withPosition(position);
     }
-    return new FunctionCall(
+    String name =
         context.qualifiedName() == null
             ? context.getStart().getText()
-            : buildSystemName(context.qualifiedName()),
+            : buildSystemName(context.qualifiedName());
+    return new FunctionCall(
+        name,
         context.star != null
             ? List.of(new Star(List.of(), position))
-            : visitAll(context.argument()),
+            : buildArguments(name, context),
         new CallModifiers(
             context.DISTINCT() != null,
             buildSortItems(context.orderBy(0)),
@@ -501,6 +512,22 @@ final class ExpressionBuilder extends SqlBaseVisitor<ExpressionNode> {
             context.nullTreatment().stream().anyMatch(treatment -> treatment.IGNORE() != null),
             window),
         position);
+  }
+
+  /** The second argument of {@code normalize} may be a keyword. */
+  private List<ExpressionNode> buildArguments(String function, FunctionCallContext context) {
+    List<ExpressionNode> arguments = visitAll(context.argument());
+    if (function.equals("normalize")
+        && arguments.size() == 2
+        && arguments.getLast() instanceof ColumnName(List<String> parts, int position)
+        && context.argument(1).getStart().getType() == SqlParser.IDENTIFIER
+        && String.join(".", parts).matches("nfk?[cd]")) {
+      arguments.set(
+          1,
+          new Literal(
+              parts.getFirst().toUpperCase(Locale.ROOT), false, Literal.SYNTHETIC, position));
+    }
+    return arguments;
   }
 
   @Override

@@ -6,10 +6,13 @@ import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.sql.ast.ExpressionNode;
 import io.sluice.sql.budget.PlanningBudget;
+import io.sluice.sql.parser.grammar.SqlParser.ExpressionContext;
 import io.sluice.sql.parser.grammar.SqlParser.GroupingElementContext;
+import io.sluice.sql.parser.grammar.SqlParser.RowConstructorContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.antlr.v4.runtime.ParserRuleContext;
 
 /** Expands a GROUP BY clause to its list of grouping sets. */
 final class GroupingSetBuilder {
@@ -19,6 +22,7 @@ final class GroupingSetBuilder {
   private static final int BYTES_PER_KEY = 48;
 
   private final ExpressionBuilder expressions;
+  private final List<ParserRuleContext> units = new ArrayList<>();
 
   GroupingSetBuilder(ExpressionBuilder expressions) {
     this.expressions = expressions;
@@ -32,12 +36,15 @@ final class GroupingSetBuilder {
     for (GroupingElementContext element : elements) {
       sets = multiplySets(sets, expandElement(element));
     }
+    if (sets.size() > 1) {
+      WrappedKeys.rejectOverlaps(units);
+    }
     return sets;
   }
 
   private List<List<ExpressionNode>> expandElement(GroupingElementContext element) {
     if (element.expression() != null) {
-      return List.of(listFields(expressions.visit(element.expression())));
+      return List.of(buildKeys(element.expression()));
     }
     List<List<ExpressionNode>> sets = new ArrayList<>();
     if (element.SETS() != null) {
@@ -48,16 +55,34 @@ final class GroupingSetBuilder {
       return sets;
     }
     sets.add(List.of());
-    for (ExpressionNode unit : expressions.buildList(element.expressionList())) {
+    for (ExpressionContext unit :
+        element.expressionList() == null
+            ? List.<ExpressionContext>of()
+            : element.expressionList().expression()) {
+      List<ExpressionNode> keys = buildKeys(unit);
       if (element.CUBE() != null) {
-        sets = multiplySets(sets, List.of(listFields(unit), List.of()));
+        sets = multiplySets(sets, List.of(keys, List.of()));
       } else {
-        chargeKeys(sets.getFirst().size() + listFields(unit).size());
-        sets.addFirst(concatenateSets(sets.getFirst(), listFields(unit)));
+        chargeKeys(sets.getFirst().size() + keys.size());
+        sets.addFirst(concatenateSets(sets.getFirst(), keys));
         checkSetCount(sets.size());
       }
     }
     return sets;
+  }
+
+  /** Unlike a list in parentheses, ROW is one value: it has no ordinals, and is no empty set. */
+  private List<ExpressionNode> buildKeys(ExpressionContext unit) {
+    units.add(unit);
+    ExpressionNode node = expressions.visit(unit);
+    if (!(ExpressionBuilder.skipParentheses(unit) instanceof RowConstructorContext)) {
+      return listFields(node);
+    }
+    List<ExpressionNode> keys =
+        listFields(node).stream()
+            .filter(field -> !(field instanceof ExpressionNode.Literal))
+            .toList();
+    return keys.isEmpty() ? List.of(new ExpressionNode.NullLiteral(node.position())) : keys;
   }
 
   private static List<List<ExpressionNode>> multiplySets(

@@ -88,8 +88,9 @@ public final class SqlScanner {
       case '\'' -> finishToken(TokenKind.STRING, findStringEnd(start, false));
       case '"' -> finishToken(TokenKind.QUOTED_IDENTIFIER, findQuotedIdentifierEnd());
       case '$' -> scanDollar();
-      default ->
-          finishToken(TokenKind.PUNCTUATION, start + (first == ':' && second == ':' ? 2 : 1));
+      case ':' ->
+          finishToken(TokenKind.PUNCTUATION, start + (second == ':' || second == '=' ? 2 : 1));
+      default -> finishToken(TokenKind.PUNCTUATION, start + 1);
     };
   }
 

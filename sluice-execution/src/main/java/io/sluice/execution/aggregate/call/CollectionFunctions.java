@@ -9,7 +9,6 @@ import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Layout;
 import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.Value;
-import io.sluice.columnar.Values;
 import io.sluice.columnar.order.ValueOrder;
 import io.sluice.columnar.text.JsonTree;
 import io.sluice.columnar.text.TextBuffer;
@@ -30,6 +29,7 @@ import io.sluice.plan.AggregateCall;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.ColumnReference;
 import io.sluice.plan.Expressions;
+import io.sluice.plan.FunctionNames;
 import io.sluice.plan.SortKey;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
@@ -73,8 +73,9 @@ final class CollectionFunctions {
           default -> compileJsonBuilder(call);
         };
     DataType valueType = types.getFirst();
+    List<DataType> argumentTypes = Expressions.getTypes(call.arguments());
     boolean hasEqualValues =
-        call.distinct() && call.arguments().size() == 1 && !valueType.hasBitwiseEquality();
+        call.distinct() && !argumentTypes.stream().allMatch(DataType::hasBitwiseEquality);
     int minBytesPerRow =
         function == AggregateFunction.ARRAY_AGG && !hasEqualValues
             ? (int)
@@ -85,7 +86,7 @@ final class CollectionFunctions {
       Finisher builder = new LargeResultGuard(finisher.apply(query, arena), minBytesPerRow, query);
       return new HolisticAccumulator(
           new RowElements(order, arena),
-          hasEqualValues ? new DistinctFilter(builder, valueType, arena) : builder,
+          hasEqualValues ? new DistinctFilter(builder, argumentTypes, arena) : builder,
           call.type(),
           arena);
     };
@@ -98,9 +99,22 @@ final class CollectionFunctions {
         ExpressionCompiler.compile(
             new Expression.Call(
                 "to_json", List.of(new ColumnReference(0, valueType)), DataType.JSON));
+    DataType keyType = call.arguments().getFirst().type();
+    CompiledExpression keyConversion =
+        call.arguments().size() == 2
+            ? ExpressionCompiler.compile(
+                keyType.equals(DataType.TEXT)
+                    ? new ColumnReference(0, keyType)
+                    : Expressions.createCall(
+                        FunctionNames.CAST, DataType.TEXT, new ColumnReference(0, keyType)))
+            : null;
     return (query, arena) ->
         new JsonBuilder(
-            call.arguments().size() == 2,
+            keyConversion == null
+                ? null
+                : new KeyReader(
+                    arena.createVector(keyType),
+                    keyConversion.createEvaluator(query, arena::reserveBytes)),
             call.type().equals(DataType.JSONB),
             call.name().equals(AggregateCatalog.JSON_ROW_AGG),
             valueType,
@@ -113,19 +127,20 @@ final class CollectionFunctions {
   }
 
   /**
-   * Drops a value that equals the one before it but has other bits, such as 1.0 after 1 in jsonb.
+   * Drops arguments that equal those before them but have other bits, such as 1.0 after 1 in jsonb.
    */
   private static final class DistinctFilter implements Finisher {
     private final Finisher builder;
-    private final DataType type;
-    private final FlatVector value;
-    private Value previous = Values.NULL;
+    private final List<DataType> types;
+    private final List<FlatVector> vectors;
+    private final Value[] previous;
     private long keptCount;
 
-    DistinctFilter(Finisher builder, DataType type, StateArena arena) {
+    DistinctFilter(Finisher builder, List<DataType> types, StateArena arena) {
       this.builder = builder;
-      this.type = type;
-      this.value = arena.createVector(type);
+      this.types = types;
+      this.vectors = types.stream().map(arena::createVector).toList();
+      this.previous = new Value[types.size()];
     }
 
     @Override
@@ -138,12 +153,19 @@ final class CollectionFunctions {
     public void addElements(
         ElementStore store, long[] elements, int start, int end, long firstRank) {
       for (int index = start; index < end; index++) {
-        value.clear();
-        store.appendValue(elements[index], 0, value);
-        Value current = value.getValue(0);
-        if (keptCount == 0 || ValueOrder.compareValues(type, previous, current) != 0) {
+        boolean isDistinct = keptCount == 0;
+        for (int column = 0; column < previous.length; column++) {
+          FlatVector vector = vectors.get(column);
+          vector.clear();
+          store.appendValue(elements[index], column, vector);
+          Value current = vector.getValue(0);
+          isDistinct =
+              isDistinct
+                  || ValueOrder.compareValues(types.get(column), previous[column], current) != 0;
+          previous[column] = current;
+        }
+        if (isDistinct) {
           builder.addElements(store, elements, index, index + 1, keptCount++);
-          previous = current;
         }
       }
     }
@@ -258,28 +280,40 @@ final class CollectionFunctions {
     }
   }
 
+  /** Reads the keys of an object as text. */
+  private record KeyReader(FlatVector keys, Evaluator conversion) {
+    BytesVector readKeys(ElementStore store, long[] elements, int start, int end) {
+      keys.clear();
+      for (int index = start; index < end; index++) {
+        store.appendValue(elements[index], 0, keys);
+      }
+      return (BytesVector)
+          conversion.evaluateFlat(new Batch(end - start, new ColumnVector[] {keys}));
+    }
+  }
+
   /** Writes PostgreSQL's spacing for json, and converts that text for jsonb. */
   private static final class JsonBuilder implements Finisher {
     private final boolean object;
     private final boolean canonical;
     private final FlatVector values;
     private final Evaluator conversion;
-    private final BytesVector key;
+    private final @Nullable KeyReader keyReader;
     private final TextBuffer text = new TextBuffer();
 
     /** Whether each element after the first is on its own line. */
     private final boolean startsLines;
 
     JsonBuilder(
-        boolean object,
+        @Nullable KeyReader keyReader,
         boolean canonical,
         boolean wholeRows,
         DataType valueType,
         Evaluator conversion,
         StateArena arena) {
-      this.key = arena.createBytesVector();
+      this.keyReader = keyReader;
+      this.object = keyReader != null;
       this.startsLines = wholeRows || (!object && valueType.kind() == TypeKind.ARRAY);
-      this.object = object;
       this.canonical = canonical;
       this.values = arena.createVector(valueType);
       this.conversion = conversion;
@@ -318,13 +352,14 @@ final class CollectionFunctions {
       }
       BytesVector members =
           (BytesVector) conversion.evaluateFlat(new Batch(count, new ColumnVector[] {values}));
+      BytesVector keys = keyReader == null ? null : keyReader.readKeys(store, elements, start, end);
       for (int row = 0; row < count; row++) {
         text.appendText(firstRank + row == 0 ? "" : ", ");
         if (startsLines && firstRank + row > 0 && !members.isNull(row)) {
           text.appendText("\n ");
         }
-        if (object) {
-          appendKey(store, elements[start + row]);
+        if (keys != null) {
+          appendKey(keys, row);
         }
         if (members.isNull(row)) {
           text.appendText("null");
@@ -334,14 +369,12 @@ final class CollectionFunctions {
       }
     }
 
-    private void appendKey(ElementStore store, long element) {
-      key.clear();
-      store.appendValue(element, 0, key);
-      if (key.isNull(0)) {
+    private void appendKey(BytesVector keys, int row) {
+      if (keys.isNull(row)) {
         throw new QueryException(
             SqlState.NULL_VALUE_NOT_ALLOWED, "null value not allowed for object key");
       }
-      JsonTree.appendString(key.getData(), 0, key.getDataLength(), text);
+      JsonTree.appendString(keys.getData(), keys.getOffset(row), keys.getLength(row), text);
       text.appendText(" : ");
     }
   }

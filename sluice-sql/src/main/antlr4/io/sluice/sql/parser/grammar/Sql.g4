@@ -219,7 +219,8 @@ primary
   | EXTRACT '(' (identifier | STRING) FROM expression ')'                      #extract
   | POSITION '(' operand IN operand ')'                                        #position
   | SUBSTRING '(' expression
-      (FROM begin=expression (FOR length=expression)? | FOR length=expression) ')'  #substring
+      (FROM begin=expression (FOR length=expression)? | FOR length=expression (FROM begin=expression)?
+      | SIMILAR begin=expression ESCAPE length=expression) ')'                 #substring
   | OVERLAY '(' expression PLACING expression FROM expression (FOR expression)? ')'  #overlay
   | TRIM '(' (BOTH | LEADING | TRAILING)? (characters=expression? FROM)? expressionList ')'  #trim
   | name=(CURRENT_DATE | CURRENT_TIME | CURRENT_TIMESTAMP | LOCALTIME | LOCALTIMESTAMP
@@ -237,14 +238,14 @@ primary
 
 whenClause: WHEN expression THEN expression;
 
-argument: VARIADIC? (identifier '=>')? expression ((':' | VALUE) jsonValue=expression)?;
+argument: VARIADIC? (identifier ('=>' | ':='))? expression ((':' | VALUE) jsonValue=expression)?;
 
 arrayElements: '[' (expressionList | arrayElements (',' arrayElements)*)? ']';
 
 // A LITERAL_LIST occurs only as the whole list of IN or ARRAY.
 expressionList: LITERAL_LIST | expression (',' expression)*;
 
-dataType: (INTERVAL intervalFields | baseType) (brackets+='[' NUMBER? ']')* ARRAY?;
+dataType: (INTERVAL intervalFields | baseType) (brackets+='[' NUMBER? ']')* (ARRAY ('[' NUMBER ']')?)?;
 
 baseType
   : DOUBLE PRECISION

@@ -1,0 +1,67 @@
+package io.sluice.sql.binder;
+
+import io.sluice.sql.ast.ExpressionNode;
+import io.sluice.sql.ast.ExpressionNode.Between;
+import io.sluice.sql.ast.ExpressionNode.Cast;
+import io.sluice.sql.ast.ExpressionNode.ColumnName;
+import io.sluice.sql.ast.ExpressionNode.FieldAccess;
+import io.sluice.sql.ast.ExpressionNode.Literal;
+import io.sluice.sql.ast.ExpressionNode.Logical;
+import io.sluice.sql.ast.ExpressionNode.Not;
+import io.sluice.sql.ast.ExpressionNode.OperatorCall;
+import io.sluice.sql.ast.ExpressionNode.Placeholder;
+import io.sluice.sql.ast.SyntaxEquality;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares the syntax of two expressions that have equal bindings. PostgreSQL's analysis keeps
+ * apart what the binder lowers to one form, such as {@code position} and {@code strpos}.
+ */
+final class KeySyntax {
+  private KeySyntax() {}
+
+  /** Returns whether both use the same functions, operators and predicates at every depth. */
+  static boolean haveSameConstructs(@Nullable Object first, @Nullable Object second) {
+    Object left = expandBetween(first);
+    Object right = expandBetween(second);
+    if (left instanceof Cast cast) {
+      return haveSameConstructs(
+          cast.operand(), right instanceof Cast other ? other.operand() : right);
+    }
+    if (right instanceof Cast cast) {
+      return haveSameConstructs(left, cast.operand());
+    }
+    if (isLeaf(left) || isLeaf(right)) {
+      return left != null && right != null;
+    }
+    return isInfixNegation(left) == isInfixNegation(right)
+        && SyntaxEquality.compareChildren(left, right, KeySyntax::haveSameConstructs);
+  }
+
+  /** The parser turns NOT IN and the like into a negation at the position of its operand. */
+  static boolean isInfixNegation(@Nullable Object node) {
+    return node instanceof Not not && not.position() == not.operand().position();
+  }
+
+  /** The bindings have compared these. A name may stand for a merged column or a JSON member. */
+  private static boolean isLeaf(@Nullable Object node) {
+    return node instanceof ColumnName
+        || node instanceof FieldAccess
+        || node instanceof Literal
+        || node instanceof Placeholder;
+  }
+
+  /** PostgreSQL, too, replaces BETWEEN with two comparisons. */
+  private static @Nullable Object expandBetween(@Nullable Object node) {
+    if (!(node instanceof Between between) || between.symmetric()) {
+      return node;
+    }
+    List<ExpressionNode> comparisons =
+        List.of(
+            new OperatorCall(">=", List.of(between.operand(), between.lower()), between.position()),
+            new OperatorCall(
+                "<=", List.of(between.operand(), between.upper()), between.position()));
+    return new Logical(true, comparisons, between.position());
+  }
+}
