@@ -1,7 +1,10 @@
-"""R2: a struct field or a JSON key of 200,000 characters can be read, and a worker retains no long keys.
+"""R2: a struct field or a JSON key of 200,000 characters can be read, and a node retains no long keys.
 
 CONTROL=1 uses a short name.
 """
+
+import http.client
+import json
 
 import psycopg
 import pyarrow as pa
@@ -21,6 +24,24 @@ STATEMENTS = {
 }
 
 
+def send_unknown_fields(http_port: int) -> list[str]:
+    """Sends requests whose keys would together fill the coordinator's heap."""
+    for index in range(KEY_COUNT):
+        connection = http.client.HTTPConnection("127.0.0.1", http_port, timeout=60)
+        try:
+            body = json.dumps({"sql": "SELECT 1", f"{index}{'a' * KEY_LENGTH}": 1})
+            connection.request("POST", "/v1/query", body, {"Content-Type": "application/json"})
+            response = connection.getresponse()
+            response.read()
+            if response.status != 400:
+                return [f"request {index=}: status={response.status}"]
+        except OSError as error:
+            return [f"request {index=}: {error!r}"]
+        finally:
+            connection.close()
+    return []
+
+
 def find_violations() -> list[str]:
     violations = []
     with create_temp_directory() as data_directory:
@@ -34,6 +55,7 @@ def find_violations() -> list[str]:
                     actual = f"sqlstate={error.sqlstate}"
                 if actual != expected:
                     violations.append(f"{name}: {expected=} {actual=}")
+            violations += send_unknown_fields(cluster.http_port)
     return violations
 
 

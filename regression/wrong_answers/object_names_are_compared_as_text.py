@@ -42,6 +42,11 @@ STATEMENTS = [
      "SELECT attname FROM pg_attribute WHERE attrelid::regclass IN ('samples', 'pg_class') AND attname = 'id'"),
     ("SELECT format_type(1043, 14), format_type(1231, 655366)",
      "SELECT format_type(1043, NULL), format_type(1700, 655366)"),
+    ("""SELECT tablename, has_table_privilege(tablename, 'select'), tablename::text::regclass::text FROM pg_tables
+        WHERE tablename IN ('2024', 'samples') ORDER BY 1""",
+     "SELECT has_table_privilege(tablename, 'select') FROM pg_tables WHERE tablename = 'samples'"),
+    ("SELECT has_schema_privilege(NULL::text, 'usage'), pg_type_is_visible(NULL), pg_table_is_visible(999999), pg_get_userbyid(NULL)",
+     "SELECT has_schema_privilege('public', 'usage'), pg_type_is_visible(23)"),
     ("SELECT has_table_privilege(999999::oid, 'select')",
      "SELECT has_table_privilege('samples', 'select')"),
 ]
@@ -55,7 +60,7 @@ def fetch_text_rows(connection: psycopg.Connection, sql: str) -> list[list[bytes
 def find_violations() -> list[str]:
     violations = []
     with create_temp_directory() as data_directory, start_postgres() as postgres:
-        for name in ("samples", "My Table"):
+        for name in ("samples", "My Table", "2024"):
             (data_directory / name).mkdir()
             pq.write_table(TABLE, data_directory / name / "0.parquet")
             postgres.execute(f'CREATE TABLE "{name}" ({POSTGRES_COLUMNS})')
@@ -72,6 +77,10 @@ def find_violations() -> list[str]:
                     actual = error.sqlstate
                 if actual != expected:
                     violations.append(f"{sql}: {expected=} {actual=}")
+            # PostgreSQL fails for a name that needs quotes. Here, the list has every table.
+            listed_sql = "SELECT count(*) FROM pg_tables WHERE schemaname = 'public' AND has_table_privilege(tablename, 'select')"
+            if (table_count := connection.execute(listed_sql).fetchall()[0][0]) != 3:
+                violations.append(f"{listed_sql}: {table_count=}")
     return violations
 
 

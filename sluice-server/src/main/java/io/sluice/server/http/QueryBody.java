@@ -13,7 +13,9 @@ import java.util.Map;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamReadFeature;
+import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.ObjectReader;
@@ -22,8 +24,15 @@ import tools.jackson.databind.json.JsonMapper;
 /** The body of {@code POST /v1/query}. */
 record QueryBody(
     String sql, List<JsonNode> parameters, Map<String, String> settings, ResultFormat format) {
+  /** The reader retains thousands of the keys that it has read. No valid one is this long. */
+  private static final int MAX_KEY_LENGTH = 256;
+
   private static final ObjectReader READER =
-      JsonMapper.builder()
+      JsonMapper.builder(
+              JsonFactory.builder()
+                  .streamReadConstraints(
+                      StreamReadConstraints.builder().maxNameLength(MAX_KEY_LENGTH).build())
+                  .build())
           .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
           .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
           .build()

@@ -87,25 +87,29 @@ final class CatalogFunctions {
       }
       case "pg_get_viewdef" -> findViewDefinition(first);
       case "pg_get_userbyid" ->
-          context.getParameters().addParameter(SessionValue.USER, DataType.TEXT);
-
+          propagateNull(
+              arguments, context.getParameters().addParameter(SessionValue.USER, DataType.TEXT));
       case "pg_partition_ancestors" -> Expressions.createNull(DataType.BIGINT);
-      case "pg_encoding_to_char" -> TypeResolver.createText("UTF8");
-      case "pg_table_is_visible" ->
-          types.resolveCall(
-              "any =",
-              types.requireType(first, DataType.BIGINT, name),
-              createArray(DataType.BIGINT, catalog.listOidsOnSearchPath(), Value::fromLong));
+      case "pg_encoding_to_char" -> propagateNull(arguments, TypeResolver.createText("UTF8"));
+      case "pg_table_is_visible" -> {
+        Expression oid = types.requireType(first, DataType.BIGINT, name);
+        yield returnNullUnless(
+            testTableExists(oid),
+            types.resolveCall(
+                "any =",
+                context.copyExpression(oid),
+                createArray(DataType.BIGINT, catalog.listOidsOnSearchPath(), Value::fromLong)));
+      }
       case "pg_type_is_visible",
           "pg_function_is_visible",
           "pg_collation_is_visible",
           "pg_statistics_obj_is_visible",
           "pg_has_role" ->
-          Expressions.TRUE;
+          propagateNull(arguments, Expressions.TRUE);
       case "pg_is_other_temp_schema", "pg_relation_is_publishable" -> Expressions.FALSE;
       case "has_table_privilege", "has_any_column_privilege" -> testTablePrivilege(arguments, 2);
       case "has_column_privilege" -> testTablePrivilege(arguments, 3);
-      case "has_schema_privilege", "has_database_privilege" -> testPrivilege(arguments.getLast());
+      case "has_schema_privilege", "has_database_privilege" -> testPrivilege(arguments);
       case "obj_description",
           "col_description",
           "shobj_description",
@@ -131,8 +135,11 @@ final class CatalogFunctions {
     };
   }
 
-  private Expression testPrivilege(Expression privilege) {
-    return types.resolveCall("~*", privilege, TypeResolver.createText("select|usage|connect"));
+  private Expression testPrivilege(List<Expression> arguments) {
+    return propagateNull(
+        arguments.subList(0, arguments.size() - 1),
+        types.resolveCall(
+            "~*", arguments.getLast(), TypeResolver.createText("select|usage|connect")));
   }
 
   /**
@@ -142,16 +149,52 @@ final class CatalogFunctions {
     if (arguments.size() < trailingCount) {
       return null;
     }
+    Expression table = arguments.get(arguments.size() - trailingCount);
+    Expression exists;
+    if (table.type().isInteger()) {
+      exists = testTableExists(types.convertType(table, DataType.BIGINT));
+    } else {
+      // Tools pass the names of pg_tables without quotes and without their schema.
+      Expression name = types.requireType(table, DataType.TEXT, "a privilege test");
+      exists =
+          Expressions.createPredicate(
+              FunctionNames.OR,
+              testTableExists(requireOid(name, "regclass", false)),
+              types.resolveCall(
+                  "any =",
+                  context.copyExpression(name),
+                  createArray(DataType.TEXT, catalog.listStoredSpellings(), Value::fromText)));
+    }
+    return returnNullUnless(exists, testPrivilege(arguments));
+  }
+
+  private Expression testTableExists(Expression oid) {
+    return types.resolveCall(
+        "any =",
+        oid,
+        createArray(DataType.BIGINT, catalog.mapOidsToNames("regclass").keySet(), Value::fromLong));
+  }
+
+  /** Returns {@code result}, or NULL if one of the {@code arguments} is NULL. */
+  private Expression propagateNull(List<Expression> arguments, Expression result) {
+    return returnNullUnless(
+        Expressions.combineConjuncts(
+            arguments.stream()
+                .<Expression>map(argument ->
+                    Expressions.createPredicate(
+                        FunctionNames.IS_NOT_NULL,
+                        context.copyExpression(types.resolveUntyped(argument))))
+                .toList()),
+        result);
+  }
+
+  private static Expression returnNullUnless(Expression condition, Expression result) {
     return Expressions.createCall(
         FunctionNames.CASE,
-        DataType.BOOLEAN,
-        types.resolveCall(
-            "any =",
-            castObjectIdentifier(arguments.get(arguments.size() - trailingCount), "regclass"),
-            createArray(
-                DataType.BIGINT, catalog.mapOidsToNames("regclass").keySet(), Value::fromLong)),
-        testPrivilege(arguments.getLast()),
-        Expressions.createNull(DataType.BOOLEAN));
+        result.type(),
+        condition,
+        result,
+        Expressions.createNull(result.type()));
   }
 
   /** Returns whether {@code node} may be a catalog column of type regproc, which holds a name. */
@@ -162,6 +205,11 @@ final class CatalogFunctions {
 
   Expression castObjectIdentifier(Expression operand, String typeName) {
     boolean isOid = operand.type().isInteger();
+    // PostgreSQL's cast from text to regclass, unlike the type's input, always takes a name.
+    boolean acceptsOid =
+        TypeResolver.isUntyped(operand)
+            || types.getNameValues().isName(operand)
+            || !typeName.equals("regclass");
     Expression value =
         types.requireType(operand, isOid ? DataType.BIGINT : DataType.TEXT, typeName);
     if (typeName.equals("regproc") || typeName.equals("regrole")) {
@@ -179,7 +227,7 @@ final class CatalogFunctions {
               context.getParameters().addParameter(SessionValue.USER, DataType.TEXT),
               name);
     }
-    return displayAsName(isOid ? value : requireOid(value, typeName), typeName);
+    return displayAsName(isOid ? value : requireOid(value, typeName, acceptsOid), typeName);
   }
 
   private Expression displayAsName(Expression oid, String typeName) {
@@ -196,7 +244,7 @@ final class CatalogFunctions {
   private Expression parseComparedName(String name, String typeName) {
     return typeName.equals("regtype") && !hasObject(name, typeName)
         ? Expressions.createBigint(-1)
-        : requireOid(TypeResolver.createText(name), typeName);
+        : requireOid(TypeResolver.createText(name), typeName, true);
   }
 
   private boolean hasObject(String name, String typeName) {
@@ -216,13 +264,13 @@ final class CatalogFunctions {
   }
 
   /** Returns the OID of {@code name}, which must exist if it is a constant. */
-  private Expression requireOid(Expression name, String typeName) {
-    Expression oid = findOid(name, typeName);
+  private Expression requireOid(Expression name, String typeName, boolean acceptsOid) {
+    Expression oid = acceptsOid ? findOid(name, typeName) : findOidByName(name, typeName);
     Value constantName = context.getParameters().readConstant(name);
     if (constantName == null || constantName.isNull()) {
       return oid;
     }
-    if (constantName.toText().matches("\\d{1,10}")) {
+    if (acceptsOid && constantName.toText().matches("\\d{1,10}")) {
       return Expressions.createBigint(Long.parseLong(constantName.toText()));
     }
     if (!hasObject(constantName.toText(), typeName)) {
@@ -244,26 +292,28 @@ final class CatalogFunctions {
     return types.findEntry(
         view.type().isInteger()
             ? types.convertType(view, DataType.BIGINT)
-            : castObjectIdentifier(view, "regclass"),
+            : castObjectIdentifier(types.resolveUntyped(view), "regclass"),
         createArray(DataType.BIGINT, definitions.keySet(), Value::fromLong),
         createArray(DataType.TEXT, definitions.values(), Value::fromText));
   }
 
   /** As in PostgreSQL, a text of digits is the OID itself. */
   private Expression findOid(Expression name, String typeName) {
-    Map<String, Long> oids = catalog.mapNamesToOids(typeName);
-    Expression normalized =
-        types.resolveCall(ObjectNames.NORMALIZE_NAME, name, TypeResolver.createText(typeName));
     return Expressions.createCall(
         FunctionNames.CASE,
         DataType.BIGINT,
         types.resolveCall(
             "~", context.copyExpression(name), TypeResolver.createText("^[0-9]{1,10}$")),
         types.convertType(context.copyExpression(name), DataType.BIGINT),
-        types.findEntry(
-            normalized,
-            createArray(DataType.TEXT, oids.keySet(), Value::fromText),
-            createArray(DataType.BIGINT, oids.values(), Value::fromLong)));
+        findOidByName(name, typeName));
+  }
+
+  private Expression findOidByName(Expression name, String typeName) {
+    Map<String, Long> oids = catalog.mapNamesToOids(typeName);
+    return types.findEntry(
+        types.resolveCall(ObjectNames.NORMALIZE_NAME, name, TypeResolver.createText(typeName)),
+        createArray(DataType.TEXT, oids.keySet(), Value::fromText),
+        createArray(DataType.BIGINT, oids.values(), Value::fromLong));
   }
 
   private Expression formatType(Expression oid, Expression modifier) {

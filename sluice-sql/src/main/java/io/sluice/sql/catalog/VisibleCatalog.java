@@ -224,6 +224,13 @@ public final class VisibleCatalog {
         .toList();
   }
 
+  /** Returns the unquoted name of each table and view, without and with its schema. */
+  public List<String> listStoredSpellings() {
+    return assignOids().values().stream()
+        .flatMap(table -> Stream.of(table.name(), table.schemaName() + "." + table.name()))
+        .toList();
+  }
+
   /** Returns the OID for each name that denotes a table or view in FROM, exact spellings first. */
   private Map<String, Long> mapRelationNamesToOids() {
     Map<String, Map<String, Long>> oidsBySchema = new LinkedHashMap<>();
