@@ -1,7 +1,7 @@
 package io.sluice.server.http;
 
 import io.netty.handler.codec.http.HttpResponseStatus;
-import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -13,7 +13,9 @@ final class JsonResponses {
   private JsonResponses() {}
 
   static void sendJson(Response response, HttpResponseStatus status, Object value) {
-    byte[] body = (JSON.writeValueAsString(value) + "\n").getBytes(StandardCharsets.UTF_8);
+    byte[] json = JSON.writeValueAsBytes(value);
+    byte[] body = Arrays.copyOf(json, json.length + 1);
+    body[json.length] = '\n';
     response.sendBody(status, "application/json", body);
   }
 }

@@ -17,6 +17,9 @@ import org.apache.iceberg.util.ByteBuffers;
  * temporary directory, and stay unusable if that fails once.
  */
 final class AvroCodecs {
+  /** The densest element is a copy of 64 bytes, which takes three. */
+  private static final int MAX_SNAPPY_RATIO = 22;
+
   private interface BlockDecompressor {
     byte[] decompressBlock(byte[] block) throws IOException;
   }
@@ -39,7 +42,13 @@ final class AvroCodecs {
   private static byte[] decompressSnappy(byte[] block) throws IOException {
     SnappyJavaDecompressor decompressor = new SnappyJavaDecompressor();
     int compressedBytes = block.length - Integer.BYTES;
-    byte[] output = new byte[decompressor.getUncompressedLength(block, 0)];
+    int outputBytes = decompressor.getUncompressedLength(block, 0);
+    if (outputBytes > (long) MAX_SNAPPY_RATIO * compressedBytes) {
+      throw new IOException(
+          "a Snappy block of size=%d declares uncompressed_size=%d"
+              .formatted(compressedBytes, outputBytes));
+    }
+    byte[] output = new byte[outputBytes];
     decompressor.decompress(block, 0, compressedBytes, output, 0, output.length);
     CRC32 checksum = new CRC32();
     checksum.update(output);

@@ -13,7 +13,7 @@ import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.avro.file.DataFileConstants;
-import org.apache.avro.io.Decoder;
+import org.apache.avro.io.BinaryDecoder;
 import org.apache.avro.io.DecoderFactory;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.PartitionSpec;
@@ -138,34 +138,49 @@ final class StoreFileIo implements FileIO {
 
   private byte[] readAvroFile(StoredObject object) {
     byte[] content = readContent(object);
-    if (!endsWithSyncMarker(content)) {
+    if (!hasCompleteBlocks(content)) {
       throw ObjectStore.createIoError(
           object.location(),
           new IOException(
-              "the Avro file of size=%d does not end with its sync marker"
+              "a block of the Avro file of size=%d does not end with its sync marker"
                   .formatted(content.length)));
     }
     return readsDeleteManifests ? narrowEqualityIds(content) : content;
   }
 
-  /** Avro's reader takes an incomplete block for the end of the file. */
-  private static boolean endsWithSyncMarker(byte[] content) {
-    Decoder header = DecoderFactory.get().binaryDecoder(content, null);
+  /**
+   * Avro's reader takes an incomplete block for the end of the file, and allocates any size that a
+   * block declares.
+   */
+  private static boolean hasCompleteBlocks(byte[] content) {
+    BinaryDecoder input = DecoderFactory.get().binaryDecoder(content, null);
     byte[] marker = new byte[DataFileConstants.SYNC_SIZE];
+    byte[] blockMarker = new byte[DataFileConstants.SYNC_SIZE];
     try {
-      header.skipFixed(DataFileConstants.MAGIC.length);
-      for (long count = header.skipMap(); count > 0; count = header.skipMap()) {
+      input.skipFixed(DataFileConstants.MAGIC.length);
+      for (long count = input.skipMap(); count > 0; count = input.skipMap()) {
         for (long index = 0; index < count; index++) {
-          header.skipString();
-          header.skipBytes();
+          input.skipString();
+          input.skipBytes();
         }
       }
-      header.readFixed(marker);
+      input.readFixed(marker);
+      while (!input.isEnd()) {
+        long entryCount = input.readLong();
+        long blockBytes = input.readLong();
+        if (entryCount < 0 || blockBytes < 0 || blockBytes > content.length) {
+          return false;
+        }
+        input.skipFixed((int) blockBytes);
+        input.readFixed(blockMarker);
+        if (!Arrays.equals(marker, blockMarker)) {
+          return false;
+        }
+      }
+      return true;
     } catch (IOException _) {
       return false;
     }
-    return Arrays.equals(
-        marker, 0, marker.length, content, content.length - marker.length, content.length);
   }
 
   /**

@@ -73,6 +73,7 @@ final class JsonValueWriter {
   }
 
   void writeKey(DataType type, Value key) {
+    reserveCopies(key);
     writeName(key.isNull() ? "null" : TextFormatter.formatStoredValue(type, key));
   }
 
@@ -81,9 +82,7 @@ final class JsonValueWriter {
   }
 
   void writeScalar(DataType type, Value value) {
-    if (value instanceof Value.Bytes && value.toBytes().length > Batch.TARGET_BYTE_COUNT) {
-      stringBudget.reserveAtLeast((long) COPIES_PER_STRING * value.toBytes().length);
-    }
+    reserveCopies(value);
     if (type.kind() == TypeKind.BOOLEAN) {
       generator.writeBoolean(value.toLong() != 0);
     } else if (type.kind() == TypeKind.JSON || type.kind() == TypeKind.JSONB) {
@@ -102,6 +101,12 @@ final class JsonValueWriter {
     generator.flush();
     target.appendBytes(buffer.pieces.getData(), 0, buffer.pieces.getDataLength());
     buffer.pieces.clear();
+  }
+
+  private void reserveCopies(Value value) {
+    if (value instanceof Value.Bytes && value.toBytes().length > Batch.TARGET_BYTE_COUNT) {
+      stringBudget.reserveAtLeast((long) COPIES_PER_STRING * value.toBytes().length);
+    }
   }
 
   /** Invalid text would make the document invalid, or add members to it. */

@@ -160,7 +160,10 @@ final class PageDecompressor {
     return switch (codec) {
       case GZIP -> new GZIPInputStream(compressed, 8192);
       case BROTLI -> new BrotliInputStream(compressed);
-      case LZ4_RAW -> new BlockLZ4CompressorInputStream(compressed);
+      case LZ4_RAW -> {
+        streamBudget.reserveAtLeast(StreamWindows.LZ4_DECODER_BYTES);
+        yield new BlockLZ4CompressorInputStream(compressed);
+      }
       case ZSTD ->
           new ZstdInputStream(new ZstdFrameInput(source, compressedBytes, pageBytes, streamBudget));
       case UNCOMPRESSED -> compressed;

@@ -4,6 +4,7 @@ import io.sluice.runtime.error.QueryException;
 import io.sluice.storage.store.MemoryBudget;
 import io.sluice.storage.store.ObjectStream;
 import io.sluice.storage.store.ReadableObject;
+import io.sluice.storage.store.ScopedBudget;
 import java.io.IOException;
 import java.util.function.Supplier;
 import java.util.zip.CRC32;
@@ -11,13 +12,13 @@ import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.PageType;
-import org.apache.parquet.format.Util;
 
 /** Iterates over the pages of a column chunk and exposes their levels and value bytes. */
 final class PageReader {
   private final ReadableObject object;
   private final ParquetField.Primitive leaf;
   private final PageDecompressor decompressor;
+  private final ScopedBudget headerBudget;
   private final ByteInput chunkInput;
   private final ByteInput valueInput;
   private final ByteInput repetitionInput;
@@ -37,6 +38,7 @@ final class PageReader {
     this.object = object;
     this.leaf = leaf;
     this.decompressor = new PageDecompressor(buffers, budget);
+    this.headerBudget = new ScopedBudget(budget);
     this.chunkInput = new ByteInput(buffers, budget);
     this.valueInput = new ByteInput(buffers, budget);
     this.repetitionInput = new ByteInput(buffers, budget);
@@ -55,7 +57,7 @@ final class PageReader {
   /** Skips what remains of the current page and returns the header of the next one. */
   PageHeader readHeader() throws IOException {
     chunkInput.skipBytes(chunkInput.getRemainingBytes() - followingBytes);
-    PageHeader header = Util.readPageHeader(chunkInput);
+    PageHeader header = PageHeaderTransport.readHeader(chunkInput, headerBudget);
     followingBytes = chunkInput.getRemainingBytes() - header.getCompressed_page_size();
     if (followingBytes < 0
         || header.getCompressed_page_size() < 0

@@ -7,6 +7,9 @@ import io.sluice.runtime.memory.HeapRegions;
  * their buffers without a callback. No method advances its input.
  */
 final class StreamWindows {
+  /** The decoder of an LZ4 block has a buffer of three windows. */
+  static final int LZ4_DECODER_BYTES = 3 * 64 * 1024;
+
   private static final int ZSTD_BLOCK_BYTES = 128 * 1024;
 
   /** The input, the literals and the tables. */

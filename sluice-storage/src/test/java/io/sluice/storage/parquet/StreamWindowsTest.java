@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdOutputStream;
+import io.airlift.compress.v3.lz4.Lz4Compressor;
 import io.sluice.storage.store.MemoryBudget;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -11,10 +12,11 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.Random;
 import org.apache.parquet.format.CompressionCodec;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class ZstdFrameInputTest implements MemoryBudget {
+class StreamWindowsTest implements MemoryBudget {
   private static final int LAST_WINDOW_LOG = 22;
 
   private long reservedBytes;
@@ -48,16 +50,29 @@ class ZstdFrameInputTest implements MemoryBudget {
     output.write(
         compressFrame(Arrays.copyOfRange(page, offset, page.length), LAST_WINDOW_LOG, hasChecksum));
 
+    assertDecompresses(CompressionCodec.ZSTD, output.toByteArray(), page);
+    assertThat(reservedBytes).isBetween(2L << LAST_WINDOW_LOG, 3L << LAST_WINDOW_LOG);
+  }
+
+  @Test
+  void reservesBufferOfLz4Decoder() throws IOException {
+    byte[] page = new byte[8 << 20];
+    byte[] block = new byte[1 << 24];
+    int length = Lz4Compressor.create().compress(page, 0, page.length, block, 0, block.length);
+
+    assertDecompresses(CompressionCodec.LZ4_RAW, Arrays.copyOf(block, length), page);
+    assertThat(reservedBytes).isGreaterThan(256 * 1024);
+  }
+
+  private void assertDecompresses(CompressionCodec codec, byte[] compressed, byte[] page)
+      throws IOException {
     PageBuffers buffers = new PageBuffers();
     ByteInput source = new ByteInput(buffers, this);
-    source.resetToStream(new ByteArrayInputStream(output.toByteArray()), output.size(), 1001);
+    source.resetToStream(new ByteArrayInputStream(compressed), compressed.length, 1001);
     ByteInput target = new ByteInput(buffers, this);
     new PageDecompressor(buffers, this)
-        .decompressPage(
-            CompressionCodec.ZSTD, source, output.size(), page.length, () -> source, target);
-
+        .decompressPage(codec, source, compressed.length, page.length, () -> source, target);
     assertThat(Arrays.mismatch(target.readAllBytes(), page)).isEqualTo(-1);
-    assertThat(reservedBytes).isBetween(2L << LAST_WINDOW_LOG, 3L << LAST_WINDOW_LOG);
   }
 
   private static byte[] compressFrame(byte[] content, int windowLog, boolean hasChecksum)
