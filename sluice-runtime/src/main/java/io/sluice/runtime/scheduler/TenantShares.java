@@ -36,23 +36,28 @@ final class TenantShares {
     return elapsedNanos >= periodNanos;
   }
 
-  /** Compares each tenant with the least served of those that wait and have a greater weight. */
+  /**
+   * Compares each tenant with all that wait and have a greater weight, taken together. A period is
+   * too short for each of those to have a turn.
+   */
   void endPeriod(Collection<TenantState> tenants) {
     List<TenantState> ordered = new ArrayList<>(tenants);
     ordered.sort(Comparator.comparingDouble(tenant -> -tenant.weight));
-    double minVirtualNanos = Double.POSITIVE_INFINITY;
-    double greaterMinVirtualNanos = minVirtualNanos;
+    long waitingRunNanos = 0;
+    double waitingWeight = 0;
+    double greaterVirtualNanos = Double.POSITIVE_INFINITY;
     double previousWeight = 0;
     for (TenantState tenant : ordered) {
-      if (tenant.weight != previousWeight) {
-        previousWeight = tenant.weight;
-        greaterMinVirtualNanos = minVirtualNanos;
+      if (tenant.weight != previousWeight && waitingWeight > 0) {
+        greaterVirtualNanos = waitingRunNanos / waitingWeight;
       }
-      long shareNanos = (long) Math.min(greaterMinVirtualNanos * tenant.weight, 2.0 * elapsedNanos);
+      previousWeight = tenant.weight;
+      long shareNanos = (long) Math.min(greaterVirtualNanos * tenant.weight, 2.0 * elapsedNanos);
       tenant.excessNanos =
           Math.clamp(tenant.excessNanos + tenant.periodNanos - shareNanos, 0, 2 * maxExcessNanos);
       if (tenant.hasQueuedGroups()) {
-        minVirtualNanos = Math.min(minVirtualNanos, tenant.periodNanos / tenant.weight);
+        waitingRunNanos += tenant.periodNanos;
+        waitingWeight += tenant.weight;
       }
       tenant.periodNanos = 0;
     }

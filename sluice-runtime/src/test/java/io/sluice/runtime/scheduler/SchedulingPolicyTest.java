@@ -2,6 +2,7 @@ package io.sluice.runtime.scheduler;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -150,6 +151,24 @@ class SchedulingPolicyTest {
       runTurns(1);
       assertThat(light.isFinished()).isTrue();
       runTurns(4);
+    }
+  }
+
+  @Test
+  void tenantWithinItsShareKeepsItsPriorityBesideMoreTenantsThanAPeriodHasTurns() {
+    Map<String, Double> weights = new HashMap<>();
+    for (int index = 0; index < 40; index++) {
+      weights.put("double" + index, 2.0);
+    }
+    scheduler.setTenantWeights(weights);
+    weights.keySet().forEach(this::startLongQuery);
+    runTurns(2_000);
+    for (int index = 0; index < 1_000; index++) {
+      TaskHandle light = scheduler.createGroup("single").createTask(_ -> TaskStatus.FINISHED);
+      light.wake();
+      runTurns(1);
+      assertThat(light.isFinished()).as("index=%d", index).isTrue();
+      runTurns(120);
     }
   }
 

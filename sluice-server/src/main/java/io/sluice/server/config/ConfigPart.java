@@ -35,6 +35,16 @@ public final class ConfigPart {
   }
 
   /**
+   * Returns the files to start with: the current ones, or the earlier ones if {@code refusalPath}
+   * records that the current ones were refused.
+   */
+  public SortedMap<String, String> readInitialFiles(Path refusalPath) {
+    SortedMap<String, String> files = readFiles();
+    RefusalTracker.Refusal refusal = RefusalTracker.findRefusal(refusalPath, files);
+    return refusal == null ? files : refusal.acceptedFiles();
+  }
+
+  /**
    * Passes the files to {@code applyAction} now, and on {@code executor} after each change. The
    * action must change nothing if it throws. Only its first failure reaches the caller.
    */

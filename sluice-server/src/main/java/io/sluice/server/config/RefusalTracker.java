@@ -32,22 +32,34 @@ final class RefusalTracker {
   }
 
   /**
-   * If the previous process has refused {@code currentFiles}, applies and returns the files that it
-   * had in force. Returns null otherwise, and if those no longer apply.
+   * Returns the record in {@code path}, if the previous process has refused {@code currentFiles}.
    */
-  @Nullable SortedMap<String, String> restoreFiles(SortedMap<String, String> currentFiles) {
+  static @Nullable Refusal findRefusal(Path path, SortedMap<String, String> currentFiles) {
     if (!Files.exists(path)) {
       return null;
     }
     try {
       Refusal refusal = JsonMapper.shared().readValue(path, Refusal.class);
-      if (currentFiles.equals(refusal.refusedFiles())) {
+      return currentFiles.equals(refusal.refusedFiles()) ? refusal : null;
+    } catch (RuntimeException failure) {
+      LOGGER.warn("ignoring file={}: {}", path, ConfigurationException.describeFailure(failure));
+      return null;
+    }
+  }
+
+  /**
+   * If the previous process has refused {@code currentFiles}, applies and returns the files that it
+   * had in force. Returns null otherwise, and if those no longer apply.
+   */
+  @Nullable SortedMap<String, String> restoreFiles(SortedMap<String, String> currentFiles) {
+    if (findRefusal(path, currentFiles) instanceof Refusal refusal) {
+      try {
         applyAction.accept(refusal.acceptedFiles());
         acceptedFiles = refusal.acceptedFiles();
         storedRefusal = refusal;
+      } catch (RuntimeException failure) {
+        LOGGER.warn("ignoring file={}: {}", path, ConfigurationException.describeFailure(failure));
       }
-    } catch (RuntimeException failure) {
-      LOGGER.warn("ignoring file={}: {}", path, ConfigurationException.describeFailure(failure));
     }
     return acceptedFiles;
   }

@@ -54,6 +54,8 @@ public record ClusterUpgrade(
 
     cluster.checkJvmOptions(nodes);
     if (Files.exists(cluster.getUpgradeMarker())) {
+      // The sessions of a draining coordinator still need the workers of its version.
+      cluster.finishDrains(coordinators);
       // A half that does not serve may be unable to become ready, and the other must not stop
       // first.
       boolean isSwapped = isServing(first) && !isServing(second);

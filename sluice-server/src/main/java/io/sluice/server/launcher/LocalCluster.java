@@ -152,6 +152,17 @@ public final class LocalCluster {
     }
   }
 
+  /** Completes the drains of {@code definitions} that an interrupted command has begun. */
+  void finishDrains(List<NodeDefinition> definitions) throws IOException, InterruptedException {
+    try (CommandLock lock = CommandLock.lockCluster(stateDirectory)) {
+      List<NodeProcess> nodes =
+          definitions.stream().map(this::getProcess).filter(NodeProcess::isBeingReplaced).toList();
+      if (!nodes.isEmpty()) {
+        drainNodes(nodes, lock);
+      }
+    }
+  }
+
   /** Waits until no other roll or upgrade runs, whose definitions this one would overwrite. */
   CommandLock lockMaintenance() throws IOException, InterruptedException {
     var _ = listDefinitions();

@@ -16,6 +16,7 @@ import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -181,31 +182,39 @@ public final class NodeProcess {
   /** Throws if the JVM rejects the node's options. */
   void checkJvmOptions(Duration timeout) throws IOException, InterruptedException {
     List<String> command = new ArrayList<>(List.of(JvmOptions.getJavaExecutable()));
-    definition.jvmOptions().stream()
-        .filter(SHARED_RESOURCE_OPTION.asPredicate().negate())
-        .forEach(command::add);
+    command.addAll(listCheckedOptions());
     command.add("-version");
     runCheck(
         new ProcessBuilder(command).directory(new File(definition.workingDirectory())), timeout);
   }
 
-  /** Has the node's own release validate its options and files, in a small JVM. */
+  private List<String> listCheckedOptions() {
+    return definition.jvmOptions().stream()
+        .filter(SHARED_RESOURCE_OPTION.asPredicate().negate())
+        .toList();
+  }
+
+  /**
+   * Has the node's own release validate its options and files, in a small JVM. That has the node's
+   * system properties, which can name a trust store, a proxy or credentials.
+   */
   private void checkConfiguration(Duration timeout) throws IOException, InterruptedException {
-    ProcessBuilder builder =
-        createProcessBuilder(
-            List.of(
-                JvmOptions.getJavaExecutable(),
-                "-XX:+UseSerialGC",
-                "-XX:TieredStopAtLevel=1",
-                "-XX:-UsePerfData",
-                "-Xmx1g",
-                JvmOptions.STACK_SIZE_OPTION,
-                "--add-modules=jdk.incubator.vector",
-                "--enable-native-access=ALL-UNNAMED",
-                "--sun-misc-unsafe-memory-access=allow",
-                "-D" + NodeOptions.CHECK_FILES_PROPERTY + "=true",
-                "-cp",
-                definition.findClassPath()));
+    List<String> command = new ArrayList<>(List.of(JvmOptions.getJavaExecutable()));
+    listCheckedOptions().stream().filter(option -> option.startsWith("-D")).forEach(command::add);
+    Collections.addAll(
+        command,
+        "-XX:+UseSerialGC",
+        "-XX:TieredStopAtLevel=1",
+        "-XX:-UsePerfData",
+        "-Xmx1g",
+        JvmOptions.STACK_SIZE_OPTION,
+        "--add-modules=jdk.incubator.vector",
+        "--enable-native-access=ALL-UNNAMED",
+        "--sun-misc-unsafe-memory-access=allow",
+        "-D" + NodeOptions.CHECK_FILES_PROPERTY + "=true",
+        "-cp",
+        definition.findClassPath());
+    ProcessBuilder builder = createProcessBuilder(command);
     builder.command().add("--print-jvm-options");
     runCheck(builder, timeout);
   }
@@ -245,6 +254,13 @@ public final class NodeProcess {
     return ProcessHandle.allProcesses()
             .anyMatch(process -> readArguments(process.pid()).anyMatch(this::isMarker))
         && NodeHealth.fetchFromPort(definition).isPresent();
+  }
+
+  /** Returns whether the node runs, and drains for a step of a roll or an upgrade. */
+  boolean isBeingReplaced() {
+    return findProcess().isPresent()
+        && Files.exists(resolveFile(SluiceNode.ROLLING_FILE_NAME))
+        && NodeHealth.fetchHealth(definition).filter(NodeHealth::isReady).isEmpty();
   }
 
   /** Creates or deletes the file that makes the node end its drain, if the directory permits it. */

@@ -9,6 +9,7 @@ import io.sluice.columnar.time.ZoneDatabase;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.transport.TransportConfig;
 import io.sluice.server.config.CommonOptions;
+import io.sluice.server.config.ConfigPart;
 import io.sluice.server.config.ConfigurationException;
 import io.sluice.server.config.FileReloader;
 import io.sluice.server.config.LiveConfig;
@@ -21,6 +22,7 @@ import io.sluice.server.security.NodeCertificates;
 import io.sluice.server.security.SecurityDirectory;
 import io.sluice.server.security.TokenVerifier;
 import io.sluice.sql.catalog.CatalogSettings;
+import io.sluice.sql.catalog.View;
 import io.sluice.storage.catalog.PhysicalDesign;
 import io.sluice.storage.catalog.RefreshSchedule;
 import java.io.IOException;
@@ -32,6 +34,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -341,11 +344,22 @@ public final class SluiceNode implements AutoCloseable {
         options.getFailureDomain(),
         new CatalogSettings(
             Set.copyOf(common.sharedTables),
-            ViewFiles.parseViews(LiveConfig.readFiles(liveConfig.views)),
+            readInitialViews(options, liveConfig.views),
             Set.copyOf(common.schemaLocations.keySet())),
         common.limits.createQueryLimits(),
         common.limits.createTenantPolicy(LiveConfig.readFiles(liveConfig.tenantLimits)),
         common.rowsPerPartition);
+  }
+
+  /** Throws if a current file does not parse. Later changes are validated against the result. */
+  private static Map<String, View> readInitialViews(
+      NodeOptions options, @Nullable ConfigPart part) {
+    if (part == null) {
+      return Map.of();
+    }
+    var _ = ViewFiles.parseViews(part.readFiles());
+    return ViewFiles.parseViews(
+        part.readInitialFiles(options.stateDirectory.resolve(REFUSED_VIEWS_FILE_NAME)));
   }
 
   private static ClusterNodeConfig createClusterConfig(
