@@ -1,5 +1,7 @@
 package io.sluice.storage.catalog;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
@@ -14,7 +16,6 @@ import io.sluice.storage.store.StoredObject;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,21 +51,12 @@ final class StatisticsVerifier {
   @GuardedBy("this")
   private @Nullable FileSet fileSet;
 
-  /**
-   * Whether each known file has been verified. An unchanged file keeps the instance of its object.
-   */
+  /** An unchanged file keeps the instance of its object. */
   @GuardedBy("this")
-  private IdentityHashMap<StoredObject, Boolean> isVerifiedByObject = new IdentityHashMap<>();
-
-  /** The ids of all columns whose ranges have been requested. Delete files come and go. */
-  @GuardedBy("this")
-  private final Set<Long> rangeColumnIds = new HashSet<>();
+  private IdentityHashMap<StoredObject, Progress> progressByObject = new IdentityHashMap<>();
 
   @GuardedBy("this")
   private long rowOrderId;
-
-  @GuardedBy("this")
-  private long generation;
 
   @GuardedBy("this")
   private int nextIndex;
@@ -74,6 +66,20 @@ final class StatisticsVerifier {
 
   private record FileSet(
       FileBinder binder, Set<Integer> rangeColumns, List<TableFile.Parsed> files) {}
+
+  /** The ranges of one file by column id, under the verifier's lock. Delete files come and go. */
+  private static final class Progress {
+    /** Those that may exclude a current delete file, or null before the first request. */
+    @Nullable Map<Long, FileDefect.ValueRange> usedRanges;
+
+    /** Those that reads have compared with the rows, or null before the first read has ended. */
+    @Nullable Map<Long, FileDefect.ValueRange> verifiedRanges;
+
+    boolean isVerified() {
+      return verifiedRanges != null
+          && verifiedRanges.entrySet().containsAll(requireNonNull(usedRanges).entrySet());
+    }
+  }
 
   StatisticsVerifier(
       VerificationScheduler scheduler,
@@ -103,7 +109,7 @@ final class StatisticsVerifier {
 
   synchronized void clearFiles() {
     fileSet = null;
-    isVerifiedByObject = new IdentityHashMap<>();
+    progressByObject = new IdentityHashMap<>();
   }
 
   /** Returns the files that have a row outside their {@linkplain CatalogFile#ranges ranges}. */
@@ -123,61 +129,79 @@ final class StatisticsVerifier {
     }
     while (nextIndex < fileSet.files().size()) {
       TableFile.Parsed file = fileSet.files().get(nextIndex++);
-      if (!isVerifiedByObject.getOrDefault(file.object(), false)) {
-        return createRead(fileSet, file);
+      Progress progress = requireNonNull(progressByObject.get(file.object()));
+      if (!progress.isVerified()) {
+        return createRead(fileSet, file, progress);
       }
     }
     return null;
   }
 
-  /** Returns the reads of those new files that fit in {@link #AWAITED_ROW_COUNT}. */
+  /**
+   * Returns the reads of those files that are new or have other ranges in use, as far as they fit
+   * in {@link #AWAITED_ROW_COUNT}.
+   */
   private synchronized List<Runnable> replaceFiles(FileSet next) {
     TableDefinition table = TableDefinition.defineFileTable(next.binder());
-    boolean hasNewColumn =
-        rangeColumnIds.addAll(
-            next.rangeColumns().stream()
-                .map(table.getLayout()::getColumn)
-                .map(table::computeColumnId)
-                .toList());
-    if (hasNewColumn || rowOrderId != table.getRowOrderId()) {
+    if (rowOrderId != table.getRowOrderId()) {
       rowOrderId = table.getRowOrderId();
-      isVerifiedByObject.clear();
-      generation++;
+      progressByObject.clear();
     }
     fileSet = next;
+    Map<Integer, Long> columnIdsByIndex = new HashMap<>();
+    for (int index : next.rangeColumns()) {
+      columnIdsByIndex.put(index, table.computeColumnId(table.getLayout().getColumn(index)));
+    }
     List<Runnable> reads = new ArrayList<>();
     long remainingRowCount = AWAITED_ROW_COUNT;
     for (TableFile.Parsed file : next.files()) {
-      long rowCount = Math.max(MIN_ROWS_PER_FILE, file.summary().rowCount());
-      if (isVerifiedByObject.putIfAbsent(file.object(), false) == null
-          && rowCount <= remainingRowCount) {
-        remainingRowCount -= rowCount;
-        reads.add(createRead(next, file));
+      Progress progress = progressByObject.computeIfAbsent(file.object(), _ -> new Progress());
+      Map<Long, FileDefect.ValueRange> usedRanges = selectRanges(file, columnIdsByIndex);
+      if (!usedRanges.equals(progress.usedRanges)) {
+        progress.usedRanges = usedRanges;
+        long rowCount = Math.max(MIN_ROWS_PER_FILE, file.summary().rowCount());
+        if (!progress.isVerified() && rowCount <= remainingRowCount) {
+          remainingRowCount -= rowCount;
+          reads.add(createRead(next, file, progress));
+        }
       }
     }
-    if (isVerifiedByObject.size() > next.files().size()) {
-      IdentityHashMap<StoredObject, Boolean> retained = new IdentityHashMap<>(next.files().size());
+    if (progressByObject.size() > next.files().size()) {
+      IdentityHashMap<StoredObject, Progress> retained = new IdentityHashMap<>(next.files().size());
       for (TableFile.Parsed file : next.files()) {
-        retained.put(file.object(), isVerifiedByObject.get(file.object()));
+        retained.put(file.object(), progressByObject.get(file.object()));
       }
-      isVerifiedByObject = retained;
+      progressByObject = retained;
     }
     return reads;
   }
 
+  private static Map<Long, FileDefect.ValueRange> selectRanges(
+      TableFile.Parsed file, Map<Integer, Long> columnIdsByIndex) {
+    Map<Long, FileDefect.ValueRange> ranges = new HashMap<>();
+    columnIdsByIndex.forEach(
+        (index, id) -> ranges.compute(id, (_, _) -> file.summary().ranges().get(index)));
+    return Map.copyOf(ranges);
+  }
+
   @GuardedBy("this")
-  private Runnable createRead(FileSet files, TableFile.Parsed file) {
-    long readGeneration = generation;
+  private Runnable createRead(FileSet files, TableFile.Parsed file, Progress progress) {
+    Map<Long, FileDefect.ValueRange> ranges = requireNonNull(progress.usedRanges);
     return () -> {
       if (tryVerifyFile(files, file)) {
-        recordVerification(file.object(), readGeneration);
+        recordVerification(progress, ranges);
       }
     };
   }
 
-  private synchronized void recordVerification(StoredObject object, long readGeneration) {
-    if (readGeneration == generation) {
-      isVerifiedByObject.replace(object, true);
+  private synchronized void recordVerification(
+      Progress progress, Map<Long, FileDefect.ValueRange> ranges) {
+    if (progress.verifiedRanges == null || progress.verifiedRanges.isEmpty()) {
+      progress.verifiedRanges = ranges;
+    } else {
+      Map<Long, FileDefect.ValueRange> united = new HashMap<>(progress.verifiedRanges);
+      united.putAll(ranges);
+      progress.verifiedRanges = Map.copyOf(united);
     }
   }
 

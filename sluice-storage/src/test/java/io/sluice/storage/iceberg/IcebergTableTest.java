@@ -204,6 +204,48 @@ class IcebergTableTest extends CatalogFixture {
   }
 
   @Test
+  void verifiesBoundsOfFileThatArrivesBetweenEqualityDeletes() throws Exception {
+    createTable(2, PartitionSpec.unpartitioned());
+    // A table that is clustered by tenant has its files verified without any delete.
+    appendFile("a", ROWS.replace("12000", "100, 20000"), "", FIELD_IDS);
+    long firstSnapshotId = table.currentSnapshot().snapshotId();
+    deleteIdWithBounds(3);
+    RefreshingCatalog catalog = openCatalog();
+    table.manageSnapshots().rollbackTo(firstSnapshotId).commit();
+    Path data = files.writeFile("t/data/b.parquet", ROWS + " WHERE i BETWEEN 10 AND 19", FIELD_IDS);
+    table
+        .newAppend()
+        .appendFile(
+            DataFiles.builder(table.spec())
+                .withPath(data.toString())
+                .withFileSizeInBytes(Files.size(data))
+                .withMetrics(describeBounds(1, Types.IntegerType.get(), 10, 14))
+                .withRecordCount(10)
+                .build())
+        .commit();
+    assertThat(refreshAndScan(catalog, "id", "id=19")).containsExactly("19");
+
+    deleteIdWithBounds(19);
+    assertThat(refreshAndScan(catalog, "id", "id=19")).isEmpty();
+  }
+
+  private void deleteIdWithBounds(int id) throws Exception {
+    Path keys =
+        files.writeFile(
+            "t/data/keys%d.parquet".formatted(id),
+            "SELECT %d AS id".formatted(id),
+            "FIELD_IDS {id: 1}");
+    table
+        .newRowDelta()
+        .addDeletes(
+            describeDeletes(keys)
+                .ofEqualityDeletes(1)
+                .withMetrics(describeBounds(1, Types.IntegerType.get(), id, id))
+                .build())
+        .commit();
+  }
+
+  @Test
   void appliesPositionDeletesDespiteWrongBoundsOfTheirLocations() throws Exception {
     createTable(2, PartitionSpec.unpartitioned());
     Path first = appendFile("a", ROWS, "", FIELD_IDS);
@@ -561,6 +603,25 @@ class IcebergTableTest extends CatalogFixture {
 
     worker.runOperations();
     assertThat(cached.listGroups()).noneMatch(group -> group.getErasedRows().isEmpty());
+  }
+
+  @Test
+  void erasesRowsThatAreDeletedAfterRollback() throws Exception {
+    createTable(2, PartitionSpec.unpartitioned());
+    appendFile("a", ROWS, "", FIELD_IDS);
+    long firstSnapshotId = table.currentSnapshot().snapshotId();
+    deleteTenant(1);
+    RefreshingCatalog catalog = openCatalog();
+    assertRows(catalog, "FROM (%s) WHERE tenant_id <> 1".formatted(ROWS));
+    worker.runOperations();
+    assertThat(countCachedRows()).isEqualTo(12000 - 1715);
+
+    table.manageSnapshots().rollbackTo(firstSnapshotId).commit();
+    deleteTenant(2);
+    assertRows(catalog, "FROM (%s) WHERE tenant_id <> 2".formatted(ROWS));
+    worker.runOperations();
+    assertThat(countCachedRows()).isEqualTo(12000 - 1715 - 1714);
+    assertRows(catalog, "FROM (%s) WHERE tenant_id <> 2".formatted(ROWS));
   }
 
   private int countCachedRows() {

@@ -525,7 +525,9 @@ public final class CachedTable {
           return createManifestView(manifest, deletes, Map.of());
         }
         view = new GroupView(bypassGroup(group, parts), manifest, _ -> true, deletes);
-      } else if (!deletes.isEmpty()) {
+      }
+      // A group that this manifest bypasses may have rows that it deletes, too.
+      if (!deletes.isEmpty()) {
         getMaintenance().recordDeletes(group, deletes);
       }
       views.add(view);
