@@ -1,6 +1,8 @@
 package io.sluice.storage.catalog;
 
 import io.sluice.runtime.error.BackgroundFailures;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
@@ -23,9 +25,10 @@ final class VerificationScheduler {
   /** Takes a small part of the time within which a change must become visible. */
   private static final Duration REFRESH_TIMEOUT = Duration.ofMillis(250);
 
-  /** A background read is followed by a pause of this multiple of its duration. */
+  /** A background read is followed by a pause of this multiple of its CPU time. */
   private static final int PAUSE_FACTOR = 15;
 
+  private static final ThreadMXBean THREAD_CLOCKS = ManagementFactory.getThreadMXBean();
   private static final Duration MAX_PAUSE = Duration.ofMinutes(1);
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
 
@@ -94,13 +97,15 @@ final class VerificationScheduler {
   /** Reads one file of each of {@code verifiers}, and returns whether any had one. */
   private boolean readInTurn(List<StatisticsVerifier> verifiers) {
     boolean hasRead = false;
-    long startNanos = System.nanoTime();
+    long startNanos = THREAD_CLOCKS.getCurrentThreadCpuTime();
     for (StatisticsVerifier verifier : verifiers) {
       if (!isStopped && verifier.takeNextRead() instanceof Runnable read) {
         BackgroundFailures.runAction(read);
         LockSupport.parkNanos(
-            Math.min(MAX_PAUSE.toNanos(), PAUSE_FACTOR * (System.nanoTime() - startNanos)));
-        startNanos = System.nanoTime();
+            Math.min(
+                MAX_PAUSE.toNanos(),
+                PAUSE_FACTOR * (THREAD_CLOCKS.getCurrentThreadCpuTime() - startNanos)));
+        startNanos = THREAD_CLOCKS.getCurrentThreadCpuTime();
         hasRead = true;
       }
     }
