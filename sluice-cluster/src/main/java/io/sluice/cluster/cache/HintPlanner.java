@@ -8,8 +8,6 @@ import io.sluice.cluster.protocol.HotColumnsMessage;
 import io.sluice.cluster.protocol.PeerDirectory;
 import io.sluice.cluster.protocol.PlacementMap;
 import io.sluice.columnar.Column;
-import io.sluice.runtime.error.QueryException;
-import io.sluice.runtime.error.SqlState;
 import io.sluice.storage.catalog.CatalogSnapshot;
 import io.sluice.storage.catalog.PartInventory;
 import io.sluice.storage.catalog.TableSnapshot;
@@ -67,7 +65,7 @@ final class HintPlanner {
     inventory.updateSnapshot(snapshot, nanos);
     unknownTableIds =
         snapshot.listTables().stream()
-            .filter(HintPlanner::mayRecover)
+            .filter(TableSnapshot::mayRecover)
             .map(TableSnapshot::getLocationId)
             .collect(Collectors.toSet());
     List<Member> workers = view.workers().listWorkers();
@@ -147,13 +145,6 @@ final class HintPlanner {
         ring.getWorkerCount(),
         decoders.size(),
         ownerIndexes);
-  }
-
-  /** Workers keep a table's data during an outage of its store, but not if it is refused. */
-  private static boolean mayRecover(TableSnapshot table) {
-    QueryException failure = table.getFailure();
-    return failure != null
-        && (failure.getSqlState().isRetryable() || failure.getSqlState() == SqlState.IO_ERROR);
   }
 
   private Map<String, CacheHint.Target> selectTargets(

@@ -327,13 +327,15 @@ final class DirectoryTable {
     files.forEach(merger::addFile);
     List<Column> columns = merger.buildColumns(context.tenantColumn());
     nullColumns.setUncertainKeys(merger.getUncertainKeys());
+    TableSnapshot previous = state.snapshot();
     if (files.isEmpty()) {
-      TableSnapshot previous = state.snapshot();
       if (previous == null) {
         return TableState.EMPTY;
       }
-      // A table whose files were all deleted keeps its columns while its directory exists.
       checkDirectoryExists();
+    }
+    if (columns.isEmpty() && previous != null) {
+      // A table without a readable file keeps its columns, so its state shows which files are gone.
       columns = previous.getColumns();
     }
     return context

@@ -37,11 +37,18 @@ public final class PartInventory {
   /** By part id, the current versions of the parts that have got other delete files. */
   private Map<Long, Long> changedVersionIds = new HashMap<>();
 
-  /** Takes over {@code snapshot}. A table that has become unreadable keeps its previous parts. */
+  /**
+   * Takes over {@code snapshot}. An unreadable table keeps its previous parts only if it
+   * {@linkplain TableSnapshot#mayRecover may recover}.
+   */
   public void updateSnapshot(CatalogSnapshot snapshot, long nanos) {
     Map<String, TableSnapshot> current = new HashMap<>();
     for (TableSnapshot table : snapshot.listTables()) {
-      current.compute(table.getName(), (name, _) -> table.isReadable() ? table : tables.get(name));
+      if (table.isReadable()) {
+        current.put(table.getName(), table);
+      } else if (table.mayRecover()) {
+        current.computeIfAbsent(table.getName(), tables::get);
+      }
     }
     Stream.concat(tables.keySet().stream(), current.keySet().stream())
         .distinct()

@@ -7,6 +7,7 @@ import io.sluice.columnar.VectorHasher;
 import io.sluice.plan.catalog.ColumnStatistics;
 import io.sluice.plan.catalog.TableMetadata;
 import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
 import io.sluice.storage.source.ColumnConstraint;
 import io.sluice.storage.source.ColumnSummary;
 import io.sluice.storage.source.Int64Range;
@@ -188,6 +189,15 @@ public final class TableSnapshot implements TableMetadata {
   /** Returns the manifests in the order of their times, including those of upcoming files. */
   List<ManifestSummary> getManifests() {
     return cachedSummaries;
+  }
+
+  /**
+   * Returns whether the table is unreadable because of an outage of its store. Workers keep its
+   * data meanwhile, but not if it is refused.
+   */
+  public boolean mayRecover() {
+    return failure != null
+        && (failure.getSqlState().isRetryable() || failure.getSqlState() == SqlState.IO_ERROR);
   }
 
   boolean isReadable() {

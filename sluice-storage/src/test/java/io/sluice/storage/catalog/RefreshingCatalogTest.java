@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class RefreshingCatalogTest extends CatalogFixture {
@@ -78,31 +79,47 @@ class RefreshingCatalogTest extends CatalogFixture {
   }
 
   @Test
-  void retiresPartsOfDeletedFilesButNotOfUnreadableTables() throws Exception {
-    Path first = files.writeFile("t/a.parquet", "SELECT 1 AS id");
-    Path second = files.writeFile("u/a.parquet", "SELECT 2 AS id");
+  void retiresPartsOfDeletedAndDamagedFilesAndOfRefusedTables() throws Exception {
+    Path deleted = files.writeFile("t/a.parquet", "SELECT 1 AS id");
+    Path damaged = files.writeFile("u/a.parquet", "SELECT 2 AS id");
+    files.writeFile("refused/a.parquet", "SELECT 3 AS id");
+    files.writeFile("unchanged/a.parquet", "SELECT 4 AS id");
     RefreshingCatalog catalog = openCatalog();
-    long deletedId =
-        catalog
-            .getSnapshot()
-            .findTable("t")
-            .getManifests()
-            .getFirst()
-            .getManifest()
-            .parts()
-            .getFirst()
-            .id();
+    long[] obsoleteIds =
+        Stream.of("t", "u", "refused")
+            .map(name -> TestWorker.listManifests(catalog.getSnapshot().findTable(name)))
+            .mapToLong(manifests -> manifests.getFirst().parts().getFirst().id())
+            .toArray();
     PartInventory inventory = new PartInventory();
     inventory.updateSnapshot(catalog.getSnapshot(), 0);
 
-    Files.delete(first);
-    Files.writeString(second, "truncated");
+    Files.delete(deleted);
+    Files.writeString(damaged, "truncated");
+    Files.createDirectory(directory.resolve("refused/_delta_log"));
     catalog.refreshSnapshot();
     inventory.updateSnapshot(catalog.getSnapshot(), 0);
 
     assertThat(inventory.takeObsoleteIds(1)).isEmpty();
     assertThat(inventory.takeObsoleteIds(PartInventory.RETENTION_TIME.toNanos()))
-        .containsExactly(deletedId);
+        .containsExactlyInAnyOrder(obsoleteIds);
+  }
+
+  @Test
+  void keepsPartsDuringOutage() throws Exception {
+    files.writeFile("t/a.parquet", "SELECT 1 AS id");
+    RefreshingCatalog catalog = startCatalog();
+    PartInventory inventory = new PartInventory();
+    inventory.updateSnapshot(catalog.getSnapshot(), 0);
+
+    Path moved = Files.move(directory, Path.of(directory + "-unmounted"));
+    worker.advanceTime(SCHEDULE.getMaxAge().plusSeconds(1));
+    CatalogSnapshot expired = catalog.refreshTables(List.of("t")).get();
+    Files.move(moved, directory);
+    assertFailure(() -> scanTable(expired, "id"), SqlState.SNAPSHOT_TOO_OLD, "could not read");
+    inventory.updateSnapshot(expired, 0);
+
+    assertThat(inventory.takeObsoleteIds(PartInventory.RETENTION_TIME.toNanos())).isEmpty();
+    assertThat(inventory.listLiveIds()).hasSize(1);
   }
 
   @Test
