@@ -7,6 +7,7 @@ import io.sluice.storage.store.RoutingObjectStore;
 import io.sluice.storage.store.S3Config;
 import java.util.Collection;
 import java.util.List;
+import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** Tests this process's credentials by listing the tables of the remote data locations. */
 public final class AccessCheck {
@@ -14,8 +15,8 @@ public final class AccessCheck {
 
   /**
    * Throws a {@link QueryException} if a node could not use one of {@code locations}. A coordinator
-   * must list them to serve them. A worker outlasts an outage, so only a denial by S3 counts for
-   * it.
+   * must list them to serve them. A worker outlasts an outage, and lists nothing, so only a
+   * rejected key counts for it.
    */
   public static void checkLocations(
       Collection<String> locations, S3Config s3Config, boolean isCoordinator) {
@@ -24,12 +25,19 @@ public final class AccessCheck {
         try {
           listTables(location, store, isCoordinator);
         } catch (QueryException failure) {
-          if (isCoordinator || failure.getSqlState() == SqlState.INSUFFICIENT_PRIVILEGE) {
+          if (isCoordinator || isKeyRejected(failure)) {
             throw failure;
           }
         }
       }
     }
+  }
+
+  /** S3 answers {@code AccessDenied} to a valid key that lacks a permission. */
+  private static boolean isKeyRejected(QueryException failure) {
+    return failure.getSqlState() == SqlState.INSUFFICIENT_PRIVILEGE
+        && !(failure.getCause() instanceof S3Exception response
+            && "AccessDenied".equals(response.awsErrorDetails().errorCode()));
   }
 
   private static void listTables(String location, RoutingObjectStore store, boolean isCoordinator) {

@@ -69,13 +69,20 @@ public record ClusterUpgrade(
       restart.waitUntilReady(nodes);
       // Upgraded workers are useless until a coordinator follows them.
       cluster.checkRolesStartable(nodes);
-      List<Long> initialPids = listPids();
+      // After a failure, the halves would replace the failure domains of an unchanged cluster.
       try {
         divideUnits(coordinators, first.workers);
+        // A node may have failed during the division, and its half could then not serve alone.
+        restart.waitUntilReady(nodes);
+      } catch (ConfigurationException | IOException failure) {
+        cluster.deleteUpgradeFiles();
+        throw failure;
+      }
+      List<Long> initialPids = listPids();
+      try {
         Files.createFile(cluster.getUpgradeMarker());
         restartHalves(first, second);
       } catch (ConfigurationException | IOException failure) {
-        // The halves would replace the failure domains of a cluster that has not changed.
         if (listPids().equals(initialPids)) {
           cluster.deleteUpgradeFiles();
         }
