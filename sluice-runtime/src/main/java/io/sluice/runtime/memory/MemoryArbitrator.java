@@ -258,7 +258,7 @@ public final class MemoryArbitrator {
       revoker.revokeForQuota(usage, request, priority, blockedQuotaBytes, waitedNanos, nanos);
       return null;
     } else if (request instanceof MemoryRequest.Grant
-        && request.getBytes() > pool.getMaxGrantableBytes()) {
+        && request.getBytes() > pool.getMaxAwaitedBytes()) {
       failRequest(request, exceeded);
       return null;
     } else if (exceeded != QueryMemory.Limit.NODE

@@ -186,9 +186,9 @@ public final class MemoryPool {
     return peakBytes;
   }
 
-  /** Returns the most that queries can hold after a request that waits, even in an empty pool. */
-  long getMaxGrantableBytes() {
-    return capacityBytes - reserveBytes + reserveBytes / 2;
+  /** Returns the largest grant that is worth a wait. A larger one needs the reserve in any case. */
+  long getMaxAwaitedBytes() {
+    return capacityBytes - reserveBytes;
   }
 
   MissRate getLightMissRate() {

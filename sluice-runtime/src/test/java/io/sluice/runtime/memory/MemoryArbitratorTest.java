@@ -412,6 +412,15 @@ class MemoryArbitratorTest {
   }
 
   @Test
+  void requestThatNeedsTheReserveOfAnEmptyPoolDoesNotWait() {
+    pool.createQueryMemory().createAccount().reserve(6 * MEBIBYTE);
+    TestAttempt attempt = new TestAttempt(MemoryPriority.LONG, 0);
+
+    assertThat(attempt.requestGrant(91).exceptionNow()).hasMessageContaining("memory_limit_bytes");
+    assertThat(attempt.requestGrant(90)).isNotDone();
+  }
+
+  @Test
   void oldestRequestFailsIfNothingCanBeRevoked() {
     pool.createQueryMemory().createAccount().reserve(60 * MEBIBYTE);
     CompletableFuture<MemoryGrant> grant = new TestAttempt(MemoryPriority.LONG, 0).requestGrant(50);
