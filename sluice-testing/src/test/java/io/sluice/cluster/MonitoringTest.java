@@ -20,6 +20,8 @@ import io.sluice.runtime.error.SqlState;
 import io.sluice.simulation.Simulation;
 import java.time.Duration;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -115,6 +117,36 @@ class MonitoringTest {
     assertThat(stage.outputRowCount()).isPositive();
     assertThat(stage.instanceCounts()).isEqualTo(Map.of("result_credit", 1));
     assertThat(stage.waitMillis().get("result_credit")).isBetween(3000.0, 5100.0);
+  }
+
+  @Test
+  void keepsStagesOfOnlyTheLatestLargeQueries() {
+    SimulatedCluster small =
+        new SimulatedCluster(1).setResources(32 << 20, 2, 1 << 20).startNodes(1, 3);
+    String sql =
+        String.join(
+            " UNION ALL ",
+            Collections.nCopies(
+                40, "(SELECT amount FROM events WHERE random() < 0.001 GROUP BY amount)"));
+    List<QueryFilter> filters = new ArrayList<>();
+    for (int index = 0; index < 30; index++) {
+      RecordedQuery query = small.startQuery("c0", OPERATOR, sql);
+      small.runUntil(query::hasEnded);
+      filters.add(QueryFilter.matchId(query.getHandle().getQueryId()));
+    }
+
+    QuerySnapshot oldest = inspectQuery(small, filters.getFirst());
+    QuerySnapshot latest = inspectQuery(small, filters.getLast());
+    assertThat(latest.stages()).hasSize(latest.stageCount()).hasSizeGreaterThan(40);
+    assertThat(oldest.stages()).isEmpty();
+    assertThat(oldest.stageCount()).isGreaterThan(40);
+  }
+
+  private static QuerySnapshot inspectQuery(SimulatedCluster target, QueryFilter filter) {
+    Inspection inspection = new Inspection(AccessScope.UNRESTRICTED, filter, false, false);
+    var report = target.getService("c0").inspectCluster(inspection, false);
+    target.runUntil(report::isDone);
+    return report.join().mergeQueries(filter).getFirst();
   }
 
   @Test

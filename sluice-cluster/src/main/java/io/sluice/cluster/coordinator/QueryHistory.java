@@ -29,7 +29,11 @@ final class QueryHistory {
   /** The start of the first range of durations. Each further range starts at twice the previous. */
   private static final long SLOW_QUERY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+  /** The count of queries alone bounds the stages of those with up to this size. */
+  private static final int SMALL_STAGE_BYTES = 16 << 10;
+
   private final int capacity;
+  private final long maxLargeStageBytes;
   private final AtomicReferenceArray<@Nullable QueryRecord> ring =
       new AtomicReferenceArray<>(RING_LENGTH);
   private final AtomicInteger ringIndex = new AtomicInteger();
@@ -39,6 +43,13 @@ final class QueryHistory {
 
   @GuardedBy("this")
   private int size;
+
+  /** The latest queries with larger stages. Earlier ones have dropped theirs. */
+  @GuardedBy("this")
+  private final ArrayDeque<QueryRecord> largeRecords = new ArrayDeque<>();
+
+  @GuardedBy("this")
+  private long largeStageBytes;
 
   private static final class Category {
     /** In the order of the tenants' latest queries. */
@@ -68,11 +79,15 @@ final class QueryHistory {
   }
 
   /** Creates a history of up to {@code capacity} slow and failed queries. */
-  QueryHistory(int capacity) {
+  QueryHistory(int capacity, long maxLargeStageBytes) {
+    this.maxLargeStageBytes = maxLargeStageBytes;
     this.capacity = capacity;
   }
 
   void addRecord(QueryRecord record, long elapsedNanos, @Nullable QueryException error) {
+    if (record.estimateStageBytes() > SMALL_STAGE_BYTES) {
+      addLargeRecord(record);
+    }
     if (elapsedNanos < SLOW_QUERY_NANOS && error == null) {
       ring.setRelease(ringIndex.getAndIncrement() & (RING_LENGTH - 1), record);
     } else {
@@ -93,6 +108,16 @@ final class QueryHistory {
     }
     for (Category category : categories.values()) {
       category.recordsByTenant.values().forEach(target::addAll);
+    }
+  }
+
+  private synchronized void addLargeRecord(QueryRecord record) {
+    largeRecords.add(record);
+    largeStageBytes += record.estimateStageBytes();
+    while (largeStageBytes > maxLargeStageBytes) {
+      QueryRecord oldest = largeRecords.remove();
+      largeStageBytes -= oldest.estimateStageBytes();
+      oldest.dropStages();
     }
   }
 

@@ -28,6 +28,8 @@ import org.jspecify.annotations.Nullable;
 final class QueryRecord {
 
   private static final long NOT_WAITING = Long.MIN_VALUE;
+  private static final int STAGE_BYTES = 300;
+  private static final int OPERATOR_BYTES = 32;
 
   private final long sequenceId;
   private final SessionState session;
@@ -62,6 +64,7 @@ final class QueryRecord {
   private long attemptId;
   private List<PlanVariant.StageOutline> stages = List.of();
   private List<StageProfile> profiles = List.of();
+  private int stageCount;
   private int partitionCount;
   private int instanceCount;
   private @Nullable String[] runningWorkerIds = {};
@@ -157,6 +160,7 @@ final class QueryRecord {
     attemptCount++;
     attemptId = newAttemptId;
     stages = placement.variant().stages();
+    stageCount = stages.size();
     profiles = List.of();
     partitionCount = placement.partitionCount();
     instanceCount = placement.variant().countInstances(partitionCount);
@@ -198,7 +202,7 @@ final class QueryRecord {
   }
 
   synchronized void addProfiles(long profiledAttemptId, List<StageProfile> workerProfiles) {
-    if (profiledAttemptId == attemptId) {
+    if (profiledAttemptId == attemptId && !stages.isEmpty()) {
       profiles = sumProfiles(profiles, workerProfiles);
     }
   }
@@ -216,6 +220,21 @@ final class QueryRecord {
     }
     getTenantCounters().recordEnd(state.equals("failed"), endNanos);
     return endNanos - startNanos;
+  }
+
+  /** Returns the size of the stages' outlines and profiles, also of those that may still arrive. */
+  synchronized long estimateStageBytes() {
+    long bytes = 0;
+    for (PlanVariant.StageOutline stage : stages) {
+      bytes += STAGE_BYTES + (long) OPERATOR_BYTES * stage.operators().size();
+    }
+    return bytes;
+  }
+
+  /** Drops the stages of an ended query, apart from their count. */
+  synchronized void dropStages() {
+    stages = List.of();
+    profiles = List.of();
   }
 
   /** Records that the result of a finished query has not reached its client. */
@@ -296,7 +315,7 @@ final class QueryRecord {
         state,
         QuerySnapshot.truncateText(sql),
         attemptCount,
-        stages.size(),
+        stageCount,
         instanceCount,
         (queuedNanos + waitNanos) / 1e6,
         cpuNanos / 1e6,

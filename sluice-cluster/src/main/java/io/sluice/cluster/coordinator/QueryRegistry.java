@@ -32,6 +32,7 @@ final class QueryRegistry {
   /** Monitoring data is outside the pool, so it grows only with the node's memory. */
   private static final int POOL_BYTES_PER_RETAINED_QUERY = 256 << 10;
 
+  private static final int LARGE_STAGES_DIVISOR = 64;
   private static final int POOL_BYTES_PER_TENANT = 32 << 10;
 
   private final long budgetBytes;
@@ -52,7 +53,8 @@ final class QueryRegistry {
     this.plans = new RetainedPlans(pool, budgetBytes);
     this.history =
         new QueryHistory(
-            Math.clamp(pool.getCapacityBytes() / POOL_BYTES_PER_RETAINED_QUERY, 256, 2048));
+            Math.clamp(pool.getCapacityBytes() / POOL_BYTES_PER_RETAINED_QUERY, 256, 2048),
+            pool.getCapacityBytes() / LARGE_STAGES_DIVISOR);
     this.tenants =
         new TenantRegistry(
             Math.clamp(pool.getCapacityBytes() / POOL_BYTES_PER_TENANT, 1000, 10_000), clock);

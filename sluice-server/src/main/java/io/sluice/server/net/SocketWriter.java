@@ -166,8 +166,12 @@ public final class SocketWriter {
 
   /** A client that does not read cannot be sent an error, so it loses its connection. */
   private void reserveBuffer() {
+    if (!channel.isActive()) {
+      dropOutput();
+      return;
+    }
     try {
-      bufferMemory.resizeReservation(channel.isActive() ? buffer.capacity() : 0);
+      bufferMemory.resizeReservation(buffer.capacity());
     } catch (QueryException e) {
       LOGGER
           .atWarn()
@@ -182,6 +186,8 @@ public final class SocketWriter {
     segments.forEach(ByteBuf::release);
     segments.clear();
     segmentBytes = 0;
+    // The event loop may keep a closed connection reachable while it serves many others.
+    buffer = Unpooled.buffer(0);
     bufferMemory.releaseReservation();
   }
 

@@ -8,7 +8,13 @@ public enum NestingLimit {
   /** A chain of AND or OR needs a pair for each term if a query builder combines terms pairwise. */
   PARENTHESES("parentheses", 5_000),
   EXPRESSIONS("expressions", 1_000),
-  QUERIES("joins and queries", 200);
+  QUERIES("joins and queries", 200),
+
+  /**
+   * The parser's left-recursive rules, of which a level of the limits above takes about three. This
+   * stops the parser before it makes the rest of its thread's stack resident.
+   */
+  SYNTAX("syntax rules", 25_000);
 
   private final String subject;
   private final int maxDepth;

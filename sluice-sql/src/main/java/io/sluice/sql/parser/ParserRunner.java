@@ -12,6 +12,7 @@ import java.util.regex.Pattern;
 import org.antlr.v4.runtime.BailErrorStrategy;
 import org.antlr.v4.runtime.CommonTokenStream;
 import org.antlr.v4.runtime.ListTokenSource;
+import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.RecognitionException;
 import org.antlr.v4.runtime.Token;
 import org.antlr.v4.runtime.atn.ParserATNSimulator;
@@ -95,7 +96,22 @@ final class ParserRunner {
                 PlanningBudget.checkDeadline();
                 super.consume();
               }
-            });
+            }) {
+          private int depth;
+
+          @Override
+          public void enterRecursionRule(
+              ParserRuleContext context, int state, int ruleIndex, int precedence) {
+            NestingLimit.SYNTAX.checkDepth(++depth, getCurrentToken().getStartIndex() + 1);
+            super.enterRecursionRule(context, state, ruleIndex, precedence);
+          }
+
+          @Override
+          public void unrollRecursionContexts(ParserRuleContext parent) {
+            depth--;
+            super.unrollRecursionContexts(parent);
+          }
+        };
     PredictionMemo current = memo;
     parser.setInterpreter(
         new ParserATNSimulator(parser, SqlParser._ATN, current.decisions, current.contexts));

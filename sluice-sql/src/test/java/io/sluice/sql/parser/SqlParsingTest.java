@@ -116,6 +116,19 @@ class SqlParsingTest {
   }
 
   @Test
+  void limitsRecursionOfParserWithoutRefusingPermittedNesting() {
+    for (String prefix : List.of("- ", "CASE ", "NOT ")) {
+      assertThat(
+              catchThrowableOfType(
+                  QueryException.class,
+                  () -> SqlParsing.parseQuery("SELECT " + prefix.repeat(55_000) + "a")))
+          .hasMessageContaining("syntax rules are nested deeper");
+    }
+    SqlParsing.parseQuery(
+        "SELECT " + "NOT ".repeat(990) + "(".repeat(5000) + "a" + " OR a)".repeat(5000));
+  }
+
+  @Test
   void failsOnlyWithQueryExceptionOnRandomTokens() {
     String[] fragments =
         ("select from where ( ) , . * a 1 1.5e ' '' \" $1 $$ e'\\ -- /* */ :: [ ] : ; - over order"

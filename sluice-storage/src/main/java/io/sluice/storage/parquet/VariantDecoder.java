@@ -25,12 +25,20 @@ final class VariantDecoder {
   static final int MAX_DEPTH = 400;
   private static final int NODE_BYTES = 128;
 
-  /** A character is in its node, and as an escape in the document and a copy of that. */
+  /** A Latin-1 character is in its node, in a growing document and in the copies of that. */
   private static final int BYTES_PER_CHARACTER = 8;
+
+  private static final int CONTROL_ESCAPE_LENGTH = 6;
 
   private final ScopedBudget budget;
   private byte[] metadata = new byte[0];
-  private long treeBytes;
+  private long nodeBytes;
+
+  /** The characters of the document, with their escapes. */
+  private long characterCount;
+
+  /** One character beyond Latin-1 makes all of the document UTF-16. */
+  private boolean isUtf16;
 
   VariantDecoder(MemoryBudget budget) {
     this.budget = new ScopedBudget(budget);
@@ -39,13 +47,17 @@ final class VariantDecoder {
   /** Starts a variant whose field names are in {@code dictionary}. */
   void startVariant(Value dictionary) {
     metadata = requireBytes(dictionary, "metadata");
-    treeBytes = 0;
+    nodeBytes = 0;
+    characterCount = 0;
+    isUtf16 = false;
   }
 
   /** Decodes the content of a {@code value} field. */
   Object decodeValue(Value encoded) {
+    byte[] value = requireBytes(encoded, "value");
+    reserveTree((long) value.length + metadata.length);
     try {
-      return convertVariant(new Variant(requireBytes(encoded, "value"), metadata), 0);
+      return convertVariant(new Variant(value, metadata), 0);
     } catch (IllegalArgumentException
         | IllegalStateException
         | IndexOutOfBoundsException
@@ -60,6 +72,9 @@ final class VariantDecoder {
     if (type.kind() == TypeKind.BOOLEAN) {
       return value.toLong() != 0;
     }
+    if (value instanceof Value.Bytes) {
+      reserveTree(value.toBytes().length);
+    }
     String text = reserveText(TextFormatter.formatStoredValue(type, value));
     return type.isNumeric() && (!type.isFloatingPoint() || Double.isFinite(value.toDouble()))
         ? new BigDecimal(text)
@@ -68,9 +83,22 @@ final class VariantDecoder {
 
   /** Reserves a node with {@code text}. Fields may share bytes, so their size bounds no tree. */
   String reserveText(String text) {
-    treeBytes += NODE_BYTES + (long) BYTES_PER_CHARACTER * text.length();
-    budget.reserveAtLeast(2 * Long.highestOneBit(treeBytes));
+    nodeBytes += NODE_BYTES;
+    for (int index = 0; index < text.length(); index++) {
+      char character = text.charAt(index);
+      characterCount +=
+          character < ' ' ? CONTROL_ESCAPE_LENGTH : character == '"' || character == '\\' ? 2 : 1;
+      isUtf16 |= character > 0xFF;
+    }
+    reserveTree(0);
     return text;
+  }
+
+  /** Reserves the nodes so far, and the decoding of {@code pendingBytes} of encoded scalars. */
+  private void reserveTree(long pendingBytes) {
+    long treeBytes =
+        nodeBytes + BYTES_PER_CHARACTER * ((isUtf16 ? 2 : 1) * characterCount + pendingBytes);
+    budget.reserveAtLeast(2 * Long.highestOneBit(treeBytes));
   }
 
   private Object convertVariant(Variant variant, int depth) {
