@@ -7,7 +7,7 @@
 - **Cause.** It is computing. The cores are saturated for the first 35 s, a third of them by the compilers. The I/O threads that decode for it have nice 10, and on its last worker it got 15% of a core.
 - **Not explained.** In one run its last attempt then used under 0.2 s of CPU time in 22 s, while one of its workers was stopped for 80% of the time and not ejected. A light query of all tenants took 40 s in that run.
 - **Attempts.** Ending its [waits for other workers](waits-for-peers-add-up.md) removed the periods without CPU time, but its first attempt still lacked a few seconds. One kernel priority for all threads was tried only before that, and did not help. Giving the reads of heavy queries the normal priority on busy cores was not tried; it would cost light queries their latency.
-- **Test.** `regression/hangs/cold_heavy_query_gets_tenth_of_busy_cores.py`, an expected failure, shows the share of a core.
+- **Test.** Each cause under [Traces](#traces) has one. The check itself takes too long for CI.
 
 Runs of the check, on virtual cores of a machine whose other cores were busy. None had a wrong row, and all failed.
 
@@ -21,3 +21,30 @@ Runs of the check, on virtual cores of a machine whose other cores were busy. No
 | Also with abandoned loads | 212 | 80 s | 49 s |
 | The same | 212 | 240 s | 40 and 71 s |
 | The same, while builds and three other clusters shared its cores | 211 | 240 s | 17, four of them the clients' limit of 100 s. One disk tier had 678 of 629 MB in one sample, which was not traced |
+
+## Traces
+
+A build that logged each attempt, and each scan's queued, running, CPU and waiting time, showed five causes. Each has a file:
+[starved reads](low-priority-reads-starve.md), [retries that waited for peers again](retries-wait-for-peers-again.md), [waits for extracts](waits-for-extracts-add-up.md),
+and [a slow worker that was not ejected](slow-last-owner-prolongs-queries.md); the second has two. The check deletes or replaces a file every 10 s on average, which ends each attempt that has yet to read it.
+
+Of the eight cores, in the first minute, the compilers take 2 to 3, arriving files and their extracts up to 1.8, the collectors 0.3 to 1.5, and the workers' network threads 0.5. Operators and streams have about one.
+In one run each worker was at a safepoint for 20 to 30% of the time.
+
+These runs had eight cores to themselves, no steal time, and a sampler of `/proc` beside them. They waited 1 s instead of 60 s for the cluster to settle. None had a wrong row.
+
+| Build | Seed | Load | Longest waits, apart from those for a paused coordinator |
+|---|---|---|---|
+| Before | 212 | 120 s | 61 and 44 s |
+| The same, with a profiler | 212 | 75 s | 49 and 28 s |
+| With traces, as are all below, and nice 1 instead of 10 and `SCHED_IDLE` | 212 | 65 s | 45 and 30 s |
+| With traces only | 212 | 65 s | 37, 34 and 31 s |
+| Foreground reads on one thread, and one deadline for all attempts | 212 | 75 s | 28 and 24 s |
+| The same, with the normal share for network threads | 212 | 75 s | 48 and 30 s |
+| Instead with nice 10 for the optimizing compiler | 212 | 50 s | 34 and 22 s |
+| Foreground reads on two threads, files counted once, slow workers left | 212 | 240 s | 23 s: **passed** |
+| The same | 211 | 240 s | 38 and 30 s |
+| Also with the deadline for extracts | 211 | Stopped at its start, because its traces were incomplete | |
+| The same | 211 | 240 s | 30 s, of which the query's coordinator was cut off for 20 s. One disk tier had 707 of 629 MB in one sample |
+
+That sample was taken after the check had copied an old cache over the directory of a killed worker, and before the new process answered. The next one had 142 MB.

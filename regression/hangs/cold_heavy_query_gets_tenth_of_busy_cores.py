@@ -1,8 +1,8 @@
-"""A cold heavy query of a few seconds has no row for 30 s while threads of normal priority saturate its core.
+"""Fails if this bug returns: a cold heavy query of a few seconds has no row for 30 s while other threads saturate its core.
 
 Trigger: one node on one core beside two busy loops, which stand for the compilers and arrivals of a cold cluster. The query's
 size is chosen so that it takes about 4 s alone.
-Expected: it gets a third of the core, and ends within 30 s. Actual: its I/O threads have nice 10, and get a twentieth.
+Expected: it gets a third of the core, and ends within 30 s. At nice 10, its I/O threads got a twentieth.
 CONTROL=1 starts no busy loop.
 """
 

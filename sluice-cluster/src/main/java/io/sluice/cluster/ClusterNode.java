@@ -347,6 +347,7 @@ public final class ClusterNode implements AutoCloseable {
       throws IOException {
     ThreadPoolScheduler scheduler = new ThreadPoolScheduler(config.threadCount());
     closeActions.push(scheduler::close);
+    ioExecutor.setStarvationProbe(scheduler::isStarved);
     storage
         .getSegmentCache()
         .setQueryLoadProbe(() -> 2 * scheduler.countIdleThreads() < config.threadCount());

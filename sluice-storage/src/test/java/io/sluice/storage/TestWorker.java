@@ -58,6 +58,7 @@ public final class TestWorker implements Clock {
   private final IoExecutor executor = new QueuingExecutor();
   private final MemoryPool pool;
   private final Storage storage;
+  private long priorNanos;
   private final AtomicLong servedSourceBytes = new AtomicLong();
   private long nanos;
   private Runnable scanInterleaving = () -> {};
@@ -205,7 +206,13 @@ public final class TestWorker implements Clock {
         memory,
         executor,
         null,
-        new ReadProgress());
+        new ReadProgress(),
+        priorNanos);
+  }
+
+  /** Makes further scans those of an attempt that follows {@code time} of earlier ones. */
+  public void setPriorTime(Duration time) {
+    priorNanos = time.toNanos();
   }
 
   public List<List<Value>> readTable(TableSnapshot table) {

@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.runtime.error.SqlState;
 import io.sluice.runtime.memory.MemoryAccount;
+import io.sluice.runtime.memory.MemoryOwner;
 import io.sluice.runtime.memory.MemoryPool;
+import io.sluice.runtime.memory.MemoryPriority;
+import io.sluice.runtime.memory.QueryMemory;
 import io.sluice.simulation.Simulation;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -85,6 +88,65 @@ class ProgressWatchdogTest {
     cluster.runUntil(query::hasEnded);
 
     assertThat(query.getRows()).containsExactly("1009");
+  }
+
+  @Test
+  void failsNoQueryWhoseScanIsQueuedForMemory() {
+    cluster.getProcess("w0").host().setIoDelay(Duration.ofHours(1));
+    cluster.getProcess("w1").host().setIoDelay(Duration.ofSeconds(1));
+    MemoryPool pool = cluster.getProcess("w1").pool();
+    QueryMemory olderQuery = pool.createAttemptMemory(new OldestAttempt(), Long.MAX_VALUE, null);
+    assertThat(olderQuery.tryAdmit(0)).isTrue();
+    RecordedQuery query =
+        cluster.startQuery(
+            "SELECT count(*), max(label), min(user_id), max(event_id), max(amount) FROM events", 2);
+    simulation.runFor(Duration.ofMillis(200));
+    cluster.getProcess("w0").host().crash();
+    simulation.runFor(Duration.ofMillis(500));
+    olderQuery.createAccount().reserve(pool.getCapacityBytes() / 2);
+    MemoryAccount account = pool.createQueryMemory().createAccount();
+    account.reserve(pool.getCapacityBytes() - pool.getUsedBytes());
+
+    assertThat(simulation.runUntil(query::hasEnded, Duration.ofSeconds(40))).isFalse();
+
+    account.releaseAll();
+    olderQuery.close();
+    cluster.runUntil(query::hasEnded);
+    assertThat(query.getRows()).hasSize(1);
+  }
+
+  /** Keeps its memory, as an attempt with state that cannot spill does. */
+  private static final class OldestAttempt implements MemoryOwner {
+    @Override
+    public String getTenant() {
+      return "other";
+    }
+
+    @Override
+    public long getArrivalOrder() {
+      return Long.MIN_VALUE;
+    }
+
+    @Override
+    public MemoryPriority getPriority() {
+      return MemoryPriority.LIGHT;
+    }
+
+    @Override
+    public boolean isDelivering() {
+      return false;
+    }
+
+    @Override
+    public boolean isIdle() {
+      return false;
+    }
+
+    @Override
+    public void requestRevocation() {}
+
+    @Override
+    public void abortAttempt() {}
   }
 
   private void crashWorkerSoon() {

@@ -167,6 +167,24 @@ class SlowWorkerTest {
     assertThat(query.getHandle().takeSnapshot().workerIds()).doesNotContain("w1");
   }
 
+  @Test
+  void leavesASlowWorkerThatIsTheLastOwnerOfAUnit() {
+    setLinkDelay("w1", Duration.ofMillis(30));
+    cluster.runUntil(() -> listEjectedIds().contains("w1"));
+    cluster.getProcess("w2").host().crash();
+    simulation.runFor(Duration.ofSeconds(1));
+    setCpuSlowdown("w1", 20_000);
+
+    RecordedQuery query = cluster.startQuery(HEAVY_QUERY, 0);
+    simulation.runFor(Duration.ofSeconds(2));
+    assertThat(query.getHandle().takeSnapshot().workerIds()).contains("w1");
+
+    assertThat(simulation.runUntil(query::hasEnded, Duration.ofSeconds(8))).isTrue();
+    assertThat(query.getRows()).containsExactly(Integer.toString(300 * SimulatedCluster.ROW_COUNT));
+    assertThat(query.getHandle().takeSnapshot().attemptCount()).isEqualTo(2);
+    cluster.assertReleasedWithin(Duration.ofMinutes(2));
+  }
+
   /**
    * Queries each tenant ten times a second, and returns the ids of the workers of their first
    * attempts.

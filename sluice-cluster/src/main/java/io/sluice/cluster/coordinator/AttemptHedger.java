@@ -111,6 +111,41 @@ final class AttemptHedger {
     return true;
   }
 
+  /**
+   * Returns whether the only attempt waits for a slow worker, and other workers could read its
+   * rows.
+   */
+  boolean waitsForSlowWorker() {
+    List<Attempt> attempts = supervisor.getLiveAttempts();
+    if (attempts.size() != 1
+        || delivery.isCommitted()
+        || delivery.hasDeliveredRows()
+        || supervisor.getPrunedQuery().estimatedRowCount() > HedgePolicy.MAX_RELOCATED_ROW_COUNT) {
+      return false;
+    }
+    return HedgePolicy.findSlowWorkers(membership.getView()).stream()
+        .anyMatch(attempts.getFirst()::waitsForWorker);
+  }
+
+  /**
+   * Hedges or replaces an attempt that {@link #waitsForSlowWorker}, and returns whether it did. A
+   * slow worker is not ejected while it is the last owner of a unit, which others then read from
+   * the files.
+   */
+  boolean tryLeaveSlowWorkers() {
+    Attempt attempt = supervisor.getLiveAttempts().getFirst();
+    if (!policy.tryChargeHedge(attempt)) {
+      return false;
+    }
+    policy.avoidSlowWorkers();
+    if (attempt.getPlacement().isInteractive()) {
+      supervisor.addAttempt(membership.getView());
+    } else {
+      supervisor.replaceAttempt(attempt);
+    }
+    return true;
+  }
+
   private void replaceOverdueAttempt() {
     List<Attempt> attempts = supervisor.getLiveAttempts();
     if (attempts.size() == 1 && !delivery.isCommitted()) {

@@ -211,9 +211,15 @@ final class AttemptSupervisor {
         placement.maxReaderCount(),
         placement.scans(),
         costModel.computeInitialCpuNanos(placement),
+        computePriorSeconds(),
         admission.isPredictedLight(placement),
         query.isAnalyzed() || !placement.isInteractive(),
         query.request().session().reusesPartialResults());
+  }
+
+  private byte computePriorSeconds() {
+    long ageNanos = retryPolicy.isFirstAttempt() ? 0 : execution.getAgeNanos();
+    return (byte) Math.min(Duration.ofNanos(ageNanos).toSeconds(), Byte.MAX_VALUE);
   }
 
   Assignment createAssignment(AttemptDefinition definition, Placement placement, int workerIndex) {
@@ -375,6 +381,14 @@ final class AttemptSupervisor {
         false);
   }
 
+  boolean waitsForSlowWorker() {
+    return hedger.waitsForSlowWorker();
+  }
+
+  boolean tryLeaveSlowWorkers() {
+    return hedger.tryLeaveSlowWorkers();
+  }
+
   boolean tryHedgeStalledReads() {
     return hedger.tryHedgeStalledReads();
   }
@@ -440,7 +454,8 @@ final class AttemptSupervisor {
         fullView
             .excludeWorkers(retryPolicy.getAvoidedWorkers())
             .excludeWorkers(retryPolicy.getWorkerLosses().findFailingDomainWorkers(fullView))
-            .excludeWorkers(retryPolicy.getMissingFiles().getExcludedWorkers());
+            .excludeWorkers(retryPolicy.getMissingFiles().getExcludedWorkers())
+            .excludeWorkers(execution.getHedgePolicy().findAvoidedWorkers(fullView));
     long randomBits =
         VectorHasher.hashLong(record.getSequenceId() + execution.getHedgePolicy().getHedgeCount());
     // Only one instance repeats the order of an unsorted result.

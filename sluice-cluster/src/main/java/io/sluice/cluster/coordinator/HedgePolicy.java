@@ -1,8 +1,11 @@
 package io.sluice.cluster.coordinator;
 
 import io.sluice.cluster.membership.ClusterView;
+import io.sluice.cluster.membership.Member;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 
 /**
  * Decides whether one query gets a further attempt beside its live ones. Confined to its mailbox. A
@@ -23,11 +26,17 @@ final class HedgePolicy {
    */
   static final double MAX_ABANDONED_PROGRESS = 0.7;
 
+  /** Workers that have not cached a query's rows read up to this many within seconds. */
+  static final long MAX_RELOCATED_ROW_COUNT = 16 << 20;
+
+  private static final int WORKERS_PER_AVOIDED_WORKER = 4;
+
   private static final int MAX_HEDGE_COUNT = 3;
 
   private final CoordinatorContext context;
   private final RetryPolicy retryPolicy;
   private int hedgeCount;
+  private boolean avoidsSlowWorkers;
 
   HedgePolicy(CoordinatorContext context, RetryPolicy retryPolicy) {
     this.retryPolicy = retryPolicy;
@@ -36,6 +45,29 @@ final class HedgePolicy {
 
   int getHedgeCount() {
     return hedgeCount;
+  }
+
+  /**
+   * Returns the slow workers that still get attempts, if they and the ejected ones are few. Many
+   * slow workers show an overload, which their absence would concentrate on the others.
+   */
+  static Set<Member> findSlowWorkers(ClusterView view) {
+    List<Member> workers = view.connectedWorkers().listWorkers();
+    Set<Member> slowWorkers =
+        workers.stream().filter(Member::isEjectable).collect(Collectors.toSet());
+    long ejectedCount = view.ejections().workers().stream().filter(Member::isSlow).count();
+    return WORKERS_PER_AVOIDED_WORKER * (slowWorkers.size() + ejectedCount) <= workers.size()
+        ? slowWorkers
+        : Set.of();
+  }
+
+  /** Keeps all further attempts of the query from slow workers. */
+  void avoidSlowWorkers() {
+    avoidsSlowWorkers = true;
+  }
+
+  Set<Member> findAvoidedWorkers(ClusterView view) {
+    return avoidsSlowWorkers ? findSlowWorkers(view) : Set.of();
   }
 
   /** Returns whether all attempts are cheap to repeat and wait for suspected workers. */

@@ -30,6 +30,9 @@ final class ProgressWatchdog {
   /** A worker that keeps pausing still supplies a few rows between its pauses. */
   private static final Duration MAX_INTERMITTENT_WAIT = Duration.ofSeconds(8);
 
+  /** After this time on slow workers that are not ejected, a query tries to do without them. */
+  private static final Duration MAX_SLOW_WORKER_WAIT = Duration.ofSeconds(4);
+
   private final QueryExecution execution;
   private final MailboxTimer timer;
   private boolean isActive;
@@ -48,6 +51,9 @@ final class ProgressWatchdog {
 
   /** The wait for intermittent workers since the start of the latest attempt. */
   private int intermittentTickCount;
+
+  /** The wait of all attempts for slow workers. */
+  private int slowWorkerTickCount;
 
   ProgressWatchdog(QueryExecution execution) {
     this.execution = execution;
@@ -115,6 +121,10 @@ final class ProgressWatchdog {
       if (hasLasted(++intermittentTickCount, MAX_INTERMITTENT_WAIT)) {
         supervisor.failOldestAttempt(worker);
       }
+    } else if (supervisor.waitsForSlowWorker()
+        && hasLasted(++slowWorkerTickCount, MAX_SLOW_WORKER_WAIT)
+        && supervisor.tryLeaveSlowWorkers()) {
+      slowWorkerTickCount = 0;
     } else if (!hasHedged && hasLasted(attemptWaitTickCount, HEDGE_DELAY)) {
       hasHedged = supervisor.tryHedgeStalledReads();
     }

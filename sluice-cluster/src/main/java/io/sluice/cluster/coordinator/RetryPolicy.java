@@ -195,6 +195,10 @@ final class RetryPolicy {
     return refreshCount < MAX_UNCERTAIN_REFRESH_COUNT;
   }
 
+  boolean isFirstAttempt() {
+    return attemptCount == 1;
+  }
+
   /** Counts a further attempt, unless the query has had all. */
   boolean tryChargeAttempt() {
     return ++attemptCount <= MAX_ATTEMPT_COUNT;

@@ -21,7 +21,7 @@ public record Ejections(List<Member> workers, WorkerRing ring) {
    */
   static Ejections selectWorkers(WorkerRing ring) {
     Stream<Member> slowWorkers =
-        selectReplaceable(ring, worker -> worker.speed.isEjectable(), Ejections::hasLoadedUnit)
+        selectReplaceable(ring, Member::isEjectable, Ejections::hasLoadedUnit)
             .limit(Math.max(1, ring.getWorkerCount() / WORKERS_PER_EJECTION));
     Stream<Member> coldWorkers =
         selectReplaceable(ring, Ejections::isCold, (worker, _) -> !worker.hasLastingBacklog());

@@ -197,6 +197,11 @@ public final class Member {
     return getSlowResource() != null;
   }
 
+  /** Returns whether the worker is slow, and the others have had time for its work. */
+  public boolean isEjectable() {
+    return speed.isEjectable();
+  }
+
   /** Returns whether the node keeps pausing, and answers only briefly between its pauses. */
   public boolean isIntermittent() {
     return isIntermittent;

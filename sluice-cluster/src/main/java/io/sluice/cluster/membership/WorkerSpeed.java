@@ -31,7 +31,7 @@ final class WorkerSpeed {
 
   private ServiceTimes sampledReads = ServiceTimes.NONE;
   private volatile @Nullable SlowResource slowResource;
-  private boolean isEjectable;
+  private volatile boolean isEjectable;
   private long busySampleNanos;
   private long busySampleRunNanos;
   private double busyThreadCount;

@@ -15,6 +15,7 @@ import java.util.List;
  * @param partitionCount the partitions of each parallel stage
  * @param scans by scan id; empty for a single instance
  * @param initialCpuNanos the CPU time that sets the priority at which the attempt starts
+ * @param priorSeconds the age of the query, up to 127, if it has had an attempt before, else 0
  * @param isLight whether the attempt reads one tenant, and is predicted to take under a core-second
  */
 public record AttemptDefinition(
@@ -28,6 +29,7 @@ public record AttemptDefinition(
     int maxReaderCount,
     List<ScanPlacement> scans,
     long initialCpuNanos,
+    byte priorSeconds,
     boolean isLight,
     boolean isProfiled,
     boolean reusesPartialResults) {

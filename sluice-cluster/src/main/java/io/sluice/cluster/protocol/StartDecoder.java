@@ -60,6 +60,7 @@ public final class StartDecoder {
                 new ScanPlacement(
                     BitSet.valueOf(WirePrimitives.readBytes(input)), input.readBoolean())),
         input.readLong(),
+        input.readByte(),
         input.readBoolean(),
         input.readBoolean(),
         input.readBoolean());

@@ -118,7 +118,10 @@ public final class StartEncoder {
           WirePrimitives.writeBytes(output, scan.workerIndexes().toByteArray());
           output.writeBoolean(scan.isReplicated());
         });
-    output.writeLong(attempt.initialCpuNanos()).writeBoolean(attempt.isLight());
+    output
+        .writeLong(attempt.initialCpuNanos())
+        .writeByte(attempt.priorSeconds())
+        .writeBoolean(attempt.isLight());
     output.writeBoolean(attempt.isProfiled()).writeBoolean(attempt.reusesPartialResults());
   }
 

@@ -129,7 +129,8 @@ final class WorkerAttempt implements InstanceListener {
         new ScanInputs(
             worker.getServices().segmentCache(),
             assignment.splits(),
-            worker.getServices().scheduler().getThreadCount());
+            worker.getServices().scheduler().getThreadCount(),
+            TimeUnit.SECONDS.toNanos(assignment.attempt().priorSeconds()));
     ResultDefinition result = assignment.result();
     this.resultSender =
         result == null
@@ -305,7 +306,7 @@ final class WorkerAttempt implements InstanceListener {
         && worker.getServices().segmentCache().hasStalledRead()) {
       return AttemptUsage.Activity.WAITING_FOR_STALLED_READ;
     }
-    return waitsForOtherQuery || isInAdvancingQueue
+    return waitsForOtherQuery || isInAdvancingQueue || scanInputs.getReadProgress().waitsForGrant()
         ? AttemptUsage.Activity.PROGRESSING
         : AttemptUsage.Activity.WAITING;
   }

@@ -21,6 +21,7 @@ public final class ScanInputs {
   private final SegmentCache cache;
   private final List<List<Split>> splitsByScanId;
   private final int threadCount;
+  private final long priorNanos;
   private final ReaderGate[] gates;
   private final DictionaryVersions dictionaryVersions = new DictionaryVersions();
   private final ScanCounters counters = new ScanCounters();
@@ -30,6 +31,13 @@ public final class ScanInputs {
   private final AtomicLong reusedRowCount = new AtomicLong();
 
   public ScanInputs(SegmentCache cache, List<List<Split>> splitsByScanId, int threadCount) {
+    this(cache, splitsByScanId, threadCount, 0);
+  }
+
+  /** Creates the inputs of an attempt that follows {@code priorNanos} of earlier ones. */
+  public ScanInputs(
+      SegmentCache cache, List<List<Split>> splitsByScanId, int threadCount, long priorNanos) {
+    this.priorNanos = priorNanos;
     this.threadCount = threadCount;
 
     this.cache = cache;
@@ -80,6 +88,10 @@ public final class ScanInputs {
 
   public List<Split> getSplits(int scanId) {
     return splitsByScanId.get(scanId);
+  }
+
+  long getPriorNanos() {
+    return priorNanos;
   }
 
   ReaderGate getGate(int scanId) {

@@ -90,7 +90,8 @@ public final class ScanOperatorFactory implements OperatorFactory {
         query.getMemory(),
         query.getIoExecutor(),
         query.getTaskGroup(),
-        inputs.getReadProgress());
+        inputs.getReadProgress(),
+        inputs.getPriorNanos());
   }
 
   List<SubstringFilter> createSubstringFilters(QueryContext query, MemoryAccount memory) {

@@ -11,6 +11,7 @@ import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Light queries have threads of their own at normal priority, so their reads wait neither for
  * decoding nor for those of heavy queries. They have more threads, and so most of the disk's queue.
+ * While low priorities starve, those threads read for all queries.
  */
 final class DiskReadExecutor implements AutoCloseable {
 
@@ -39,6 +41,8 @@ final class DiskReadExecutor implements AutoCloseable {
 
   private final ThreadPoolExecutor lightThreads;
   private final ThreadPoolExecutor heavyThreads;
+
+  private volatile BooleanSupplier starvationProbe = () -> false;
 
   private record Request(@Nullable TaskGroup group, Runnable operation, long dueNanos)
       implements Runnable, Comparable<Request> {
@@ -102,7 +106,7 @@ final class DiskReadExecutor implements AutoCloseable {
         startThreads(
             "sluice-disk-",
             Math.min(MAX_LIGHT_THREAD_COUNT, LIGHT_THREADS_PER_CORE * coreCount),
-            () -> {});
+            KernelScheduling::requestForegroundPriority);
     heavyThreads =
         startThreads(
             "sluice-heavy-disk-",
@@ -110,10 +114,15 @@ final class DiskReadExecutor implements AutoCloseable {
             KernelScheduling::lowerPriority);
   }
 
+  void setStarvationProbe(BooleanSupplier probe) {
+    starvationProbe = probe;
+  }
+
   void execute(@Nullable TaskGroup group, Runnable operation) {
     int level = group == null ? PriorityLevels.LOWEST : group.getPriority();
     boolean isLight = level < PriorityLevels.FIRST_BACKGROUND || (group != null && group.isLight());
-    ThreadPoolExecutor threads = isLight ? lightThreads : heavyThreads;
+    ThreadPoolExecutor threads =
+        isLight || (group != null && starvationProbe.getAsBoolean()) ? lightThreads : heavyThreads;
     Request request = new Request(group, operation, System.nanoTime() + level * LEVEL_DELAY_NANOS);
     if (!(Thread.currentThread() instanceof ReadThread thread
         && thread.tryRunNext(request, threads.getQueue()))) {

@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,8 +28,9 @@ import org.jspecify.annotations.Nullable;
  * level, so none starves. An operation cannot be preempted, so those of long queries never occupy
  * the last quarter of the threads.
  *
- * <p>These threads give way to all others, so on busy cores they get little CPU time. As many
- * foreground threads run the operations of light queries once one of those has waited too long.
+ * <p>These threads give way to all others, so on busy cores they get little CPU time. Foreground
+ * threads run the operations of light queries once one of those has waited too long. While low
+ * priorities <em>starve</em>, they run those of all queries at once, by the same rules.
  *
  * <p>An operation that stays blocked is <em>detached</em>: a new thread takes its place in the
  * pool, and its own ends with it. So no file, lock or peer keeps the other operations from running.
@@ -81,6 +83,10 @@ public final class ThreadPoolIoExecutor implements IoExecutor, AutoCloseable {
   private final ThreadMXBean threadClocks = ManagementFactory.getThreadMXBean();
   private final int threadCount;
   private final int maxLongCount;
+
+  /** Long queries may occupy {@code threadCount} of these. */
+  private final int foregroundThreadCount;
+
   private final DiskReadExecutor diskReads;
 
   /** Wakes one foreground thread, which then waits for the oldest light request to be overdue. */
@@ -104,6 +110,16 @@ public final class ThreadPoolIoExecutor implements IoExecutor, AutoCloseable {
 
   @GuardedBy("this")
   private int runningLongCount;
+
+  @GuardedBy("this")
+  private int foregroundLongCount;
+
+  @GuardedBy("this")
+  private BooleanSupplier starvationProbe = () -> false;
+
+  /** The latest result of {@code starvationProbe}. */
+  @GuardedBy("this")
+  private boolean isStarved;
 
   @GuardedBy("this")
   private int idleCount;
@@ -130,15 +146,18 @@ public final class ThreadPoolIoExecutor implements IoExecutor, AutoCloseable {
     this.threadCount = threadCount;
     diskReads = new DiskReadExecutor(threadCount);
     maxLongCount = Math.max(1, threadCount * 3 / 4);
+    foregroundThreadCount = threadCount + Math.ceilDiv(threadCount, 4);
     for (int level = 0; level <= BACKGROUND_LEVEL; level++) {
       levels.add(new ArrayDeque<>());
     }
     for (int index = 0; index < threadCount; index++) {
       Thread.ofPlatform().name("sluice-io-" + index).daemon().start(() -> runOperations(false));
+    }
+    for (int index = 0; index < foregroundThreadCount; index++) {
       Thread.ofPlatform()
           .name("sluice-light-io-" + index)
           .daemon()
-          .start(this::runOverdueOperations);
+          .start(() -> runForegroundOperations(false));
     }
     Thread.ofPlatform().name("sluice-io-watchdog").daemon().start(this::watchRuns);
   }
@@ -150,6 +169,12 @@ public final class ThreadPoolIoExecutor implements IoExecutor, AutoCloseable {
     }
   }
 
+  /** Sets what tells, without blocking, whether threads of a low priority lack CPU time. */
+  public synchronized void setStarvationProbe(BooleanSupplier probe) {
+    starvationProbe = probe;
+    diskReads.setStarvationProbe(probe);
+  }
+
   @Override
   public synchronized void execute(@Nullable TaskGroup group, Runnable operation) {
     int level = group == null ? BACKGROUND_LEVEL : group.getPriority();
@@ -157,9 +182,15 @@ public final class ThreadPoolIoExecutor implements IoExecutor, AutoCloseable {
       level = Math.min(level, LAST_LIGHT_LEVEL);
     }
     levels.get(level).add(new Request(group, operation, level, sequence++, System.nanoTime()));
-    notify();
-    if (level <= LAST_LIGHT_LEVEL && idleCount < levels.stream().mapToInt(ArrayDeque::size).sum()) {
-      scheduleCheck();
+    updateStarvation();
+    if (isStarved && level != BACKGROUND_LEVEL) {
+      wakeForegroundThread();
+    } else {
+      notify();
+      if (level <= LAST_LIGHT_LEVEL
+          && idleCount < levels.stream().mapToInt(ArrayDeque::size).sum()) {
+        scheduleCheck();
+      }
     }
     if (!isWatching) {
       isWatching = true;
@@ -180,7 +211,7 @@ public final class ThreadPoolIoExecutor implements IoExecutor, AutoCloseable {
   /** Other threads get no help, since they would wait for threads of a lower priority. */
   @Override
   public synchronized int countAvailableThreads() {
-    return CURRENT_RUN.isBound() && levels.stream().allMatch(ArrayDeque::isEmpty)
+    return CURRENT_RUN.isBound() && !isStarved && levels.stream().allMatch(ArrayDeque::isEmpty)
         ? 1 + idleCount
         : 1;
   }
@@ -201,7 +232,7 @@ public final class ThreadPoolIoExecutor implements IoExecutor, AutoCloseable {
     closed = true;
     diskReads.close();
     notifyAll();
-    foregroundSignal.release(threadCount);
+    foregroundSignal.release(foregroundThreadCount);
     watchdogSignal.release();
   }
 
@@ -219,11 +250,14 @@ public final class ThreadPoolIoExecutor implements IoExecutor, AutoCloseable {
     }
   }
 
-  private void runOverdueOperations() {
+  private void runForegroundOperations(boolean inheritsPriority) {
+    if (!inheritsPriority) {
+      KernelScheduling.requestForegroundPriority();
+    }
     try {
       boolean open = true;
       while (open) {
-        open = runOperation(takeOverdueRequest(), true);
+        open = runOperation(takeForegroundRequest(), true);
       }
     } catch (InterruptedException exception) {
       Thread.currentThread().interrupt();
@@ -265,8 +299,12 @@ public final class ThreadPoolIoExecutor implements IoExecutor, AutoCloseable {
   private boolean removeRun(Run run) {
     boolean isAttached = runs.remove(run);
     if (isAttached && run.request.level() >= LONG_QUERY_LEVEL) {
-      runningLongCount--;
-      notify();
+      if (run.isForeground) {
+        foregroundLongCount--;
+      } else {
+        runningLongCount--;
+        notify();
+      }
     }
     return isAttached;
   }
@@ -280,7 +318,7 @@ public final class ThreadPoolIoExecutor implements IoExecutor, AutoCloseable {
           .daemon()
           .start(
               run.isForeground
-                  ? this::runOverdueOperations
+                  ? () -> runForegroundOperations(inheritsPriority)
                   : () -> runOperations(inheritsPriority));
     }
   }
@@ -295,6 +333,7 @@ public final class ThreadPoolIoExecutor implements IoExecutor, AutoCloseable {
         if (closed) {
           return;
         }
+        updateStarvation();
         watchedRuns = List.copyOf(runs);
         hasQueue = !levels.stream().allMatch(ArrayDeque::isEmpty);
         isWatching = hasQueue || !runs.isEmpty();
@@ -320,11 +359,11 @@ public final class ThreadPoolIoExecutor implements IoExecutor, AutoCloseable {
 
   private synchronized @Nullable Request takeRequest() throws InterruptedException {
     while (!closed) {
-      Request request = chooseRequest();
+      Request request =
+          pollRequest(
+              isStarved ? BACKGROUND_LEVEL : 0, BACKGROUND_LEVEL, runningLongCount < maxLongCount);
       if (request != null) {
-        levels.get(request.level()).remove();
         runningLongCount += request.level() >= LONG_QUERY_LEVEL ? 1 : 0;
-        startCount++;
         return request;
       }
       idleCount++;
@@ -335,10 +374,11 @@ public final class ThreadPoolIoExecutor implements IoExecutor, AutoCloseable {
   }
 
   /**
-   * Waits until a light request is overdue, and takes the one of the highest priority. No local
-   * variable may refer to a request: a waiting thread would retain it after another has run it.
+   * Waits until a light request is overdue, and takes the one of the highest priority. During
+   * starvation it takes that of any query. No local variable may refer to a request across a wait:
+   * the thread would retain it after another has run it.
    */
-  private @Nullable Request takeOverdueRequest() throws InterruptedException {
+  private @Nullable Request takeForegroundRequest() throws InterruptedException {
     boolean isChecking = false;
     while (true) {
       long delayNanos;
@@ -346,6 +386,11 @@ public final class ThreadPoolIoExecutor implements IoExecutor, AutoCloseable {
         isCheckPending &= !isChecking;
         if (closed) {
           return null;
+        } else if (isStarved
+            && pollRequest(0, PriorityLevels.LOWEST, foregroundLongCount < threadCount)
+                instanceof Request request) {
+          foregroundLongCount += request.level() >= LONG_QUERY_LEVEL ? 1 : 0;
+          return request;
         }
         long waitNanos = measureLongestLightWait();
         if (waitNanos >= MAX_LIGHT_WAIT_NANOS) {
@@ -391,22 +436,45 @@ public final class ThreadPoolIoExecutor implements IoExecutor, AutoCloseable {
   private void scheduleCheck() {
     if (!isCheckPending && parkedForegroundCount > 0) {
       isCheckPending = true;
+      wakeForegroundThread();
+    }
+  }
+
+  @GuardedBy("this")
+  private void wakeForegroundThread() {
+    if (parkedForegroundCount > 0) {
       parkedForegroundCount--;
       foregroundSignal.release();
     }
   }
 
+  /** A change moves the queued requests of queries between the two sets, so it wakes both. */
   @GuardedBy("this")
-  private @Nullable Request chooseRequest() {
+  private void updateStarvation() {
+    if (starvationProbe.getAsBoolean() != isStarved) {
+      isStarved = !isStarved;
+      notifyAll();
+      foregroundSignal.release(parkedForegroundCount);
+      parkedForegroundCount = 0;
+    }
+  }
+
+  /** Removes the next request of the levels from {@code firstLevel} to {@code lastLevel}. */
+  @GuardedBy("this")
+  private @Nullable Request pollRequest(int firstLevel, int lastLevel, boolean allowsLong) {
     boolean oldestFirst = startCount % AGING_INTERVAL == AGING_INTERVAL - 1;
-    int levelCount = runningLongCount < maxLongCount ? levels.size() : LONG_QUERY_LEVEL;
+    int levelCount = allowsLong ? lastLevel + 1 : LONG_QUERY_LEVEL;
     Request chosen = null;
-    for (int level = 0; level < levelCount; level++) {
+    for (int level = firstLevel; level < levelCount; level++) {
       Request first = levels.get(level).peek();
       if (first != null
           && (chosen == null || (oldestFirst && first.sequence() < chosen.sequence()))) {
         chosen = first;
       }
+    }
+    if (chosen != null) {
+      levels.get(chosen.level()).remove();
+      startCount++;
     }
     return chosen;
   }

@@ -88,7 +88,7 @@ public final class KernelScheduling {
   }
 
   /** Keeps nearly the normal priority; see {@link CpuContentionMonitor} for the difference. */
-  static void requestForegroundPriority() {
+  public static void requestForegroundPriority() {
     addNice(1);
     setQuantum(FOREGROUND_QUANTUM_NANOS);
   }

@@ -29,10 +29,11 @@ public final class ThreadPoolScheduler extends AbstractScheduler implements Auto
 
   private static final int SHORT_QUERY_MASK = (1 << PriorityLevels.FIRST_BACKGROUND) - 1;
 
-  /**
-   * A background run that waits this long for a core starves, although the monitor saw no cause.
-   */
+  /** A background thread is judged each time its runs have waited this long for a core. */
   private static final long STARVATION_NANOS = 500_000_000;
+
+  /** It starves if it has had less of a core than one part in this many. */
+  private static final int MIN_SHARE_DIVISOR = 3;
 
   /**
    * After starvation, foreground threads run all levels until the wall clock reaches a multiple of
@@ -75,8 +76,8 @@ public final class ThreadPoolScheduler extends AbstractScheduler implements Auto
   @GuardedBy("runQueue")
   private int foregroundMask = SHORT_QUERY_MASK;
 
-  @GuardedBy("runQueue")
-  private long suspendedPeriodIndex = NOT_SUSPENDED;
+  /** Written under the monitor of {@code runQueue}. */
+  private volatile long suspendedPeriodIndex = NOT_SUSPENDED;
 
   private volatile boolean closed;
 
@@ -109,6 +110,13 @@ public final class ThreadPoolScheduler extends AbstractScheduler implements Auto
     contention.close();
     longSteps.close();
     threads.forEach(LockSupport::unpark);
+  }
+
+  /** Returns whether threads of a low priority lack CPU time for other reasons than queries. */
+  public boolean isStarved() {
+    long periodIndex = suspendedPeriodIndex;
+    return contention.isContended()
+        || (periodIndex != NOT_SUSPENDED && periodIndex == getPeriodIndex());
   }
 
   @Override
@@ -198,9 +206,7 @@ public final class ThreadPoolScheduler extends AbstractScheduler implements Auto
       suspendedPeriodIndex = NOT_SUSPENDED;
     }
     int mask =
-        suspendedPeriodIndex != NOT_SUSPENDED || contention.isContended() || runQueue.isOverloaded()
-            ? PriorityLevels.ALL_LEVELS_MASK
-            : SHORT_QUERY_MASK;
+        isStarved() || runQueue.isOverloaded() ? PriorityLevels.ALL_LEVELS_MASK : SHORT_QUERY_MASK;
     if (mask != foregroundMask) {
       foregroundMask = mask;
       ArrayDeque<ComputeThread> idleThreads =
@@ -434,6 +440,11 @@ public final class ThreadPoolScheduler extends AbstractScheduler implements Auto
     private boolean wasPreempted;
     private long lastKernelYieldNanos;
 
+    /** The waits and CPU time of the runs since {@link #checkStarvation} last judged them. */
+    private long windowWaitNanos;
+
+    private long windowCpuNanos;
+
     BackgroundThread(int index) {
       super("sluice-background-" + index);
     }
@@ -477,10 +488,22 @@ public final class ThreadPoolScheduler extends AbstractScheduler implements Auto
       totalCpuNanos = threadClocks.getCurrentThreadCpuTime();
       long cpuNanos = Math.min(elapsedNanos, totalCpuNanos - previousCpuNanos);
       wasPreempted = elapsedNanos - cpuNanos > quantumNanos;
-      if (elapsedNanos - cpuNanos > STARVATION_NANOS) {
-        suspendBackgroundThreads();
-      }
+      checkStarvation(elapsedNanos - cpuNanos, cpuNanos);
       return cpuNanos;
+    }
+
+    /** Many short waits starve a query as one long wait does. */
+    private void checkStarvation(long waitNanos, long cpuNanos) {
+      windowWaitNanos += waitNanos;
+      windowCpuNanos += cpuNanos;
+      if (windowWaitNanos > STARVATION_NANOS) {
+        if (waitNanos > STARVATION_NANOS
+            || MIN_SHARE_DIVISOR * windowCpuNanos < windowWaitNanos + windowCpuNanos) {
+          suspendBackgroundThreads();
+        }
+        windowWaitNanos = 0;
+        windowCpuNanos = 0;
+      }
     }
   }
 }

@@ -192,4 +192,26 @@ class ThreadPoolIoExecutorTest {
         .isInstanceOf(QueryException.class)
         .hasMessageContaining("device error");
   }
+
+  @Test
+  void readsForLongQueriesOnForegroundThreadsOnlyDuringStarvation() throws InterruptedException {
+    TaskGroup longGroup = new SteppedScheduler(1, Runnable::run).createGroup("long");
+    longGroup.addCpuNanos(TimeUnit.MINUTES.toNanos(1));
+    BlockingQueue<String> threadNames = new LinkedBlockingQueue<>();
+    Runnable operation = () -> threadNames.add(Thread.currentThread().getName());
+
+    try (ThreadPoolIoExecutor executor = new ThreadPoolIoExecutor(2)) {
+      for (boolean isStarved : List.of(false, true, false, true)) {
+        executor.setStarvationProbe(() -> isStarved);
+        for (int index = 0; index < 20; index++) {
+          executor.execute(longGroup, operation);
+          assertThat(threadNames.take()).startsWith(isStarved ? "sluice-light-io-" : "sluice-io-");
+          executor.executeDiskRead(longGroup, operation);
+          assertThat(threadNames.take()).startsWith(isStarved ? "sluice-disk-" : "sluice-heavy-");
+          executor.execute(null, operation);
+          assertThat(threadNames.take()).startsWith("sluice-io-");
+        }
+      }
+    }
+  }
 }

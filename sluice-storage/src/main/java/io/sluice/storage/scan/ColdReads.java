@@ -27,11 +27,11 @@ final class ColdReads {
   @GuardedBy("this")
   private boolean isClosed;
 
-  ColdReads(ScanContext context, ReadScheduler scheduler) {
+  ColdReads(ScanContext context, ReadScheduler scheduler, LoadDeadline loadDeadline) {
     this.context = context;
     this.scheduler = scheduler;
     this.streamGate = new StreamGate(context.memory());
-    this.loadDeadline = new LoadDeadline(context.cache().getClock());
+    this.loadDeadline = loadDeadline;
     this.idleListener = scheduler::releaseBuffers;
     context.memory().addIdleListener(idleListener);
   }

@@ -7,6 +7,7 @@ import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.runtime.memory.MemoryGrant;
 import io.sluice.storage.cache.SegmentCache;
+import io.sluice.storage.cache.group.FileGroup;
 import io.sluice.storage.cache.group.GroupView;
 import io.sluice.storage.cache.load.ExtractPermits;
 import io.sluice.storage.segment.ChunkRead;
@@ -33,7 +34,10 @@ final class ExtractTask implements ColdTask {
   /** A large scan must keep the decoders busy while its replies are in transit. */
   private static final int PIPELINE_DEPTH = 4;
 
-  /** No reply to another request renews this, and it includes the retry on a second worker. */
+  /**
+   * Applies to a scan that is too large to stream its rows after its {@link LoadDeadline}. No reply
+   * to another request renews this, and it includes the retry on a second worker.
+   */
   private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(15);
 
   /** After such a wait without an extract, the scan would wait as long for each other chunk. */
@@ -41,6 +45,7 @@ final class ExtractTask implements ColdTask {
 
   private final SegmentCache cache;
   private final ColdTenantScan scan;
+  private final LoadDeadline loadDeadline;
   private final GroupView view;
   private final List<Value> tenants;
   private final ChunkRead read;
@@ -70,6 +75,7 @@ final class ExtractTask implements ColdTask {
   ExtractTask(
       SegmentCache cache,
       ColdTenantScan scan,
+      LoadDeadline loadDeadline,
       GroupView view,
       List<Value> tenants,
       ChunkRead read,
@@ -79,6 +85,7 @@ final class ExtractTask implements ColdTask {
     this.deadlineNanos = deadlineNanos;
     this.cache = cache;
     this.scan = scan;
+    this.loadDeadline = loadDeadline;
     this.view = view;
     this.tenants = tenants;
     this.read = read;
@@ -89,7 +96,7 @@ final class ExtractTask implements ColdTask {
   @Override
   public void run(Output output) {
     if (grant == null || reply == null) {
-      if (scan.avoidsPeers) {
+      if (scan.avoidsPeers || tryBypassPeer()) {
         streamFiles(output);
       } else {
         sendRequest(output);
@@ -151,6 +158,16 @@ final class ExtractTask implements ColdTask {
     releaseBuffers();
   }
 
+  /** Each reply may be in time, but the waits for those of all chunks add up. */
+  private boolean tryBypassPeer() {
+    FileGroup group = view.getGroup();
+    return loadDeadline.hasPassed()
+        && loadDeadline.tryChargeRows(
+            group.getParts().getFirst().id(),
+            group.getRowCount(),
+            read.request().chunk().getRowCount());
+  }
+
   private void streamFiles(Output output) {
     releaseBuffers();
     output.addTasks(List.of(next -> next.addTasks(fileStreams.get())));
@@ -192,7 +209,9 @@ final class ExtractTask implements ColdTask {
             cache
                 .getLoader()
                 .requestExtract(
-                    read.request(), deadlineNanos - cache.getClock().getNanos(), REPLY_TIMEOUT);
+                    read.request(),
+                    deadlineNanos - cache.getClock().getNanos(),
+                    loadDeadline.hasPassed() ? REPLY_TIMEOUT : loadDeadline.getRemainingTime());
         output.addTaskAfter(reply, this);
       }
     } finally {

@@ -137,6 +137,8 @@ final class MissResolver {
     }
     RowGroupIndex index = group.findIndex();
     return deadline.tryChargeRows(
+        group.getParts().getFirst().id(),
+        group.getRowCount(),
         index == null ? group.getRowCount() : index.countRows(findRowGroups(miss, index)));
   }
 
@@ -184,6 +186,7 @@ final class MissResolver {
             new ExtractTask(
                 cache,
                 scan,
+                reads.getLoadDeadline(),
                 view,
                 tenants,
                 read,

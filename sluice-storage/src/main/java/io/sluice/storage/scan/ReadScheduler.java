@@ -237,7 +237,7 @@ final class ReadScheduler {
       runningTaskCount++;
       grantRequests.add(request);
     }
-    progress.addQueuedTasks(1);
+    progress.addGrantWaits(1);
     if (isClosed()) {
       request.cancel(false);
     }
@@ -248,7 +248,7 @@ final class ReadScheduler {
             grantRequests.removeIf(CompletableFuture::isDone);
           }
           submitTask(task, request);
-          progress.addQueuedTasks(-1);
+          progress.addGrantWaits(-1);
         });
   }
 

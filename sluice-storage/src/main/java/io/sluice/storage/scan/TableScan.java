@@ -53,6 +53,7 @@ public final class TableScan {
   private final @Nullable TaskGroup taskGroup;
   private final QueryMemory memory;
   private final ReadProgress queryProgress;
+  private final long priorNanos;
 
   private final boolean isDescending;
 
@@ -98,6 +99,7 @@ public final class TableScan {
    *
    * @param isDescending whether to visit later times first
    * @param queryProgress shares the progress of the reads of this scan
+   * @param priorNanos the time that earlier attempts of the query have taken
    */
   public TableScan(
       SegmentCache cache,
@@ -107,7 +109,8 @@ public final class TableScan {
       QueryMemory memory,
       IoExecutor ioExecutor,
       @Nullable TaskGroup taskGroup,
-      ReadProgress queryProgress) {
+      ReadProgress queryProgress,
+      long priorNanos) {
     this.cache = cache;
     this.splits = splits;
     this.conditions = conditions;
@@ -116,6 +119,7 @@ public final class TableScan {
     this.taskGroup = taskGroup;
     this.memory = memory;
     this.queryProgress = queryProgress;
+    this.priorNanos = priorNanos;
 
     this.isDescending = isDescending;
     long rowCount = 0;
@@ -151,6 +155,7 @@ public final class TableScan {
     taskGroup = parent.taskGroup;
     memory = parent.memory;
     queryProgress = parent.queryProgress;
+    priorNanos = parent.priorNanos;
 
     isDescending = false;
 
@@ -418,7 +423,8 @@ public final class TableScan {
                   isDescending,
                   estimatedRowCount,
                   getTaskLimit()),
-              scheduler);
+              scheduler,
+              new LoadDeadline(cache.getClock(), priorNanos));
     }
     return coldReads;
   }

@@ -19,15 +19,20 @@ public final class ReadProgress {
   /** Shared by a query and its scans. */
   private final AtomicInteger queuedTaskCount;
 
+  /** The tasks that wait for memory. Shared likewise. */
+  private final AtomicInteger grantWaitCount;
+
   private volatile boolean hasProgress;
 
   public ReadProgress() {
     this.queuedTaskCount = new AtomicInteger();
+    this.grantWaitCount = new AtomicInteger();
   }
 
   /** Creates the progress of some of the reads of {@code parent}. */
   public ReadProgress(ReadProgress parent) {
     this.queuedTaskCount = parent.queuedTaskCount;
+    this.grantWaitCount = parent.grantWaitCount;
     waiters.add(parent);
   }
 
@@ -55,15 +60,22 @@ public final class ReadProgress {
     }
   }
 
-  /**
-   * Adds {@code count}, which may be negative, to the tasks that wait for a thread or for memory.
-   */
+  /** Adds {@code count}, which may be negative, to the tasks that wait for a thread. */
   public void addQueuedTasks(int count) {
     queuedTaskCount.addAndGet(count);
   }
 
   public boolean hasQueuedTasks() {
     return queuedTaskCount.get() > 0;
+  }
+
+  /** Adds {@code count}, which may be negative, to the tasks that wait for memory. */
+  public void addGrantWaits(int count) {
+    grantWaitCount.addAndGet(count);
+  }
+
+  public boolean waitsForGrant() {
+    return grantWaitCount.get() > 0;
   }
 
   /** Returns whether an operation has ended since the last call. One thread at a time may call. */

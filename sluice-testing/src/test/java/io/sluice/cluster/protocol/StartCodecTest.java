@@ -79,6 +79,7 @@ class StartCodecTest {
             2,
             List.of(new ScanPlacement(BitSet.valueOf(new long[] {5}), true)),
             1_000,
+            (byte) 7,
             true,
             false,
             true);

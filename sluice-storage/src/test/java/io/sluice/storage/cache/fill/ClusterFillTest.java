@@ -47,6 +47,7 @@ import io.sluice.storage.source.TenantBuckets;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -181,6 +182,40 @@ class ClusterFillTest {
 
     assertThat(worker.getPool().getQueryBytes()).isZero();
     assertThat(countFreePermits(permits)).isEqualTo(initialPermitCount);
+  }
+
+  @Test
+  void boundsTheSumOfAScansWaitsForExtracts() throws Exception {
+    startCluster("event_time");
+    TestWorker worker = workers.getFirst();
+    worker.getCache().setOwnership(new OwnedRows(TenantBuckets.selectAllBuckets(), new BitSet()));
+    ExtractSource slowDecoders =
+        new ExtractSource() {
+          @Override
+          public CompletableFuture<Optional<byte[]>> sendRequest(
+              PeerRequest request, RequestPriority priority) {
+            return workers.get(1).answerRequest(request);
+          }
+
+          @Override
+          public CompletableFuture<Optional<byte[]>> sendScanRequest(
+              ExtractRequest request, long slackNanos) {
+            worker.advanceTime(Duration.ofSeconds(3));
+            return workers.get(1).answerRequest(request);
+          }
+        };
+    worker.getCache().getLoader().setPeers(slowDecoders, WORKER_COUNT);
+    List<Value> tenants = List.of(DIVIDED_TENANT, Value.fromLong(7), Value.fromLong(300));
+    List<ColumnConstraint> constraints =
+        List.of(
+            new ColumnConstraint(
+                table.getColumns().getFirst(), ScanPredicate.Comparison.IN, tenants));
+
+    TestWorker.assertSameRows(
+        worker.readRows(table.selectSplits(constraints), table.getColumns(), constraints),
+        expectedRows.stream().filter(row -> tenants.contains(row.getFirst())).toList());
+
+    assertThat(worker.getCache().getLoader().getScannedExtractCount()).isEqualTo(2);
   }
 
   private static int countFreePermits(ExtractPermits permits) {
