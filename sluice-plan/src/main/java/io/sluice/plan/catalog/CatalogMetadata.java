@@ -22,6 +22,14 @@ public interface CatalogMetadata {
     return null;
   }
 
+  /**
+   * Returns whether {@code schema}, which is empty for the default one, has further tables for
+   * which there is no memory.
+   */
+  default boolean lacksTables(String schema) {
+    return false;
+  }
+
   /** Returns the tables in the order of their names. */
   List<? extends TableMetadata> listTables();
 

@@ -175,6 +175,10 @@ public final class VisibleCatalog {
     }
   }
 
+  private boolean lacksTables(String schema) {
+    return snapshot.lacksTables(schema.equals(DATA_SCHEMA) ? "" : schema);
+  }
+
   /** Returns the OID of each schema. Like that of a table, it derives from the name. */
   Map<String, Long> assignSchemaOids() {
     Map<String, Long> oids = new TreeMap<>(BUILT_IN_SCHEMA_OIDS);
@@ -247,6 +251,9 @@ public final class VisibleCatalog {
       }
       Identifiers.addFoldedNames(oidsBySchema.getOrDefault(schema, Map.of()))
           .forEach((name, oid) -> oids.putIfAbsent(ObjectNames.joinName(List.of(name)), oid));
+      if (lacksTables(schema)) {
+        break;
+      }
     }
     oidsBySchema.forEach((schema, tables) ->
         Identifiers.addFoldedNames(tables)
@@ -362,7 +369,15 @@ public final class VisibleCatalog {
 
   private @Nullable CatalogTable findDataTable(String schema, String name) {
     checkSchemaListed(schema);
-    String storedName = findSpelling(schema, name, listResolvableNames());
+    List<String> resolvableNames = listResolvableNames();
+    if (lacksTables(schema) && !resolvableNames.contains(name) && !views.containsKey(name)) {
+      // No other spelling, and no table of a later schema, may take the place of a missing table.
+      throw new QueryException(
+          SqlState.OUT_OF_MEMORY,
+          "table \"%s\" is not in the catalog, which has no memory for all tables of schema \"%s\" at this --memory"
+              .formatted(name, schema));
+    }
+    String storedName = findSpelling(schema, name, resolvableNames);
     CatalogTable table = dataTables.get(storedName);
     if (table != null) {
       // Fails with the cause if none of the table's files gives it a schema.

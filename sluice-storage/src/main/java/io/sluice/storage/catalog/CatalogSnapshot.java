@@ -14,6 +14,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** All tables at one moment. Immutable. */
@@ -24,10 +25,11 @@ public final class CatalogSnapshot implements CatalogMetadata {
   private final Map<String, SkipWarning> warningsByTable;
   private final Map<String, Integer> shardKeyIndexes;
   private final Map<String, String> listingErrorsBySchema;
+  private final Set<String> incompleteSchemas;
   private final long schemaVersion;
 
   public CatalogSnapshot(List<TableSnapshot> tables) {
-    this(tables, Map.of(), Map.of(), Map.of(), Map.of());
+    this(tables, Map.of(), Map.of(), Map.of(), Map.of(), Set.of());
   }
 
   CatalogSnapshot(
@@ -35,13 +37,18 @@ public final class CatalogSnapshot implements CatalogMetadata {
       Map<String, TableDefects> defectsByTable,
       Map<String, SkipWarning> warningsByTable,
       Map<String, String> declaredShardKeys,
-      Map<String, String> listingErrorsBySchema) {
+      Map<String, String> listingErrorsBySchema,
+      Set<String> incompleteSchemas) {
+    this.incompleteSchemas = incompleteSchemas;
     this.listingErrorsBySchema = listingErrorsBySchema;
     this.warningsByTable = warningsByTable;
     this.defectsByTable = defectsByTable;
     this.tables = tables.stream().sorted(Comparator.comparing(TableSnapshot::getName)).toList();
     this.shardKeyIndexes = ShardKeySelector.selectKeys(this.tables, declaredShardKeys);
     long hash = listingErrorsBySchema.size();
+    for (String schema : incompleteSchemas) {
+      hash += VectorHasher.hashWords(1, schema.hashCode());
+    }
     for (TableSnapshot table : this.tables) {
       tablesByName.put(table.getName(), table);
       hash = VectorHasher.hashWords(hash, table.getSchemaHash());
@@ -62,6 +69,11 @@ public final class CatalogSnapshot implements CatalogMetadata {
   @Override
   public @Nullable String findListingError(String schema) {
     return listingErrorsBySchema.get(schema);
+  }
+
+  @Override
+  public boolean lacksTables(String schema) {
+    return incompleteSchemas.contains(schema);
   }
 
   /**

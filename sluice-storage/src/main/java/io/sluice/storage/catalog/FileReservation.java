@@ -41,7 +41,7 @@ final class FileReservation {
   private static final int BYTES_PER_SUMMARY = 512;
 
   /** The share of pinned memory that stays free for planning and queuing the queries. */
-  private static final int HEADROOM_DIVISOR = 32;
+  static final int HEADROOM_DIVISOR = 32;
 
   private final String tableLocation;
   private final PinnedMemory memory;

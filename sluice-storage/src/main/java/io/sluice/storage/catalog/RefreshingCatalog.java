@@ -68,10 +68,15 @@ public final class RefreshingCatalog implements Catalog, AutoCloseable {
   private final FooterCache footers;
   private final ReservationGroup reservations = new ReservationGroup();
   private final VerificationScheduler verifications = new VerificationScheduler();
+  private final TableQuota quota;
   private final MemoryPool pool;
   private final Clock clock;
   private final Map<String, TableTracker> trackers = new ConcurrentHashMap<>();
   private final Set<String> ignoredNames = ConcurrentHashMap.newKeySet();
+
+  /** The keys of {@link #listers} with a table that {@link #quota} has refused. */
+  private final Set<String> incompletePrefixes = ConcurrentHashMap.newKeySet();
+
   private volatile CatalogSnapshot snapshot = new CatalogSnapshot(List.of());
 
   private final Object publicationLock = new Object();
@@ -117,6 +122,7 @@ public final class RefreshingCatalog implements Catalog, AutoCloseable {
     this.design = design;
     this.footers = footers;
     this.pool = pool;
+    this.quota = new TableQuota(pool);
     this.clock = clock;
   }
 
@@ -377,29 +383,37 @@ public final class RefreshingCatalog implements Catalog, AutoCloseable {
     Set<String> names = localNames.stream().map(prefix::concat).collect(Collectors.toSet());
     boolean mayHaveQueries =
         !prefix.isEmpty() && requireNonNull(listers.get(prefix)).findError() != null;
-    for (String name : names) {
-      if (findPrefix(name).equals(prefix)) {
-        trackers.computeIfAbsent(
-            name,
-            _ -> {
-              TableTracker tracker =
-                  createTracker(name, namespace, name.substring(prefix.length()));
-              if (mayHaveQueries) {
-                // The schema's error ends before the table's first refresh does.
-                tracker.failUnlistedState();
-              }
-              return tracker;
-            });
-      } else if (ignoredNames.add(name)) {
-        LOGGER.warn("table={} of --data is ignored, because its name starts with a schema", name);
-      }
-    }
     List<String> removedNames =
         trackers.keySet().stream()
             .filter(name -> findPrefix(name).equals(prefix) && !names.contains(name))
             .toList();
-    if (!removedNames.isEmpty()) {
-      removedNames.forEach(name -> requireNonNull(trackers.remove(name)).stopTracking());
+    for (String name : removedNames) {
+      requireNonNull(trackers.remove(name)).stopTracking();
+      quota.removeTable();
+    }
+    int refusedCount = 0;
+    for (String name : names.stream().filter(key -> !trackers.containsKey(key)).sorted().toList()) {
+      if (!findPrefix(name).equals(prefix)) {
+        if (ignoredNames.add(name)) {
+          LOGGER.warn("table={} of --data is ignored, because its name starts with a schema", name);
+        }
+      } else if (refusedCount > 0 || !quota.tryAddTable()) {
+        refusedCount++;
+      } else {
+        TableTracker tracker = createTracker(name, namespace, name.substring(prefix.length()));
+        if (mayHaveQueries || incompletePrefixes.contains(prefix)) {
+          // The schema's error ends before the table's first refresh does.
+          tracker.failUnlistedState();
+        }
+        trackers.put(name, tracker);
+      }
+    }
+    boolean hasCompletenessChange =
+        refusedCount > 0 ? incompletePrefixes.add(prefix) : incompletePrefixes.remove(prefix);
+    if (hasCompletenessChange && refusedCount > 0) {
+      LOGGER.warn("no memory for table_count={} further tables at this --memory", refusedCount);
+    }
+    if (hasCompletenessChange || !removedNames.isEmpty()) {
       publishSnapshot();
     }
   }
@@ -447,6 +461,10 @@ public final class RefreshingCatalog implements Catalog, AutoCloseable {
         listingErrors.put(prefix.substring(0, prefix.length() - 1), error);
       }
     });
+    Set<String> incompleteSchemas =
+        incompletePrefixes.stream()
+            .map(prefix -> prefix.substring(0, Math.max(0, prefix.length() - 1)))
+            .collect(Collectors.toSet());
     List<TableSnapshot> tables = new ArrayList<>();
     Map<String, TableDefects> defectsByTable = new HashMap<>();
     Map<String, SkipWarning> warningsByTable = new HashMap<>();
@@ -461,6 +479,11 @@ public final class RefreshingCatalog implements Catalog, AutoCloseable {
       }
     });
     return new CatalogSnapshot(
-        tables, defectsByTable, warningsByTable, design.shardKeys(), listingErrors);
+        tables,
+        defectsByTable,
+        warningsByTable,
+        design.shardKeys(),
+        listingErrors,
+        incompleteSchemas);
   }
 }
