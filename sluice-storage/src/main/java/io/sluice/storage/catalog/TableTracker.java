@@ -6,6 +6,7 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.storage.source.StatisticsContradiction;
+import io.sluice.storage.store.CallTimeout;
 import java.time.Duration;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -223,7 +224,7 @@ final class TableTracker {
     for (int attemptCount = 1; ; attemptCount++) {
       long releaseCount = group.getReleaseCount();
       try {
-        return reader.get();
+        return CallTimeout.runRefresh(reader);
       } catch (QueryException failure) {
         if (attemptCount == MAX_ATTEMPT_COUNT
             || !(failure.getSqlState() == SqlState.UNDEFINED_FILE

@@ -5,6 +5,7 @@ import io.sluice.runtime.error.SqlState;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -22,24 +23,35 @@ final class AbandonableCall {
   private AbandonableCall() {}
 
   /**
-   * Returns the result of {@code call}, or fails with 57014 once the caller's reads are canceled.
+   * Returns the result of {@code call}, or fails with 57014 once the caller's reads are canceled,
+   * or with 58030 after its {@link CallTimeout}.
    *
    * @param call must not reference the caller's buffers
    * @param discardAction receives the result of an abandoned call
    */
-  static <T> T runCall(String location, Supplier<T> call, Consumer<T> discardAction) {
+  static <T> T runCall(StoredObject object, Supplier<T> call, Consumer<T> discardAction) {
     if (!ReadCancellation.isCancelable() && !Thread.currentThread().isVirtual()) {
       return call.get();
     }
+    CallTimeout.checkNotBlocked(object);
     CompletableFuture<T> result = CompletableFuture.supplyAsync(call, EXECUTOR);
-    if (ReadCancellation.awaitUnlessCanceled(result)) {
+    AtomicBoolean hasTimedOut = new AtomicBoolean();
+    if (ReadCancellation.awaitUnlessCanceled(
+        result,
+        elapsed -> {
+          hasTimedOut.set(CallTimeout.tryTimeOutCall(object, result, elapsed));
+          return hasTimedOut.get();
+        })) {
       if (result.isCompletedExceptionally()) {
         throw QueryException.wrapFailure(result.exceptionNow());
       }
       return result.resultNow();
     }
     var _ = result.thenAcceptAsync(discardAction, EXECUTOR);
-    throw new QueryException(
-        SqlState.QUERY_CANCELED, "the read of \"%s\" was canceled".formatted(location));
+    throw hasTimedOut.get()
+        ? CallTimeout.createError(object)
+        : new QueryException(
+            SqlState.QUERY_CANCELED,
+            "the read of \"%s\" was canceled".formatted(object.location()));
   }
 }

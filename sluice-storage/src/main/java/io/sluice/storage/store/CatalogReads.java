@@ -94,7 +94,7 @@ public final class CatalogReads {
       Thread thread =
           Thread.startVirtualThread(() -> {
             try {
-              result.complete(reader.get());
+              result.complete(CallTimeout.runRefresh(reader));
             } catch (Throwable failure) {
               result.completeExceptionally(failure);
             } finally {

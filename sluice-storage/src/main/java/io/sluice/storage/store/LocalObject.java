@@ -132,7 +132,7 @@ final class LocalObject implements ReadableObject {
                 instanceof OpenFile file
         ? file
         : AbandonableCall.runCall(
-            object.location(),
+            object,
             () -> requireNonNull(tryOpenFile(object, false)),
             abandoned -> closeChannel(abandoned.channel(), object));
   }
@@ -178,7 +178,7 @@ final class LocalObject implements ReadableObject {
   private <T> T runCall(Supplier<T> call) {
     return stalls.runOperation(
         object.location(),
-        isOnNetwork ? () -> AbandonableCall.runCall(object.location(), call, _ -> {}) : call);
+        isOnNetwork ? () -> AbandonableCall.runCall(object, call, _ -> {}) : call);
   }
 
   private void checkUnmodified() {

@@ -11,6 +11,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 
 /** Ends the remote requests and the cache loads whose result nobody needs any more. Thread-safe. */
 public final class ReadCancellation {
@@ -58,19 +59,28 @@ public final class ReadCancellation {
    * Waits for {@code future}, and returns false if the calling thread's reads are canceled first.
    */
   static boolean awaitUnlessCanceled(Future<?> future) {
+    return awaitUnlessCanceled(future, _ -> false);
+  }
+
+  /**
+   * The same, but also returns false once {@code isTimeout} holds for the time waited. That counts
+   * polls, so a pause of the process is no wait.
+   */
+  static boolean awaitUnlessCanceled(Future<?> future, Predicate<Duration> isTimeout) {
+    Duration elapsed = Duration.ZERO;
     do {
       try {
         future.get(POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
         return true;
       } catch (TimeoutException _) {
-        // The loop's condition decides.
+        elapsed = elapsed.plusMillis(POLL_INTERVAL_MILLIS);
       } catch (ExecutionException _) {
         return true;
       } catch (InterruptedException _) {
         Thread.currentThread().interrupt();
         return false;
       }
-    } while (!isReadCanceled());
+    } while (!isReadCanceled() && !isTimeout.test(elapsed));
     return false;
   }
 

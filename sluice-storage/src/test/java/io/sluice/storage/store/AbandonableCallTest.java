@@ -1,5 +1,6 @@
 package io.sluice.storage.store;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,7 +10,9 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -18,6 +21,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class AbandonableCallTest {
+  private static final StoredObject STALLED_FILE = new StoredObject("/stalled", 1, "version");
+
   private final ReadCancellation cancellation = new ReadCancellation();
 
   @ParameterizedTest
@@ -28,7 +33,7 @@ class AbandonableCallTest {
     Runnable reader =
         () ->
             AbandonableCall.runCall(
-                "/stalled",
+                STALLED_FILE,
                 () -> {
                   cancellation.cancelReads();
                   return reply.join();
@@ -45,6 +50,29 @@ class AbandonableCallTest {
         .hasMessageContaining("the read of \"/stalled\" was canceled");
     reply.complete("descriptor");
     assertThat(discarded.join()).isEqualTo("descriptor");
+  }
+
+  @Test
+  void startsNoFurtherCallOnFileUntilTimedOutCallReturns() {
+    CompletableFuture<String> reply = new CompletableFuture<>();
+    CompletableFuture<String> discarded = new CompletableFuture<>();
+    assertThatThrownBy(() -> runTimedCall(Duration.ZERO, reply::join, discarded))
+        .hasMessageContaining("has not answered");
+    assertThatThrownBy(() -> runTimedCall(Duration.ofMinutes(1), () -> "second", discarded))
+        .hasMessageContaining("has not answered");
+    reply.complete("first");
+    assertThat(discarded.join()).isEqualTo("first");
+    assertThat(runTimedCall(Duration.ofMinutes(1), () -> "third", discarded)).isEqualTo("third");
+  }
+
+  private String runTimedCall(
+      Duration timeout, Supplier<String> call, CompletableFuture<String> discarded) {
+    AtomicReference<String> result = new AtomicReference<>("");
+    cancellation.runReads(() ->
+        result.set(
+            CallTimeout.runWithTimeout(
+                timeout, () -> AbandonableCall.runCall(STALLED_FILE, call, discarded::complete))));
+    return requireNonNull(result.get());
   }
 
   @Test
