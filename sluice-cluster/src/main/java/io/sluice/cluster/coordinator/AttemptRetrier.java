@@ -6,6 +6,7 @@ import io.sluice.cluster.placement.PrunedQuery;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.storage.source.StatisticsContradiction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses how one query continues after its last live attempt has failed. Confined to its mailbox.
@@ -16,6 +17,12 @@ final class AttemptRetrier {
   private final PrunedQuery query;
   private final ResultDelivery delivery;
   private final RetryPolicy policy;
+
+  /** Whether this is already the retry after an I/O error, be it the client's repetition. */
+  private boolean followsIoError;
+
+  /** The worker whose I/O error is about to be handled. */
+  private @Nullable Member ioErrorWorker;
 
   AttemptRetrier(
       CoordinatorContext context,
@@ -28,10 +35,17 @@ final class AttemptRetrier {
     this.delivery = delivery;
     this.policy = execution.getRetryPolicy();
     policy.getMissingFiles().recordSnapshot(query.splits());
+    if (context.interruptedResults().findFailedWorker(query.tenant(), execution.getRequest())
+        instanceof Member worker) {
+      followsIoError = true;
+      policy.recordWorkerError(
+          worker, new QueryException(SqlState.IO_ERROR, "an earlier execution has failed"));
+    }
   }
 
   void recordWorkerError(Member worker, QueryException error) {
     policy.recordWorkerError(worker, error);
+    ioErrorWorker = error.getSqlState() == SqlState.IO_ERROR ? worker : null;
     if (StatisticsContradiction.parseError(error)
         instanceof StatisticsContradiction contradiction) {
       context.catalog().distrustWriter(contradiction);
@@ -58,6 +72,14 @@ final class AttemptRetrier {
         return RetryPolicy.NO_RETRY;
       }
     }
+    if (error.getSqlState() == SqlState.IO_ERROR && ioErrorWorker instanceof Member worker) {
+      if (!delivery.canResume() && !followsIoError) {
+        failForRepetition(worker, error);
+        return RetryPolicy.NO_RETRY;
+      }
+      followsIoError = true;
+    }
+    ioErrorWorker = null;
     long delayNanos =
         delivery.canResume()
             ? policy.computeRetryDelay(error, placement, isPlanned)
@@ -68,6 +90,16 @@ final class AttemptRetrier {
       context.counters().retryCount().increment();
     }
     return delayNanos;
+  }
+
+  /** Leaves the retry without {@code worker} to the client, who has already received rows. */
+  private void failForRepetition(Member worker, QueryException error) {
+    context.interruptedResults().recordFailure(query.tenant(), execution.getRequest(), worker);
+    execution.failQuery(
+        new QueryException(
+            SqlState.CONNECTION_FAILURE,
+            Attempt.describeFailure(worker, String.valueOf(error.getMessage())),
+            error));
   }
 
   private static boolean isUnreadableValue(QueryException error) {

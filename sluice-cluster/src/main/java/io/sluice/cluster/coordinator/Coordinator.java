@@ -110,6 +110,7 @@ public final class Coordinator implements QueryService {
             new QueryRegistry(runtime.pool(), poolBytes / QUERY_BUDGET_DIVISOR, runtime.clock()),
             new BackendRegistry(runtime.seed()),
             new RetryBudget(),
+            new InterruptedResults(runtime.clock()),
             new TenantSlots(runtime.eventLoop(), settings.tenants()),
             new Backlogs(runtime.clock()),
             services.spoolSpace(),

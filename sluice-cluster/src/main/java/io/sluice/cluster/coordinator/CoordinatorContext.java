@@ -35,6 +35,7 @@ record CoordinatorContext(
     QueryRegistry queries,
     BackendRegistry backends,
     RetryBudget retryBudget,
+    InterruptedResults interruptedResults,
     TenantSlots tenantSlots,
     Backlogs backlogs,
     SpoolSpace spoolSpace,

@@ -186,6 +186,10 @@ final class QueryExecution implements QueryHandle {
     return hedgePolicy;
   }
 
+  QueryRequest getRequest() {
+    return request;
+  }
+
   RetryPolicy getRetryPolicy() {
     return retryPolicy;
   }
