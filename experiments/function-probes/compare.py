@@ -1,6 +1,7 @@
 """Compares every function, operator and cast of PostgreSQL with Sluice on boundary values.
 
-Usage: python compare.py POSTGRES_DSN SLUICE_DSN [SEED]. Prints each statement for which both return a value and the values
+Usage: python compare.py POSTGRES_DSN SLUICE_DSN [SEED [FORM]], where FORM is a key of STATEMENT_BUILDERS.
+Prints each statement for which both return a value and the values
 differ, or which only Sluice answers, and then the count of each verdict. PostgreSQL needs the locale C.UTF-8.
 """
 
@@ -75,6 +76,28 @@ def list_literals(type_name: str) -> list[str]:
     return [f"({text}::{format_type(type_name)})" for text in [*texts, "NULL"]]
 
 
+def build_constant_call(template: str, arguments: tuple[str, ...], _: random.Random) -> str:
+    return "SELECT " + template.format(*arguments)
+
+
+def build_untyped_call(template: str, arguments: tuple[str, ...], generator: random.Random) -> str:
+    """Removes the cast of one argument, so that the overload rules decide its type."""
+    index = generator.randrange(len(arguments))
+    return "SELECT " + template.format(*arguments[:index], arguments[index].rpartition("::")[0] + ")", *arguments[index + 1:])
+
+
+def build_column_call(template: str, arguments: tuple[str, ...], generator: random.Random) -> str:
+    """Passes some arguments as columns, which also have a row of NULLs, so that the call is not folded."""
+    column_index = generator.randrange(len(arguments))
+    names = [f"c{index}" for index in range(len(arguments))]
+    operands = [name if index == column_index or generator.random() < 0.5 else arguments[index] for index, name in enumerate(names)]
+    rows = ", ".join(f"({', '.join(row)})" for row in (arguments, ["NULL"] * len(arguments), arguments))
+    return f"SELECT {template.format(*operands)} FROM (VALUES {rows}) t ({', '.join(names)})"
+
+
+STATEMENT_BUILDERS = {"constants": build_constant_call, "untyped": build_untyped_call, "columns": build_column_call}
+
+
 def fetch_texts(connection: psycopg.Connection, sql: str) -> list[bytes | None] | str:
     """Returns the text of each row, or the SQLSTATE of the error."""
     try:
@@ -96,6 +119,7 @@ def differs_in_last_bits(expected: list[bytes | None], actual: list[bytes | None
 
 def main() -> None:
     generator = random.Random(int(sys.argv[3]) if len(sys.argv) > 3 else 1)
+    build_statement = STATEMENT_BUILDERS[sys.argv[4] if len(sys.argv) > 4 else "constants"]
     counts: collections.Counter[str] = collections.Counter()
     with (psycopg.connect(sys.argv[1], autocommit=True, prepare_threshold=None) as postgres,
           psycopg.connect(sys.argv[2], autocommit=True, prepare_threshold=None) as sluice):
@@ -103,10 +127,10 @@ def main() -> None:
             connection.execute("SET TimeZone = 'America/New_York'; SET statement_timeout = '2s'")
         for template, types in list_signatures(postgres):
             literals = [list_literals(name) for name in types]
-            calls = {template.format(*map(generator.choice, literals)) for _ in range(MAX_CALLS_PER_SIGNATURE)}
+            calls = {build_statement(template, tuple(map(generator.choice, literals)), generator) for _ in range(MAX_CALLS_PER_SIGNATURE)}
             for call in sorted(calls):
                 # A series may be endless.
-                sql = f"SELECT {call} LIMIT 50"
+                sql = f"{call} LIMIT 50"
                 actual = fetch_texts(sluice, sql)
                 if actual in ("42883", "42846"):
                     break
