@@ -11,6 +11,7 @@
 | `ROLLUP (k IN (1), k = 1)` had two keys, and `ROLLUP (NOT s LIKE 'a', s NOT LIKE 'a')` one | The bindings are equal in both, but PostgreSQL's analysis equates only the first pair | 0A000 |
 | `ROLLUP (t.k + 1, k + 1)` had two keys | Each found its own select item by syntax | Equal expressions denote the same item |
 | `ROLLUP (s COLLATE "C", s)` and `ROLLUP (ROW(k), k)` had one key | The parser drops both wrappers | 0A000 if another key names the same column |
+| `k NOT IN (1)` did not read the key `k <> 1`, as a second independent model found | PostgreSQL rewrites a list of one item | So does the parser |
 | `k BETWEEN 1 AND 2` beside the key `k >= 1 AND k <= 2` was 0A000 | Other syntax | `BETWEEN` is compared as its expansion |
 
 PostgreSQL also lets `b AND k BETWEEN 1 AND 2` read the key `b AND k >= 1 AND k <= 2`, apparently after its planner has flattened both. Where `b` and `k` are keys too, Sluice computes the expression from them. That was left as it is.

@@ -145,7 +145,7 @@ public final class JsonExtraction implements Kernel, RowFunction {
   @Override
   public void computeRow(Row row) {
     byte[] data = row.getData(0);
-
+    boolean returnsJson = row.getCall().getResultType().kind() == TypeKind.JSON;
     start = row.getStart(0);
     end = row.getEnd(0);
     switch (pathKind) {
@@ -163,11 +163,12 @@ public final class JsonExtraction implements Kernel, RowFunction {
       }
       case ARRAY -> {
         BytesVector path = (BytesVector) row.getElements(1);
-        followPath(data, path.getRowCount(), index -> copyStep(row, path, index));
+        followPath(data, returnsJson, path.getRowCount(), index -> copyStep(row, path, index));
       }
       case ARGUMENTS ->
           followPath(
               data,
+              returnsJson,
               row.getArgumentCount() - 1,
               index ->
                   copyStep(
@@ -207,10 +208,16 @@ public final class JsonExtraction implements Kernel, RowFunction {
     return steps.isNull(position) ? null : row.copyBytes(steps, position);
   }
 
-  private void followPath(byte[] data, int stepCount, IntFunction<byte @Nullable []> steps) {
+  private void followPath(
+      byte[] data, boolean returnsJson, int stepCount, IntFunction<byte @Nullable []> steps) {
     if (stepCount == 0) {
+      int documentStart = start;
       scanner.validateDocument(data, start, end);
       selectCurrentValue();
+      // PostgreSQL returns a scalar that it does not decode with the white space before it.
+      if (keepsRepeatedKeys && (returnsJson ? "{[" : "{[\"n").indexOf(data[start]) < 0) {
+        start = documentStart;
+      }
     }
     followSteps(data, 0, stepCount, steps);
   }

@@ -51,6 +51,10 @@ public final class CardinalityEstimator {
   private static final double TABLE_FUNCTION_ROW_COUNT = 20;
   private static final double PART_DISTINCT_COUNT = 100;
   private static final double ITERATION_COUNT = 10;
+
+  /** Exceeds every table, so that no join builds its table from such an input. */
+  private static final double ENDLESS_ROW_COUNT = 1e18;
+
   private static final double MIN_ANTI_JOIN_SELECTIVITY = 0.1;
 
   /** The share of each table that {@link #assumeLargeTenant} gives a tenant, at least. */
@@ -175,6 +179,8 @@ public final class CardinalityEstimator {
     return switch (plan) {
       case Scan scan -> estimateScan(scan);
       case VirtualScan _, LogicalPlan.RecursionScan _ -> createEstimate(VIRTUAL_TABLE_ROW_COUNT);
+      case LogicalPlan.Recursion _ when RecursionStreaming.isEndless(plan) ->
+          createEstimate(ENDLESS_ROW_COUNT);
       case LogicalPlan.Recursion recursion ->
           createEstimate(
               estimateRowCount(recursion.anchor())

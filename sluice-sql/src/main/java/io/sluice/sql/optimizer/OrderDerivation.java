@@ -296,7 +296,7 @@ final class OrderDerivation {
             Plans.concatenateLists(recursion.stepColumns(), List.of(nextPosition, next)),
             Plans.concatenateLists(recursion.outputs(), ordinals));
     return new InputOrder(
-        numbered, Plans.appendAscending(List.of(), ordinals.reversed()), false, false);
+        numbered, Plans.appendAscending(List.of(), ordinals.reversed()), false, true);
   }
 
   /**

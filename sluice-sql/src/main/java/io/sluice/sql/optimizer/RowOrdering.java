@@ -76,7 +76,9 @@ final class RowOrdering {
   }
 
   private LogicalPlan rewritePlan(LogicalPlan plan) {
-    return switch (PlanRewriter.mapInputs(plan, this::rewritePlan)) {
+    LogicalPlan node =
+        plan instanceof Limit outer ? RecursionStreaming.limitRecursion(outer) : plan;
+    return switch (PlanRewriter.mapInputs(node, this::rewritePlan)) {
       case Window window -> orderWindow(window);
       case Aggregate aggregate -> orderCollections(aggregate);
       case Limit limit -> Plans.replaceInput(limit, orderLimitInput(limit.input()));
@@ -113,7 +115,7 @@ final class RowOrdering {
   }
 
   private LogicalPlan sortIfOrdered(LogicalPlan plan, List<ColumnReference> tieBreakers) {
-    if (isProducedInOrder(plan)) {
+    if (RecursionStreaming.isStreamedInOrder(plan) || RecursionStreaming.isEndless(plan)) {
       return plan;
     }
     InputOrder order = deriveOrder(plan, List.of());
@@ -123,7 +125,7 @@ final class RowOrdering {
   }
 
   /**
-   * A recursion may be endless, so a limit or the result reads it without a sort. OFFSET 0 keeps
+   * A recursion may be endless, so a limit or the result may read it without a sort. OFFSET 0 keeps
    * the order in which its rows arrive.
    */
   private LogicalPlan sortAnchor(LogicalPlan anchor) {
@@ -142,7 +144,7 @@ final class RowOrdering {
   /** A correlated limit becomes a window, which always sorts. */
   private LogicalPlan orderLimitInput(LogicalPlan input) {
     if (input instanceof Sort || !Plans.isCorrelated(input)) {
-      return sortIfOrdered(input, List.of());
+      return RecursionStreaming.mayBeEndless(input) ? input : sortIfOrdered(input, List.of());
     }
     InputOrder order = deriveOrder(input, List.of());
     return new Sort(order.plan(), order.keys(), List.of());

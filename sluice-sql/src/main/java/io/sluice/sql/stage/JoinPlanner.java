@@ -18,6 +18,7 @@ import io.sluice.sql.optimizer.Equality;
 import io.sluice.sql.optimizer.Inequality;
 import io.sluice.sql.optimizer.PartialCalls;
 import io.sluice.sql.optimizer.Plans;
+import io.sluice.sql.optimizer.RecursionStreaming;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -242,6 +243,8 @@ final class JoinPlanner {
   private boolean runsInOnePartition(Join join, Side left, Side right) {
     return !left.fragment().isParallel()
         && (!right.fragment().isParallel()
+            // No sort can restore the order of such rows.
+            || RecursionStreaming.isEndless(join.left())
             || estimateRowCount(join.right()) <= ALWAYS_BROADCAST_ROW_COUNT);
   }
 

@@ -1,0 +1,18 @@
+# A subquery lost a recursion's order, or read an endless one
+
+- **Found by.** A model that tested the core independently.
+- **Symptom.** A recursive calendar with a scalar count for each day returned the days without events last, so `LIMIT 3` kept other days than PostgreSQL. `UNION ALL` with a table reordered it too. An endless recursion with `NOT EXISTS` or `row_number() OVER ()` under a `LIMIT` never returned.
+- **Cause.** The planner never sorted a recursion, on the assumption that its rows stream. But a subquery is a join, which may build its table from the recursion or partition it. A window sorts its input.
+- **Fix.** `RecursionStreaming` has the rules.
+
+  | Case | Plan |
+  |---|---|
+  | Only filters, projections and functions read the recursion | It streams, as before |
+  | Under a `LIMIT`, subqueries, `row_number() OVER ()` or `UNION ALL` only add columns or rows | A copy of the limit runs first, and its rows are sorted afterwards |
+  | The step keeps every row, so the recursion is endless | It is estimated above every table, and probes each join in one instance |
+  | No `LIMIT`, or the step compares a counter with a bound | The result is sorted by iteration |
+
+- **Failed attempt.** The first version sorted every recursion that was not provably endless. A cyclic one with a subquery in `WHERE` and a `LIMIT`, which had worked, then never returned.
+- **Cost.** A sort, and the whole of a bounded recursion even under a `LIMIT` if `WHERE` has a subquery. A join with an endless recursion builds its table from the other input, on one worker. Neither was measured.
+- **Open.** Under a `LIMIT`, a subquery in `WHERE` can reorder or read all of a recursion that is neither provably endless nor has a counter. A sort could hang, and making it the probe input would build tables from the large tables that hierarchies are joined with. A window other than `row_number() OVER ()` reads all of an endless recursion, because the operator sorts.
+- **Test.** `logic/recursion.test`. `regression/hangs/limited_recursion_is_read_or_reordered.py` is expected to fail.

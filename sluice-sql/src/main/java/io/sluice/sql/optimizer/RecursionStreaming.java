@@ -1,0 +1,179 @@
+package io.sluice.sql.optimizer;
+
+import io.sluice.columnar.DataType;
+import io.sluice.plan.Expression;
+import io.sluice.plan.Expression.Call;
+import io.sluice.plan.Expression.ColumnReference;
+import io.sluice.plan.Expressions;
+import io.sluice.plan.FunctionNames;
+import io.sluice.sql.logical.LogicalPlan;
+import io.sluice.sql.logical.LogicalPlan.DependentJoin;
+import io.sluice.sql.logical.LogicalPlan.Filter;
+import io.sluice.sql.logical.LogicalPlan.Limit;
+import io.sluice.sql.logical.LogicalPlan.Project;
+import io.sluice.sql.logical.LogicalPlan.Recursion;
+import io.sluice.sql.logical.LogicalPlan.RecursionScan;
+import io.sluice.sql.logical.LogicalPlan.TableFunction;
+import io.sluice.sql.logical.LogicalPlan.Union;
+import io.sluice.sql.logical.LogicalPlan.Window;
+import io.sluice.sql.logical.LogicalPlan.WithReference;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps the plan from reading all rows of a recursion that may end only by a LIMIT. */
+public final class RecursionStreaming {
+  private RecursionStreaming() {}
+
+  /**
+   * Returns whether {@code plan} reads, without a limit, a recursion whose step keeps every row.
+   */
+  public static boolean isEndless(LogicalPlan plan) {
+    return readsRecursion(plan, recursion -> keepsAllRows(recursion.step()));
+  }
+
+  /** Returns whether {@code plan} reads, without a limit, a recursion that no counter ends. */
+  static boolean mayBeEndless(LogicalPlan plan) {
+    return readsRecursion(plan, recursion -> !hasBoundedCounter(recursion));
+  }
+
+  private static boolean readsRecursion(LogicalPlan plan, Predicate<Recursion> test) {
+    return switch (plan) {
+      case Recursion recursion -> test.test(recursion);
+      case Limit limit when limit.limit() != null -> false;
+      default -> plan.getInputs().stream().anyMatch(input -> readsRecursion(input, test));
+    };
+  }
+
+  /** Returns whether the step adds a constant to a column, and filters it by an inequality. */
+  private static boolean hasBoundedCounter(Recursion recursion) {
+    Map<ColumnReference, Expression> definitions = new HashMap<>();
+    List<Expression> conjuncts = new ArrayList<>();
+    List<RecursionScan> scans = new ArrayList<>();
+    Plans.visitNodes(
+        recursion.step(),
+        node -> {
+          switch (node) {
+            case Project project -> definitions.putAll(Plans.getDefinitions(project));
+            case Filter filter -> conjuncts.addAll(Expressions.splitConjuncts(filter.predicate()));
+            case LogicalPlan.Join join ->
+                conjuncts.addAll(Expressions.splitConjuncts(join.condition()));
+            case RecursionScan scan when !scan.readsAllRows() -> scans.add(scan);
+            default -> {}
+          }
+        });
+    Set<ColumnReference> comparedColumns = new HashSet<>();
+    for (Expression conjunct : conjuncts) {
+      if (conjunct instanceof Call call && call.name().matches("[<>]=?")) {
+        Expressions.collectColumns(call, comparedColumns);
+      }
+    }
+    for (RecursionScan scan : scans) {
+      for (int index = 0;
+          index < Math.min(recursion.stepColumns().size(), scan.outputs().size());
+          index++) {
+        ColumnReference previous = scan.outputs().get(index);
+        if (comparedColumns.contains(previous)
+            && findSource(recursion.stepColumns().get(index), definitions) instanceof Call next
+            && next.name().matches("[+-]")
+            && next.arguments().size() == 2
+            && findSource(next.getArgument(0), definitions).equals(previous)
+            && Expressions.isRowIndependent(next.getArgument(1))) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** Follows {@code value} through {@code definitions} and casts. */
+  private static Expression findSource(
+      Expression value, Map<ColumnReference, Expression> definitions) {
+    if (value instanceof ColumnReference column
+        && definitions.get(column) instanceof Expression definition) {
+      return findSource(definition, definitions);
+    }
+    return value instanceof Call call && call.name().equals(FunctionNames.CAST)
+        ? findSource(call.getArgument(0), definitions)
+        : value;
+  }
+
+  private static boolean keepsAllRows(LogicalPlan step) {
+    return step instanceof Project project
+        ? keepsAllRows(project.input())
+        : step instanceof RecursionScan;
+  }
+
+  /** Returns whether the rows of {@code plan} arrive in their order, also those of recursions. */
+  static boolean isStreamedInOrder(LogicalPlan plan) {
+    return switch (plan) {
+      case Recursion _ -> true;
+      case WithReference reference when !reference.isVolatile() ->
+          isStreamedInOrder(reference.input());
+      case Filter _, Project _, TableFunction _, Union _ ->
+          plan.getInputs().stream().allMatch(RecursionStreaming::isStreamedInOrder);
+      default -> RowOrdering.isProducedInOrder(plan);
+    };
+  }
+
+  /**
+   * Copies {@code limit} below the subqueries and row numbers that only add columns to the rows of
+   * a recursion. They may then read and sort their whole input.
+   */
+  static Limit limitRecursion(Limit limit) {
+    if (limit.limit() == null || isStreamedInOrder(limit.input()) || Plans.isCorrelated(limit)) {
+      return limit;
+    }
+    Expression rowCount =
+        Expressions.createCall(
+            "+",
+            DataType.BIGINT,
+            DomainPushdown.checkRowCount("offset", limit.offset()),
+            DomainPushdown.checkRowCount("limit", limit.limit()));
+    return addLimit(limit.input(), rowCount) instanceof LogicalPlan limited
+        ? new Limit(limited, limit.offset(), limit.limit())
+        : limit;
+  }
+
+  /** Returns null unless the first rows of {@code plan} stem from those of a streamed recursion. */
+  private static @Nullable LogicalPlan addLimit(LogicalPlan plan, Expression rowCount) {
+    if (isStreamedInOrder(plan)) {
+      return Plans.countNodes(plan, Recursion.class) > 0 ? new Limit(plan, null, rowCount) : null;
+    }
+    if (plan instanceof Union union && Plans.countNodes(union, Recursion.class) > 0) {
+      return PlanRewriter.mapInputs(
+          union, branch -> Objects.requireNonNullElse(addLimit(branch, rowCount), branch));
+    }
+    if (!onlyAddsColumns(plan)
+        || !(addLimit(plan.getInputs().getFirst(), rowCount) instanceof LogicalPlan input)) {
+      return null;
+    }
+    return plan instanceof DependentJoin join
+        ? join.withInputs(input, join.right())
+        : Plans.replaceInput((LogicalPlan.Unary) plan, input);
+  }
+
+  /** Returns whether the first rows of {@code node} need only as many rows of its first input. */
+  private static boolean onlyAddsColumns(LogicalPlan node) {
+    return switch (node) {
+      case Project _ -> true;
+      case DependentJoin join ->
+          switch (join.kind()) {
+            case SCALAR, EXISTS, ANY -> true;
+            case INNER_LATERAL, LEFT_LATERAL ->
+                join.condition().equals(Expressions.TRUE) && Plans.hasExactlyOneRow(join.right());
+          };
+      case Window window ->
+          window.partitionKeys().isEmpty()
+              && window.orderKeys().isEmpty()
+              && window.calls().stream().allMatch(call -> call.value().name().equals("row_number"));
+      default -> false;
+    };
+  }
+}
