@@ -47,6 +47,7 @@ STATEMENTS = [
      "SELECT has_table_privilege(tablename, 'select') FROM pg_tables WHERE tablename = 'samples'"),
     ("SELECT has_schema_privilege(NULL::text, 'usage'), pg_type_is_visible(NULL), pg_table_is_visible(999999), pg_get_userbyid(NULL)",
      "SELECT has_schema_privilege('public', 'usage'), pg_type_is_visible(23)"),
+    ("SELECT '999999'::regclass::oid, ('{999999}'::regclass[])[1]::oid", "SELECT 999999::regclass::oid"),
     ("SELECT has_table_privilege(999999::oid, 'select')",
      "SELECT has_table_privilege('samples', 'select')"),
 ]

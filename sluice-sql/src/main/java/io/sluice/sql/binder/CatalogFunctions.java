@@ -205,11 +205,6 @@ final class CatalogFunctions {
 
   Expression castObjectIdentifier(Expression operand, String typeName) {
     boolean isOid = operand.type().isInteger();
-    // PostgreSQL's cast from text to regclass, unlike the type's input, always takes a name.
-    boolean acceptsOid =
-        TypeResolver.isUntyped(operand)
-            || types.getNameValues().isName(operand)
-            || !typeName.equals("regclass");
     Expression value =
         types.requireType(operand, isOid ? DataType.BIGINT : DataType.TEXT, typeName);
     if (typeName.equals("regproc") || typeName.equals("regrole")) {
@@ -227,7 +222,18 @@ final class CatalogFunctions {
               context.getParameters().addParameter(SessionValue.USER, DataType.TEXT),
               name);
     }
-    return displayAsName(isOid ? value : requireOid(value, typeName, acceptsOid), typeName);
+    if (isOid) {
+      return displayAsName(value, typeName);
+    }
+    Expression oid = requireOid(value, typeName, true);
+    // PostgreSQL's cast of a text column to regclass takes digits as a name, unlike the type's
+    // input.
+    return displayAsName(
+        typeName.equals("regclass") && !Expressions.isRowIndependent(value)
+            ? types.resolveCall(
+                FunctionNames.COALESCE, findOidByName(context.copyExpression(value), typeName), oid)
+            : oid,
+        typeName);
   }
 
   private Expression displayAsName(Expression oid, String typeName) {
@@ -292,7 +298,7 @@ final class CatalogFunctions {
     return types.findEntry(
         view.type().isInteger()
             ? types.convertType(view, DataType.BIGINT)
-            : castObjectIdentifier(types.resolveUntyped(view), "regclass"),
+            : castObjectIdentifier(view, "regclass"),
         createArray(DataType.BIGINT, definitions.keySet(), Value::fromLong),
         createArray(DataType.TEXT, definitions.values(), Value::fromText));
   }
