@@ -38,7 +38,7 @@ public final class DeleteFileChecker {
   private final Map<FileOverlay.DeleteFile, Future<Optional<QueryException>>> pageChecks =
       new HashMap<>();
 
-  /** The large files whose last finished check has found a damaged page. */
+  /** The files whose last finished check has found a damaged page. */
   private final Map<FileOverlay.DeleteFile, QueryException> pageFailures = new HashMap<>();
 
   /** Decoding never yields the carrier of a virtual thread, which other refreshes need. */
@@ -65,7 +65,7 @@ public final class DeleteFileChecker {
       FileBinder binder) {
     Set<FileOverlay.DeleteFile> files = rangesByFile.keySet();
     readableFiles.retainAll(files);
-    collectPageChecks(files);
+    collectPageChecks(rangesByFile, binder);
     Map<FileOverlay.DeleteFile, QueryException> failures = new HashMap<>(pageFailures);
     files.stream()
         .filter(file -> !readableFiles.contains(file))
@@ -75,16 +75,20 @@ public final class DeleteFileChecker {
                 file ->
                     Map.entry(
                         file, checkFile(file, requireNonNull(rangesByFile.get(file)), binder))))
-        .forEach(result ->
-            result
-                .getValue()
-                .ifPresentOrElse(
-                    failure -> failures.put(result.getKey(), failure),
-                    () ->
-                        acceptFile(
-                            result.getKey(),
-                            requireNonNull(rangesByFile.get(result.getKey())),
-                            binder)));
+        .forEach(result -> {
+          FileOverlay.DeleteFile file = result.getKey();
+          Map<Integer, FileDefect.ValueRange> ranges = requireNonNull(rangesByFile.get(file));
+          QueryException failure = result.getValue().orElse(null);
+          // A worker may have the memory that this node lacks.
+          if (failure != null && failure.getSqlState() != SqlState.OUT_OF_MEMORY) {
+            failures.put(file, failure);
+          } else {
+            readableFiles.add(file);
+            if (isLarge(file) || (failure != null && !ranges.isEmpty())) {
+              startPageCheck(file, ranges, binder);
+            }
+          }
+        });
     hasFailures = !failures.isEmpty();
     return failures;
   }
@@ -99,33 +103,43 @@ public final class DeleteFileChecker {
     return Set.copyOf(objectsWithWrongRanges);
   }
 
-  private void acceptFile(
+  private void startPageCheck(
       FileOverlay.DeleteFile file, Map<Integer, FileDefect.ValueRange> ranges, FileBinder binder) {
-    readableFiles.add(file);
-    if (isLarge(file)) {
-      pageChecks.put(file, pageCheckExecutor.submit(() -> checkPages(file, ranges, binder)));
-    }
+    pageChecks.put(file, pageCheckExecutor.submit(() -> checkPages(file, ranges, binder)));
   }
 
-  /** A damaged file is checked again, because it may be restored. */
-  private void collectPageChecks(Set<FileOverlay.DeleteFile> files) {
-    pageFailures.keySet().retainAll(files);
+  /**
+   * A damaged file is checked again, because it may be restored. Any other failure is left to the
+   * workers, but a temporary one repeats the check, since no worker compares the ranges.
+   */
+  private void collectPageChecks(
+      Map<FileOverlay.DeleteFile, Map<Integer, FileDefect.ValueRange>> rangesByFile,
+      FileBinder binder) {
+    pageFailures.keySet().retainAll(rangesByFile.keySet());
     for (FileOverlay.DeleteFile file : List.copyOf(pageChecks.keySet())) {
-      if (!files.contains(file)) {
+      Map<Integer, FileDefect.ValueRange> ranges = rangesByFile.get(file);
+      if (ranges == null) {
         requireNonNull(pageChecks.remove(file)).cancel(false);
       } else if (requireNonNull(pageChecks.get(file)).isDone()) {
         pageFailures.remove(file);
         requireNonNull(pageChecks.remove(file))
             .resultNow()
             .ifPresent(failure -> {
-              pageFailures.put(file, failure);
-              readableFiles.remove(file);
+              SqlState state = failure.getSqlState();
+              if (state == SqlState.DATA_CORRUPTED) {
+                pageFailures.put(file, failure);
+                readableFiles.remove(file);
+              } else if (!ranges.isEmpty()
+                  && (state.isRetryable()
+                      || state == SqlState.IO_ERROR
+                      || state == SqlState.OUT_OF_MEMORY)) {
+                startPageCheck(file, ranges, binder);
+              }
             });
       }
     }
   }
 
-  /** Any failure but damage may be temporary, and is left to the workers. */
   private Optional<QueryException> checkPages(
       FileOverlay.DeleteFile file, Map<Integer, FileDefect.ValueRange> ranges, FileBinder binder) {
     try (DeleteResolver resolver = new DeleteResolver(binder, footers)) {
@@ -134,7 +148,7 @@ public final class DeleteFileChecker {
       }
       return Optional.empty();
     } catch (QueryException failure) {
-      return Optional.of(failure).filter(_ -> failure.getSqlState() == SqlState.DATA_CORRUPTED);
+      return Optional.of(failure);
     }
   }
 
@@ -152,10 +166,7 @@ public final class DeleteFileChecker {
       }
       return Optional.empty();
     } catch (QueryException failure) {
-      // A worker may have the memory that this node lacks.
-      return failure.getSqlState() == SqlState.OUT_OF_MEMORY
-          ? Optional.empty()
-          : Optional.of(failure);
+      return Optional.of(failure);
     }
   }
 }

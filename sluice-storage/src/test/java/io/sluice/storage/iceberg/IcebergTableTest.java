@@ -48,6 +48,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.apache.avro.file.DataFileConstants;
@@ -227,6 +228,44 @@ class IcebergTableTest extends CatalogFixture {
 
     deleteIdWithBounds(19);
     assertThat(refreshAndScan(catalog, "id", "id=19")).isEmpty();
+  }
+
+  @Test
+  void verifiesBoundsOfSmallDeleteFileWhoseKeysExceedCoordinatorMemory() throws Exception {
+    createTable(2, PartitionSpec.unpartitioned());
+    Path data = files.writeFile("t/data/a.parquet", ROWS + " WHERE i < 10", FIELD_IDS);
+    table
+        .newAppend()
+        .appendFile(
+            DataFiles.builder(table.spec())
+                .withPath(data.toString())
+                .withFileSizeInBytes(Files.size(data))
+                .withMetrics(describeBounds(1, Types.IntegerType.get(), 0, 9))
+                .withRecordCount(10)
+                .build())
+        .commit();
+    Path keys =
+        files.writeFile(
+            "t/data/keys.parquet",
+            "SELECT i::INTEGER AS id FROM range(9, 2000000) t(i)",
+            "FIELD_IDS {id: 1}, PARQUET_VERSION v2");
+    assertThat(Files.size(keys)).isLessThan(1 << 20);
+    table
+        .newRowDelta()
+        .addDeletes(
+            describeDeletes(keys)
+                .ofEqualityDeletes(1)
+                .withMetrics(describeBounds(1, Types.IntegerType.get(), 10, 2000000))
+                .build())
+        .commit();
+    RefreshingCatalog catalog =
+        new TestWorker(directory.toString(), 1 << 24).getStorage().openCatalog("tenant_id");
+    // Waits for the background check, which a later refresh collects.
+    long deadlineNanos = System.nanoTime() + TimeUnit.MINUTES.toNanos(1);
+    while (!refreshAndScan(catalog, "id", "id=9").isEmpty()) {
+      assertThat(System.nanoTime() - deadlineNanos).isNegative();
+      Thread.sleep(20);
+    }
   }
 
   private void deleteIdWithBounds(int id) throws Exception {
