@@ -39,6 +39,8 @@ def find_violations() -> list[str]:
                 TO '{data}/orders/{row_count}.parquet'""")
         cases = [*EXPECTED_BY_QUERY.items(), *((sql, 10 if IS_CONTROL else "42804") for sql in MISMATCH_QUERIES)]
         with Cluster(data, "--workers", "1", "--memory", "256MB") as cluster:
+            for first in range(0, 1100, 100):  # These paths use up the quota of derived columns.
+                cluster.run_query("EXPLAIN SELECT " + ", ".join(f"item->>'key{first + index}'" for index in range(100)) + " FROM orders")
             # The second pass reads cached columns.
             for sql, expected in cases * 2:
                 try:

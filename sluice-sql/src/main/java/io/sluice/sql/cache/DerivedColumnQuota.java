@@ -9,7 +9,8 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Limits how fast a table gains derived columns, each of which leaves some bookkeeping on its
- * workers. Past the limit, a query evaluates its paths itself. Thread-safe.
+ * workers. Struct members do not count. Past the limit, a query evaluates its paths itself.
+ * Thread-safe.
  */
 public final class DerivedColumnQuota {
   static final int MAX_COLUMNS_PER_HOUR = 1024;

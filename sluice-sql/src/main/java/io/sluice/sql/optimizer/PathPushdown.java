@@ -74,6 +74,15 @@ final class PathPushdown {
       return new Part(base, source, Plans.concatenateLists(keys, added));
     }
 
+    /** Returns whether the keys are struct members. The schema bounds the number of such paths. */
+    boolean isStructMember() {
+      NestedType type = source.column().nestedType();
+      for (String key : keys) {
+        type = type == null ? null : type.fields().get(key);
+      }
+      return type != null;
+    }
+
     /** Returns the type that the files declare for the value, if it is a scalar other than JSON. */
     @Nullable DataType findScalarType() {
       NestedType type = source.column().nestedType();
@@ -90,7 +99,7 @@ final class PathPushdown {
   /**
    * @param constantReader returns the value of a constant, for which alone the plan is then valid,
    *     or else null
-   * @param admission decides whether a table may get a derived column
+   * @param admission decides whether a table may get a derived column other than a struct member
    */
   PathPushdown(
       LogicalPlan plan,
@@ -368,7 +377,7 @@ final class PathPushdown {
     if (name.length() > MAX_PATH_LENGTH
         || part.keys().size() > MAX_KEY_COUNT
         || part.source().hasSibling(name)
-        || !admission.test(part.source().scan().tableName(), column)) {
+        || !(part.isStructMember() || admission.test(part.source().scan().tableName(), column))) {
       return null;
     }
     return derivedByBase
