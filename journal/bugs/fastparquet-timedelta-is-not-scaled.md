@@ -12,6 +12,6 @@
   | Later; none was tagged yet | ffa647b | Microseconds | Microseconds |
 
 - **Fix.** `FastparquetDurations` selects the unit by the type and the release in the metadata. Where it is unknown, a query that reads the column fails with 0A000. Only release 2025.12.0 was run; the others were read.
-- **Cost.** A categorical column records no unit, so it is refused now, also if it happens to hold microseconds. pandas 3 often infers seconds.
+- **Cost.** A categorical column records no unit, so it is refused now, also if it happens to hold microseconds; [a later fix](categorical-unit-is-ignored.md) found its unit. pandas 3 often infers seconds.
 - **Limit.** The metadata has one unit for a file, so rows that were appended in another unit cannot be recognized. [A later fix](appended-durations-are-multiplied.md) refuses these files instead of scaling them.
 - **Tests.** `FastparquetDurationsTest`, and `regression/wrong_answers/categorical_timedelta_is_time.py` with the real writer.

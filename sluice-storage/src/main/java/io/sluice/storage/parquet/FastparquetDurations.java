@@ -19,7 +19,7 @@ final class FastparquetDurations {
 
   /**
    * Returns the unit that the stored values may have instead of microseconds, or null. The {@code
-   * numpyType} of a categorical column is that of its codes.
+   * numpyType} of a categorical column may be unknown.
    */
   static @Nullable String findOtherUnit(Version release, String numpyType) {
     if (numpyType.equals("timedelta64[ns]") || release.compareTo(FIRST_SCALED_SECONDS) >= 0) {

@@ -5,7 +5,12 @@ import io.sluice.columnar.TypeKind;
 import io.sluice.storage.parquet.PrimitiveType.Conversion;
 import java.lang.module.ModuleDescriptor.Version;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.apache.parquet.format.FileMetaData;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -25,17 +30,23 @@ final class PandasColumns {
   /** Has {@link #CATEGORICAL} for fastparquet's categories, whose type the metadata omits. */
   private final Map<String, String> numpyTypesByName = new HashMap<>();
 
+  /** The types from which fastparquet has written the chunks of each column. */
+  private final Map<String, Set<String>> chunkTypesByName = new HashMap<>();
+
   /** Null for another library. */
   private @Nullable Version fastparquetRelease;
 
   /** Also true if an unknown release has appended to another library's file. */
   private final boolean hasFastparquetChunks;
 
-  PandasColumns(String json, boolean hasFastparquetChunks) {
-    this.hasFastparquetChunks = hasFastparquetChunks;
+  PandasColumns(String json, FileMetaData metadata) {
+    this.hasFastparquetChunks = WriterConventions.hasFastparquetChunks(metadata);
     if (hasFastparquetChunks || json.contains("timedelta64") || json.contains("fastparquet")) {
       try {
         parseMetadata(JsonMapper.shared().readTree(json));
+        if (fastparquetRelease != null) {
+          addChunkTypes(metadata);
+        }
       } catch (RuntimeException _) {
         // The entry is optional, and a file is valid Parquet whatever it contains.
       }
@@ -56,9 +67,42 @@ final class PandasColumns {
     }
   }
 
+  /** Each categorical chunk names the type of its categories, so an append shows in it. */
+  private void addChunkTypes(FileMetaData metadata) {
+    for (var rowGroup : metadata.getRow_groups()) {
+      for (var chunk : rowGroup.getColumns()) {
+        String name = chunk.getMeta_data().getPath_in_schema().getFirst();
+        String numpyType =
+            Stream.ofNullable(chunk.getMeta_data().getKey_value_metadata())
+                .flatMap(List::stream)
+                .filter(entry -> entry.getKey().equals("label_dtype"))
+                .map(entry -> String.valueOf(entry.getValue()))
+                .filter(type -> type.startsWith("timedelta64") || type.startsWith("datetime64"))
+                .findFirst()
+                .orElse(getNumpyType(name));
+        chunkTypesByName.computeIfAbsent(name, _ -> new LinkedHashSet<>()).add(numpyType);
+      }
+    }
+  }
+
+  private String getNumpyType(String name) {
+    return numpyTypesByName.getOrDefault(name, "");
+  }
+
   /** Returns the top-level column for which the Parquet schema alone gives {@code leaf}. */
   ParquetField.Primitive refineColumn(String name, ParquetField.Primitive leaf) {
-    String numpyType = numpyTypesByName.getOrDefault(name, "");
+    List<ParquetField.Primitive> candidates =
+        chunkTypesByName.getOrDefault(name, Set.of(getNumpyType(name))).stream()
+            .map(numpyType -> refineColumn(name, leaf, numpyType))
+            .toList();
+    return candidates.stream()
+        .filter(candidate -> candidate.unsupportedFeature() != null)
+        .findFirst()
+        .orElse(candidates.getFirst());
+  }
+
+  private ParquetField.Primitive refineColumn(
+      String name, ParquetField.Primitive leaf, String numpyType) {
     if (leaf.getDataType().equals(DataType.TIME)
         && leaf.type().conversion() == Conversion.NONE
         && (numpyType.startsWith("timedelta64") || numpyType.equals(CATEGORICAL))) {

@@ -37,10 +37,7 @@ final class SchemaParser {
     SchemaParser parser = new SchemaParser(metadata);
     ParquetField.Struct root =
         parser.parseStruct(parser.markUnsupported(parser.readRoot(), null), 0, 0, false);
-    PandasColumns pandas =
-        new PandasColumns(
-            parser.conventions.getEntry("pandas"),
-            WriterConventions.hasFastparquetChunks(metadata));
+    PandasColumns pandas = new PandasColumns(parser.conventions.getEntry("pandas"), metadata);
     List<ParquetField.Member> columns = new ArrayList<>();
     for (ParquetField.Member column : root.members()) {
       columns.add(
