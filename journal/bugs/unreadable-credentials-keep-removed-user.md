@@ -22,4 +22,4 @@ An S3 location adds `--refresh-interval`, since a poll may reuse a listing. Each
 **Test.** `regression/lost_changes/invalid_users_file_keeps_removed_user.py`. As an expected failure it demanded a refusal at once, which contradicts
 `token_keys_rotate_at_url.py` and `shared_config_reaches_all_nodes.py`. It now demands one after the stated time, of users and keys, for logins, open sessions and HTTP, and the recovery.
 
-A model that tested the fix found that script too lenient, so it now checks each source at its own bound, and access before it. It also noted that a failed S3 listing was kept for `--refresh-interval`, which may exceed the limit. It is now repeated after at most 5 s; that has no test.
+A model that tested the fix found that script too lenient, so it now checks each source at its own bound, and access before it. It also noted that a failed S3 listing was kept for `--refresh-interval`, which may exceed the limit. It is now repeated after at most 5 s, which `S3SourceTest` checks.

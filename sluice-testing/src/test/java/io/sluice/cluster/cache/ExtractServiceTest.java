@@ -9,6 +9,7 @@ import io.sluice.cluster.protocol.ExtractRequestMessage;
 import io.sluice.columnar.Column;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Value;
+import io.sluice.runtime.io.Clock;
 import io.sluice.runtime.memory.MemoryPool;
 import io.sluice.runtime.transport.NodeAddress;
 import io.sluice.runtime.transport.Transport;
@@ -27,6 +28,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class ExtractServiceTest {
@@ -35,11 +37,33 @@ class ExtractServiceTest {
   private static final TableDefinition TABLE =
       new MemoryCatalog("tenant_id").defineTable(List.of(new Column("tenant_id", DataType.BIGINT)));
 
-  @Test
-  void reservesWaitingRequestsAndRefusesThoseBeyondTheirShare() {
-    Simulation simulation = new Simulation(1);
+  private final Simulation simulation = new Simulation(1);
+  private final MemoryPool pool = new MemoryPool(POOL_BYTES);
+  private final List<Runnable> waitingTasks = new ArrayList<>();
+  private final List<Integer> replySizes = new ArrayList<>();
+  private Transport peer;
+  private ExtractRequest request;
+  private boolean throwsError;
+
+  @BeforeEach
+  void startService() {
     SimulatedNode host = simulation.startNode(WORKER, 1);
-    MemoryPool pool = new MemoryPool(POOL_BYTES);
+    Clock cacheClock =
+        new Clock() {
+          @Override
+          public long getNanos() {
+            if (throwsError) {
+              throwsError = false;
+              throw new StackOverflowError("injected");
+            }
+            return simulation.getNanos();
+          }
+
+          @Override
+          public long getEpochMicros() {
+            return simulation.getEpochMicros();
+          }
+        };
     NodeRuntime runtime =
         new NodeRuntime(
             simulation,
@@ -56,15 +80,13 @@ class ExtractServiceTest {
         new Storage(
                 StorageConfig.forDirectory("simulated"),
                 pool,
-                simulation,
+                cacheClock,
                 host.getIoExecutor(),
                 host)
             .getSegmentCache();
-    List<Runnable> waitingTasks = new ArrayList<>();
     var _ =
         new ExtractService(runtime, cache, waitingTasks::add, waitingTasks::add, waitingTasks::add);
-    Transport peer = simulation.startNode(new NodeAddress("peer", 1), 1).getTransport();
-    List<Integer> replySizes = new ArrayList<>();
+    peer = simulation.startNode(new NodeAddress("peer", 1), 1).getTransport();
     peer.registerHandler(
         ExtractReplyMessage.TYPE, (_, reply) -> replySizes.add(reply.extractBytes()));
     List<List<Value>> rows =
@@ -75,8 +97,25 @@ class ExtractServiceTest {
         new SourceChunk(TABLE, List.of(MemoryCatalog.describeRows(TABLE, rows, 1)), 0, rows.size());
     BitSet buckets = new BitSet();
     buckets.set(0);
-    ExtractRequest request = new ExtractRequest(chunk, buckets, List.of(0));
+    request = new ExtractRequest(chunk, buckets, List.of(0));
+  }
 
+  @Test
+  void refusesRequestAfterErrorAndAnswersItsRepetition() {
+    for (boolean isFirst : List.of(true, false)) {
+      peer.send(WORKER, new ExtractRequestMessage(1, RequestPriority.DEMAND, 0, request));
+      simulation.runFor(Duration.ofSeconds(1));
+      throwsError = isFirst;
+      waitingTasks.removeFirst().run();
+      simulation.runFor(Duration.ofSeconds(1));
+    }
+
+    assertThat(replySizes.getFirst()).isZero();
+    assertThat(replySizes.subList(1, replySizes.size())).isNotEmpty().doesNotContain(0);
+  }
+
+  @Test
+  void reservesWaitingRequestsAndRefusesThoseBeyondTheirShare() {
     for (int requestId = 0; requestId < 100; requestId++) {
       peer.send(WORKER, new ExtractRequestMessage(requestId, RequestPriority.DEMAND, 0, request));
     }
