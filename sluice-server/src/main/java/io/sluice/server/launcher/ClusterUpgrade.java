@@ -1,5 +1,6 @@
 package io.sluice.server.launcher;
 
+import io.sluice.cluster.config.NodeRole;
 import io.sluice.server.config.ConfigurationException;
 import io.sluice.server.config.DurableFiles;
 import io.sluice.server.node.SluiceNode;
@@ -26,6 +27,13 @@ public record ClusterUpgrade(
     List<NodeDefinition> listNodes() {
       return Stream.concat(workers.stream(), coordinators.stream()).toList();
     }
+  }
+
+  /** In ascending order. A {@code PARTIAL} half has a ready coordinator and a ready worker. */
+  private enum Readiness {
+    NONE,
+    PARTIAL,
+    COMPLETE
   }
 
   public void upgradeCluster() throws IOException, InterruptedException {
@@ -55,11 +63,18 @@ public record ClusterUpgrade(
     cluster.checkJvmOptions(nodes);
     if (Files.exists(cluster.getUpgradeMarker())) {
       // The sessions of a draining coordinator still need the workers of its version.
-      cluster.finishDrains(coordinators);
+      cluster.stopForReplacement(
+          coordinators.stream()
+              .filter(node -> cluster.getProcess(node).isBeingReplaced())
+              .toList());
       // A half that does not serve may be unable to become ready, and the other must not stop
       // first.
-      boolean isSwapped = isServing(first) && !isServing(second);
-      restartHalves(isSwapped ? second : first, isSwapped ? first : second);
+      boolean isSwapped = getReadiness(first).compareTo(getReadiness(second)) > 0;
+      Half earlier = isSwapped ? second : first;
+      // The other half may have another version, and then no workers for these coordinators.
+      cluster.checkRolesStartable(earlier.listNodes());
+      cluster.stopForReplacement(earlier.coordinators);
+      restartHalves(earlier, isSwapped ? first : second);
     } else {
       if (workers.size() < 2 || coordinators.size() < 2) {
         throw new ConfigurationException(
@@ -111,9 +126,19 @@ public record ClusterUpgrade(
     restart.restartGroup("second half", second.workers);
   }
 
-  private static boolean isServing(Half half) {
-    return half.listNodes().stream()
-        .allMatch(node -> NodeHealth.fetchHealth(node).filter(NodeHealth::isReady).isPresent());
+  private static Readiness getReadiness(Half half) {
+    List<NodeRole> readyRoles =
+        half.listNodes().stream()
+            .filter(node -> NodeHealth.fetchHealth(node).filter(NodeHealth::isReady).isPresent())
+            .map(NodeDefinition::role)
+            .toList();
+    if (readyRoles.size() == half.listNodes().size()) {
+      return Readiness.COMPLETE;
+    }
+    return readyRoles.stream().anyMatch(NodeRole::isCoordinator)
+            && readyRoles.stream().anyMatch(NodeRole::isWorker)
+        ? Readiness.PARTIAL
+        : Readiness.NONE;
   }
 
   private void divideUnits(List<NodeDefinition> coordinators, List<NodeDefinition> firstWorkers)

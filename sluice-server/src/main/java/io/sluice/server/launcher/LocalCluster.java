@@ -143,23 +143,27 @@ public final class LocalCluster {
         node.checkStartable(START_TIMEOUT);
       }
       writeDefinitions(List.copyOf(definitionsById.values()));
-      for (NodeProcess node : nodes) {
-        Files.writeString(node.resolveFile(SluiceNode.ROLLING_FILE_NAME), "");
-      }
-      drainNodes(nodes, lock);
+      drainForReplacement(nodes, lock);
       definitions.forEach(LocalCluster::checkNoOtherNodeAnswers);
       var _ = startProcesses(nodes);
     }
   }
 
-  /** Completes the drains of {@code definitions} that an interrupted command has begun. */
-  void finishDrains(List<NodeDefinition> definitions) throws IOException, InterruptedException {
+  /** Drains nodes together that a later step replaces. */
+  void stopForReplacement(List<NodeDefinition> definitions)
+      throws IOException, InterruptedException {
     try (CommandLock lock = CommandLock.lockCluster(stateDirectory)) {
-      List<NodeProcess> nodes =
-          definitions.stream().map(this::getProcess).filter(NodeProcess::isBeingReplaced).toList();
-      if (!nodes.isEmpty()) {
-        drainNodes(nodes, lock);
-      }
+      drainForReplacement(definitions.stream().map(this::getProcess).toList(), lock);
+    }
+  }
+
+  private static void drainForReplacement(List<NodeProcess> nodes, CommandLock lock)
+      throws IOException, InterruptedException {
+    for (NodeProcess node : nodes) {
+      Files.writeString(node.resolveFile(SluiceNode.ROLLING_FILE_NAME), "");
+    }
+    if (!nodes.isEmpty()) {
+      drainNodes(nodes, lock);
     }
   }
 
