@@ -204,6 +204,8 @@ final class ExpressionBinder {
       case Cast cast -> new CastBinder(this).bindCast(cast);
       case FunctionCall call -> new FunctionBinder(this).bindCall(call);
       case Logical logical -> bindLogical(logical);
+      case Not not when KeySyntax.expandBetween(not) instanceof Logical ->
+          new PredicateBinder(this).bindNotBetween((Between) not.operand());
       case Not not -> PredicateBinder.negatePredicate(bindCondition(not.operand(), "NOT"));
       case OperatorCall call -> new PredicateBinder(this).bindOperator(call);
       case NullTest test -> new PredicateBinder(this).bindNullTest(test);

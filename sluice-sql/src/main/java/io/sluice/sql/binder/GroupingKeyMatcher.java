@@ -79,6 +79,12 @@ final class GroupingKeyMatcher {
     if (nodesByKey.isEmpty() || !(expression instanceof Call call)) {
       return;
     }
+    if (node instanceof ExpressionNode.Not
+        && nodesByKey.values().stream()
+            .anyMatch(key -> KeySyntax.negatesRangeDifferently(key, node))) {
+      throw BindErrors.createUnsupported(
+          "NOT (x BETWEEN ...) beside x NOT BETWEEN ... in grouping sets", node.position());
+    }
     if (KeySyntax.isInfixNegation(node)) {
       explicitUses.remove(call.getArgument(0));
     }
@@ -130,6 +136,15 @@ final class GroupingKeyMatcher {
             && KeySyntax.haveSameConstructs(key, node));
   }
 
+  /** Returns whether {@code literal} spells out an integer that other syntax implies. */
+  private boolean hasImpliedValue(Expression literal, Expression implied) {
+    return literal instanceof Parameter
+        && implied instanceof Expression.Constant constant
+        && constant.type().isInteger()
+        && constant.type().equals(literal.type())
+        && constant.value().equals(context.getParameters().readConstant(literal));
+  }
+
   private boolean areEquivalent(Expression first, Expression second) {
     Expression left = context.expandMergedColumn(first);
     Expression right = context.expandMergedColumn(second);
@@ -142,6 +157,8 @@ final class GroupingKeyMatcher {
                   areEquivalent(leftCall.getArgument(index), rightCall.getArgument(index)));
     }
     return left.equals(right)
+        || hasImpliedValue(left, right)
+        || hasImpliedValue(right, left)
         || (left instanceof Parameter leftLiteral
             && right instanceof Parameter rightLiteral
             && context.getParameters().areEqualLiterals(leftLiteral, rightLiteral));

@@ -44,6 +44,13 @@ final class KeySyntax {
     return node instanceof Not not && not.position() == not.operand().position();
   }
 
+  /** Returns whether these are the two negations of one BETWEEN, whose bindings differ. */
+  static boolean negatesRangeDifferently(ExpressionNode left, ExpressionNode right) {
+    return left instanceof Not(Between _, _)
+        && isInfixNegation(left) != isInfixNegation(right)
+        && SyntaxEquality.isEquivalent(left, right);
+  }
+
   /** The bindings have compared these. A name may stand for a merged column or a JSON member. */
   private static boolean isLeaf(@Nullable Object node) {
     return node instanceof ColumnName
@@ -53,15 +60,22 @@ final class KeySyntax {
   }
 
   /** PostgreSQL, too, replaces BETWEEN with two comparisons. */
-  private static @Nullable Object expandBetween(@Nullable Object node) {
-    if (!(node instanceof Between between) || between.symmetric()) {
+  static @Nullable Object expandBetween(@Nullable Object node) {
+    Object test = node instanceof Not not && isInfixNegation(not) ? not.operand() : node;
+    if (!(test instanceof Between between) || between.symmetric()) {
       return node;
     }
+    boolean isNegated = node instanceof Not;
     List<ExpressionNode> comparisons =
         List.of(
-            new OperatorCall(">=", List.of(between.operand(), between.lower()), between.position()),
             new OperatorCall(
-                "<=", List.of(between.operand(), between.upper()), between.position()));
-    return new Logical(true, comparisons, between.position());
+                isNegated ? "<" : ">=",
+                List.of(between.operand(), between.lower()),
+                between.position()),
+            new OperatorCall(
+                isNegated ? ">" : "<=",
+                List.of(between.operand(), between.upper()),
+                between.position()));
+    return new Logical(!isNegated, comparisons, between.position());
   }
 }

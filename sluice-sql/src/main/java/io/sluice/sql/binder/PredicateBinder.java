@@ -125,6 +125,15 @@ final class PredicateBinder {
         : range;
   }
 
+  /** Has PostgreSQL's form, which a grouping key may have too. */
+  Expression bindNotBetween(Between between) {
+    List<Expression> operand = bindFields(between.operand());
+    return Expressions.createPredicate(
+        FunctionNames.OR,
+        compareRows(FunctionNames.LESS, operand, bindFields(between.lower())),
+        compareRows(FunctionNames.GREATER, operand, bindFields(between.upper())));
+  }
+
   Expression bindInList(InList in) {
     List<Expression> fields = bindFields(in.operand());
     if (!(in.operand() instanceof Row)) {

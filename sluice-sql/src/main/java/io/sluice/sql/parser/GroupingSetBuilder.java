@@ -9,6 +9,7 @@ import io.sluice.sql.budget.PlanningBudget;
 import io.sluice.sql.parser.grammar.SqlParser.ExpressionContext;
 import io.sluice.sql.parser.grammar.SqlParser.GroupingElementContext;
 import io.sluice.sql.parser.grammar.SqlParser.RowConstructorContext;
+import io.sluice.sql.parser.grammar.SqlParser.SelectContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -28,7 +29,8 @@ final class GroupingSetBuilder {
     this.expressions = expressions;
   }
 
-  List<List<ExpressionNode>> buildSets(List<GroupingElementContext> elements) {
+  List<List<ExpressionNode>> buildSets(SelectContext select) {
+    List<GroupingElementContext> elements = select.groupingElement();
     if (elements.isEmpty()) {
       return List.of();
     }
@@ -37,7 +39,7 @@ final class GroupingSetBuilder {
       sets = multiplySets(sets, expandElement(element));
     }
     if (sets.size() > 1) {
-      WrappedKeys.rejectOverlaps(units);
+      WrappedKeys.rejectOverlaps(units, select.selectItem());
     }
     return sets;
   }

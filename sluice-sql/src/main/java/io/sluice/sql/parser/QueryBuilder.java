@@ -191,7 +191,7 @@ final class QueryBuilder {
         context.selectItem().stream().map(this::buildSelectItem).toList(),
         context.table().stream().map(this::buildTable).toList(),
         expressions.buildOptional(context.where),
-        new GroupingSetBuilder(expressions).buildSets(context.groupingElement()),
+        new GroupingSetBuilder(expressions).buildSets(context),
         context.groupQuantifier != null && context.groupQuantifier.getType() == SqlParser.DISTINCT,
         expressions.buildOptional(context.having),
         windows,
