@@ -46,5 +46,23 @@ These runs had eight cores to themselves, no steal time, and a sampler of `/proc
 | The same | 211 | 240 s | 38 and 30 s |
 | Also with the deadline for extracts | 211 | Stopped at its start, because its traces were incomplete | |
 | The same | 211 | 240 s | 30 s, of which the query's coordinator was cut off for 20 s. One disk tier had 707 of 629 MB in one sample |
+| Also with nice 10 for arrivals, which was dropped | 211 | 240 s | Six of 33 to 42 s. One disk tier had 729 MB during the same kind of fault, and the fill had not ended after 1 s |
 
-That sample was taken after the check had copied an old cache over the directory of a killed worker, and before the new process answered. The next one had 142 MB.
+The first such sample was taken after the check had copied an old cache over the directory of a killed worker, and before the new process answered. The next one had 142 MB.
+
+## Runs of the unchanged check
+
+The first two had a further change, which was dropped because it was not tried with many clients: at its deadline a scan also stopped waiting for a permit to request an extract, and for another load of a small group.
+Traces had shown waits of up to 9 s for such loads. Both builds also still let contended scans stream, and summed a background thread's short waits.
+
+| Build | Seed | Result |
+|---|---|---|
+| With that change | 211 | Failed: a heavy join had no row for 37 s, and then got 08006 after the loss of three workers |
+| The same | 523 | Failed: the same join had none for 39 s, and then got 08006 after the loss of two |
+| The same | 212 | Stopped at its start, for the fix of [a regression](waits-for-extracts-add-up.md) |
+
+## What remains
+
+- Each lost worker, deleted file and ejection starts a query again, and an attempt on cold workers takes 5 to 15 s. Such an attempt progresses, so the watchdog does not end the query.
+- Under overload the collector's pauses make one worker after another slow. Hedges then repeat the same streams, and ejections restart heavy attempts.
+- Contended scans' waits for extracts, and waits for another load of a small group, have no common deadline.

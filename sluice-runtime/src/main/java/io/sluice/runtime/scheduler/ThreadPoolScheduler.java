@@ -29,11 +29,10 @@ public final class ThreadPoolScheduler extends AbstractScheduler implements Auto
 
   private static final int SHORT_QUERY_MASK = (1 << PriorityLevels.FIRST_BACKGROUND) - 1;
 
-  /** A background thread is judged each time its runs have waited this long for a core. */
+  /**
+   * A background run that waits this long for a core starves, although the monitor saw no cause.
+   */
   private static final long STARVATION_NANOS = 500_000_000;
-
-  /** It starves if it has had less of a core than one part in this many. */
-  private static final int MIN_SHARE_DIVISOR = 3;
 
   /**
    * After starvation, foreground threads run all levels until the wall clock reaches a multiple of
@@ -440,11 +439,6 @@ public final class ThreadPoolScheduler extends AbstractScheduler implements Auto
     private boolean wasPreempted;
     private long lastKernelYieldNanos;
 
-    /** The waits and CPU time of the runs since {@link #checkStarvation} last judged them. */
-    private long windowWaitNanos;
-
-    private long windowCpuNanos;
-
     BackgroundThread(int index) {
       super("sluice-background-" + index);
     }
@@ -488,22 +482,10 @@ public final class ThreadPoolScheduler extends AbstractScheduler implements Auto
       totalCpuNanos = threadClocks.getCurrentThreadCpuTime();
       long cpuNanos = Math.min(elapsedNanos, totalCpuNanos - previousCpuNanos);
       wasPreempted = elapsedNanos - cpuNanos > quantumNanos;
-      checkStarvation(elapsedNanos - cpuNanos, cpuNanos);
-      return cpuNanos;
-    }
-
-    /** Many short waits starve a query as one long wait does. */
-    private void checkStarvation(long waitNanos, long cpuNanos) {
-      windowWaitNanos += waitNanos;
-      windowCpuNanos += cpuNanos;
-      if (windowWaitNanos > STARVATION_NANOS) {
-        if (waitNanos > STARVATION_NANOS
-            || MIN_SHARE_DIVISOR * windowCpuNanos < windowWaitNanos + windowCpuNanos) {
-          suspendBackgroundThreads();
-        }
-        windowWaitNanos = 0;
-        windowCpuNanos = 0;
+      if (elapsedNanos - cpuNanos > STARVATION_NANOS) {
+        suspendBackgroundThreads();
       }
+      return cpuNanos;
     }
   }
 }

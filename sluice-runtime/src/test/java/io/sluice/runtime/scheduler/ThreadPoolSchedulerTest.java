@@ -154,27 +154,6 @@ class ThreadPoolSchedulerTest {
   }
 
   @Test
-  void manyShortWaitsStarveABackgroundThread() throws Exception {
-    try (var scheduler = new ThreadPoolScheduler(1, 1_000_000, () -> 0)) {
-      TaskGroup group = createGroup(scheduler, LONG_QUERY_CPU_TIME);
-      var runCount = new CountDownLatch(8);
-      group
-          .createTask(_ -> {
-            new CompletableFuture<Boolean>()
-                .completeOnTimeout(true, 100, TimeUnit.MILLISECONDS)
-                .join();
-            runCount.countDown();
-            return runCount.getCount() > 0 ? TaskStatus.YIELDED : TaskStatus.FINISHED;
-          })
-          .wake();
-      runCount.await();
-
-      assertThat(scheduler.isStarved()).isTrue();
-      assertThat(runTask(group)).isEqualTo("sluice-compute-0");
-    }
-  }
-
-  @Test
   void onlyLightGroupsMoveToTheForegroundBesideHeavyOnes() throws Exception {
     try (var scheduler = new ThreadPoolScheduler(1)) {
       TaskGroup lightGroup = createGroup(scheduler, Duration.ofMillis(600));

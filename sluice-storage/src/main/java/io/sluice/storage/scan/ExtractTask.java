@@ -35,8 +35,9 @@ final class ExtractTask implements ColdTask {
   private static final int PIPELINE_DEPTH = 4;
 
   /**
-   * Applies to a scan that is too large to stream its rows after its {@link LoadDeadline}. No reply
-   * to another request renews this, and it includes the retry on a second worker.
+   * Applies to a scan that is contended, or too large to stream its rows after its {@link
+   * LoadDeadline}. No reply to another request renews this, and it includes the retry on a second
+   * worker.
    */
   private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(15);
 
@@ -158,10 +159,14 @@ final class ExtractTask implements ColdTask {
     releaseBuffers();
   }
 
-  /** Each reply may be in time, but the waits for those of all chunks add up. */
+  /**
+   * Each reply may be in time, but the waits for those of all chunks add up. Contended scans keep
+   * waiting, because they wait for each other: their streams would multiply the work.
+   */
   private boolean tryBypassPeer() {
     FileGroup group = view.getGroup();
-    return loadDeadline.hasPassed()
+    return !scan.isContended()
+        && loadDeadline.hasPassed()
         && loadDeadline.tryChargeRows(
             group.getParts().getFirst().id(),
             group.getRowCount(),
@@ -211,7 +216,9 @@ final class ExtractTask implements ColdTask {
                 .requestExtract(
                     read.request(),
                     deadlineNanos - cache.getClock().getNanos(),
-                    loadDeadline.hasPassed() ? REPLY_TIMEOUT : loadDeadline.getRemainingTime());
+                    scan.isContended() || loadDeadline.hasPassed()
+                        ? REPLY_TIMEOUT
+                        : loadDeadline.getRemainingTime());
         output.addTaskAfter(reply, this);
       }
     } finally {

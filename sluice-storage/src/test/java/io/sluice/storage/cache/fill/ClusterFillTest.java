@@ -184,10 +184,15 @@ class ClusterFillTest {
     assertThat(countFreePermits(permits)).isEqualTo(initialPermitCount);
   }
 
-  @Test
-  void boundsTheSumOfAScansWaitsForExtracts() throws Exception {
+  @ParameterizedTest
+  @CsvSource({"0, 2", "200, 9"})
+  void boundsTheSumOfAScansWaitsForExtractsUnlessManyScansShareThem(
+      int otherScanCount, int expectedExtractCount) throws Exception {
     startCluster("event_time");
     TestWorker worker = workers.getFirst();
+    for (int index = 0; index < otherScanCount; index++) {
+      var _ = worker.getCache().openColdScan();
+    }
     worker.getCache().setOwnership(new OwnedRows(TenantBuckets.selectAllBuckets(), new BitSet()));
     ExtractSource slowDecoders =
         new ExtractSource() {
@@ -215,7 +220,8 @@ class ClusterFillTest {
         worker.readRows(table.selectSplits(constraints), table.getColumns(), constraints),
         expectedRows.stream().filter(row -> tenants.contains(row.getFirst())).toList());
 
-    assertThat(worker.getCache().getLoader().getScannedExtractCount()).isEqualTo(2);
+    assertThat(worker.getCache().getLoader().getScannedExtractCount())
+        .isEqualTo(expectedExtractCount);
   }
 
   private static int countFreePermits(ExtractPermits permits) {
