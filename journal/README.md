@@ -71,6 +71,7 @@ Each file records one decision: its problem, the options with their figures, and
 - [Measurements before the redesign of memory and storage](earlier-measurements.md)
 - [Measurements of release 0.1.0](first-release-measurements.md)
 - [Memory under ten times the load, and a soak](memory-under-load.md)
+- [The later crash scripts at ten times their size, and recorded crashes](crash-rechecks.md)
 - [Nested fields, join keys and the time column](derived-columns.md)
 - [One arbitrator instead of shares](memory-arbitrator.md)
 - [One version of each file, and listings that are states](file-versions.md)

@@ -3,10 +3,10 @@ package io.sluice.storage.source;
 import io.sluice.columnar.Column;
 import io.sluice.storage.parquet.ParquetFooter;
 import io.sluice.storage.parquet.RowGroup;
+import io.sluice.storage.store.CatalogReads;
 import io.sluice.storage.store.ReadProgress;
 import java.util.List;
 import java.util.function.Function;
-import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
 /**
@@ -80,7 +80,7 @@ record BoundRanges(List<BoundRowGroup> rowGroups, boolean isRemote, long retaine
         isRemote
             ? ranges.stream()
                 .gather(
-                    Gatherers.mapConcurrent(
+                    CatalogReads.mapNestedReads(
                         CONCURRENT_FOOTER_READS, ReadProgress.bindCurrent(reader)))
             : ranges.stream().map(reader);
     List<BoundRowGroup> rowGroups =

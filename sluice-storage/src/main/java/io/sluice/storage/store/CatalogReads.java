@@ -11,6 +11,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Gatherer;
+import java.util.stream.Gatherers;
 
 /**
  * Bounds the concurrent reads of all refreshes in the process, so that neither their memory nor
@@ -29,14 +30,31 @@ public final class CatalogReads {
 
   private static final Semaphore PERMITS = new Semaphore(PERMIT_COUNT, true);
   private static final AtomicLong ENDED_COUNT = new AtomicLong();
+  private static final ScopedValue<Boolean> IS_IN_READ = ScopedValue.newInstance();
 
   private CatalogReads() {}
 
   /** Maps elements in their order, with up to {@code maxReadCount} reads on virtual threads. */
   public static <T, R> Gatherer<T, ?, R> mapReads(
       int maxReadCount, Function<? super T, ? extends R> reader) {
+    return createGatherer(maxReadCount, reader, false);
+  }
+
+  /**
+   * Like {@link Gatherers#mapConcurrent}, for code that may run within a read of {@link #mapReads}.
+   * There its first read uses the enclosing one's permit, and the others need their own.
+   */
+  public static <T, R> Gatherer<T, ?, R> mapNestedReads(
+      int maxReadCount, Function<? super T, ? extends R> reader) {
+    return IS_IN_READ.isBound()
+        ? createGatherer(maxReadCount, reader, true)
+        : Gatherers.mapConcurrent(maxReadCount, reader);
+  }
+
+  private static <T, R> Gatherer<T, ?, R> createGatherer(
+      int maxReadCount, Function<? super T, ? extends R> reader, boolean isNested) {
     return Gatherer.<T, Window<R>, R>ofSequential(
-        Window::new,
+        () -> new Window<>(isNested),
         (window, element, downstream) -> {
           while (window.reads.size() >= maxReadCount
               || !window.tryStartRead(() -> reader.apply(element))) {
@@ -69,16 +87,23 @@ public final class CatalogReads {
   private static final class Window<R> {
     final Deque<Read<R>> reads = new ArrayDeque<>();
     private final AtomicInteger extraCount = new AtomicInteger();
+    private final boolean isNested;
+
+    Window(boolean isNested) {
+      this.isNested = isNested;
+    }
 
     /** Fails only if an earlier read is in the window. */
     boolean tryStartRead(Supplier<R> reader) {
       CompletableFuture<Boolean> permitEnd = new CompletableFuture<>();
       if (reads.isEmpty()) {
-        PERMITS.acquireUninterruptibly();
-        var _ =
-            permitEnd
-                .completeOnTimeout(false, STALL_MILLIS, TimeUnit.MILLISECONDS)
-                .thenRun(PERMITS::release);
+        if (!isNested) {
+          PERMITS.acquireUninterruptibly();
+          var _ =
+              permitEnd
+                  .completeOnTimeout(false, STALL_MILLIS, TimeUnit.MILLISECONDS)
+                  .thenRun(PERMITS::release);
+        }
       } else if (extraCount.get() < PERMITS.availablePermits() - RESERVED_PERMIT_COUNT
           && PERMITS.tryAcquire()) {
         extraCount.incrementAndGet();
@@ -94,7 +119,8 @@ public final class CatalogReads {
       Thread thread =
           Thread.startVirtualThread(() -> {
             try {
-              result.complete(CallTimeout.runRefresh(reader));
+              result.complete(
+                  ScopedValue.where(IS_IN_READ, true).call(() -> CallTimeout.runRefresh(reader)));
             } catch (Throwable failure) {
               result.completeExceptionally(failure);
             } finally {

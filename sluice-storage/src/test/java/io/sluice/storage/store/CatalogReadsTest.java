@@ -10,6 +10,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -45,6 +46,32 @@ class CatalogReadsTest {
         stallEnd.complete(true);
       }
     }
+  }
+
+  @Test
+  void boundsTheReadsWithinOtherReads() {
+    int outerCount = 20;
+    AtomicInteger runningCount = new AtomicInteger();
+    AtomicInteger peakCount = new AtomicInteger();
+    Function<Integer, Integer> readFile =
+        file -> {
+          peakCount.accumulateAndGet(runningCount.incrementAndGet(), Math::max);
+          LockSupport.parkNanos(50_000_000);
+          runningCount.decrementAndGet();
+          return file;
+        };
+
+    List<List<Integer>> results =
+        FILES.stream()
+            .limit(outerCount)
+            .gather(
+                CatalogReads.mapReads(
+                    outerCount,
+                    _ -> FILES.stream().gather(CatalogReads.mapNestedReads(64, readFile)).toList()))
+            .toList();
+
+    assertThat(results).hasSize(outerCount).containsOnly(FILES);
+    assertThat(peakCount).hasValueLessThanOrEqualTo(CatalogReads.PERMIT_COUNT + outerCount);
   }
 
   @Test
