@@ -597,8 +597,11 @@ final class QueryExecution implements QueryHandle {
     admissionWait.endWait(false);
     if (tenantSlot != null) {
       context.tenantSlots().releaseSlot(tenantSlot);
-      // Its action refers to the plan, and a portal can keep an ended query.
-      tenantSlot = null;
+    }
+    // A portal can keep an ended query, and both of these refer to its plan.
+    tenantSlot = null;
+    if (analysisReport != null) {
+      analysisReport = (_, _) -> List.of();
     }
     if (request.session().statement().pinsSnapshot()
         || context.runtime().clock().getNanos() - startNanos > LATE_READ_TIME.toNanos()) {

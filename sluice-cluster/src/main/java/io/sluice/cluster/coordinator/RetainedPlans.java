@@ -17,6 +17,12 @@ final class RetainedPlans {
   /** This part of a tenant's limit is not reserved, so small plans run beside a full catalog. */
   private static final int UNRESERVED_DIVISOR = 16;
 
+  /**
+   * Beyond the total limit, a tenant may hold this fraction of what remains of twice its own limit.
+   * Other tenants' idle cursors therefore leave room for its small plans.
+   */
+  private static final int MARGIN_DIVISOR = 32;
+
   private static final class Entry {
     final CachedQuery plan;
     final String tenant;
@@ -81,7 +87,9 @@ final class RetainedPlans {
     long tenantBytes = bytesByTenant.getOrDefault(tenant, 0L);
     if (tenantBytes > 0 && tenantBytes + planBytes > tenantLimitBytes) {
       throw createLimitError("tenant " + tenant, tenantLimitBytes, planBytes);
-    } else if (totalBytes > 0 && totalBytes + planBytes > totalLimitBytes) {
+    } else if (totalBytes > 0
+        && totalBytes + planBytes > totalLimitBytes
+        && tenantBytes + planBytes > (2 * tenantLimitBytes - totalBytes) / MARGIN_DIVISOR) {
       throw createLimitError("the coordinator", totalLimitBytes, planBytes);
     } else if (!tryReserveBytes(totalBytes + planBytes) && totalBytes > 0) {
       throw new QueryException(
