@@ -60,6 +60,9 @@ Traces had shown waits of up to 9 s for such loads. Both builds also still let c
 | With that change | 211 | Failed: a heavy join had no row for 37 s, and then got 08006 after the loss of three workers |
 | The same | 523 | Failed: the same join had none for 39 s, and then got 08006 after the loss of two |
 | The same | 212 | Stopped at its start, for the fix of [a regression](waits-for-extracts-add-up.md) |
+| With that fix, and without the dropped change | 212 | **Passed**; the longest wait was 29 s |
+
+Seeds 211 and 523 were not run on that last build.
 
 ## What remains
 
