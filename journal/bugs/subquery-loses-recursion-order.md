@@ -12,7 +12,7 @@
   | The step keeps every row, so the recursion is endless | It is estimated above every table, and probes each join in one instance |
   | No `LIMIT`, or the step compares a counter with a bound | The result is sorted by iteration |
 
-- **Failed attempt.** The first version sorted every recursion that was not provably endless. A cyclic one with a subquery in `WHERE` and a `LIMIT`, which had worked, then never returned.
+- **Failed attempt.** The first version sorted every recursion that was not provably endless. A cyclic one with a subquery in `WHERE` and a `LIMIT`, which had worked, then never returned. The second omitted the sort for such a recursion anywhere below the `LIMIT`, so a sorted subquery that was only filtered by a hierarchy lost its order, as an independent model found. Only a recursion whose rows stream to the consumer counts now.
 - **Cost.** A sort, and the whole of a bounded recursion even under a `LIMIT` if `WHERE` has a subquery. A join with an endless recursion builds its table from the other input, on one worker. Neither was measured.
 - **Open.** Under a `LIMIT`, a subquery in `WHERE` can reorder or read all of a recursion that is neither provably endless nor has a counter. A sort could hang, and making it the probe input would build tables from the large tables that hierarchies are joined with. A window other than `row_number() OVER ()` reads all of an endless recursion, because the operator sorts.
 - **Test.** `logic/recursion.test`. `regression/hangs/limited_recursion_is_read_or_reordered.py` is expected to fail.

@@ -43,10 +43,16 @@ public final class RecursionStreaming {
     return readsRecursion(plan, recursion -> !hasBoundedCounter(recursion));
   }
 
+  /**
+   * Returns whether the rows of {@code plan} stream from a recursion that passes {@code test}. One
+   * that a subquery or a blocking node reads decides neither their order nor their number.
+   */
   private static boolean readsRecursion(LogicalPlan plan, Predicate<Recursion> test) {
     return switch (plan) {
       case Recursion recursion -> test.test(recursion);
       case Limit limit when limit.limit() != null -> false;
+      case LogicalPlan.Sort _, LogicalPlan.Aggregate _, Window _ -> false;
+      case DependentJoin join when !isLateral(join) -> readsRecursion(join.left(), test);
       default -> plan.getInputs().stream().anyMatch(input -> readsRecursion(input, test));
     };
   }
@@ -104,6 +110,13 @@ public final class RecursionStreaming {
         : value;
   }
 
+  private static boolean isLateral(DependentJoin join) {
+    return switch (join.kind()) {
+      case SCALAR, EXISTS, ANY -> false;
+      case INNER_LATERAL, LEFT_LATERAL -> true;
+    };
+  }
+
   private static boolean keepsAllRows(LogicalPlan step) {
     return step instanceof Project project
         ? keepsAllRows(project.input())
@@ -144,9 +157,9 @@ public final class RecursionStreaming {
   /** Returns null unless the first rows of {@code plan} stem from those of a streamed recursion. */
   private static @Nullable LogicalPlan addLimit(LogicalPlan plan, Expression rowCount) {
     if (isStreamedInOrder(plan)) {
-      return Plans.countNodes(plan, Recursion.class) > 0 ? new Limit(plan, null, rowCount) : null;
+      return readsRecursion(plan, _ -> true) ? new Limit(plan, null, rowCount) : null;
     }
-    if (plan instanceof Union union && Plans.countNodes(union, Recursion.class) > 0) {
+    if (plan instanceof Union union && readsRecursion(union, _ -> true)) {
       return PlanRewriter.mapInputs(
           union, branch -> Objects.requireNonNullElse(addLimit(branch, rowCount), branch));
     }
@@ -164,11 +177,9 @@ public final class RecursionStreaming {
     return switch (node) {
       case Project _ -> true;
       case DependentJoin join ->
-          switch (join.kind()) {
-            case SCALAR, EXISTS, ANY -> true;
-            case INNER_LATERAL, LEFT_LATERAL ->
-                join.condition().equals(Expressions.TRUE) && Plans.hasExactlyOneRow(join.right());
-          };
+          !isLateral(join)
+              || (join.condition().equals(Expressions.TRUE)
+                  && Plans.hasExactlyOneRow(join.right()));
       case Window window ->
           window.partitionKeys().isEmpty()
               && window.orderKeys().isEmpty()
