@@ -14,10 +14,10 @@ Most ran on 6a6aa0e5, the others on builds with this round's later fixes.
 | `exported_array_text` | 2 million rows | 54000 in Parquet; no node ended in Arrow either | 0.1 s |
 | `sliding_window_states` | A string of 10 MB | 53200 | 0.2 s |
 | `windowed_max_by` | A string of 10 MB | The result | 0.2 s |
-| `many_partitions_of_wide_rows` | 12,000 columns | Its timeout of 45 s | 0.4 s |
+| `many_partitions_of_wide_rows` | 12,000 columns | Its timeout of 45 s, twice. With a longer one, 53200 after over a minute | 0.4 s |
 | `first_batch_buffers` | 240 clients | 164 refusals with 53000, 76 timeouts of 30 s | 4.6 s |
 | `generated_filter` | 120 clients | 8 refusals, 112 timeouts of 25 s | 1.5 s |
-| `wide_parquet_exports` | 320 clients | 2 results, 94 refusals, 224 timeouts of 40 s | **23 s** |
+| `wide_parquet_exports` | 320 clients | 2 results, 94 refusals, 224 timeouts of 40 s | **23 s** beside a build; 4.6 s in a second run alone, with 122 results |
 | `recurring_fragments` | 300 cohorts | All results | 1.7 s |
 | `subtracted_states` | 480 lists | All results | 0.4 s |
 | `many_s3_tables` | 1,000 tables of 96 files | **The coordinator ended.** Passes since [a fix](bugs/nested-footer-reads-exhaust-coordinator-heap.md) | |
