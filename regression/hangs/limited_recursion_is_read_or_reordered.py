@@ -1,6 +1,6 @@
-"""B9, R7: LIMIT takes the first rows of a recursion that no counter ends, as in PostgreSQL.
+"""B9, R7: LIMIT takes the first rows of a recursion, as in PostgreSQL.
 
-`lag` reads all of an endless recursion, and a subquery in WHERE reorders a finite one. CONTROL=1 uses a bounded counter.
+`lag` reads all of an endless recursion, and a subquery in WHERE reorders a finite one. CONTROL=1 uses generate_series.
 """
 
 import psycopg
@@ -9,7 +9,7 @@ import pyarrow.parquet as pq
 from harness import IS_CONTROL, Cluster, create_temp_directory, run_check
 
 RECURSION_SQL = "WITH RECURSIVE numbers (n) AS (SELECT 1::bigint UNION ALL SELECT {} FROM numbers {})"
-COUNTER_SQL = RECURSION_SQL.format("n + 1", "WHERE n < 9")
+SERIES_SQL = "WITH numbers (n) AS (SELECT generate_series(1, 9))"
 STATEMENTS = {
     "window": (RECURSION_SQL.format("n + 1", ""), "SELECT n - 1 + coalesce(n - lag(n) OVER (), 1) FROM numbers LIMIT 2"),
     "subquery": (RECURSION_SQL.format("n * 2", "WHERE n < 9"),
@@ -26,7 +26,7 @@ def find_violations() -> list[str]:
             for name, (recursion_sql, sql) in STATEMENTS.items():
                 connection.execute(f"SET statement_timeout = '{5 if name == 'window' else 0}s'")
                 try:
-                    rows = connection.execute(f"{COUNTER_SQL if IS_CONTROL else recursion_sql} {sql}").fetchall()
+                    rows = connection.execute(f"{SERIES_SQL if IS_CONTROL else recursion_sql} {sql}").fetchall()
                     if rows != [(1,), (2,)]:
                         violations.append(f"{name}: {rows=}")
                 except psycopg.Error as error:

@@ -2,10 +2,7 @@ package io.sluice.sql.optimizer;
 
 import io.sluice.columnar.DataType;
 import io.sluice.plan.Expression;
-import io.sluice.plan.Expression.Call;
-import io.sluice.plan.Expression.ColumnReference;
 import io.sluice.plan.Expressions;
-import io.sluice.plan.FunctionNames;
 import io.sluice.sql.logical.LogicalPlan;
 import io.sluice.sql.logical.LogicalPlan.DependentJoin;
 import io.sluice.sql.logical.LogicalPlan.Filter;
@@ -17,13 +14,7 @@ import io.sluice.sql.logical.LogicalPlan.TableFunction;
 import io.sluice.sql.logical.LogicalPlan.Union;
 import io.sluice.sql.logical.LogicalPlan.Window;
 import io.sluice.sql.logical.LogicalPlan.WithReference;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -38,9 +29,9 @@ public final class RecursionStreaming {
     return readsRecursion(plan, recursion -> keepsAllRows(recursion.step()));
   }
 
-  /** Returns whether {@code plan} reads, without a limit, a recursion that no counter ends. */
+  /** Returns whether {@code plan} reads, without a limit, any recursion. */
   static boolean mayBeEndless(LogicalPlan plan) {
-    return readsRecursion(plan, recursion -> !hasBoundedCounter(recursion));
+    return readsRecursion(plan, _ -> true);
   }
 
   /**
@@ -55,59 +46,6 @@ public final class RecursionStreaming {
       case DependentJoin join when !isLateral(join) -> readsRecursion(join.left(), test);
       default -> plan.getInputs().stream().anyMatch(input -> readsRecursion(input, test));
     };
-  }
-
-  /** Returns whether the step adds a constant to a column, and filters it by an inequality. */
-  private static boolean hasBoundedCounter(Recursion recursion) {
-    Map<ColumnReference, Expression> definitions = new HashMap<>();
-    List<Expression> conjuncts = new ArrayList<>();
-    List<RecursionScan> scans = new ArrayList<>();
-    Plans.visitNodes(
-        recursion.step(),
-        node -> {
-          switch (node) {
-            case Project project -> definitions.putAll(Plans.getDefinitions(project));
-            case Filter filter -> conjuncts.addAll(Expressions.splitConjuncts(filter.predicate()));
-            case LogicalPlan.Join join ->
-                conjuncts.addAll(Expressions.splitConjuncts(join.condition()));
-            case RecursionScan scan when !scan.readsAllRows() -> scans.add(scan);
-            default -> {}
-          }
-        });
-    Set<ColumnReference> comparedColumns = new HashSet<>();
-    for (Expression conjunct : conjuncts) {
-      if (conjunct instanceof Call call && call.name().matches("[<>]=?")) {
-        Expressions.collectColumns(call, comparedColumns);
-      }
-    }
-    for (RecursionScan scan : scans) {
-      for (int index = 0;
-          index < Math.min(recursion.stepColumns().size(), scan.outputs().size());
-          index++) {
-        ColumnReference previous = scan.outputs().get(index);
-        if (comparedColumns.contains(previous)
-            && findSource(recursion.stepColumns().get(index), definitions) instanceof Call next
-            && next.name().matches("[+-]")
-            && next.arguments().size() == 2
-            && findSource(next.getArgument(0), definitions).equals(previous)
-            && Expressions.isRowIndependent(next.getArgument(1))) {
-          return true;
-        }
-      }
-    }
-    return false;
-  }
-
-  /** Follows {@code value} through {@code definitions} and casts. */
-  private static Expression findSource(
-      Expression value, Map<ColumnReference, Expression> definitions) {
-    if (value instanceof ColumnReference column
-        && definitions.get(column) instanceof Expression definition) {
-      return findSource(definition, definitions);
-    }
-    return value instanceof Call call && call.name().equals(FunctionNames.CAST)
-        ? findSource(call.getArgument(0), definitions)
-        : value;
   }
 
   private static boolean isLateral(DependentJoin join) {
