@@ -1,7 +1,7 @@
 """Fails if this bug returns: many small local tables end a coordinator.
 
 Trigger: 15,000 tables of one file with 12 columns arrive, 3,000 at a time, at a coordinator of 256 MB.
-Expected: each table is readable or gives 53200, and the coordinator keeps running.
+Expected: each table is readable or gives 53200, as does the list of tables, and the coordinator keeps running.
 CONTROL=1 puts the same files in five tables.
 """
 
@@ -27,6 +27,14 @@ def is_readable_or_refused(cluster: Cluster, table: str) -> bool:
         return error.sqlstate == "53200"
 
 
+def check_listing(cluster: Cluster, table_count: int) -> list[str]:
+    try:
+        [(actual,)] = cluster.run_query("SELECT count(*) FROM pg_tables WHERE tablename LIKE 'events%'")
+    except psycopg.errors.OutOfMemory:
+        return []
+    return [] if actual == table_count else [f"pg_tables: expected={table_count} or 53200, {actual=}"]
+
+
 def find_violations() -> list[str]:
     with create_temp_directory() as data:
         (data / "events").mkdir()
@@ -46,7 +54,9 @@ def find_violations() -> list[str]:
             if crashes := list_crashes(cluster):
                 return crashes
             actual = cluster.run_query("SELECT max(tenant_id) FROM events")
-            return [] if actual == [(3,)] else [f"table=events expected=3 {actual=}"]
+            if actual != [(3,)]:
+                return [f"table=events expected=3 {actual=}"]
+            return check_listing(cluster, len(list(data.iterdir())))
 
 
 run_check(find_violations)

@@ -251,9 +251,6 @@ public final class VisibleCatalog {
       }
       Identifiers.addFoldedNames(oidsBySchema.getOrDefault(schema, Map.of()))
           .forEach((name, oid) -> oids.putIfAbsent(ObjectNames.joinName(List.of(name)), oid));
-      if (lacksTables(schema)) {
-        break;
-      }
     }
     oidsBySchema.forEach((schema, tables) ->
         Identifiers.addFoldedNames(tables)
@@ -310,9 +307,14 @@ public final class VisibleCatalog {
 
   /**
    * Returns all tables by OID. A data table's OID derives from its name, so that it is the same on
-   * every coordinator and survives the addition of other tables.
+   * every coordinator and survives the addition of other tables. Throws if tables are left out for
+   * lack of memory.
    */
   Map<Long, CatalogTable> assignOids() {
+    if (lacksTables(DATA_SCHEMA) || settings.schemas().stream().anyMatch(this::lacksTables)) {
+      throw new QueryException(
+          SqlState.OUT_OF_MEMORY, "the catalog has no memory for all tables at this --memory");
+    }
     Map<Long, CatalogTable> tables = new LinkedHashMap<>();
     VirtualTables.listTables()
         .forEach(table -> tables.put(FIRST_USER_OID - 1 - tables.size(), table));
