@@ -162,7 +162,7 @@ final class SchemaMerger {
 
   /**
    * Returns the type of {@code partition} if {@code stored} has only NULLs, or null if that is the
-   * declared type. A declared type that holds the values, such as boolean, precedes text.
+   * declared type. A declared type that preserves their text, such as boolean, precedes text.
    */
   private static @Nullable DataType findTypeBesideNulls(
       Column stored, Partition partition, boolean isTenant) {
@@ -171,7 +171,7 @@ final class SchemaMerger {
         partition.values().isEmpty()
             || type.equals(stored.type())
             || (type.equals(DataType.TEXT)
-                && HivePartitions.holdsValues(stored.type(), partition.values()));
+                && HivePartitions.preservesText(stored.type(), partition.values()));
     return keepsType ? null : type;
   }
 

@@ -154,6 +154,20 @@ public final class HivePartitions {
     return values.stream().allMatch(value -> parseValue(type, value) != null);
   }
 
+  /**
+   * Returns whether each of {@code values} is unchanged by a cast to {@code type} and back to text,
+   * so that no two of them become equal.
+   */
+  public static boolean preservesText(DataType type, Collection<String> values) {
+    if (type.equals(DataType.BOOLEAN)) {
+      return Set.of("true", "false").containsAll(values);
+    }
+    return values.stream()
+        .allMatch(text ->
+            parseValue(type, text) instanceof Value value
+                && TextFormatter.formatValue(type, value, ZoneOffset.UTC).equals(text));
+  }
+
   /** Returns {@code text} as a value of {@code type}, or null if no value is exactly that. */
   static @Nullable Value parseValue(DataType type, String text) {
     try {

@@ -81,6 +81,11 @@ class PartitionTypeTest extends CatalogFixture {
     "INTEGER,a,TEXT",
     "INTEGER[],10,BIGINT",
     "BOOLEAN,true,BOOLEAN",
+    "BOOLEAN,no,TEXT",
+    "DOUBLE,007,TEXT",
+    "BLOB,a,TEXT",
+    "TIME,10:00,TEXT",
+    "TIME,10:00:00,TIME",
     "VARCHAR,NULL,TEXT"
   })
   void ignoresTypeOfColumnOfNulls(String declaredType, String value, TypeKind expectedKind)
