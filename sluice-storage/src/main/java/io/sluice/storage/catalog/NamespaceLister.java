@@ -4,6 +4,7 @@ import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.runtime.io.Clock;
 import io.sluice.storage.iceberg.RestCatalogClient;
+import io.sluice.storage.store.ObjectStore;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -74,6 +75,7 @@ final class NamespaceLister implements AutoCloseable {
             failure instanceof QueryException known
                     && known.getSqlState() == SqlState.IO_ERROR
                     && !RestCatalogClient.isRejection(known)
+                    && !ObjectStore.isMissingBucket(known)
                 ? CompletableFuture.completedFuture(null)
                 : CompletableFuture.failedFuture(failure))
         .completeOnTimeout(null, timeout.toNanos(), TimeUnit.NANOSECONDS);

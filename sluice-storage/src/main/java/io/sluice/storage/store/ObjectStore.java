@@ -6,6 +6,7 @@ import java.nio.file.AccessDeniedException;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.services.s3.model.NoSuchBucketException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /**
@@ -108,6 +109,11 @@ public interface ObjectStore {
         && (failure.getCause() instanceof AccessDeniedException
             || (failure.getCause() instanceof S3Exception response
                 && S3ObjectStore.isAccessDenied(response)));
+  }
+
+  /** Returns whether S3 has answered a listing with {@code NoSuchBucket}. */
+  static boolean isMissingBucket(QueryException failure) {
+    return failure.getCause() instanceof NoSuchBucketException;
   }
 
   static QueryException createAccessError(String location, Exception cause) {
