@@ -14,7 +14,7 @@ import duckdb
 import psycopg
 from harness import IS_CONTROL, Cluster, create_temp_directory, run_check
 
-WORKER_COUNT, FILE_COUNT, LEASE_SECONDS = os.environ.get("WORKER_COUNT", "4"), 20, 43
+WORKER_COUNT, FILE_COUNT, LEASE_SECONDS = "4", 20, 43
 QUERIES = ["SELECT (geo).zone, count(*), min(note), sum((payload::json->>'n')::int) FROM events WHERE tenant_id = 1 GROUP BY 1",
            "SELECT (geo).city, count(DISTINCT amount) FROM events WHERE tenant_id = 1 GROUP BY 1",
            "SELECT count(*), max(payload::json->>'plan') FROM events WHERE tenant_id IN (1, 2)",
