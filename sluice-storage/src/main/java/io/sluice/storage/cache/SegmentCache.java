@@ -6,6 +6,7 @@ import io.sluice.runtime.io.Clock;
 import io.sluice.runtime.io.IoExecutor;
 import io.sluice.runtime.io.Timer;
 import io.sluice.runtime.memory.MemoryPool;
+import io.sluice.runtime.memory.QueryMemory;
 import io.sluice.storage.cache.dictionary.DictionarySets;
 import io.sluice.storage.cache.erasure.DictionaryEraser;
 import io.sluice.storage.cache.export.ExtractServer;
@@ -48,6 +49,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
@@ -80,6 +82,10 @@ public final class SegmentCache {
   private final WarmUp warmUp;
 
   private final AtomicInteger coldScanCount = new AtomicInteger();
+
+  /** The number of open scans that have needed files, by the memory of their query. */
+  private final Map<QueryMemory, Integer> sourceScanCounts = new ConcurrentHashMap<>();
+
   private final CachedTables tables;
   private final DictionaryEraser eraser;
   private volatile BiConsumer<TableDefinition, BitSet> hotColumnListener = (_, _) -> {};
@@ -353,6 +359,20 @@ public final class SegmentCache {
 
   public void closeColdScan() {
     coldScanCount.decrementAndGet();
+  }
+
+  /** Counts a scan of any kind that has to read files, until {@link #closeSourceScan}. */
+  public void openSourceScan(QueryMemory query) {
+    sourceScanCounts.merge(query, 1, Integer::sum);
+  }
+
+  public void closeSourceScan(QueryMemory query) {
+    sourceScanCounts.computeIfPresent(query, (_, count) -> count == 1 ? null : count - 1);
+  }
+
+  /** Returns whether so many queries need files that their streams would multiply the work. */
+  public boolean hasManyColdQueries() {
+    return sourceScanCounts.size() > MAX_STREAMING_SCAN_COUNT;
   }
 
   public long getReservedBytes() {

@@ -27,6 +27,10 @@ final class ColdReads {
   @GuardedBy("this")
   private boolean isClosed;
 
+  /** Whether the cache counts this scan among those that need files. */
+  @GuardedBy("this")
+  private boolean isCounted;
+
   ColdReads(ScanContext context, ReadScheduler scheduler, LoadDeadline loadDeadline) {
     this.context = context;
     this.scheduler = scheduler;
@@ -91,7 +95,11 @@ final class ColdReads {
   }
 
   /** Returns a task that gets the rows of {@code miss} from their files. */
-  ColdTask createSourceTask(GroupMiss miss) {
+  synchronized ColdTask createSourceTask(GroupMiss miss) {
+    if (!isCounted && !isClosed) {
+      isCounted = true;
+      context.cache().openSourceScan(context.memory());
+    }
     return output -> new MissResolver(this, miss).resolveMiss(miss, output);
   }
 
@@ -112,6 +120,10 @@ final class ColdReads {
     synchronized (this) {
       isClosed = true;
       endedScan = tenantScan;
+      if (isCounted) {
+        isCounted = false;
+        context.cache().closeSourceScan(context.memory());
+      }
     }
     context.memory().removeIdleListener(idleListener);
 

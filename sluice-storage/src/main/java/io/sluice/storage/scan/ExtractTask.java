@@ -165,12 +165,17 @@ final class ExtractTask implements ColdTask {
    */
   private boolean tryBypassPeer() {
     FileGroup group = view.getGroup();
-    return !scan.isContended()
+    return !isContended()
         && loadDeadline.hasPassed()
         && loadDeadline.tryChargeRows(
             group.getParts().getFirst().id(),
             group.getRowCount(),
             read.request().chunk().getRowCount());
+  }
+
+  /** The first scans of a burst are not contended when they open. */
+  private boolean isContended() {
+    return scan.isContended() || cache.hasManyColdQueries();
   }
 
   private void streamFiles(Output output) {
@@ -216,7 +221,7 @@ final class ExtractTask implements ColdTask {
                 .requestExtract(
                     read.request(),
                     deadlineNanos - cache.getClock().getNanos(),
-                    scan.isContended() || loadDeadline.hasPassed()
+                    isContended() || loadDeadline.hasPassed()
                         ? REPLY_TIMEOUT
                         : loadDeadline.getRemainingTime());
         output.addTaskAfter(reply, this);

@@ -129,10 +129,15 @@ final class MissResolver {
     return readGroup(() -> PeerWaits.runLoad(() -> tryBypassLoad(miss), reader));
   }
 
-  /** Returns whether to stream {@code miss}, because the scan has waited long enough for peers. */
+  /**
+   * Returns whether to stream {@code miss}, because the scan has waited long enough for peers. Many
+   * cold queries keep waiting, since they share the loads.
+   */
   private boolean tryBypassLoad(GroupMiss miss) {
     LoadDeadline deadline = reads.getLoadDeadline();
-    if (!deadline.hasPassed() || !loader.usesPeers(group, LoadCause.DEMAND)) {
+    if (!deadline.hasPassed()
+        || cache.hasManyColdQueries()
+        || !loader.usesPeers(group, LoadCause.DEMAND)) {
       return false;
     }
     RowGroupIndex index = group.findIndex();

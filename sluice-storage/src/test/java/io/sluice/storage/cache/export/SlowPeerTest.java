@@ -26,16 +26,16 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SlowPeerTest {
   private static final int FILE_COUNT = 12;
   private static final Duration EXTRACT_DELAY = Duration.ofSeconds(2);
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void boundsTheSumOfAScansWaitsForLoadsFromPeers(boolean listsTenant, @TempDir Path directory)
-      throws Exception {
+  @CsvSource({"false, 0", "true, 0", "false, 32", "true, 32"})
+  void boundsTheSumOfAScansWaitsForLoadsFromPeersUnlessManyQueriesShareThem(
+      boolean listsTenant, int otherQueryCount, @TempDir Path directory) throws Exception {
     // A pool of this size gives each unsorted file a group of its own.
     TestWorker worker = new TestWorker(directory.toString(), 64 << 20);
     TestWorker peer = new TestWorker(directory.toString(), 64 << 20);
@@ -66,13 +66,32 @@ class SlowPeerTest {
                     ScanPredicate.Comparison.EQUAL,
                     List.of(Value.fromLong(7))))
             : List.of();
+    for (int index = 0; index < otherQueryCount; index++) {
+      worker.getCache().openSourceScan(worker.getPool().createQueryMemory());
+    }
 
     List<List<Value>> rows =
         worker.readRows(table.selectSplits(constraints), table.getColumns(), constraints);
 
     assertThat(rows).hasSize(FILE_COUNT * (listsTenant ? 1_400 : 140_000));
-    assertThat(Duration.ofNanos(worker.getNanos()))
-        .isBetween(EXTRACT_DELAY, Duration.ofSeconds(15));
+    Duration waitTime = Duration.ofNanos(worker.getNanos());
+    if (otherQueryCount == 0) {
+      assertThat(waitTime).isBetween(EXTRACT_DELAY, Duration.ofSeconds(15));
+    } else {
+      assertThat(waitTime).isGreaterThanOrEqualTo(EXTRACT_DELAY.multipliedBy(FILE_COUNT));
+    }
+  }
+
+  @Test
+  void countsNoQueryAsColdAfterItsScan(@TempDir Path directory) throws Exception {
+    TestWorker worker = new TestWorker(directory.toString(), 64 << 20);
+    TableSnapshot table =
+        createUnansweredTable(worker, directory, () -> worker.advanceTime(Duration.ofSeconds(6)));
+
+    for (int index = 0; index < 4; index++) {
+      assertStreamsTable(worker, table);
+      assertThat(worker.getCache().hasManyColdQueries()).isFalse();
+    }
   }
 
   @Test
