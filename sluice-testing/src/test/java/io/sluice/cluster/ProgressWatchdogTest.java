@@ -2,7 +2,6 @@ package io.sluice.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sluice.cluster.config.NodeRole;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.runtime.memory.MemoryAccount;
 import io.sluice.runtime.memory.MemoryOwner;
@@ -34,39 +33,6 @@ class ProgressWatchdogTest {
 
     assertThat(query.getError().getSqlState()).isEqualTo(SqlState.CONNECTION_FAILURE);
     assertThat(query.getError()).hasMessageContainingAll("no progress", "worker w1");
-  }
-
-  @Test
-  void countsTheWaitBeforeProgressThatAFailureFollowsAtOnce() {
-    cluster.getProcess("w0").host().setIoDelay(Duration.ofSeconds(12));
-    cluster.getProcess("w1").host().setIoDelay(Duration.ofHours(1));
-    RecordedQuery query = cluster.startQuery(SCAN_SQL, 2);
-    simulation.runFor(Duration.ofSeconds(13));
-    cluster.getProcess("w0").host().crash();
-    cluster.getProcess("w1").host().pause();
-
-    assertThat(simulation.runUntil(query::hasEnded, Duration.ofSeconds(17))).isTrue();
-
-    assertThat(query.getError()).hasMessageContaining("no progress");
-  }
-
-  @Test
-  void countsEarlierWaitsAfterProgressThatFollowsAFurtherFault() {
-    cluster.getProcess("w0").host().setIoDelay(Duration.ofSeconds(6));
-    cluster.getProcess("w1").host().setIoDelay(Duration.ofSeconds(6));
-    RecordedQuery query = cluster.startQuery(SCAN_SQL, 2);
-    simulation.runFor(Duration.ofMillis(5500));
-    cluster.getProcess("w0").host().crash();
-    simulation.runFor(Duration.ofSeconds(1));
-    cluster.startNode("w2", NodeRole.WORKER);
-    simulation.runFor(Duration.ofSeconds(4));
-    cluster.getProcess("w2").host().crash();
-    simulation.runFor(Duration.ofMillis(2500));
-    cluster.getProcess("w1").host().pause();
-
-    assertThat(simulation.runUntil(query::hasEnded, Duration.ofSeconds(22))).isTrue();
-
-    assertThat(query.getError()).hasMessageContaining("no progress");
   }
 
   @Test

@@ -27,12 +27,6 @@ final class ProgressWatchdog {
   /** Earlier progress of an attempt may only repeat what preceded the wait of the previous one. */
   private static final Duration MIN_RECOVERY_TIME = Duration.ofSeconds(5);
 
-  /**
-   * Progress this shortly before a further attempt may be the step in which its predecessor has
-   * failed.
-   */
-  private static final Duration MIN_PROGRESS_AGE = Duration.ofSeconds(2);
-
   /** A worker that keeps pausing still supplies a few rows between its pauses. */
   private static final Duration MAX_INTERMITTENT_WAIT = Duration.ofSeconds(8);
 
@@ -53,16 +47,7 @@ final class ProgressWatchdog {
   /** The wait that preceded the latest attempt, until that has recovered. */
   private int inheritedTickCount;
 
-  /** The longest wait that progress has ended within {@link #MIN_PROGRESS_AGE}. */
-  private int endedTickCount;
-
-  private int endedAgeTickCount;
-
-  /**
-   * The time since the start of the latest attempt, or since a later fault or report of a stalled
-   * read.
-   */
-  private int recoveryTickCount;
+  private int attemptTickCount;
 
   /** The wait for intermittent workers since the start of the latest attempt. */
   private int intermittentTickCount;
@@ -76,9 +61,8 @@ final class ProgressWatchdog {
   }
 
   void recordAttemptStart() {
-    waitTickCount = Math.max(waitTickCount, endedTickCount);
     inheritedTickCount = waitTickCount;
-    recoveryTickCount = 0;
+    attemptTickCount = 0;
     intermittentTickCount = 0;
     resumeTimer();
   }
@@ -86,11 +70,7 @@ final class ProgressWatchdog {
   /** Records a worker's report on a live attempt. */
   void recordReport(boolean hasProgressed) {
     if (hasProgressed) {
-      if (waitTickCount > endedTickCount) {
-        endedTickCount = waitTickCount;
-        endedAgeTickCount = 0;
-      }
-      inheritedTickCount = hasLasted(recoveryTickCount, MIN_RECOVERY_TIME) ? 0 : inheritedTickCount;
+      inheritedTickCount = hasLasted(attemptTickCount, MIN_RECOVERY_TIME) ? 0 : inheritedTickCount;
       waitTickCount = inheritedTickCount;
     }
     isActive = true;
@@ -99,7 +79,6 @@ final class ProgressWatchdog {
 
   void recordFault(String description) {
     fault = description;
-    recoveryTickCount = 0;
     isActive = true;
     resumeTimer();
   }
@@ -107,7 +86,6 @@ final class ProgressWatchdog {
   /** Cancels the waits so far, also those of earlier attempts. */
   void endWait() {
     inheritedTickCount = 0;
-    endedTickCount = 0;
     waitTickCount = 0;
   }
 
@@ -128,8 +106,7 @@ final class ProgressWatchdog {
       return;
     }
     waitTickCount++;
-    recoveryTickCount++;
-    endedTickCount = hasLasted(++endedAgeTickCount, MIN_PROGRESS_AGE) ? 0 : endedTickCount;
+    attemptTickCount++;
     resumeTimer();
     int attemptWaitTickCount = waitTickCount - inheritedTickCount;
     if (fault != null
