@@ -10,9 +10,10 @@
   | Only filters, projections and functions read the recursion | It streams, as before |
   | Under a `LIMIT`, subqueries, `row_number() OVER ()` or `UNION ALL` only add columns or rows | A copy of the limit runs first, and its rows are sorted afterwards |
   | The step keeps every row, so the recursion is endless | It is estimated above every table, and probes each join in one instance |
-  | No `LIMIT` | The result is sorted by iteration |
+  | No `LIMIT`, also with `OFFSET` | The result is sorted by iteration |
+  | Under a `LIMIT`, a set-returning function reads the recursion | No copy and no sort, because numbering the function's input would read all of it |
 
-- **Failed attempt.** The first version sorted every recursion that was not provably endless. A cyclic one with a subquery in `WHERE` and a `LIMIT`, which had worked, then never returned. The second omitted the sort for such a recursion anywhere below the `LIMIT`, so a sorted subquery that was only filtered by a hierarchy lost its order, as an independent model found. Only a recursion whose rows stream to the consumer counts now. That version also sorted under a `LIMIT` if the step compared a counter with a bound. The same model showed that `n > 0` and `n < 2147483647` then never returned, so that rule was removed.
+- **Failed attempt.** The first version sorted every recursion that was not provably endless. A cyclic one with a subquery in `WHERE` and a `LIMIT`, which had worked, then never returned. The second omitted the sort for such a recursion anywhere below the `LIMIT`, so a sorted subquery that was only filtered by a hierarchy lost its order, as an independent model found. Only a recursion whose rows stream to the consumer counts now. That version also sorted under a `LIMIT` if the step compared a counter with a bound. The same model showed that `n > 0` and `n < 2147483647` then never returned, so that rule was removed. Another independent model then found that `OFFSET` without `LIMIT` and a further `WITH` query had lost their sort, and that a copy of the limit above `unnest` never returned. Copying the limit into a `WITH` query with two references was an internal error, so it enters only one with a single reference.
 - **Cost.** A sort. A join with an endless recursion builds its table from the other input, on one worker. Neither was measured.
-- **Open.** Under a `LIMIT`, a subquery in `WHERE` can reorder or read all of a recursion that is not provably endless. A sort could hang, and making it the probe input would build tables from the large tables that hierarchies are joined with. A window other than `row_number() OVER ()` reads all of an endless recursion, because the operator sorts.
+- **Open.** Under a `LIMIT`, a subquery in `WHERE` can reorder or read all of a recursion that is not provably endless. A subquery in the select list can reorder it above an inner `OFFSET` or a set-returning function, or in a `WITH` query with several references. A sort could hang, and making it the probe input would build tables from the large tables that hierarchies are joined with. A window other than `row_number() OVER ()` reads all of an endless recursion, because the operator sorts.
 - **Test.** `logic/recursion.test`. `regression/hangs/limited_recursion_is_read_or_reordered.py` is expected to fail.

@@ -1,6 +1,7 @@
 """B9, R7: LIMIT takes the first rows of a recursion, as in PostgreSQL.
 
-`lag` reads all of an endless recursion, and a subquery in WHERE reorders a finite one. CONTROL=1 uses generate_series.
+`lag` reads all of an endless recursion, and a subquery reorders a finite one if it is in WHERE, above an OFFSET or a
+set-returning function, or in a WITH query with several references. CONTROL=1 uses generate_series.
 """
 
 import psycopg
@@ -14,6 +15,15 @@ STATEMENTS = {
     "window": (RECURSION_SQL.format("n + 1", ""), "SELECT n - 1 + coalesce(n - lag(n) OVER (), 1) FROM numbers LIMIT 2"),
     "subquery": (RECURSION_SQL.format("n * 2", "WHERE n < 9"),
                  "SELECT n FROM numbers WHERE (SELECT count(*) FROM orders WHERE id = n) < 2 LIMIT 2"),
+    "counter": (RECURSION_SQL.format("n + 1", "WHERE n < 9"),
+                "SELECT n FROM numbers WHERE (SELECT count(*) FROM orders WHERE id = n) < 2 LIMIT 2"),
+    "offset": (RECURSION_SQL.format("n + 1", "WHERE n < 9"),
+               "SELECT n + (SELECT count(*) FROM orders WHERE id = n) FROM (SELECT * FROM numbers OFFSET 0) later_numbers LIMIT 2"),
+    "references": (RECURSION_SQL.format("n + 1", "WHERE n < 9"),
+                   """, report AS (SELECT n + (SELECT count(*) FROM orders WHERE id = n) AS total FROM numbers)
+                   SELECT total * (SELECT min(total) FROM report) FROM report LIMIT 2"""),
+    "function": (RECURSION_SQL.format("n + 1", "WHERE n < 9"),
+                 "SELECT m + (SELECT count(*) FROM orders WHERE id = m) FROM numbers, unnest(ARRAY[n]) m LIMIT 2"),
 }
 
 

@@ -10,6 +10,7 @@ from harness import IS_CONTROL, Cluster, create_temp_directory, run_check, start
 CASES = {
     "conjunction": ("b AND k BETWEEN 1 AND 2", "ROLLUP (b, k, {})", "b AND k >= 1 AND k <= 2"),
     "substring": ("substring(s FROM 1 FOR 1)", "{}", "substring(s FOR 1)"),
+    "not_in": ("k NOT IN (1)", "ROLLUP (k, {})", "k <> 1"),
 }
 
 

@@ -68,6 +68,13 @@ final class OrderDerivation {
       case LogicalPlan _ when fixedOrders.apply(plan) instanceof InputOrder order -> order;
       case ValuesList values when values.rows().size() > 1 -> numberValues(values);
       case Sort sort -> new InputOrder(sort, sort.keys(), false, !sort.keys().isEmpty());
+      case Limit limit
+          when limit.limit() != null && RecursionStreaming.expandsRecursion(limit.input()) -> {
+        InputOrder input = deriveOrder(limit.input());
+        // Not guaranteed, so that no limit or result reads the whole recursion to sort its rows.
+        yield new InputOrder(
+            Plans.replaceInput(limit, input.plan()), input.keys(), input.isUnique(), false);
+      }
       case Filter _, Project _, Expand _, Limit _, WithReference _ -> {
         InputOrder input = deriveOrder(plan.getInputs().getFirst());
         yield input.withPlan(Plans.replaceInput((LogicalPlan.Unary) plan, input.plan()));

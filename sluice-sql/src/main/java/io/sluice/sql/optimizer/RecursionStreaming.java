@@ -35,16 +35,34 @@ public final class RecursionStreaming {
   }
 
   /**
-   * Returns whether the rows of {@code plan} stream from a recursion that passes {@code test}. One
-   * that a subquery or a blocking node reads decides neither their order nor their number.
+   * Returns whether {@code plan} streams from a function or lateral join over a recursion. Deriving
+   * its order may add a window that reads the whole recursion.
    */
+  static boolean expandsRecursion(LogicalPlan plan) {
+    return streamsFrom(
+        plan,
+        node ->
+            (node instanceof TableFunction
+                    || (node instanceof DependentJoin join && isLateral(join)))
+                && mayBeEndless(node.getInputs().getFirst()));
+  }
+
   private static boolean readsRecursion(LogicalPlan plan, Predicate<Recursion> test) {
+    return streamsFrom(plan, node -> node instanceof Recursion recursion && test.test(recursion));
+  }
+
+  /**
+   * Returns whether the rows of {@code plan} stream from a node that passes {@code test}. One that
+   * a subquery or a blocking node reads decides neither their order nor their number.
+   */
+  private static boolean streamsFrom(LogicalPlan plan, Predicate<LogicalPlan> test) {
     return switch (plan) {
-      case Recursion recursion -> test.test(recursion);
+      case LogicalPlan _ when test.test(plan) -> true;
+      case Recursion _ -> false;
       case Limit limit when limit.limit() != null -> false;
       case LogicalPlan.Sort _, LogicalPlan.Aggregate _, Window _ -> false;
-      case DependentJoin join when !isLateral(join) -> readsRecursion(join.left(), test);
-      default -> plan.getInputs().stream().anyMatch(input -> readsRecursion(input, test));
+      case DependentJoin join when !isLateral(join) -> streamsFrom(join.left(), test);
+      default -> plan.getInputs().stream().anyMatch(input -> streamsFrom(input, test));
     };
   }
 
@@ -75,9 +93,10 @@ public final class RecursionStreaming {
 
   /**
    * Copies {@code limit} below the subqueries and row numbers that only add columns to the rows of
-   * a recursion. They may then read and sort their whole input.
+   * a recursion. They may then read and sort their whole input. It enters a WITH query only if that
+   * has one reference, because several must have the same columns.
    */
-  static Limit limitRecursion(Limit limit) {
+  static Limit limitRecursion(Limit limit, Predicate<WithReference> isOnlyReference) {
     if (limit.limit() == null || isStreamedInOrder(limit.input()) || Plans.isCorrelated(limit)) {
       return limit;
     }
@@ -87,22 +106,26 @@ public final class RecursionStreaming {
             DataType.BIGINT,
             DomainPushdown.checkRowCount("offset", limit.offset()),
             DomainPushdown.checkRowCount("limit", limit.limit()));
-    return addLimit(limit.input(), rowCount) instanceof LogicalPlan limited
+    return addLimit(limit.input(), rowCount, isOnlyReference) instanceof LogicalPlan limited
         ? new Limit(limited, limit.offset(), limit.limit())
         : limit;
   }
 
   /** Returns null unless the first rows of {@code plan} stem from those of a streamed recursion. */
-  private static @Nullable LogicalPlan addLimit(LogicalPlan plan, Expression rowCount) {
+  private static @Nullable LogicalPlan addLimit(
+      LogicalPlan plan, Expression rowCount, Predicate<WithReference> isOnlyReference) {
     if (isStreamedInOrder(plan)) {
-      return readsRecursion(plan, _ -> true) ? new Limit(plan, null, rowCount) : null;
+      return mayBeEndless(plan) && !expandsRecursion(plan) ? new Limit(plan, null, rowCount) : null;
     }
     if (plan instanceof Union union && readsRecursion(union, _ -> true)) {
       return PlanRewriter.mapInputs(
-          union, branch -> Objects.requireNonNullElse(addLimit(branch, rowCount), branch));
+          union,
+          branch ->
+              Objects.requireNonNullElse(addLimit(branch, rowCount, isOnlyReference), branch));
     }
-    if (!onlyAddsColumns(plan)
-        || !(addLimit(plan.getInputs().getFirst(), rowCount) instanceof LogicalPlan input)) {
+    if (!onlyAddsColumns(plan, isOnlyReference)
+        || !(addLimit(plan.getInputs().getFirst(), rowCount, isOnlyReference)
+            instanceof LogicalPlan input)) {
       return null;
     }
     return plan instanceof DependentJoin join
@@ -111,9 +134,11 @@ public final class RecursionStreaming {
   }
 
   /** Returns whether the first rows of {@code node} need only as many rows of its first input. */
-  private static boolean onlyAddsColumns(LogicalPlan node) {
+  private static boolean onlyAddsColumns(
+      LogicalPlan node, Predicate<WithReference> isOnlyReference) {
     return switch (node) {
       case Project _ -> true;
+      case WithReference reference -> !reference.isVolatile() && isOnlyReference.test(reference);
       case DependentJoin join ->
           !isLateral(join)
               || (join.condition().equals(Expressions.TRUE)

@@ -54,7 +54,7 @@ final class RowOrdering {
             ordering.referenceCounts.merge(reference.queryId(), 1, Integer::sum);
           }
         });
-    LogicalPlan root = ordering.rewritePlan(plan);
+    LogicalPlan root = ordering.rewritePlan(plan, true);
     // The root has no copy, so this limit cannot become a spool.
     return root instanceof Limit ? root : ordering.sortIfOrdered(root, outputs);
   }
@@ -75,13 +75,31 @@ final class RowOrdering {
     };
   }
 
-  private LogicalPlan rewritePlan(LogicalPlan plan) {
+  private boolean isOnlyReference(WithReference reference) {
+    return referenceCounts.getOrDefault(reference.queryId(), 0) == 1;
+  }
+
+  /** Returns whether a consumer of all rows of {@code node} also needs all rows of its inputs. */
+  private boolean readsAllInputRows(LogicalPlan node) {
+    return switch (node) {
+      case Project _, Filter _, Sort _, Aggregate _, Window _, Union _ -> true;
+      case Limit limit -> limit.limit() == null;
+      case WithReference reference -> isOnlyReference(reference);
+      default -> false;
+    };
+  }
+
+  private LogicalPlan rewritePlan(LogicalPlan plan, boolean isFullyRead) {
+    boolean isInputFullyRead = isFullyRead && readsAllInputRows(plan);
     LogicalPlan node =
-        plan instanceof Limit outer ? RecursionStreaming.limitRecursion(outer) : plan;
-    return switch (PlanRewriter.mapInputs(node, this::rewritePlan)) {
+        plan instanceof Limit outer
+            ? RecursionStreaming.limitRecursion(outer, this::isOnlyReference)
+            : plan;
+    return switch (PlanRewriter.mapInputs(node, input -> rewritePlan(input, isInputFullyRead))) {
       case Window window -> orderWindow(window);
       case Aggregate aggregate -> orderCollections(aggregate);
-      case Limit limit -> Plans.replaceInput(limit, orderLimitInput(limit.input()));
+      case Limit limit ->
+          Plans.replaceInput(limit, orderLimitInput(limit.input(), isInputFullyRead));
       case Recursion recursion ->
           new Recursion(
               sortAnchor(recursion.anchor()),
@@ -142,9 +160,11 @@ final class RowOrdering {
   }
 
   /** A correlated limit becomes a window, which always sorts. */
-  private LogicalPlan orderLimitInput(LogicalPlan input) {
+  private LogicalPlan orderLimitInput(LogicalPlan input, boolean isFullyRead) {
     if (input instanceof Sort || !Plans.isCorrelated(input)) {
-      return RecursionStreaming.mayBeEndless(input) ? input : sortIfOrdered(input, List.of());
+      return !isFullyRead && RecursionStreaming.mayBeEndless(input)
+          ? input
+          : sortIfOrdered(input, List.of());
     }
     InputOrder order = deriveOrder(input, List.of());
     return new Sort(order.plan(), order.keys(), List.of());

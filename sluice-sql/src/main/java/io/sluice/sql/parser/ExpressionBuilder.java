@@ -193,10 +193,6 @@ final class ExpressionBuilder extends SqlBaseVisitor<ExpressionNode> {
                   List.of(left, visit(((OverlapsContext) predicate).operand())),
                   position);
         };
-    // As in PostgreSQL, where this form therefore matches a grouping key with <>.
-    if (negated && test instanceof InList in && in.values().size() == 1 && !(left instanceof Row)) {
-      return new OperatorCall("<>", List.of(left, in.values().getFirst()), position);
-    }
     return negateIf(negated, test);
   }
 
