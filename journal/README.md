@@ -26,7 +26,7 @@ Each file records one decision: its problem, the options with their figures, and
 - [Cloud catalogs, schemas, variants and tokens](catalog-connections.md)
 - [Cold scans under overload, and fills of many workers](cold-overload.md)
 - [Configuration without restarts](shared-config.md)
-- [Cost of the corrections in 0.3.0](cost-of-corrections.md)
+- [Cost of corrections](cost-of-corrections.md)
 - [Data that exceeds memory](disk-tier.md)
 - [Decoding each row group once, and copying segments](extracts-and-copies.md)
 - [Deletes and compactions without stalls](iceberg-maintenance.md)
