@@ -16,4 +16,5 @@
 - **Failed attempt.** The first version sorted every recursion that was not provably endless. A cyclic one with a subquery in `WHERE` and a `LIMIT`, which had worked, then never returned. The second omitted the sort for such a recursion anywhere below the `LIMIT`, so a sorted subquery that was only filtered by a hierarchy lost its order, as an independent model found. Only a recursion whose rows stream to the consumer counts now. That version also sorted under a `LIMIT` if the step compared a counter with a bound. The same model showed that `n > 0` and `n < 2147483647` then never returned, so that rule was removed. Another independent model then found that `OFFSET` without `LIMIT` and a further `WITH` query had lost their sort, and that a copy of the limit above `unnest` never returned. Copying the limit into a `WITH` query with two references was an internal error, so it enters only one with a single reference.
 - **Cost.** A sort. A join with an endless recursion builds its table from the other input, on one worker. Neither was measured.
 - **Open.** Under a `LIMIT`, a subquery in `WHERE` can reorder or read all of a recursion that is not provably endless. A subquery in the select list can reorder it above an inner `OFFSET` or a set-returning function, or in a `WITH` query with several references. A sort could hang, and making it the probe input would build tables from the large tables that hierarchies are joined with. A window other than `row_number() OVER ()` reads all of an endless recursion, because the operator sorts.
-- **Test.** `logic/recursion.test`. `regression/hangs/limited_recursion_is_read_or_reordered.py` is expected to fail.
+  A third independent model found that a materialized or volatile `WITH` query is reordered too, that the rows of a limited set-returning function lose their order together with the other branches of a `UNION ALL`, and that the sort under `OFFSET` keeps a cursor from reading an endless recursion. The last worked before this fix.
+- **Test.** `logic/recursion.test`. `regression/hangs/limited_recursion_is_read_or_reordered.py` and `regression/wrong_answers/recursion_below_with_query_differs.py` are expected to fail.

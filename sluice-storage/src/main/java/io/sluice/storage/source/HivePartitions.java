@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.sluice.columnar.DataType;
+import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.text.TextFormatter;
 import io.sluice.columnar.text.TextParser;
@@ -156,16 +157,17 @@ public final class HivePartitions {
 
   /**
    * Returns whether each of {@code values} is unchanged by a cast to {@code type} and back to text,
-   * so that no two of them become equal.
+   * and no two of them become equal. In other types, such as JSON, equal values can differ in text.
    */
   public static boolean preservesText(DataType type, Collection<String> values) {
     if (type.equals(DataType.BOOLEAN)) {
       return Set.of("true", "false").containsAll(values);
     }
-    return values.stream()
-        .allMatch(text ->
-            parseValue(type, text) instanceof Value value
-                && TextFormatter.formatValue(type, value, ZoneOffset.UTC).equals(text));
+    return (type.kind() == TypeKind.TIME || type.kind() == TypeKind.UUID)
+        && values.stream()
+            .allMatch(text ->
+                parseValue(type, text) instanceof Value value
+                    && TextFormatter.formatValue(type, value, ZoneOffset.UTC).equals(text));
   }
 
   /** Returns {@code text} as a value of {@code type}, or null if no value is exactly that. */
