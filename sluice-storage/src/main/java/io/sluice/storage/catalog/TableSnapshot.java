@@ -8,6 +8,7 @@ import io.sluice.plan.catalog.ColumnStatistics;
 import io.sluice.plan.catalog.TableMetadata;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
+import io.sluice.storage.iceberg.UnreadableCommitException;
 import io.sluice.storage.source.ColumnConstraint;
 import io.sluice.storage.source.ColumnSummary;
 import io.sluice.storage.source.Int64Range;
@@ -193,10 +194,11 @@ public final class TableSnapshot implements TableMetadata {
 
   /**
    * Returns whether the table is unreadable because of an outage of its store. Workers keep its
-   * data meanwhile, but not if it is refused.
+   * data meanwhile, but not if it is refused or its commit stays unreadable.
    */
   public boolean mayRecover() {
     return failure != null
+        && !UnreadableCommitException.isPersistentCauseOf(failure)
         && (failure.getSqlState().isRetryable() || failure.getSqlState() == SqlState.IO_ERROR);
   }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
+import io.sluice.storage.iceberg.UnreadableCommitException;
 import io.sluice.storage.source.StatisticsContradiction;
 import io.sluice.storage.store.CallTimeout;
 import java.time.Duration;
@@ -66,6 +67,13 @@ final class TableTracker {
   @GuardedBy("this")
   private @Nullable PartialResult partialResult;
 
+  /** The latest refreshes, if each of them has found an unreadable Iceberg commit. */
+  @GuardedBy("this")
+  private @Nullable FailurePeriod unreadableCommitPeriod;
+
+  /** The starts of the first and the last of several consecutive failed refreshes. */
+  private record FailurePeriod(long firstNanos, long lastNanos) {}
+
   private record PartialResult(TableState state, RefreshTiming timing) {}
 
   /**
@@ -126,7 +134,9 @@ final class TableTracker {
   /**
    * Makes scans fail with a retryable error if the state is older than {@code baseMaxAge} plus a
    * multiple of the refresh time. After a failed refresh, or pauses of more than {@code
-   * baseMaxAge}, the limit is {@code baseMaxAge} alone.
+   * baseMaxAge}, the limit is {@code baseMaxAge} alone. A table whose commit has been unreadable
+   * for longer than {@code baseMaxAge} no longer counts as {@linkplain TableSnapshot#mayRecover in
+   * an outage}.
    *
    * @return whether the state has changed; the caller publishes it
    */
@@ -139,6 +149,15 @@ final class TableTracker {
               ? baseMaxAge
               : baseMaxAge.plusNanos(REFRESH_TIME_FACTOR * lastSuccess.activeNanos());
       TableSnapshot snapshot = state.snapshot();
+      if (snapshot != null
+          && snapshot.mayRecover()
+          && unreadableCommitPeriod instanceof FailurePeriod(long firstNanos, long lastNanos)
+          && lastNanos - firstNanos > baseMaxAge.toNanos()) {
+        QueryException failure =
+            UnreadableCommitException.markFailure(requireNonNull(snapshot.getFailure()), true);
+        state = context.stateBuilder().buildFailedState(state, failure);
+        return true;
+      }
       if (snapshot == null
           || !snapshot.isReadable()
           || context.clock().getNanos() - lastSuccess.startNanos() <= maxAge.toNanos()) {
@@ -243,6 +262,14 @@ final class TableTracker {
     String previousError = getLastError();
     partialResult = null;
     lastFailure = failure;
+    unreadableCommitPeriod =
+        failure != null && UnreadableCommitException.isCauseOf(failure)
+            ? new FailurePeriod(
+                unreadableCommitPeriod == null
+                    ? timing.startNanos()
+                    : unreadableCommitPeriod.firstNanos(),
+                timing.startNanos())
+            : null;
     if (nextState != null && nextState.isPartial() && servesExactState()) {
       partialResult = new PartialResult(nextState, timing);
       lastFailure = nextState.defects().findFirstFailure();

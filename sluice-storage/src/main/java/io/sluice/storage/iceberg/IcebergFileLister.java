@@ -257,7 +257,7 @@ public final class IcebergFileLister {
   private static void checkTotal(
       Snapshot snapshot, String name, long listedCount, long expectedCount) {
     if (listedCount < expectedCount) {
-      throw ObjectStore.createIoError(
+      throw StoreFileIo.createDamageError(
           String.valueOf(snapshot.manifestListLocation()),
           new IOException(
               "the manifest list has %s=%d, but the snapshot summary has %s=%d"
@@ -271,7 +271,7 @@ public final class IcebergFileLister {
     // A snapshot retains the first list that it reads, even a truncated one, so a copy reads it.
     Supplier<List<ManifestFile>> reader =
         () ->
-            StoreFileIo.readMetadata(
+            io.readMetadata(
                 String.valueOf(location),
                 () ->
                     (location == null
@@ -281,13 +281,13 @@ public final class IcebergFileLister {
     if (location == null) {
       return reader.get();
     }
-    InputFile list = io.newInputFile(location);
+    InputFile list = io.readMetadata(location, () -> io.newInputFile(location));
     return readMemory.runStep(
         list.getLength() * (list.getLength() > MAX_UNCOUNTED_LIST_BYTES ? 1 : LIST_BYTES_PER_BYTE),
         location,
         () -> {
           if (list.getLength() > MAX_UNCOUNTED_LIST_BYTES) {
-            long manifestCount = StoreFileIo.readMetadata(location, () -> countManifests(list));
+            long manifestCount = io.readMetadata(location, () -> countManifests(list));
             fileCountListener.accept(Math.max(manifestCount, reservedFileCount));
           }
           return reader.get();
@@ -430,7 +430,7 @@ public final class IcebergFileLister {
     return readMemory.runStep(
         MANIFEST_COPY_COUNT * manifest.length(),
         manifest.path(),
-        () -> StoreFileIo.readMetadata(manifest.path(), () -> reader.apply(manifest)));
+        () -> io.readMetadata(manifest.path(), () -> reader.apply(manifest)));
   }
 
   private static <F, E> List<E> readEntries(

@@ -124,7 +124,8 @@ public final class MetadataDirectory {
 
   /** A hint is a version, or a file's name with or without its extension. */
   private MetadataFile applyHint(List<MetadataFile> files, StoredObject hintFile) {
-    String hint = new String(io.readContent(hintFile), StandardCharsets.UTF_8).strip();
+    byte[] content = io.readMetadata(hintFile.location(), () -> io.readContent(hintFile));
+    String hint = new String(content, StandardCharsets.UTF_8).strip();
     long version = hint.matches("[0-9]{1,18}") ? Long.parseLong(hint) : -1;
     List<MetadataFile> matches =
         files.stream()
@@ -139,9 +140,11 @@ public final class MetadataDirectory {
       if (!committed.isEmpty() && committed.getLast().version() > version) {
         return selectLatest(committed);
       }
-      throw new QueryException(
-          SqlState.UNDEFINED_FILE,
-          "file \"%s\" names no existing metadata file".formatted(hintFile.location()));
+      throw UnreadableCommitException.markFailure(
+          new QueryException(
+              SqlState.UNDEFINED_FILE,
+              "file \"%s\" names no existing metadata file".formatted(hintFile.location())),
+          false);
     }
     List<MetadataFile> committedMatches =
         matches.stream().filter(MetadataFile::isCommitted).toList();

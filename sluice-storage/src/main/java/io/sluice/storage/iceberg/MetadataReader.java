@@ -85,16 +85,17 @@ final class MetadataReader {
 
   /** Reads a metadata file. Blocks, and fails with 53200 if what is kept does not fit. */
   ParsedMetadata readMetadata(StoredObject object) {
-    return StoreFileIo.readMetadata(
-        object.location(),
-        () ->
-            runAttempts(
-                object.location(),
-                attempt ->
-                    memory.runStep(
-                        getWindowBytes(object) + attempt.getParseBytes(),
-                        object.location(),
-                        () -> parseFile(object, attempt))));
+    return new StoreFileIo(store)
+        .readMetadata(
+            object.location(),
+            () ->
+                runAttempts(
+                    object.location(),
+                    attempt ->
+                        memory.runStep(
+                            getWindowBytes(object) + attempt.getParseBytes(),
+                            object.location(),
+                            () -> parseFile(object, attempt))));
   }
 
   /** Calls {@code reader}, which reads its document from the start, until an attempt suffices. */

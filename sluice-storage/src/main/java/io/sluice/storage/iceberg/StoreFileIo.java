@@ -1,8 +1,10 @@
 package io.sluice.storage.iceberg;
 
 import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
 import io.sluice.storage.store.ObjectStore;
 import io.sluice.storage.store.ReadableObject;
+import io.sluice.storage.store.RoutingObjectStore;
 import io.sluice.storage.store.StoredObject;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -139,7 +141,7 @@ final class StoreFileIo implements FileIO {
   private byte[] readAvroFile(StoredObject object) {
     byte[] content = readContent(object);
     if (!hasCompleteBlocks(content)) {
-      throw ObjectStore.createIoError(
+      throw createDamageError(
           object.location(),
           new IOException(
               "a block of the Avro file of size=%d does not end with its sync marker"
@@ -212,14 +214,47 @@ final class StoreFileIo implements FileIO {
     return ObjectStore.createIoError(location, failure);
   }
 
-  /** Runs {@code reader}. Its failures count as transient: the file may still be being written. */
-  static <T> T readMetadata(String location, Supplier<T> reader) {
+  /** Creates the error for a file that the store has delivered with unusable content. */
+  static QueryException createDamageError(String location, IOException cause) {
+    return UnreadableCommitException.markFailure(ObjectStore.createIoError(location, cause), false);
+  }
+
+  /**
+   * Runs {@code reader}. Its failures count as transient: the file may still be being written.
+   * Those that are no outage of the store have an {@link UnreadableCommitException} as their cause.
+   */
+  <T> T readMetadata(String location, Supplier<T> reader) {
     try {
       return reader.get();
-    } catch (QueryException failure) {
-      throw failure;
     } catch (RuntimeException failure) {
-      throw describeFailure(location, failure);
+      QueryException described =
+          failure instanceof QueryException known ? known : describeFailure(location, failure);
+      throw isUnreadableFile(location, failure)
+          ? UnreadableCommitException.markFailure(described, false)
+          : described;
+    }
+  }
+
+  /** The store throws only query exceptions, which iceberg-core may wrap. */
+  private boolean isUnreadableFile(String location, RuntimeException failure) {
+    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      if (cause instanceof QueryException known) {
+        return ObjectStore.isDenial(known)
+            || (known.getSqlState() == SqlState.UNDEFINED_FILE && hasParentDirectory(location));
+      }
+    }
+    return true;
+  }
+
+  /** An absent mount reports each file as missing. S3 has no directories. */
+  private boolean hasParentDirectory(String location) {
+    try {
+      if (RoutingObjectStore.isLocal(location)) {
+        var _ = store.readSize(location.substring(0, location.lastIndexOf('/') + 1));
+      }
+      return true;
+    } catch (QueryException _) {
+      return false;
     }
   }
 }

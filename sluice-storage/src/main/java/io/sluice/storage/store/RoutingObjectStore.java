@@ -130,7 +130,7 @@ public final class RoutingObjectStore implements ObjectStore, AutoCloseable {
     }
   }
 
-  private static boolean isLocal(String location) {
+  public static boolean isLocal(String location) {
     return location.startsWith("/") || location.startsWith("file:");
   }
 

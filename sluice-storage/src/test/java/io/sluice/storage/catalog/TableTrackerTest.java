@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.storage.CatalogFixture;
+import io.sluice.storage.iceberg.UnreadableCommitException;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -92,6 +94,23 @@ class TableTrackerTest extends CatalogFixture {
     assertThat(findExpiryFailure()).isNull();
     assertThat(tracker.getState().isPartial()).isTrue();
     assertExpiresAfter(35 - 6);
+  }
+
+  @Test
+  void restartsPeriodOfUnreadableCommitAfterOutage() {
+    QueryException outage = new QueryException(SqlState.IO_ERROR, "could not read");
+    QueryException damage = UnreadableCommitException.markFailure(outage, false);
+    for (QueryException failure : List.of(damage, damage, outage, damage, damage, damage)) {
+      assertThat(
+              tracker.getState().snapshot() == null || tracker.getState().snapshot().mayRecover())
+          .isTrue();
+      advanceSeconds(20);
+      runRefresh(() -> {
+        throw failure;
+      });
+      tracker.expireState(MAX_AGE);
+    }
+    assertThat(tracker.getState().snapshot().mayRecover()).isFalse();
   }
 
   private void runRefresh(Runnable action) {

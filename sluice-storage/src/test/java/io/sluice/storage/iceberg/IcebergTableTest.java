@@ -17,6 +17,7 @@ import io.sluice.storage.cache.group.FileGroup;
 import io.sluice.storage.cache.group.PartDeletes;
 import io.sluice.storage.catalog.CatalogSnapshot;
 import io.sluice.storage.catalog.PartInventory;
+import io.sluice.storage.catalog.RefreshSchedule;
 import io.sluice.storage.catalog.RefreshingCatalog;
 import io.sluice.storage.catalog.TableSnapshot;
 import io.sluice.storage.segment.BucketDirectory;
@@ -96,6 +97,9 @@ class IcebergTableTest extends CatalogFixture {
           NestedField.optional(1, "id", Types.IntegerType.get()),
           NestedField.optional(2, "tenant_id", Types.IntegerType.get()),
           NestedField.optional(3, "name", Types.StringType.get()));
+
+  private static final RefreshSchedule SCHEDULE =
+      new RefreshSchedule(Duration.ofHours(1), Duration.ofSeconds(30));
 
   private BaseTable table;
 
@@ -1343,6 +1347,80 @@ class IcebergTableTest extends CatalogFixture {
     Files.writeString(metadata, Files.readString(metadata).replace("\"total-", "\"other-"));
     Files.write(list, Arrays.copyOf(content, content.length - 40));
     assertFailure(() -> refreshAndScan(openCatalog(), "id"), SqlState.IO_ERROR, "sync marker");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "missing list",
+        "truncated list",
+        "missing manifest",
+        "truncated manifest",
+        "damaged manifest",
+        "truncated metadata",
+        "overstated summary"
+      })
+  void retiresPartsOnceCommitStaysUnreadable(String damage) throws Exception {
+    createTable(2, PartitionSpec.unpartitioned());
+    appendFile("a", "SELECT 1 AS id", "", "FIELD_IDS {id: 1}");
+    RefreshingCatalog catalog = openCatalog();
+    catalog.startRefreshing(SCHEDULE, (_, _) -> () -> {});
+    PartInventory inventory = new PartInventory();
+    inventory.updateSnapshot(catalog.getSnapshot(), 0);
+    appendFile("b", "SELECT 2 AS id", "", "FIELD_IDS {id: 1}");
+    String location =
+        damage.endsWith("list")
+            ? table.currentSnapshot().manifestListLocation()
+            : damage.endsWith("manifest")
+                ? table.currentSnapshot().allManifests(table.io()).getFirst().path()
+                : table.operations().current().metadataFileLocation();
+    Path path = Path.of(location);
+    byte[] content = Files.readAllBytes(path);
+    switch (damage.split(" ", -1)[0]) {
+      case "missing" -> Files.delete(path);
+      case "truncated" -> Files.write(path, Arrays.copyOf(content, content.length - 40));
+      case "damaged" -> Files.write(path, new byte[content.length]);
+      default ->
+          Files.writeString(
+              path, Files.readString(path).replaceAll("(\"total-data-files\" ?: ?\")", "$19"));
+    }
+
+    // The snapshot has expired, but only one refresh has found the damage.
+    assertThat(refreshAfterMaxAge(catalog, inventory)).isEmpty();
+    assertThat(refreshAfterMaxAge(catalog, inventory)).hasSize(1);
+    assertFailure(() -> refreshAndScan(catalog, "id"), SqlState.SNAPSHOT_TOO_OLD, "max_age_millis");
+    Files.write(path, content);
+    assertThat(refreshAndScan(catalog, "id")).containsExactly("1", "2");
+  }
+
+  @Test
+  void keepsPartsWhileCommitIsOnAbsentMount() throws Exception {
+    createTable(2, PartitionSpec.unpartitioned());
+    appendFile("a", "SELECT 1 AS id", "", "FIELD_IDS {id: 1}");
+    Map<String, String> responses = new ConcurrentHashMap<>();
+    HttpServer server = startRestCatalog(responses);
+    try (RefreshingCatalog catalog = worker.getStorage().openCatalog("tenant_id")) {
+      catalog.startRefreshing(SCHEDULE, (_, _) -> () -> {});
+      PartInventory inventory = new PartInventory();
+      inventory.updateSnapshot(catalog.getSnapshot(), 0);
+      appendFile("b", "SELECT 2 AS id", "", "FIELD_IDS {id: 1}");
+      publishMetadata(responses);
+      Files.move(directory.resolve("t"), directory.resolve("unmounted"));
+      for (int index = 0; index < 3; index++) {
+        assertThat(refreshAfterMaxAge(catalog, inventory)).isEmpty();
+      }
+      assertFailure(() -> refreshAndScan(catalog, "id"), SqlState.SNAPSHOT_TOO_OLD, ".avro");
+    } finally {
+      server.stop(0);
+    }
+  }
+
+  /** Returns the parts that the refresh makes obsolete. */
+  private long[] refreshAfterMaxAge(RefreshingCatalog catalog, PartInventory inventory)
+      throws Exception {
+    worker.advanceTime(SCHEDULE.interval().plus(SCHEDULE.maxStaleness()).plusSeconds(1));
+    inventory.updateSnapshot(catalog.refreshTables(List.of("t")).get(), 0);
+    return inventory.takeObsoleteIds(PartInventory.RETENTION_TIME.toNanos());
   }
 
   @Test
