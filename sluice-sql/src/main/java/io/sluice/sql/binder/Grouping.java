@@ -214,8 +214,19 @@ final class Grouping {
     } else {
       addExpandedAggregate(setIndex, calls);
     }
-    builder.setRewriter(
-        expression -> replaceKeys(expression, expression instanceof Call, droppedColumns));
+    SimplifiedKeys simplifiedKeys = new SimplifiedKeys(context, keyMatcher);
+    if (setIndex != null) {
+      keyColumns.forEach((key, column) -> {
+        if (!fixedKeys.contains(key)) {
+          simplifiedKeys.addKey(key, column);
+        }
+      });
+    }
+    builder.setRewriter(expression -> {
+      Expression grouped = replaceKeys(expression, expression instanceof Call, droppedColumns);
+      simplifiedKeys.rejectMatches(grouped);
+      return grouped;
+    });
   }
 
   private AggregateCall projectCall(BoundCall call) {

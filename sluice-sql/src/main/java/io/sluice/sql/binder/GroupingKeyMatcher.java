@@ -13,6 +13,7 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -69,7 +70,7 @@ final class GroupingKeyMatcher {
             || nodesByKey.containsKey(expression)
         ? expression
         : nodesByKey.keySet().stream()
-            .filter(key -> areEquivalent(key, expression))
+            .filter(key -> areEquivalent(key, expression, this::hasImpliedValue))
             .findFirst()
             .orElse(expression);
   }
@@ -138,14 +139,23 @@ final class GroupingKeyMatcher {
 
   /** Returns whether {@code literal} spells out an integer that other syntax implies. */
   private boolean hasImpliedValue(Expression literal, Expression implied) {
+    return implied.type().isInteger() && hasConstantValue(literal, implied);
+  }
+
+  private boolean hasConstantValue(Expression literal, Expression expression) {
     return literal instanceof Parameter
-        && implied instanceof Expression.Constant constant
-        && constant.type().isInteger()
+        && expression instanceof Expression.Constant constant
         && constant.type().equals(literal.type())
         && constant.value().equals(context.getParameters().readConstant(literal));
   }
 
-  private boolean areEquivalent(Expression first, Expression second) {
+  /** Returns whether two results of {@link KeySimplifier} are equal. */
+  boolean areEqualSimplified(Expression first, Expression second) {
+    return areEquivalent(first, second, this::hasConstantValue);
+  }
+
+  private boolean areEquivalent(
+      Expression first, Expression second, BiPredicate<Expression, Expression> literalTest) {
     Expression left = context.expandMergedColumn(first);
     Expression right = context.expandMergedColumn(second);
     if (left instanceof Call leftCall && right instanceof Call rightCall) {
@@ -154,11 +164,12 @@ final class GroupingKeyMatcher {
           && leftCall.arguments().size() == rightCall.arguments().size()
           && IntStream.range(0, leftCall.arguments().size())
               .allMatch(index ->
-                  areEquivalent(leftCall.getArgument(index), rightCall.getArgument(index)));
+                  areEquivalent(
+                      leftCall.getArgument(index), rightCall.getArgument(index), literalTest));
     }
     return left.equals(right)
-        || hasImpliedValue(left, right)
-        || hasImpliedValue(right, left)
+        || literalTest.test(left, right)
+        || literalTest.test(right, left)
         || (left instanceof Parameter leftLiteral
             && right instanceof Parameter rightLiteral
             && context.getParameters().areEqualLiterals(leftLiteral, rightLiteral));

@@ -1,5 +1,6 @@
 package io.sluice.sql.binder;
 
+import io.sluice.columnar.PostgresType;
 import io.sluice.sql.ast.ExpressionNode;
 import io.sluice.sql.ast.ExpressionNode.Between;
 import io.sluice.sql.ast.ExpressionNode.Cast;
@@ -12,6 +13,8 @@ import io.sluice.sql.ast.ExpressionNode.OperatorCall;
 import io.sluice.sql.ast.ExpressionNode.Placeholder;
 import io.sluice.sql.ast.SyntaxEquality;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * apart what the binder lowers to one form, such as {@code position} and {@code strpos}.
  */
 final class KeySyntax {
+  private static final Set<PostgresType> INTEGER_TYPES =
+      Set.of(PostgresType.INT2, PostgresType.INT4, PostgresType.INT8);
+
   private KeySyntax() {}
 
   /** Returns whether both use the same functions, operators and predicates at every depth. */
@@ -36,7 +42,26 @@ final class KeySyntax {
       return left != null && right != null;
     }
     return isInfixNegation(left) == isInfixNegation(right)
+        && listCastOperands(left).equals(listCastOperands(right))
         && SyntaxEquality.compareChildren(left, right, KeySyntax::haveSameConstructs);
+  }
+
+  /**
+   * Returns the indexes of an operator's operands that are cast to an integer type. PostgreSQL has
+   * operators for each pair of these types, where the binder adds a cast.
+   */
+  private static List<Integer> listCastOperands(@Nullable Object node) {
+    return node instanceof OperatorCall call
+        ? IntStream.range(0, call.operands().size())
+            .filter(index -> call.operands().get(index) instanceof Cast cast && isInteger(cast))
+            .boxed()
+            .toList()
+        : List.of();
+  }
+
+  private static boolean isInteger(Cast cast) {
+    return PostgresType.findByName(cast.type().name()) instanceof PostgresType type
+        && INTEGER_TYPES.contains(type);
   }
 
   /** The parser turns NOT IN and the like into a negation at the position of its operand. */

@@ -32,13 +32,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Brings predicates into the form that the other rewrites expect: negations at the leaves, flat
  * ANDs and ORs, conjuncts common to an OR outside it, and fixed values on the right of comparisons.
  * Every rule holds in three-valued logic.
  */
-final class ExpressionSimplifier {
+public final class ExpressionSimplifier {
   private static final Map<String, String> NEGATIONS =
       Map.of(
           EQUAL, NOT_EQUAL,
@@ -65,6 +66,11 @@ final class ExpressionSimplifier {
   static Expression simplifyExpression(Expression expression) {
     return rewriteBottomUp(
         expression, node -> node instanceof Call call ? simplifyCall(call) : node);
+  }
+
+  /** Returns the comparison or NULL test that negates the function {@code name}, or null. */
+  public static @Nullable String findNegation(String name) {
+    return NEGATIONS.get(name);
   }
 
   static boolean isComparison(String name) {
