@@ -11,6 +11,8 @@ CASES = {
     "conjunction": ("b AND k BETWEEN 1 AND 2", "ROLLUP (b, k, {})", "b AND k >= 1 AND k <= 2"),
     "substring": ("substring(s FROM 1 FOR 1)", "{}", "substring(s FOR 1)"),
     "not_in": ("k NOT IN (1)", "ROLLUP (k, {})", "k <> 1"),
+    "logarithm": ("log10(k::numeric) > 0", "ROLLUP (k, {})", "log(k::numeric) > 0"),
+    "constant": ("k + length('ab')", "ROLLUP (k, {})", "k + 2"),
 }
 
 

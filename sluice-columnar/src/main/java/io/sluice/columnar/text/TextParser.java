@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads PostgreSQL's text input of every type. */
 public final class TextParser {
+  /** The white space that PostgreSQL skips in hexadecimal and Base64 data. */
+  public static final String ENCODING_SPACES = " \t\n\r";
+
   private static final int MAX_NUMBER_LENGTH = 2_000;
   private static final Pattern RADIX_NUMBER =
       Pattern.compile("(?i)([+-]?)0(?:x((?:_?\\p{XDigit})++)|o((?:_?[0-7])++)|b((?:_?[01])++))");
@@ -251,14 +254,43 @@ public final class TextParser {
 
   private static byte[] parseBytea(String text) {
     try {
-      if (text.startsWith("\\x")) {
-        return HexFormat.of().parseHex(text.substring(2).replaceAll("\\s", ""));
+      return text.startsWith("\\x") ? parseHex(text.substring(2)) : parseEscapedBytes(text);
+    } catch (IllegalArgumentException _) {
+      throw createSyntaxError(DataType.BYTEA, text);
+    }
+  }
+
+  /**
+   * Parses pairs of hexadecimal digits, which white space may separate.
+   *
+   * @throws IllegalArgumentException if {@code text} has anything else
+   */
+  public static byte[] parseHex(String text) {
+    byte[] bytes = new byte[text.length() / 2];
+    int length = 0;
+    for (int index = 0; index < text.length(); index++) {
+      if (ENCODING_SPACES.indexOf(text.charAt(index)) >= 0) {
+        continue;
       }
+      int highDigit = HexFormat.fromHexDigit(text.charAt(index));
+      if (++index == text.length()) {
+        throw new IllegalArgumentException("odd number of digits");
+      }
+      bytes[length++] = (byte) ((highDigit << 4) | HexFormat.fromHexDigit(text.charAt(index)));
+    }
+    return length == bytes.length ? bytes : Arrays.copyOf(bytes, length);
+  }
+
+  /** Parses the escape format of {@code bytea}. */
+  public static byte[] parseEscapedBytes(String text) {
+    try {
       byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
       int length = 0;
       for (int index = 0; index < bytes.length; index++) {
         if (bytes[index] != '\\' || bytes[++index] == '\\') {
           bytes[length++] = bytes[index];
+        } else if (bytes[index] == '+') {
+          throw createSyntaxError(DataType.BYTEA, text);
         } else {
           String octal = new String(bytes, index, 3, StandardCharsets.UTF_8);
           bytes[length++] = (byte) Objects.checkIndex(Integer.parseUnsignedInt(octal, 8), 256);

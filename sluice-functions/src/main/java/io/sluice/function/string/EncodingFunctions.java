@@ -1,6 +1,5 @@
 package io.sluice.function.string;
 
-import io.sluice.columnar.DataType;
 import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.text.TextBuffer;
 import io.sluice.columnar.text.TextParser;
@@ -18,7 +17,6 @@ import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.text.Normalizer;
-import java.time.ZoneOffset;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
@@ -191,10 +189,9 @@ public final class EncodingFunctions {
     String text = row.getText(0);
     try {
       switch (row.getText(1).toLowerCase(Locale.ROOT)) {
-        case "hex" -> row.returnBytes(HexFormat.of().parseHex(text.replaceAll("\\s", "")));
-        case "base64" -> row.returnBytes(Base64.getDecoder().decode(text.replaceAll("\\s", "")));
-        case "escape" ->
-            row.returnValue(TextParser.parseValue(DataType.BYTEA, text, ZoneOffset.UTC));
+        case "hex" -> row.returnBytes(TextParser.parseHex(text));
+        case "base64" -> row.returnBytes(parseBase64(text));
+        case "escape" -> row.returnBytes(TextParser.parseEscapedBytes(text));
         default -> throw createEncodingError(row);
       }
     } catch (IllegalArgumentException exception) {
@@ -202,6 +199,15 @@ public final class EncodingFunctions {
           SqlState.INVALID_PARAMETER_VALUE,
           "invalid %s data: %s".formatted(row.getText(1), exception.getMessage()));
     }
+  }
+
+  private static byte[] parseBase64(String text) {
+    String symbols = text.replaceAll("[" + TextParser.ENCODING_SPACES + "]", "");
+    if (symbols.length() % 4 != 0) {
+      throw new IllegalArgumentException(
+          "symbol_count=%d is not a multiple of 4".formatted(symbols.length()));
+    }
+    return Base64.getDecoder().decode(symbols);
   }
 
   private static void convertUtf8(Row row) {

@@ -107,8 +107,8 @@ final class CatalogFunctions {
           "pg_has_role" ->
           propagateNull(arguments, Expressions.TRUE);
       case "pg_is_other_temp_schema", "pg_relation_is_publishable" -> Expressions.FALSE;
-      case "has_table_privilege", "has_any_column_privilege" -> testTablePrivilege(arguments, 2);
-      case "has_column_privilege" -> testTablePrivilege(arguments, 3);
+      case "has_table_privilege", "has_any_column_privilege" -> testTablePrivilege(arguments);
+      case "has_column_privilege" -> testColumnPrivilege(arguments);
       case "has_schema_privilege", "has_database_privilege" -> testPrivilege(arguments);
       case "obj_description",
           "col_description",
@@ -142,30 +142,41 @@ final class CatalogFunctions {
             "~*", arguments.getLast(), TypeResolver.createText("select|usage|connect")));
   }
 
-  /**
-   * The table is the first of the last {@code trailingCount} arguments. An unknown OID gives NULL.
-   */
-  private @Nullable Expression testTablePrivilege(List<Expression> arguments, int trailingCount) {
-    if (arguments.size() < trailingCount) {
-      return null;
-    }
-    Expression table = arguments.get(arguments.size() - trailingCount);
-    Expression exists;
+  /** The table is the second last argument. An unknown OID gives NULL. */
+  private @Nullable Expression testTablePrivilege(List<Expression> arguments) {
+    return arguments.size() < 2
+        ? null
+        : returnNullUnless(
+            testTableExists(findTableOid(arguments.get(arguments.size() - 2))),
+            testPrivilege(arguments));
+  }
+
+  /** The table and the column precede the last argument. */
+  private @Nullable Expression testColumnPrivilege(List<Expression> arguments) {
+    return arguments.size() < 3
+        ? null
+        : returnNullUnless(
+            new ColumnLookup(context)
+                .testColumnExists(
+                    findTableOid(arguments.get(arguments.size() - 3)),
+                    arguments.get(arguments.size() - 2)),
+            testPrivilege(arguments));
+  }
+
+  private Expression findTableOid(Expression table) {
     if (table.type().isInteger()) {
-      exists = testTableExists(types.convertType(table, DataType.BIGINT));
-    } else {
-      // Tools pass the names of pg_tables without quotes and without their schema.
-      Expression name = types.requireType(table, DataType.TEXT, "a privilege test");
-      exists =
-          Expressions.createPredicate(
-              FunctionNames.OR,
-              testTableExists(requireOid(name, "regclass", false)),
-              types.resolveCall(
-                  "any =",
-                  context.copyExpression(name),
-                  createArray(DataType.TEXT, catalog.listStoredSpellings(), Value::fromText)));
+      return types.convertType(table, DataType.BIGINT);
     }
-    return returnNullUnless(exists, testPrivilege(arguments));
+    // Tools pass the names of pg_tables without quotes and without their schema.
+    Expression name = types.requireType(table, DataType.TEXT, "a privilege test");
+    Map<String, Long> oids = catalog.mapStoredSpellingsToOids();
+    return types.resolveCall(
+        FunctionNames.COALESCE,
+        requireOid(name, "regclass", false),
+        types.findEntry(
+            context.copyExpression(name),
+            createArray(DataType.TEXT, oids.keySet(), Value::fromText),
+            createArray(DataType.BIGINT, oids.values(), Value::fromLong)));
   }
 
   private Expression testTableExists(Expression oid) {
@@ -248,13 +259,13 @@ final class CatalogFunctions {
 
   /** A type that only PostgreSQL has equals no OID. */
   private Expression parseComparedName(String name, String typeName) {
-    return typeName.equals("regtype") && !hasObject(name, typeName)
+    return typeName.equals("regtype") && findConstantOid(name, typeName) == null
         ? Expressions.createBigint(-1)
         : requireOid(TypeResolver.createText(name), typeName, true);
   }
 
-  private boolean hasObject(String name, String typeName) {
-    return catalog.mapNamesToOids(typeName).containsKey(ObjectNames.normalizeName(name, typeName));
+  private @Nullable Long findConstantOid(String name, String typeName) {
+    return catalog.mapNamesToOids(typeName).get(ObjectNames.normalizeName(name, typeName));
   }
 
   private Expression findName(Expression oid, String typeName) {
@@ -279,7 +290,8 @@ final class CatalogFunctions {
     if (acceptsOid && constantName.toText().matches("\\d{1,10}")) {
       return Expressions.createBigint(Long.parseLong(constantName.toText()));
     }
-    if (!hasObject(constantName.toText(), typeName)) {
+    Long constantOid = findConstantOid(constantName.toText(), typeName);
+    if (constantOid == null) {
       if (typeName.equals("regclass")) {
         catalog.checkSchemasListed(ObjectNames.splitName(constantName.toText()));
       }
@@ -290,7 +302,7 @@ final class CatalogFunctions {
                   typeName.equals("regclass") ? "relation" : typeName.substring("reg".length()),
                   constantName.toText()));
     }
-    return oid;
+    return Expressions.createBigint(constantOid);
   }
 
   private Expression findViewDefinition(Expression view) {

@@ -189,17 +189,9 @@ final class PredicateBinder {
   }
 
   Expression bindQuantifiedArray(QuantifiedArray quantified) {
-    String symbol = quantified.symbol();
     if (quantified.array() instanceof Subquery subquery
         && subquery.kind() == ExpressionNode.SubqueryKind.ARRAY) {
-      // A join avoids a copy of the array for each row.
-      return binder.bindExpression(
-          new ExpressionNode.QuantifiedSubquery(
-              quantified.left(),
-              symbol,
-              quantified.all(),
-              subquery.query(),
-              quantified.position()));
+      return new SubqueryBinder(binder).bindQuantifiedArray(quantified, subquery.query());
     }
     Expression left = binder.bindShared(quantified.left());
     Expression array =
@@ -208,6 +200,12 @@ final class PredicateBinder {
                     instanceof Expression parameter
             ? parameter
             : binder.bindExpression(quantified.array());
+    return compareWithElements(quantified, left, array);
+  }
+
+  /** Binds {@code quantified}, whose operands are {@code left} and {@code array}. */
+  Expression compareWithElements(QuantifiedArray quantified, Expression left, Expression array) {
+    String symbol = quantified.symbol();
     if (TypeResolver.isUntyped(array)) {
       array =
           types.convertType(

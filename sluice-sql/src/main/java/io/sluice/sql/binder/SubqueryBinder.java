@@ -2,6 +2,7 @@ package io.sluice.sql.binder;
 
 import io.sluice.columnar.ArrayCodec;
 import io.sluice.columnar.DataType;
+import io.sluice.columnar.TypeKind;
 import io.sluice.plan.AggregateCall;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.ColumnReference;
@@ -11,6 +12,7 @@ import io.sluice.plan.FunctionNames;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.sql.ast.ExpressionNode;
+import io.sluice.sql.ast.ExpressionNode.QuantifiedArray;
 import io.sluice.sql.ast.ExpressionNode.QuantifiedSubquery;
 import io.sluice.sql.ast.ExpressionNode.Subquery;
 import io.sluice.sql.ast.QueryNode;
@@ -66,10 +68,35 @@ final class SubqueryBinder {
   }
 
   Expression bindQuantified(QuantifiedSubquery quantified) {
-    PredicateBinder predicates = new PredicateBinder(binder);
-    List<Expression> left =
-        predicates.bindFields(quantified.left()).stream().map(this::guardOperand).toList();
-    Relation relation = bindQuery(quantified.query());
+    List<Expression> left = bindOperands(quantified.left());
+    return compareWithRows(
+        left, quantified.symbol(), quantified.all(), bindQuery(quantified.query()));
+  }
+
+  /**
+   * Binds {@code left symbol ANY (ARRAY(query))} as a join, which avoids a copy of the array for
+   * each row. If {@code query} returns arrays, a scalar is compared with their elements instead.
+   */
+  Expression bindQuantifiedArray(QuantifiedArray quantified, QueryNode query) {
+    List<Expression> left = bindOperands(quantified.left());
+    Relation relation = bindQuery(query);
+    boolean comparesElements =
+        left.size() == 1
+            && relation.columns().size() == 1
+            && left.getFirst().type().kind() != TypeKind.ARRAY
+            && relation.columns().getFirst().type().kind() == TypeKind.ARRAY;
+    return comparesElements
+        ? new PredicateBinder(binder)
+            .compareWithElements(quantified, left.getFirst(), collectArray(relation))
+        : compareWithRows(left, quantified.symbol(), quantified.all(), relation);
+  }
+
+  private List<Expression> bindOperands(ExpressionNode node) {
+    return new PredicateBinder(binder).bindFields(node).stream().map(this::guardOperand).toList();
+  }
+
+  private Expression compareWithRows(
+      List<Expression> left, String symbol, boolean all, Relation relation) {
     if (left.size() != relation.columns().size()) {
       throw new QueryException(
           SqlState.SYNTAX_ERROR,
@@ -77,15 +104,15 @@ final class SubqueryBinder {
               + (left.size() < relation.columns().size() ? "many" : "few")
               + " columns");
     }
-    boolean notIn = quantified.all() && quantified.symbol().equals(FunctionNames.NOT_EQUAL);
+    boolean notIn = all && symbol.equals(FunctionNames.NOT_EQUAL);
     Expression condition =
-        predicates.compareRows(
-            notIn ? FunctionNames.EQUAL : quantified.symbol(), left, relation.columns());
-    if (quantified.all() && !notIn) {
+        new PredicateBinder(binder)
+            .compareRows(notIn ? FunctionNames.EQUAL : symbol, left, relation.columns());
+    if (all && !notIn) {
       condition = PredicateBinder.negatePredicate(condition);
     }
     Expression mark = deferMark(LogicalPlan.SubqueryKind.ANY, relation.plan(), condition);
-    return quantified.all() ? PredicateBinder.negatePredicate(mark) : mark;
+    return all ? PredicateBinder.negatePredicate(mark) : mark;
   }
 
   /** The join evaluates {@code operand} for all rows, also for those that take another branch. */

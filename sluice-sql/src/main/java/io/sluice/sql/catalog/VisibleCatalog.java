@@ -228,11 +228,22 @@ public final class VisibleCatalog {
         .toList();
   }
 
-  /** Returns the unquoted name of each table and view, without and with its schema. */
-  public List<String> listStoredSpellings() {
-    return assignOids().values().stream()
-        .flatMap(table -> Stream.of(table.name(), table.schemaName() + "." + table.name()))
-        .toList();
+  /** Returns an OID for the unquoted name of each table and view, without and with its schema. */
+  public Map<String, Long> mapStoredSpellingsToOids() {
+    Map<String, Long> oids = new LinkedHashMap<>();
+    assignOids()
+        .forEach((oid, table) -> {
+          oids.putIfAbsent(table.name(), oid);
+          oids.putIfAbsent(table.schemaName() + "." + table.name(), oid);
+        });
+    return oids;
+  }
+
+  /** Returns the columns of each table and view, in the order of their {@code attnum}. */
+  public Map<Long, List<Column>> mapOidsToColumns() {
+    Map<Long, List<Column>> columns = new LinkedHashMap<>();
+    assignOids().forEach((oid, table) -> columns.put(oid, table.columns()));
+    return columns;
   }
 
   /** Returns the OID for each name that denotes a table or view in FROM, exact spellings first. */
