@@ -4,6 +4,7 @@ import java.time.Instant;
 import java.time.ZoneId;
 import java.time.zone.ZoneOffsetTransition;
 import java.time.zone.ZoneRules;
+import java.util.LongSummaryStatistics;
 import org.joda.time.DateTimeZone;
 import org.jspecify.annotations.Nullable;
 
@@ -62,6 +63,15 @@ public final class ZoneConverter {
   /** Returns whether no transition lies between the two instants. */
   public boolean hasOneOffset(long firstInstant, long lastInstant) {
     return findPeriod(firstInstant).contains(lastInstant);
+  }
+
+  /** Summarizes the offsets, in microseconds, from {@code firstInstant} to {@code lastInstant}. */
+  public LongSummaryStatistics summarizeOffsets(long firstInstant, long lastInstant) {
+    LongSummaryStatistics offsets = new LongSummaryStatistics();
+    for (long instant = firstInstant; instant <= lastInstant; instant = period.end()) {
+      offsets.accept(getOffset(instant));
+    }
+    return offsets;
   }
 
   public long convertToLocal(long instant) {

@@ -2,6 +2,8 @@ package io.sluice.execution.reuse;
 
 import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.Value;
+import io.sluice.columnar.time.Dates;
+import io.sluice.columnar.time.ZoneConverter;
 import io.sluice.execution.operator.OperatorTree;
 import io.sluice.execution.operator.QueryContext;
 import io.sluice.expression.CompiledExpression;
@@ -14,10 +16,7 @@ import io.sluice.plan.InputColumn;
 import io.sluice.plan.PlanNode;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.storage.source.Int64Range;
-import java.time.Duration;
-import java.time.Instant;
-import java.time.zone.ZoneOffsetTransition;
-import java.time.zone.ZoneRules;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -42,7 +41,7 @@ final class TimeConditions {
       Set.of(TypeKind.TIMESTAMP, TypeKind.TIMESTAMPTZ);
 
   /** A time that is further from an operand is on the same side of it at every offset. */
-  private static final Duration OFFSET_SEARCH_RADIUS = Duration.ofDays(4);
+  private static final long OFFSET_SEARCH_RADIUS_MICROS = 4 * Dates.MICROS_PER_DAY;
 
   private static final long MICROS_PER_SECOND = 1_000_000;
 
@@ -88,8 +87,7 @@ final class TimeConditions {
       return conditions.stream()
           .map(condition ->
               constants.evaluate(condition.compiledOperand()) instanceof Value.Int64(long time)
-                  ? computeCut(
-                      time, condition.offsetSign(), query.getFormatSettings().timeZone().getRules())
+                  ? computeCut(time, condition.offsetSign(), query.getFormatSettings().timeZone())
                   : Int64Range.ALL)
           .toList();
     } catch (QueryException _) {
@@ -99,24 +97,21 @@ final class TimeConditions {
   }
 
   /** The conversion is not monotonic around a transition, and may round to whole seconds. */
-  static Int64Range computeCut(long time, int offsetSign, ZoneRules rules) {
+  static Int64Range computeCut(long time, int offsetSign, ZoneId zone) {
     if (offsetSign == 0) {
       return new Int64Range(time, time);
     } else if (time < -MAX_CONVERTED_MICROS || time > MAX_CONVERTED_MICROS) {
       return Int64Range.ALL;
     }
-    Instant center = Instant.ofEpochSecond(Math.floorDiv(time, MICROS_PER_SECOND));
-    Instant start = center.minus(OFFSET_SEARCH_RADIUS);
-    LongSummaryStatistics shifts = new LongSummaryStatistics();
-    shifts.accept((long) offsetSign * rules.getOffset(start).getTotalSeconds());
-    for (ZoneOffsetTransition transition = rules.nextTransition(start);
-        transition != null && !transition.getInstant().isAfter(center.plus(OFFSET_SEARCH_RADIUS));
-        transition = rules.nextTransition(transition.getInstant())) {
-      shifts.accept((long) offsetSign * transition.getOffsetAfter().getTotalSeconds());
-    }
+    LongSummaryStatistics offsets =
+        new ZoneConverter(zone)
+            .summarizeOffsets(
+                time - OFFSET_SEARCH_RADIUS_MICROS, time + OFFSET_SEARCH_RADIUS_MICROS);
+    long firstShift = offsetSign * offsets.getMin();
+    long secondShift = offsetSign * offsets.getMax();
     return new Int64Range(
-        time + (shifts.getMin() - 1) * MICROS_PER_SECOND,
-        time + (shifts.getMax() + 1) * MICROS_PER_SECOND);
+        time + Math.min(firstShift, secondShift) - MICROS_PER_SECOND,
+        time + Math.max(firstShift, secondShift) + MICROS_PER_SECOND);
   }
 
   private static boolean readsScan(PlanNode node, PlanNode.Scan scan) {

@@ -39,20 +39,20 @@ class TimeConditionsTest {
                   rules.getTransition(local).getOffsetBefore(),
                   rules.getTransition(local).getOffsetAfter());
       for (ZoneOffset offset : offsets) {
-        checkSide(time, time - offset.getTotalSeconds(), operand, 1, rules);
+        checkSide(time, time - offset.getTotalSeconds(), operand, 1, zone);
       }
       checkSide(
           time,
           time + rules.getOffset(Instant.ofEpochSecond(time)).getTotalSeconds(),
           operand,
           -1,
-          rules);
+          zone);
     }
   }
 
   private static void checkSide(
-      long time, long convertedTime, long operand, int offsetSign, ZoneRules rules) {
-    Int64Range cut = TimeConditions.computeCut(operand * MICROS_PER_SECOND, offsetSign, rules);
+      long time, long convertedTime, long operand, int offsetSign, ZoneId zone) {
+    Int64Range cut = TimeConditions.computeCut(operand * MICROS_PER_SECOND, offsetSign, zone);
     if (time * MICROS_PER_SECOND < cut.low()) {
       assertThat(convertedTime).isLessThan(operand);
     } else if (time * MICROS_PER_SECOND > cut.high()) {
