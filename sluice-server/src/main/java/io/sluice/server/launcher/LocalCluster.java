@@ -81,7 +81,7 @@ public final class LocalCluster {
               .toList());
       deleteUpgradeFiles();
       try {
-        startNodes(listNodes());
+        startNodes(listNodes(), this::isCoordinatorReady);
       } catch (IOException | InterruptedException | RuntimeException e) {
         removeNodes();
         throw e;
@@ -98,7 +98,7 @@ public final class LocalCluster {
       node.checkStartable(START_TIMEOUT);
       drainNodes(List.of(node), lock);
       checkNoOtherNodeAnswers(node.getDefinition());
-      startNodes(List.of(node));
+      startNodes(List.of(node), health -> isCoordinatorReady(health) || lock.isStopWaiting());
     }
   }
 
@@ -246,10 +246,12 @@ public final class LocalCluster {
 
   private record StartingNode(NodeProcess node, Process process) {}
 
-  private void startNodes(List<NodeProcess> nodes) throws IOException, InterruptedException {
+  private static void startNodes(
+      List<NodeProcess> nodes, Predicate<NodeHealth> coordinatorCondition)
+      throws IOException, InterruptedException {
     for (StartingNode started : startProcesses(nodes)) {
       if (started.node().getDefinition().role().isCoordinator()) {
-        waitUntilHealthy(started, this::isCoordinatorReady);
+        waitUntilHealthy(started, coordinatorCondition);
       }
     }
   }
@@ -274,13 +276,18 @@ public final class LocalCluster {
     return startedNodes;
   }
 
-  /** Returns whether the catalog is loaded and every responsive local worker has joined. */
+  /**
+   * Returns whether the catalog is loaded and every responsive local worker has joined. During an
+   * upgrade one suffices, because those of the other protocol version cannot join.
+   */
   private boolean isCoordinatorReady(NodeHealth health) {
-    return health.hasWorkers(
+    long workerCount =
         listNodes().stream()
             .filter(node -> node.getDefinition().role().isWorker())
             .filter(node -> node.findProcess().isPresent() && !node.isPaused())
-            .count());
+            .count();
+    return health.hasWorkers(
+        Files.exists(getUpgradeMarker()) ? Math.min(1, workerCount) : workerCount);
   }
 
   private static void waitUntilHealthy(StartingNode starting, Predicate<NodeHealth> condition)
