@@ -17,4 +17,6 @@
 - **Cost.** A sort. A join with an endless recursion builds its table from the other input, on one worker. Neither was measured.
 - **Open.** Under a `LIMIT`, a subquery in `WHERE` can reorder or read all of a recursion that is not provably endless. A subquery in the select list can reorder it above an inner `OFFSET` or a set-returning function, or in a `WITH` query with several references. A sort could hang, and making it the probe input would build tables from the large tables that hierarchies are joined with. A window other than `row_number() OVER ()` reads all of an endless recursion, because the operator sorts.
   A third independent model found that a materialized or volatile `WITH` query is reordered too, that the rows of a limited set-returning function lose their order together with the other branches of a `UNION ALL`, and that the sort under `OFFSET` keeps a cursor from reading an endless recursion. The last worked before this fix.
-- **Test.** `logic/recursion.test`. `regression/hangs/limited_recursion_is_read_or_reordered.py` and `regression/wrong_answers/recursion_below_with_query_differs.py` are expected to fail.
+  That cursor needs a subquery in the select list and a step with a condition, and also hangs without `OFFSET`. A `LIMIT` in its query avoids that. The sort stays: the planner cannot tell `day > -9` from `day < 9`, and without the sort the finite calendar loses its order again, which is a wrong answer instead of a timeout. Omitting it only for a subquery of one row would rest on the join order's estimates.
+  A `LIMIT` or `OFFSET` whose count is a subquery reads all of an endless recursion too. It is a filter on `row_number()`, because a limit operator takes its count before it reads any input. No fix was tried.
+- **Test.** `logic/recursion.test`. `regression/hangs/limited_recursion_is_read_or_reordered.py`, `regression/hangs/computed_limit_reads_endless_recursion.py` and `regression/wrong_answers/recursion_below_with_query_differs.py` are expected to fail.
