@@ -73,8 +73,10 @@ public record ClusterUpgrade(
       Half earlier = isSwapped ? second : first;
       // The other half may have another version, and then no workers for these coordinators.
       cluster.checkRolesStartable(earlier.listNodes());
+      Half later = isSwapped ? first : second;
+      checkCoordinatorRemains(earlier, later);
       cluster.stopForReplacement(earlier.coordinators);
-      restartHalves(earlier, isSwapped ? first : second);
+      restartHalves(earlier, later);
     } else {
       if (workers.size() < 2 || coordinators.size() < 2) {
         throw new ConfigurationException(
@@ -119,6 +121,7 @@ public record ClusterUpgrade(
 
   private void restartHalves(Half first, Half second) throws IOException, InterruptedException {
     restart.restartGroup("first half", first.workers);
+    checkCoordinatorRemains(first, second);
     restart.restartGroup("first half", first.coordinators);
     restart.waitUntilReady(first.listNodes());
     // The queries of draining coordinators still need workers of their own version.
@@ -126,10 +129,23 @@ public record ClusterUpgrade(
     restart.restartGroup("second half", second.workers);
   }
 
+  /** Throws if a coordinator of {@code stopping} is ready, and none of {@code remaining} runs. */
+  private void checkCoordinatorRemains(Half stopping, Half remaining) {
+    if (stopping.coordinators.stream().anyMatch(ClusterUpgrade::isReady)
+        && remaining.coordinators.stream()
+            .allMatch(node -> cluster.getProcess(node).findProcess().isEmpty())) {
+      remaining.coordinators.forEach(restart::checkRunning);
+    }
+  }
+
+  private static boolean isReady(NodeDefinition node) {
+    return NodeHealth.fetchHealth(node).filter(NodeHealth::isReady).isPresent();
+  }
+
   private static Readiness getReadiness(Half half) {
     List<NodeRole> readyRoles =
         half.listNodes().stream()
-            .filter(node -> NodeHealth.fetchHealth(node).filter(NodeHealth::isReady).isPresent())
+            .filter(ClusterUpgrade::isReady)
             .map(NodeDefinition::role)
             .toList();
     if (readyRoles.size() == half.listNodes().size()) {

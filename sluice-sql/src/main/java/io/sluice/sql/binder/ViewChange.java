@@ -27,15 +27,22 @@ public record ViewChange(CatalogSettings previous, CatalogSettings next) {
 
   /**
    * Returns why no session could read {@code view}, or null. A view that is unchanged and was
-   * unreadable before has no error: a dropped table must not block other changes.
+   * unreadable before has no error: a dropped table must not block other changes. A table that is
+   * only unavailable excuses no other kind of error, which would remain after its return.
    */
   public @Nullable QueryException findNewError(View view, CatalogMetadata snapshot) {
     QueryException error = findError(createCatalog(next, snapshot), view);
     return error != null
             && isUnchanged(view)
-            && findError(createCatalog(previous, snapshot), view) != null
+            && findError(createCatalog(previous, snapshot), view)
+                instanceof QueryException previousError
+            && (!isUnavailability(previousError) || isUnavailability(error))
         ? null
         : error;
+  }
+
+  private static boolean isUnavailability(QueryException error) {
+    return error.getSqlState().isRetryable() || error.getSqlState() == SqlState.IO_ERROR;
   }
 
   private boolean isUnchanged(View view) {
