@@ -1,4 +1,4 @@
-"""`cluster restart` accepts a coordinator whose S3 endpoint is trusted only through its --java-options.
+"""`cluster restart` accepts a coordinator whose S3 endpoint is trusted only through its --java-options, or their argument file.
 
 CONTROL=1 serves the same bucket over HTTP.
 """
@@ -19,6 +19,19 @@ class TlsS3Server(S3Server):
         return (self.context.wrap_socket(connection, server_side=True, do_handshake_on_connect=False) if self.context else connection), address
 
 
+def check_restart(option: str) -> list[str]:
+    with Cluster("s3://bucket/data", "--s3-endpoint", f"{'http' if IS_CONTROL else 'https'}://127.0.0.1:{S3_PORT}", "--s3-region", "us-east-1",
+                 "--workers", "1", "--memory", "256MB", f"--java-options={option}",
+                 env={"AWS_ACCESS_KEY_ID": "test", "AWS_SECRET_ACCESS_KEY": "test"}) as cluster:
+        assert cluster.run_query("SELECT sum(value) FROM events") == [(30,)]
+        try:
+            cluster.run_command("restart", "--node", "coordinator-1")
+        except RuntimeError as error:
+            return [" ".join(str(error).split())[:600]]
+        assert cluster.run_query("SELECT sum(value) FROM events") == [(30,)]
+        return []
+
+
 def find_violations() -> list[str]:
     with create_temp_directory() as root, TlsS3Server() as server:
         for command in ("openssl req -x509 -newkey rsa:2048 -nodes -keyout s3.key -out s3.crt -days 2 -subj /CN=s3 -addext subjectAltName=IP:127.0.0.1",
@@ -28,16 +41,9 @@ def find_violations() -> list[str]:
             server.context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
             server.context.load_cert_chain(root / "s3.crt", root / "s3.key")
         server.put_file("a.parquet", {"tenant_id": [1, 2], "value": [10, 20]})
-        with Cluster("s3://bucket/data", "--s3-endpoint", f"{'http' if IS_CONTROL else 'https'}://127.0.0.1:{S3_PORT}", "--s3-region", "us-east-1",
-                     "--workers", "1", "--memory", "256MB", f"--java-options=-Djavax.net.ssl.trustStore={root}/trust.jks",
-                     env={"AWS_ACCESS_KEY_ID": "test", "AWS_SECRET_ACCESS_KEY": "test"}) as cluster:
-            assert cluster.run_query("SELECT sum(value) FROM events") == [(30,)]
-            try:
-                cluster.run_command("restart", "--node", "coordinator-1")
-            except RuntimeError as error:
-                return [" ".join(str(error).split())[:600]]
-            assert cluster.run_query("SELECT sum(value) FROM events") == [(30,)]
-            return []
+        option = f"-Djavax.net.ssl.trustStore={root}/trust.jks"
+        (root / "jvm.args").write_text(f"# The store of the S3 endpoint\n-XX:TieredStopAtLevel=1 {option}\n")
+        return check_restart(option) + check_restart(f"@{root}/jvm.args")
 
 
 run_check(find_violations)

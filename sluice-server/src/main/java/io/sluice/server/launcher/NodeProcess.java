@@ -24,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import picocli.CommandLine;
 
 /** The process of one node of a local cluster, tracked through a pid file. */
 public final class NodeProcess {
@@ -182,16 +183,30 @@ public final class NodeProcess {
   /** Throws if the JVM rejects the node's options. */
   void checkJvmOptions(Duration timeout) throws IOException, InterruptedException {
     List<String> command = new ArrayList<>(List.of(JvmOptions.getJavaExecutable()));
-    command.addAll(listCheckedOptions());
+    command.addAll(omitSharedOptions(definition.jvmOptions()));
     command.add("-version");
     runCheck(
         new ProcessBuilder(command).directory(new File(definition.workingDirectory())), timeout);
   }
 
-  private List<String> listCheckedOptions() {
-    return definition.jvmOptions().stream()
-        .filter(SHARED_RESOURCE_OPTION.asPredicate().negate())
-        .toList();
+  private static List<String> omitSharedOptions(List<String> options) {
+    return options.stream().filter(SHARED_RESOURCE_OPTION.asPredicate().negate()).toList();
+  }
+
+  /** Returns the node's {@code -D} options, also those in argument files. */
+  private List<String> listSystemProperties() {
+    Path workingDirectory = Path.of(definition.workingDirectory());
+    String[] options =
+        definition.jvmOptions().stream()
+            .map(option ->
+                option.startsWith("@")
+                    ? "@" + workingDirectory.resolve(option.substring(1))
+                    : option)
+            .toArray(String[]::new);
+    return new CommandLine(CommandLine.Model.CommandSpec.create())
+        .setUnmatchedArgumentsAllowed(true).parseArgs(options).expandedArgs().stream()
+            .filter(option -> option.startsWith("-D"))
+            .toList();
   }
 
   /**
@@ -200,7 +215,7 @@ public final class NodeProcess {
    */
   private void checkConfiguration(Duration timeout) throws IOException, InterruptedException {
     List<String> command = new ArrayList<>(List.of(JvmOptions.getJavaExecutable()));
-    listCheckedOptions().stream().filter(option -> option.startsWith("-D")).forEach(command::add);
+    command.addAll(omitSharedOptions(listSystemProperties()));
     Collections.addAll(
         command,
         "-XX:+UseSerialGC",

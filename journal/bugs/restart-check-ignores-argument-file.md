@@ -1,0 +1,8 @@
+# A restart refused a node whose trust store is named in an argument file
+
+- **Found by.** A model that tested the operator's tools independently.
+- **Symptom.** With `--java-options=@jvm.args`, `cluster restart` refused a healthy coordinator of an S3 endpoint with a private certificate.
+- **Cause.** The [earlier fix](restart-check-ignores-java-options.md) passed only the system properties of the command line to the check.
+- **Fix.** The command also reads those in argument files, with picocli's parser.
+- **Cost.** One read of each file. Unlike the JVM, that parser ends an argument at a quote, so a property with a space must be quoted as a whole.
+- **Test.** The second case of `regression/operation/restart_check_ignores_java_options.py`, which fails without the fix.
