@@ -282,7 +282,8 @@ public final class IcebergFileLister {
       return reader.get();
     }
     InputFile list = io.readMetadata(location, () -> io.newInputFile(location));
-    return readMemory.runStep(
+    return AvroBlockBudget.runStep(
+        readMemory,
         list.getLength() * (list.getLength() > MAX_UNCOUNTED_LIST_BYTES ? 1 : LIST_BYTES_PER_BYTE),
         location,
         () -> {
@@ -427,7 +428,8 @@ public final class IcebergFileLister {
   }
 
   private <E> List<E> readManifest(ManifestFile manifest, Function<ManifestFile, List<E>> reader) {
-    return readMemory.runStep(
+    return AvroBlockBudget.runStep(
+        readMemory,
         MANIFEST_COPY_COUNT * manifest.length(),
         manifest.path(),
         () -> io.readMetadata(manifest.path(), () -> reader.apply(manifest)));
