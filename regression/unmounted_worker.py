@@ -1,4 +1,4 @@
-"""A cluster whose third worker has an empty tmpfs as its --data. With CONTROL=1 that worker has the data."""
+"""A cluster whose third worker has an empty tmpfs at or below its --data. With CONTROL=1 that worker has the data."""
 
 import contextlib
 import os
@@ -17,7 +17,7 @@ TABLE_NAMES = ("sorted_events", "unsorted_events")
 
 
 @contextlib.contextmanager
-def start_cluster() -> Iterator[Cluster]:
+def start_cluster(empty_directory: str = ".") -> Iterator[Cluster]:
     with create_temp_directory() as directory:
         data, event_ids = directory / "data", np.arange(ROW_COUNT)
         for name, tenant_ids in zip(TABLE_NAMES, (event_ids // ROWS_PER_TENANT, event_ids % TENANT_COUNT), strict=True):
@@ -25,7 +25,7 @@ def start_cluster() -> Iterator[Cluster]:
             pq.write_table(pa.table({"tenant_id": tenant_ids, "amount": np.ones_like(event_ids)}),
                            data / name / "a.parquet", row_group_size=120_000)
         prefix = ["unshare", "--mount", *([] if os.geteuid() == 0 else ["--map-root-user"]),
-                  "sh", "-c", 'mount -t tmpfs none "$0" && exec "$@"', str(data)]
+                  "sh", "-c", 'mount -t tmpfs none "$0" && exec "$@"', str(data / empty_directory)]
         command = [SLUICE, "node", "--role=worker", f"--data={data}", "--memory=512MB", "--threads=2",
                    f"--join=127.0.0.1:{BASE_PORT + 10}", f"--http-port={BASE_PORT + 40}",
                    f"--internal-port={BASE_PORT + 41}", f"--state-directory={directory / 'worker-3'}"]

@@ -8,4 +8,4 @@
 - **Its cost.** If no sampled value was long, the column widened to a double for good, and reading a long one failed with 22003.
 - **Fix.** `LongDecimalFinder` reads all such decimals on a thread of its own, smallest files first, and leaves a file at its first long value. The final type depends only on the files. A refresh waits for two million rows, and not for a time, so a small table has its final type at once on any machine.
 - **Cost.** Beside 301 million decimals, whose last file had the only long one, the double was visible after 4 s and the search ended 25 s later, on two busy cores. In a large table the 22003 lasts until the search reaches a long value, and each coordinator repeats the search after a restart. Leaves without bounds are still read in full within the refresh.
-- **Test.** `SchemaMergerTest.findsLongDecimalBeyondAwaitedRowsInBackground` and `regression/errors/unsampled_long_decimal_fails.py`.
+- **Test.** `SchemaMergerTest.findsLongDecimalBeyondAwaitedRowsInBackground` and `regression/errors/unsampled_long_decimal_fails.py`. `late_long_decimal_fails.py` shows the remaining 22003, as an expected failure.

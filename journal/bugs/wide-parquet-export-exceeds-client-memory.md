@@ -14,3 +14,5 @@ Ten times the export, with a footer of 40 MB, completed on the same coordinator.
 **Cost.** Each row group's metadata is compressed once and parsed twice; not measured.
 
 **Test.** `ColumnarEncoderTest.keepsLargeParquetFooterCompressedAndEmitsItInPieces`
+
+The remaining limit has no script: an export of 1.75 GB with 1,600 columns took nearly three minutes on two busy cores, and still fit a coordinator of 128 MB.

@@ -7,5 +7,5 @@
 - **Cost.** After a 58P01, a sort of one id for each file part of the query. Exclusions belong to one query, so while such a worker runs, each query that is placed on it takes a refresh and a further attempt. Of the test's 80 queries, 28 took one attempt, 51 two, and one three.
 - **Rejected, without building them.** Excluding every worker that reports 58P01 takes workers from queries whose files do change. Excluding a worker for all queries needs a rule for its return.
 - **Readiness.** Each node checks every second whether its `--data` has a table directory, and probes carry the coordinator's result. A worker that lacks what its coordinator has is not ready, so a cluster with an empty `--data` still starts.
-- **Open.** A copy that lacks only some files passes that check. There a `REPEATABLE READ` query gets no retry, and no result resumes after 58P01.
+- **Open.** A copy that lacks only some files passes that check. There a `REPEATABLE READ` query gets no retry, and no result resumes after 58P01. `worker_with_partial_data_fails_repeatable_read.py` is an expected failure.
 - **Test.** `regression/operation/worker_without_data_is_ready.py`, of whose 80 queries 40 failed before, and `MissingFileTrackerTest`. `worker_without_data_fails_repeatable_read.py` failed in five of six runs without the check.

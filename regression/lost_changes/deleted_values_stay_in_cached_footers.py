@@ -3,25 +3,15 @@
 CONTROL=1 writes no statistics for the column `email`.
 """
 
-import os
-import subprocess
 import time
-from pathlib import Path
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 from harness import IS_CONTROL, Cluster, create_temp_directory, run_check, wait_until
+from heap_probe import has_live_text
 
 DELETED_EMAIL = "deleted-customer-7f3a91@example.com"
 RETENTION_SECONDS, ERASURE_TIMEOUT_SECONDS = 15, 35
-
-
-def has_deleted_email(process_id: int) -> bool:
-    jcmd = Path(os.environ["JAVA_HOME"], "bin", "jcmd") if "JAVA_HOME" in os.environ else "jcmd"
-    with create_temp_directory() as directory:
-        dump_path = directory / "node.hprof"
-        subprocess.run([jcmd, str(process_id), "GC.heap_dump", dump_path], capture_output=True, check=True, timeout=120)
-        return DELETED_EMAIL.encode() in dump_path.read_bytes()
 
 
 def find_violations() -> list[str]:
@@ -35,9 +25,9 @@ def find_violations() -> list[str]:
             cluster.run_query("SELECT max(length(email)) FROM customers WHERE tenant_id = 1")
             (data / "customers" / "deleted.parquet").unlink()
             time.sleep(RETENTION_SECONDS)
-            wait_until(lambda: not any(has_deleted_email(node["pid"]) for node in nodes), ERASURE_TIMEOUT_SECONDS - RETENTION_SECONDS)
+            wait_until(lambda: not any(has_live_text(node["pid"], DELETED_EMAIL) for node in nodes), ERASURE_TIMEOUT_SECONDS - RETENTION_SECONDS)
             return [f"node_id={node['node_id']} has the deleted email in its live heap {ERASURE_TIMEOUT_SECONDS} s after the deletion"
-                    for node in nodes if has_deleted_email(node["pid"])]
+                    for node in nodes if has_live_text(node["pid"], DELETED_EMAIL)]
 
 
 run_check(find_violations)

@@ -7,7 +7,6 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -18,6 +17,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AnonymousCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
@@ -134,7 +134,7 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
   @Override
   public List<String> listDirectories(String location) {
     Address address = Address.parseLocation(location);
-    return listLevel(location, address.getPrefix()).stream()
+    return listLevel(location, address.getPrefix())
         .flatMap(page -> page.commonPrefixes().stream())
         .map(child ->
             child.prefix().substring(address.getPrefix().length(), child.prefix().length() - 1))
@@ -145,7 +145,7 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
   /** See {@link RoutingObjectStore#listS3Siblings}. */
   List<StoredObject> listSiblings(String prefix) {
     Address address = Address.parseLocation(prefix);
-    return listLevel(prefix.substring(0, prefix.lastIndexOf('/')), address.key()).stream()
+    return listLevel(prefix.substring(0, prefix.lastIndexOf('/')), address.key())
         .flatMap(page -> page.contents().stream())
         .filter(object -> !object.key().endsWith("/"))
         .map(
@@ -234,19 +234,24 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
     httpClient.close();
   }
 
-  /** Lists the entries directly below {@code location} whose keys start with {@code keyPrefix}. */
-  private List<ListObjectsV2Response> listLevel(String location, String keyPrefix) {
+  /**
+   * Lists the entries directly below {@code location} whose keys start with {@code keyPrefix}. The
+   * stream holds one page at a time.
+   */
+  private Stream<ListObjectsV2Response> listLevel(String location, String keyPrefix) {
     ListObjectsV2Request.Builder request =
         ListObjectsV2Request.builder()
             .bucket(Address.parseLocation(location).bucket())
             .prefix(keyPrefix)
             .delimiter("/");
-    List<ListObjectsV2Response> pages = new ArrayList<>();
-    do {
-      pages.add(listPage(location, request.build()));
-      request.continuationToken(pages.getLast().nextContinuationToken());
-    } while (!StringUtils.isEmpty(pages.getLast().nextContinuationToken()));
-    return pages;
+    return Stream.iterate(
+        listPage(location, request.build()),
+        Objects::nonNull,
+        page ->
+            StringUtils.isEmpty(page.nextContinuationToken())
+                ? null
+                : listPage(
+                    location, request.continuationToken(page.nextContinuationToken()).build()));
   }
 
   /**
