@@ -113,12 +113,18 @@ public final class HivePartitions {
 
   /**
    * Returns the narrowest of bigint, date, a timestamp and a decimal in whose form all {@code
-   * values} are written and that holds them exactly, and otherwise text. Tenants are identifiers,
-   * so {@code 1.1} and {@code 1.10} must stay apart there.
+   * values} are written and that holds them exactly and apart, and otherwise text. Tenants are
+   * identifiers, so {@code 1.1} and {@code 1.10} must stay apart there.
    */
   public static DataType inferType(Collection<String> values, boolean isTenantColumn) {
     DataType type = inferTypeOfForm(values, isTenantColumn);
-    return holdsValues(type, values) ? type : DataType.TEXT;
+    return holdsValues(type, values) && !mergesValues(type, values) ? type : DataType.TEXT;
+  }
+
+  /** Returns whether two of {@code values} are equal in {@code type}, which holds all of them. */
+  private static boolean mergesValues(DataType type, Collection<String> values) {
+    return values.stream().map(value -> parseValue(type, value)).distinct().count()
+        < Set.copyOf(values).size();
   }
 
   /**
