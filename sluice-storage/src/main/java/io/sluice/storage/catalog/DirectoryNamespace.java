@@ -2,7 +2,6 @@ package io.sluice.storage.catalog;
 
 import io.sluice.storage.iceberg.MetadataDirectory;
 import io.sluice.storage.store.ObjectStore;
-import io.sluice.storage.store.StoredObject;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -25,11 +24,9 @@ final class DirectoryNamespace implements TableNamespace {
     Set<String> names = new HashSet<>(store.listDirectories(location));
     names.forEach(name -> ForeignFormats.checkHiddenEntry(getTableLocation(name)));
     if (names.contains(MetadataDirectory.NAME)) {
-      String directory = getTableLocation(MetadataDirectory.NAME);
-      store.listObjects(directory).stream()
-          .map(StoredObject::location)
-          .filter(file -> file.lastIndexOf('/') == directory.length())
-          .forEach(file -> ForeignFormats.checkFile(location, file));
+      store.visitChildren(
+          getTableLocation(MetadataDirectory.NAME),
+          (_, file) -> ForeignFormats.checkFile(location, file.location()));
     }
     names.removeIf(ObjectStore::isHiddenName);
     return names;

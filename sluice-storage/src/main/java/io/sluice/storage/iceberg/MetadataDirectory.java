@@ -41,6 +41,12 @@ public final class MetadataDirectory {
   private static final String HINT_FILE = "version-hint.text";
   private static final int CONCURRENT_READS = 8;
 
+  /** A metadata file's entries in a listing and in {@link #headers}, without its location. */
+  private static final int BYTES_PER_FILE = 512;
+
+  /** The listing and {@link #headers} each have a copy of a location. */
+  private static final int BYTES_PER_LOCATION_CHARACTER = 2;
+
   private final ObjectStore store;
   private final StoreFileIo io;
   private final MetadataReader reader;
@@ -49,6 +55,8 @@ public final class MetadataDirectory {
   private final boolean guessesVersion;
   private final Map<StoredObject, Header> headers = new ConcurrentHashMap<>();
   private volatile Map.@Nullable Entry<StoredObject, TableMetadata> lastParsed;
+  private volatile long parsedBytes;
+  private volatile long listingBytes;
 
   /** The current metadata, and the number of later versions that the hint leaves out. */
   public record Selection(TableMetadata metadata, int laterFileCount) {}
@@ -58,11 +66,35 @@ public final class MetadataDirectory {
 
   private record Header(String tableUuid, long updateMillis) {}
 
+  /** The metadata files and the hint of one listing. Manifests are not kept. */
+  private final class Listing {
+    private final List<MetadataFile> files = new ArrayList<>();
+    private @Nullable StoredObject hint;
+    private long byteCount;
+
+    void addFile(String name, StoredObject object) {
+      Matcher matcher = METADATA_FILE.matcher(name);
+      if (name.equals(HINT_FILE)) {
+        hint = object;
+      } else if (!name.endsWith(".avro")
+          && matcher.matches()
+          && !STAGED_FILE.matcher(name).matches()) {
+        byteCount +=
+            BYTES_PER_FILE + (long) BYTES_PER_LOCATION_CHARACTER * object.location().length();
+        reserveListingBytes(Math.max(listingBytes, byteCount));
+        files.add(
+            new MetadataFile(
+                object, name, Long.parseLong(matcher.group(1)), matcher.group(2) == null));
+      }
+    }
+  }
+
   /**
    * Creates the reader of one table.
    *
    * @param guessesVersion whether the highest version counts as committed, whatever its name
-   * @param retainedBytesListener receives the size of metadata before it is kept, and may refuse it
+   * @param retainedBytesListener receives the size of the parsed metadata and of the list of
+   *     metadata files before they are kept, and may refuse it
    */
   public MetadataDirectory(
       ObjectStore store,
@@ -80,28 +112,18 @@ public final class MetadataDirectory {
 
   /** Returns the current metadata, or null if the directory has no metadata file. Blocks. */
   public @Nullable Selection findCurrentMetadata() {
-    List<MetadataFile> files = new ArrayList<>();
-    StoredObject hint = null;
-    for (StoredObject object : store.listObjects(location)) {
-      String name = object.location().substring(object.location().lastIndexOf('/') + 1);
-      Matcher matcher = METADATA_FILE.matcher(name);
-      if (name.equals(HINT_FILE)) {
-        hint = object;
-      } else if (!name.endsWith(".avro")
-          && matcher.matches()
-          && !STAGED_FILE.matcher(name).matches()) {
-        files.add(
-            new MetadataFile(
-                object, name, Long.parseLong(matcher.group(1)), matcher.group(2) == null));
-      }
-    }
+    Listing listing = new Listing();
+    store.visitChildren(location, listing::addFile);
+    List<MetadataFile> files = listing.files;
+    StoredObject hint = listing.hint;
+    headers
+        .keySet()
+        .retainAll(files.stream().map(MetadataFile::object).collect(Collectors.toSet()));
+    reserveListingBytes(listing.byteCount);
     if (files.isEmpty()) {
       return null;
     }
     files.sort(Comparator.comparingLong(MetadataFile::version));
-    headers
-        .keySet()
-        .retainAll(files.stream().map(MetadataFile::object).collect(Collectors.toSet()));
     MetadataFile current = hint == null ? selectLatest(files) : applyHint(files, hint);
     if (current.isCommitted()) {
       current = findCatalogSuccessor(files, current);
@@ -120,6 +142,14 @@ public final class MetadataDirectory {
               .formatted(HINT_FILE, current.object().location()));
     }
     return new Selection(parseFile(current), 0);
+  }
+
+  /** The reservation outlasts the listing, so an unchanged table needs no further memory. */
+  private void reserveListingBytes(long byteCount) {
+    if (byteCount != listingBytes) {
+      retainedBytesListener.accept(byteCount + parsedBytes);
+      listingBytes = byteCount;
+    }
   }
 
   /** A hint is a version, or a file's name with or without its extension. */
@@ -216,7 +246,8 @@ public final class MetadataDirectory {
     Map.Entry<StoredObject, TableMetadata> parsed = lastParsed;
     if (parsed == null || !parsed.getKey().equals(file.object())) {
       MetadataReader.ParsedMetadata result = reader.readMetadata(file.object());
-      retainedBytesListener.accept(result.retainedBytes());
+      retainedBytesListener.accept(listingBytes + result.retainedBytes());
+      parsedBytes = result.retainedBytes();
       parsed = Map.entry(file.object(), result.metadata());
       lastParsed = parsed;
     }

@@ -5,6 +5,7 @@ import io.sluice.runtime.error.SqlState;
 import java.nio.file.AccessDeniedException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.services.s3.model.NoSuchBucketException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
@@ -72,6 +73,17 @@ public interface ObjectStore {
     List<StoredObject> objects = new ArrayList<>();
     visitObjects(location, (_, object, _, _, _) -> objects.add(object.get()));
     return objects;
+  }
+
+  /** Reports each object directly in the normalized {@code location}, with its name. */
+  default void visitChildren(String location, BiConsumer<String, StoredObject> visitor) {
+    visitObjects(
+        location,
+        (child, object, _, _, _) -> {
+          if (child.lastIndexOf('/') == location.length()) {
+            visitor.accept(child.substring(location.length() + 1), object.get());
+          }
+        });
   }
 
   long readSize(String location);
