@@ -23,6 +23,14 @@ public interface CatalogMetadata {
   }
 
   /**
+   * Returns why {@code schema}, which is empty for the default one, may have had further tables for
+   * longer than the maximum staleness, or null if its list of tables is recent.
+   */
+  default @Nullable String findExpiryError(String schema) {
+    return null;
+  }
+
+  /**
    * Returns whether {@code schema}, which is empty for the default one, has further tables for
    * which there is no memory.
    */

@@ -162,21 +162,38 @@ public final class VisibleCatalog {
 
   /** Throws if a schema whose tables are unknown may have {@code [[database.]schema.]table}. */
   public void checkSchemasListed(List<String> parts) {
-    listSchemas(parts).forEach(this::checkSchemaListed);
+    for (String schema : listSchemas(parts)) {
+      checkSchemaListed(schema);
+      checkListingRecent(schema);
+    }
   }
 
   private void checkSchemaListed(String schema) {
     if (snapshot.findListingError(schema) instanceof String error) {
-      // The cause names a location, which a restricted session must not see.
-      throw new QueryException(
-          SqlState.SNAPSHOT_TOO_OLD,
-          "the tables of schema \"%s\" have not been listed since the coordinator's start%s"
-              .formatted(schema, restriction == TenantRestriction.NONE ? ": " + error : ""));
+      throw createListingError(schema, "since the coordinator's start", error);
     }
   }
 
+  private void checkListingRecent(String schema) {
+    if (snapshot.findExpiryError(getSnapshotSchema(schema)) instanceof String error) {
+      throw createListingError(schema, "within --max-staleness", error);
+    }
+  }
+
+  private QueryException createListingError(String schema, String period, String cause) {
+    // The cause names a location, which a restricted session must not see.
+    return new QueryException(
+        SqlState.SNAPSHOT_TOO_OLD,
+        "the tables of schema \"%s\" have not been listed %s%s"
+            .formatted(schema, period, restriction == TenantRestriction.NONE ? ": " + cause : ""));
+  }
+
   private boolean lacksTables(String schema) {
-    return snapshot.lacksTables(schema.equals(DATA_SCHEMA) ? "" : schema);
+    return snapshot.lacksTables(getSnapshotSchema(schema));
+  }
+
+  private static String getSnapshotSchema(String schema) {
+    return schema.equals(DATA_SCHEMA) ? "" : schema;
   }
 
   /** Returns the OID of each schema. Like that of a table, it derives from the name. */
@@ -262,6 +279,9 @@ public final class VisibleCatalog {
       }
       Identifiers.addFoldedNames(oidsBySchema.getOrDefault(schema, Map.of()))
           .forEach((name, oid) -> oids.putIfAbsent(ObjectNames.joinName(List.of(name)), oid));
+      if (snapshot.findExpiryError(getSnapshotSchema(schema)) != null) {
+        break;
+      }
     }
     oidsBySchema.forEach((schema, tables) ->
         Identifiers.addFoldedNames(tables)
@@ -383,12 +403,15 @@ public final class VisibleCatalog {
   private @Nullable CatalogTable findDataTable(String schema, String name) {
     checkSchemaListed(schema);
     List<String> resolvableNames = listResolvableNames();
-    if (lacksTables(schema) && !resolvableNames.contains(name) && !views.containsKey(name)) {
+    if (!resolvableNames.contains(name) && !views.containsKey(name)) {
       // No other spelling, and no table of a later schema, may take the place of a missing table.
-      throw new QueryException(
-          SqlState.OUT_OF_MEMORY,
-          "table \"%s\" is not in the catalog, which has no memory for all tables of schema \"%s\" at this --memory"
-              .formatted(name, schema));
+      if (lacksTables(schema)) {
+        throw new QueryException(
+            SqlState.OUT_OF_MEMORY,
+            "table \"%s\" is not in the catalog, which has no memory for all tables of schema \"%s\" at this --memory"
+                .formatted(name, schema));
+      }
+      checkListingRecent(schema);
     }
     String storedName = findSpelling(schema, name, resolvableNames);
     CatalogTable table = dataTables.get(storedName);

@@ -25,11 +25,12 @@ public final class CatalogSnapshot implements CatalogMetadata {
   private final Map<String, SkipWarning> warningsByTable;
   private final Map<String, Integer> shardKeyIndexes;
   private final Map<String, String> listingErrorsBySchema;
+  private final Map<String, String> expiryErrorsBySchema;
   private final Set<String> incompleteSchemas;
   private final long schemaVersion;
 
   public CatalogSnapshot(List<TableSnapshot> tables) {
-    this(tables, Map.of(), Map.of(), Map.of(), Map.of(), Set.of());
+    this(tables, Map.of(), Map.of(), Map.of(), Map.of(), Map.of(), Set.of());
   }
 
   CatalogSnapshot(
@@ -38,7 +39,9 @@ public final class CatalogSnapshot implements CatalogMetadata {
       Map<String, SkipWarning> warningsByTable,
       Map<String, String> declaredShardKeys,
       Map<String, String> listingErrorsBySchema,
+      Map<String, String> expiryErrorsBySchema,
       Set<String> incompleteSchemas) {
+    this.expiryErrorsBySchema = expiryErrorsBySchema;
     this.incompleteSchemas = incompleteSchemas;
     this.listingErrorsBySchema = listingErrorsBySchema;
     this.warningsByTable = warningsByTable;
@@ -48,6 +51,9 @@ public final class CatalogSnapshot implements CatalogMetadata {
     long hash = listingErrorsBySchema.size();
     for (String schema : incompleteSchemas) {
       hash += VectorHasher.hashWords(1, schema.hashCode());
+    }
+    for (String schema : expiryErrorsBySchema.keySet()) {
+      hash += VectorHasher.hashWords(2, schema.hashCode());
     }
     for (TableSnapshot table : this.tables) {
       tablesByName.put(table.getName(), table);
@@ -69,6 +75,11 @@ public final class CatalogSnapshot implements CatalogMetadata {
   @Override
   public @Nullable String findListingError(String schema) {
     return listingErrorsBySchema.get(schema);
+  }
+
+  @Override
+  public @Nullable String findExpiryError(String schema) {
+    return expiryErrorsBySchema.get(schema);
   }
 
   @Override

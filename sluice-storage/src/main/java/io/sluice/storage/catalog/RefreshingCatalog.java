@@ -117,7 +117,8 @@ public final class RefreshingCatalog implements Catalog, AutoCloseable {
                         : new DirectoryNamespace(store, location, guessesIcebergVersion),
                 (namespace, names) -> updateTrackers(prefix, namespace, names),
                 this::publishSnapshot,
-                clock)));
+                clock,
+                this::getPausedNanos)));
     this.tenantColumn = tenantColumn;
     this.design = design;
     this.footers = footers;
@@ -363,6 +364,9 @@ public final class RefreshingCatalog implements Catalog, AutoCloseable {
     if (current != null) {
       synchronized (publicationLock) {
         boolean hasChange = false;
+        for (NamespaceLister lister : listers.values()) {
+          hasChange |= lister.expireListing(current.getMaxAge());
+        }
         for (TableTracker tracker : trackers.values()) {
           hasChange |= tracker.expireState(current.getMaxAge());
         }
@@ -379,10 +383,15 @@ public final class RefreshingCatalog implements Catalog, AutoCloseable {
     return listers.containsKey(prefix) ? prefix : "";
   }
 
+  private static String getSchemaName(String prefix) {
+    return prefix.substring(0, Math.max(0, prefix.length() - 1));
+  }
+
   private void updateTrackers(String prefix, TableNamespace namespace, Set<String> localNames) {
     Set<String> names = localNames.stream().map(prefix::concat).collect(Collectors.toSet());
+    NamespaceLister lister = requireNonNull(listers.get(prefix));
     boolean mayHaveQueries =
-        !prefix.isEmpty() && requireNonNull(listers.get(prefix)).findError() != null;
+        (!prefix.isEmpty() && lister.findError() != null) || lister.findExpiryError() != null;
     List<String> removedNames =
         trackers.keySet().stream()
             .filter(name -> findPrefix(name).equals(prefix) && !names.contains(name))
@@ -400,7 +409,9 @@ public final class RefreshingCatalog implements Catalog, AutoCloseable {
       } else if (refusedCount > 0 || !quota.tryAddTable()) {
         refusedCount++;
       } else {
-        TableTracker tracker = createTracker(name, namespace, name.substring(prefix.length()));
+        TableTracker tracker =
+            createTracker(
+                name, namespace, name.substring(prefix.length()), lister.getLastSuccess());
         if (mayHaveQueries || incompletePrefixes.contains(prefix)) {
           // The schema's error ends before the table's first refresh does.
           tracker.failUnlistedState();
@@ -418,7 +429,8 @@ public final class RefreshingCatalog implements Catalog, AutoCloseable {
     }
   }
 
-  private TableTracker createTracker(String name, TableNamespace namespace, String localName) {
+  private TableTracker createTracker(
+      String name, TableNamespace namespace, String localName, RefreshTiming previousListing) {
     String location = namespace.getTableLocation(localName);
     FileReservation reservation = new FileReservation(location, pool, reservations);
     TimeColumnSelector timeColumn = new TimeColumnSelector(design.timeColumns().get(name));
@@ -438,7 +450,8 @@ public final class RefreshingCatalog implements Catalog, AutoCloseable {
         context,
         () -> namespace.createReader(localName, context),
         this::publishSnapshot,
-        this::getPausedNanos);
+        this::getPausedNanos,
+        previousListing);
   }
 
   /** Returns once the snapshot has the caller's change. Callers that wait together share one. */
@@ -456,14 +469,17 @@ public final class RefreshingCatalog implements Catalog, AutoCloseable {
   private CatalogSnapshot buildSnapshot() {
     // A lister has created its trackers once its error ends, so the errors are read first.
     Map<String, String> listingErrors = new HashMap<>();
+    Map<String, String> expiryErrors = new HashMap<>();
     listers.forEach((prefix, lister) -> {
       if (!prefix.isEmpty() && lister.findError() instanceof String error) {
-        listingErrors.put(prefix.substring(0, prefix.length() - 1), error);
+        listingErrors.put(getSchemaName(prefix), error);
+      } else if (lister.findExpiryError() instanceof String error) {
+        expiryErrors.put(getSchemaName(prefix), error);
       }
     });
     Set<String> incompleteSchemas =
         incompletePrefixes.stream()
-            .map(prefix -> prefix.substring(0, Math.max(0, prefix.length() - 1)))
+            .map(RefreshingCatalog::getSchemaName)
             .collect(Collectors.toSet());
     List<TableSnapshot> tables = new ArrayList<>();
     Map<String, TableDefects> defectsByTable = new HashMap<>();
@@ -484,6 +500,7 @@ public final class RefreshingCatalog implements Catalog, AutoCloseable {
         warningsByTable,
         design.shardKeys(),
         listingErrors,
+        expiryErrors,
         incompleteSchemas);
   }
 }

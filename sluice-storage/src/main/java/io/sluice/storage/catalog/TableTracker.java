@@ -26,12 +26,6 @@ final class TableTracker {
   /** A file can vanish between a listing and the read of its footer. */
   private static final int MAX_ATTEMPT_COUNT = 3;
 
-  /**
-   * A state ages during its own refresh and the next one, which takes twice as long if it finds a
-   * removed file.
-   */
-  private static final int REFRESH_TIME_FACTOR = 3;
-
   /** A table that does not fit is read anew each time, so it waits for a multiple of that time. */
   private static final int REFUSAL_DELAY_FACTOR = 4;
 
@@ -77,24 +71,19 @@ final class TableTracker {
   private record PartialResult(TableState state, RefreshTiming timing) {}
 
   /**
-   * The start and the duration of one refresh.
-   *
-   * @param startPausedNanos the total pause time of the process at {@code startNanos}
-   * @param activeNanos the duration, excluding pauses of the process
-   */
-  private record RefreshTiming(long startNanos, long startPausedNanos, long activeNanos) {}
-
-  /**
    * Creates a tracker that calls {@code changeListener} after each refresh that changes its state.
    *
    * @param pausedNanos returns the total time for which the process has been paused
+   * @param previousListing the last listing that lacked the table. Until the first refresh ends,
+   *     the state is as old as that.
    */
   TableTracker(
       String name,
       TableContext context,
       Supplier<Supplier<TableState>> readerFactory,
       Runnable changeListener,
-      LongSupplier pausedNanos) {
+      LongSupplier pausedNanos,
+      RefreshTiming previousListing) {
     this.name = name;
     this.context = context;
     this.readerFactory = readerFactory;
@@ -102,7 +91,7 @@ final class TableTracker {
     this.nextAttemptNanos = context.clock().getNanos();
     this.changeListener = changeListener;
     this.pausedNanos = pausedNanos;
-    this.lastSuccess = new RefreshTiming(context.clock().getNanos(), 0, 0);
+    this.lastSuccess = previousListing;
     this.task = new RefreshTask(this::refreshState, context.clock());
   }
 
@@ -132,11 +121,10 @@ final class TableTracker {
   }
 
   /**
-   * Makes scans fail with a retryable error if the state is older than {@code baseMaxAge} plus a
-   * multiple of the refresh time. After a failed refresh, or pauses of more than {@code
-   * baseMaxAge}, the limit is {@code baseMaxAge} alone. A table whose commit has been unreadable
-   * for longer than {@code baseMaxAge} no longer counts as {@linkplain TableSnapshot#mayRecover in
-   * an outage}.
+   * Makes scans fail with a retryable error if the state has passed its {@linkplain
+   * RefreshTiming#computeMaxAge maximum age}, even if it has no snapshot. A table whose commit has
+   * been unreadable for longer than {@code baseMaxAge} no longer counts as {@linkplain
+   * TableSnapshot#mayRecover in an outage}.
    *
    * @return whether the state has changed; the caller publishes it
    */
@@ -144,10 +132,7 @@ final class TableTracker {
     long totalPausedNanos = pausedNanos.getAsLong();
     synchronized (this) {
       Duration maxAge =
-          lastFailure != null
-                  || totalPausedNanos - lastSuccess.startPausedNanos() > baseMaxAge.toNanos()
-              ? baseMaxAge
-              : baseMaxAge.plusNanos(REFRESH_TIME_FACTOR * lastSuccess.activeNanos());
+          lastSuccess.computeMaxAge(baseMaxAge, lastFailure != null, totalPausedNanos);
       TableSnapshot snapshot = state.snapshot();
       if (snapshot != null
           && snapshot.mayRecover()
@@ -158,8 +143,7 @@ final class TableTracker {
         state = context.stateBuilder().buildFailedState(state, failure);
         return true;
       }
-      if (snapshot == null
-          || !snapshot.isReadable()
+      if ((snapshot != null && !snapshot.isReadable())
           || context.clock().getNanos() - lastSuccess.startNanos() <= maxAge.toNanos()) {
         return false;
       }
@@ -213,7 +197,7 @@ final class TableTracker {
     if (startNanos - nextAttemptNanos < 0) {
       return;
     }
-    long startPausedNanos = pausedNanos.getAsLong();
+    RefreshTiming start = new RefreshTiming(startNanos, pausedNanos.getAsLong(), 0);
     TableState nextState = null;
     QueryException failure = null;
     try {
@@ -221,10 +205,8 @@ final class TableTracker {
     } catch (RuntimeException | LinkageError exception) {
       failure = QueryException.wrapFailure(exception);
     }
-    long elapsedNanos = context.clock().getNanos() - startNanos;
-    long activeNanos = Math.max(0, elapsedNanos - (pausedNanos.getAsLong() - startPausedNanos));
-    if (recordOutcome(
-        new RefreshTiming(startNanos, startPausedNanos, activeNanos), nextState, failure)) {
+    RefreshTiming timing = start.withEnd(context.clock().getNanos(), pausedNanos.getAsLong());
+    if (recordOutcome(timing, nextState, failure)) {
       changeListener.run();
     }
     boolean isRefused = failure != null && failure.getSqlState() == SqlState.OUT_OF_MEMORY;
@@ -233,7 +215,7 @@ final class TableTracker {
       reader = readerFactory.get();
       context.stateBuilder().clearFiles();
       context.reservation().releaseMemory();
-      nextAttemptNanos = startNanos + REFUSAL_DELAY_FACTOR * activeNanos;
+      nextAttemptNanos = startNanos + REFUSAL_DELAY_FACTOR * timing.activeNanos();
     }
     context.reservation().getGroup().finishRefresh(context.reservation(), isRefused);
   }

@@ -64,6 +64,26 @@ class RefreshingCatalogTest extends CatalogFixture {
   }
 
   @Test
+  void expiresListOfTablesUntilListingSucceeds() throws Exception {
+    files.writeFile("t/a.parquet", "SELECT 1 AS id");
+    RefreshingCatalog catalog = startCatalog();
+    long schemaVersion = catalog.getSnapshot().getSchemaVersion();
+    Path moved = Files.move(directory, Path.of(directory + "-unmounted"));
+    worker.advanceTime(SCHEDULE.getMaxAge());
+    assertThat(catalog.refreshTables(List.of()).get().findExpiryError("")).isNull();
+    worker.advanceTime(RefreshingCatalog.PAUSE_THRESHOLD.multipliedBy(2));
+    CatalogSnapshot expired = catalog.refreshTables(List.of()).get();
+    Files.move(moved, directory);
+    assertThat(expired.findExpiryError("")).contains("could not read");
+    assertThat(expired.getSchemaVersion()).isNotEqualTo(schemaVersion);
+    assertThat(catalog.getTableStatuses()).containsKey("*");
+
+    catalog.refreshSnapshot();
+    assertThat(catalog.getSnapshot().findExpiryError("")).isNull();
+    assertThat(catalog.getTableStatuses()).containsOnlyKeys("t");
+  }
+
+  @Test
   void refreshesAllTablesAfterPause() throws Exception {
     files.writeFile("t/a.parquet", "SELECT 1 AS id");
     RefreshingCatalog catalog = startCatalog();

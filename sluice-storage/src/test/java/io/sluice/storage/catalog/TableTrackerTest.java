@@ -45,7 +45,8 @@ class TableTrackerTest extends CatalogFixture {
                   return state;
                 },
             () -> {},
-            () -> pausedNanos);
+            () -> pausedNanos,
+            new RefreshTiming(worker.getNanos(), 0, 0));
   }
 
   @Test
@@ -73,6 +74,18 @@ class TableTrackerTest extends CatalogFixture {
     assertThat(findExpiryFailure()).isNull();
     pauseSeconds(1);
     assertThat(findExpiryFailure()).hasMessageContaining("max_age_millis=35000");
+  }
+
+  @Test
+  void expiresStateWithoutSnapshot() {
+    for (int round = 0; round < 2; round++) {
+      advanceSeconds(35);
+      assertThat(tracker.expireState(MAX_AGE)).isFalse();
+      advanceSeconds(1);
+      assertThat(findExpiryFailure()).hasMessageContaining("its refresh has not finished");
+      runRefresh(() -> state = TableState.EMPTY);
+      assertThat(tracker.getState().snapshot()).isNull();
+    }
   }
 
   @Test
