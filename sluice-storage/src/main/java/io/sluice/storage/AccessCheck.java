@@ -3,6 +3,7 @@ package io.sluice.storage;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.storage.iceberg.RestCatalogClient;
+import io.sluice.storage.store.ObjectStore;
 import io.sluice.storage.store.RoutingObjectStore;
 import io.sluice.storage.store.S3Config;
 import java.util.Collection;
@@ -16,7 +17,7 @@ public final class AccessCheck {
   /**
    * Throws a {@link QueryException} if a node could not use one of {@code locations}. A coordinator
    * must list them to serve them. A worker outlasts an outage, and lists nothing, so only a
-   * rejected key counts for it.
+   * rejected key or token counts for it.
    */
   public static void checkLocations(
       Collection<String> locations, S3Config s3Config, boolean isCoordinator) {
@@ -25,7 +26,9 @@ public final class AccessCheck {
         try {
           listTables(location, store, isCoordinator);
         } catch (QueryException failure) {
-          if (isCoordinator || isKeyRejected(failure)) {
+          if (isCoordinator
+              || isKeyRejected(failure)
+              || ObjectStore.isConfigurationRejected(failure)) {
             throw failure;
           }
         }

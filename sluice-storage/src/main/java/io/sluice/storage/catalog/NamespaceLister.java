@@ -131,6 +131,7 @@ final class NamespaceLister implements AutoCloseable {
                     && known.getSqlState() == SqlState.IO_ERROR
                     && !RestCatalogClient.isRejection(known)
                     && !ObjectStore.isMissingBucket(known)
+                    && !ObjectStore.isConfigurationRejected(known)
                 ? CompletableFuture.completedFuture(null)
                 : CompletableFuture.failedFuture(failure))
         .completeOnTimeout(null, timeout.toNanos(), TimeUnit.NANOSECONDS);

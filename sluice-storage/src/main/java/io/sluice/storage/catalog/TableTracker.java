@@ -5,9 +5,11 @@ import static java.util.Objects.requireNonNull;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
+import io.sluice.storage.iceberg.RestCatalogClient;
 import io.sluice.storage.iceberg.UnreadableCommitException;
 import io.sluice.storage.source.StatisticsContradiction;
 import io.sluice.storage.store.CallTimeout;
+import io.sluice.storage.store.ObjectStore;
 import java.time.Duration;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -61,7 +63,10 @@ final class TableTracker {
   @GuardedBy("this")
   private @Nullable PartialResult partialResult;
 
-  /** The latest refreshes, if each of them has found an unreadable Iceberg commit. */
+  /**
+   * The latest refreshes, if each of them has found an unreadable Iceberg commit, or no bucket or
+   * namespace.
+   */
   @GuardedBy("this")
   private @Nullable FailurePeriod unreadableCommitPeriod;
 
@@ -245,7 +250,7 @@ final class TableTracker {
     partialResult = null;
     lastFailure = failure;
     unreadableCommitPeriod =
-        failure != null && UnreadableCommitException.isCauseOf(failure)
+        failure != null && isReportedAsUnreadable(failure)
             ? new FailurePeriod(
                 unreadableCommitPeriod == null
                     ? timing.startNanos()
@@ -271,6 +276,13 @@ final class TableTracker {
       LOGGER.warn("table \"{}\": {}", name, error);
     }
     return !state.equals(previousState);
+  }
+
+  /** Returns whether the store or the catalog has answered, so {@code failure} is no outage. */
+  private static boolean isReportedAsUnreadable(QueryException failure) {
+    return UnreadableCommitException.isCauseOf(failure)
+        || ObjectStore.isMissingBucket(failure)
+        || RestCatalogClient.isMissingNamespace(failure);
   }
 
   private boolean servesExactState() {

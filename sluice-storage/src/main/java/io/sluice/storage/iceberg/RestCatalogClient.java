@@ -33,6 +33,7 @@ import org.apache.iceberg.exceptions.BadRequestException;
 import org.apache.iceberg.exceptions.ForbiddenException;
 import org.apache.iceberg.exceptions.NoSuchNamespaceException;
 import org.apache.iceberg.exceptions.NoSuchTableException;
+import org.apache.iceberg.exceptions.NoSuchWarehouseException;
 import org.apache.iceberg.exceptions.NotAuthorizedException;
 import org.apache.iceberg.exceptions.RESTException;
 import org.apache.iceberg.exceptions.ServiceFailureException;
@@ -132,7 +133,13 @@ public final class RestCatalogClient implements AutoCloseable {
     return failure.getCause() instanceof NotAuthorizedException
         || failure.getCause() instanceof ForbiddenException
         || failure.getCause() instanceof BadRequestException
-        || failure.getCause() instanceof NoSuchNamespaceException;
+        || isMissingNamespace(failure);
+  }
+
+  /** Returns whether a catalog has answered that the namespace or its warehouse does not exist. */
+  public static boolean isMissingNamespace(QueryException failure) {
+    return failure.getCause() instanceof NoSuchNamespaceException
+        || failure.getCause() instanceof NoSuchWarehouseException;
   }
 
   public Set<String> listTableNames() {

@@ -128,6 +128,23 @@ public interface ObjectStore {
     return failure.getCause() instanceof NoSuchBucketException;
   }
 
+  /**
+   * Returns whether S3 has rejected the session token, the form of the key or the bucket's name. It
+   * does so with status 400. A running node takes that for an outage, since a token may be renewed.
+   */
+  static boolean isConfigurationRejected(QueryException failure) {
+    return failure.getCause() instanceof S3Exception response
+        && switch (String.valueOf(response.awsErrorDetails().errorCode())) {
+          case "ExpiredToken",
+              "InvalidToken",
+              "TokenRefreshRequired",
+              "AuthorizationHeaderMalformed",
+              "InvalidBucketName" ->
+              true;
+          default -> false;
+        };
+  }
+
   static QueryException createAccessError(String location, Exception cause) {
     return new QueryException(
         SqlState.INSUFFICIENT_PRIVILEGE,
