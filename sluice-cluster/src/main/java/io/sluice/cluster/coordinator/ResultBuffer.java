@@ -11,6 +11,7 @@ import io.sluice.execution.result.ResultChunk;
 import io.sluice.execution.result.ResultEncoder;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
+import io.sluice.runtime.io.Timer;
 import io.sluice.runtime.memory.HeapRegions;
 import io.sluice.runtime.memory.MemoryPool;
 import java.util.ArrayDeque;
@@ -147,9 +148,9 @@ final class ResultBuffer {
   }
 
   /** Lets {@link #advanceSpool} move chunks to {@code space} from now on. */
-  void startSpooling(SpoolSpace space, Mailbox mailbox) {
+  void startSpooling(SpoolSpace space, Mailbox mailbox, Timer timer) {
     if (spool == null) {
-      spool = new ResultSpool(space, mailbox);
+      spool = new ResultSpool(space, mailbox, timer);
     }
   }
 

@@ -73,7 +73,7 @@ final class ResultDelivery {
     Objects.requireNonNull(commitment)
         .attempt()
         .getResult()
-        .startSpooling(context.spoolSpace(), execution.getMailbox());
+        .startSpooling(context.spoolSpace(), execution.getMailbox(), context.runtime().eventLoop());
     commitment.monitor().startReportingProgress();
     deliverResult();
   }

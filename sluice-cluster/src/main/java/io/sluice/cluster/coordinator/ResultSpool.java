@@ -4,12 +4,15 @@ import io.sluice.execution.result.ResultChunk;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.runtime.io.TemporaryStorage.TemporaryFile;
+import io.sluice.runtime.io.Timer;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -17,15 +20,39 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A queue of result chunks in a temporary file, which lets an attempt finish before its client has
- * read its rows. Confined to the query's mailbox. At most one operation runs at a time, on an I/O
- * thread, and its callback runs in the mailbox unless the spool has been closed.
+ * read its rows. Confined to the query's mailbox. At most one operation is awaited at a time, on an
+ * I/O thread, and its callback runs in the mailbox unless the spool has been closed. One that has
+ * not ended 15 s after its submission fails.
  */
 final class ResultSpool {
   private static final Logger LOGGER = LoggerFactory.getLogger(ResultSpool.class);
 
   private record Entry(long position, int length, int rowCount, long rowChecksum, long crc) {}
 
+  /** The timeout counts ticks, so that a pause of this process does not expire it. */
+  private static final long TICK_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private static final int TIMEOUT_TICKS = 15;
+
+  /** A read or a write, whose {@code task} returns the callback for the mailbox. */
+  private final class Operation implements Runnable {
+    private volatile @Nullable Supplier<Runnable> task;
+
+    Operation(Supplier<Runnable> task) {
+      this.task = task;
+    }
+
+    @Override
+    public void run() {
+      Runnable callback = task instanceof Supplier<Runnable> current ? current.get() : () -> {};
+      mailbox.submitAction(() -> endOperation(this, callback));
+    }
+  }
+
+  private record AwaitedOperation(Operation operation, Consumer<Throwable> failureHandler) {}
+
   private final SpoolSpace space;
+  private final MailboxTimer tickTimer;
   private final Mailbox mailbox;
   private final ArrayDeque<Entry> entries = new ArrayDeque<>();
 
@@ -33,18 +60,24 @@ final class ResultSpool {
   private volatile @Nullable TemporaryFile file;
 
   private long fileBytes;
-  private boolean isBusy;
+  private @Nullable AwaitedOperation awaited;
+  private int tickCount;
+
+  /** The operations that have not ended, including those that have timed out. */
+  private int submittedCount;
+
   private boolean hasWriteFailed;
   private boolean isClosed;
 
-  ResultSpool(SpoolSpace space, Mailbox mailbox) {
+  ResultSpool(SpoolSpace space, Mailbox mailbox, Timer timer) {
+    this.tickTimer = new MailboxTimer(timer, mailbox, this::handleTick);
     this.space = space;
     this.mailbox = mailbox;
   }
 
   /** Returns whether no chunk is in the file, or on its way to it or from it. */
   boolean isEmpty() {
-    return entries.isEmpty() && !isBusy;
+    return entries.isEmpty() && awaited == null;
   }
 
   /**
@@ -52,7 +85,7 @@ final class ResultSpool {
    * told whether the write has succeeded. After a failure, nothing more is written.
    */
   void startWrite(ResultChunk chunk, Consumer<Boolean> callback) {
-    long position = isBusy || hasWriteFailed ? -1 : allocateRange(chunk.length());
+    long position = awaited != null || hasWriteFailed ? -1 : allocateRange(chunk.length());
     if (position < 0) {
       return;
     }
@@ -71,7 +104,7 @@ final class ResultSpool {
 
   /** Returns the length of the chunk that {@link #startRead} may read now, or -1 if it may not. */
   int getReadableLength() {
-    return isBusy || entries.isEmpty() ? -1 : entries.getFirst().length();
+    return awaited != null || entries.isEmpty() ? -1 : entries.getFirst().length();
   }
 
   /** Removes the oldest chunk, and passes it to {@code receiver} once it has verified. */
@@ -91,9 +124,8 @@ final class ResultSpool {
   /** Deletes the file, after a running operation has ended. */
   void closeSpool() {
     isClosed = true;
-    if (!isBusy) {
-      deleteFile();
-    }
+    stopWaiting();
+    deleteFileIfUnused();
   }
 
   /**
@@ -114,31 +146,53 @@ final class ResultSpool {
   }
 
   private <T> void runOperation(
-      Callable<T> operation, Consumer<T> receiver, Consumer<Throwable> failureHandler) {
-    isBusy = true;
-    space
-        .getIoExecutor()
-        .execute(() -> {
-          T value;
+      Callable<T> task, Consumer<T> receiver, Consumer<Throwable> failureHandler) {
+    Operation operation =
+        new Operation(() -> {
           try {
-            value = operation.call();
+            T value = task.call();
+            return () -> receiver.accept(value);
           } catch (Throwable failure) {
-            endOperation(() -> failureHandler.accept(failure));
-            return;
+            return () -> failureHandler.accept(failure);
           }
-          endOperation(() -> receiver.accept(value));
         });
+    awaited = new AwaitedOperation(operation, failureHandler);
+    submittedCount++;
+    tickCount = 0;
+    tickTimer.startTimer(TICK_NANOS);
+    space.getIoExecutor().execute(operation);
   }
 
-  private void endOperation(Runnable callback) {
-    mailbox.submitAction(() -> {
-      isBusy = false;
-      if (isClosed) {
-        deleteFile();
-      } else {
-        callback.run();
-      }
-    });
+  private void endOperation(Operation operation, Runnable callback) {
+    submittedCount--;
+    if (isClosed) {
+      deleteFileIfUnused();
+    } else if (awaited != null && awaited.operation() == operation) {
+      stopWaiting();
+      callback.run();
+    }
+  }
+
+  private void handleTick() {
+    if (++tickCount < TIMEOUT_TICKS) {
+      tickTimer.startTimer(TICK_NANOS);
+      return;
+    }
+    Consumer<Throwable> failureHandler = Objects.requireNonNull(awaited).failureHandler();
+    stopWaiting();
+    failureHandler.accept(
+        new IOException(
+            "the disk of the coordinator's state directory has not answered for elapsed_seconds="
+                + TIMEOUT_TICKS));
+  }
+
+  /** An operation that has not begun releases its chunk, and never runs. */
+  private void stopWaiting() {
+    if (awaited != null) {
+      awaited.operation().task = null;
+    }
+    awaited = null;
+    tickTimer.cancelTimer();
   }
 
   private Entry writeChunk(long position, ResultChunk chunk) throws IOException {
@@ -167,7 +221,10 @@ final class ResultSpool {
     return chunk;
   }
 
-  private void deleteFile() {
+  private void deleteFileIfUnused() {
+    if (submittedCount > 0) {
+      return;
+    }
     long byteCount = fileBytes;
     space
         .getIoExecutor()

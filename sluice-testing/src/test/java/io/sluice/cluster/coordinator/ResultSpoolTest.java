@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.execution.result.ResultChunk;
 import io.sluice.execution.spill.SpillSpace;
+import io.sluice.runtime.error.SqlState;
 import io.sluice.runtime.transport.NodeAddress;
 import io.sluice.simulation.SimulatedNode;
 import io.sluice.simulation.Simulation;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -22,7 +24,7 @@ class ResultSpoolTest {
     SpoolSpace space =
         new SpoolSpace(new SpillSpace(node.getDisk(), node.getIoExecutor(), 80_000), Runnable::run);
     List<Throwable> failures = new ArrayList<>();
-    ResultSpool spool = new ResultSpool(space, new Mailbox(failures::add));
+    ResultSpool spool = new ResultSpool(space, new Mailbox(failures::add), node);
     Queue<byte[]> expected = new ArrayDeque<>();
     Random random = new Random(1);
     for (int step = 0; step < 2000; step++) {
@@ -41,6 +43,35 @@ class ResultSpoolTest {
     }
     spool.closeSpool();
     assertThat(failures).isEmpty();
+    assertThat(space.getUsedBytes()).isZero();
+  }
+
+  @Test
+  void endsEachWaitForBlockedDisk() {
+    Simulation simulation = new Simulation(1);
+    SimulatedNode node = simulation.startNode(new NodeAddress("node", 1), 1);
+    Queue<Runnable> operations = new ArrayDeque<>();
+    SpoolSpace space =
+        new SpoolSpace(
+            new SpillSpace(node.getDisk(), node.getIoExecutor(), 80_000), operations::add);
+    List<Object> outcomes = new ArrayList<>();
+    ResultSpool spool = new ResultSpool(space, new Mailbox(outcomes::add), node);
+    ResultChunk chunk = new ResultChunk(new byte[100], 100, 1, 0);
+    spool.startWrite(chunk, outcomes::add);
+    operations.remove().run();
+
+    spool.startWrite(chunk, outcomes::add);
+    simulation.runFor(Duration.ofSeconds(16));
+    assertThat(outcomes).containsExactly(true, false);
+    assertThat(spool.getReadableLength()).isEqualTo(100);
+
+    spool.startRead(outcomes::add, error -> outcomes.add(error.getSqlState()));
+    simulation.runFor(Duration.ofSeconds(16));
+    spool.closeSpool();
+    while (!operations.isEmpty()) {
+      operations.remove().run();
+    }
+    assertThat(outcomes).containsExactly(true, false, SqlState.IO_ERROR);
     assertThat(space.getUsedBytes()).isZero();
   }
 }
