@@ -18,6 +18,7 @@ import java.util.function.Supplier;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.rest.RESTSerializers;
 import org.apache.iceberg.rest.credentials.CredentialParser;
+import org.apache.iceberg.rest.responses.ListTablesResponse;
 import org.apache.iceberg.rest.responses.LoadTableResponse;
 import org.apache.iceberg.util.JsonUtil;
 
@@ -85,6 +86,8 @@ final class TableReplyDeserializer extends JsonDeserializer<LoadTableResponse> {
             .setPropertyNamingStrategy(PropertyNamingStrategies.KEBAB_CASE);
     RESTSerializers.registerAll(mapper);
     return mapper.registerModule(
-        new SimpleModule().addDeserializer(LoadTableResponse.class, new TableReplyDeserializer()));
+        new SimpleModule()
+            .addDeserializer(LoadTableResponse.class, new TableReplyDeserializer())
+            .addDeserializer(ListTablesResponse.class, new TableListDeserializer()));
   }
 }

@@ -30,6 +30,7 @@ class RestCatalogClientTest {
   private volatile int firstValidToken = 1;
   private volatile int rejectionStatus = 401;
   private final AtomicInteger remainingRejectionCount = new AtomicInteger();
+  private volatile String listReply = "{'identifiers': [{'namespace': ['default'], 'name': '%s'}]}";
   private HttpServer server;
 
   @AfterEach
@@ -84,6 +85,43 @@ class RestCatalogClientTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'error': {'message': 'down', 'code': 500}}",
+        "{'identifiers': null, 'message': 'down'}",
+        "[]",
+        "'down'"
+      })
+  void refusesReplyThatIsNoListOfTables(String reply) throws Exception {
+    try (RestCatalogClient client = connectToServer(3600)) {
+      listReply = reply;
+      assertThatThrownBy(client::listTableNames).hasMessageContaining("could not read");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{}",
+        "{'identifiers': null, 'next-page-token': null}",
+        "{'count': 0, 'identifiers': []}"
+      })
+  void acceptsEmptyListOfTables(String reply) throws Exception {
+    try (RestCatalogClient client = connectToServer(3600)) {
+      listReply = reply;
+      assertThat(client.listTableNames()).isEmpty();
+    }
+  }
+
+  @Test
+  void followsPageToken() throws Exception {
+    try (RestCatalogClient client = connectToServer(3600)) {
+      listReply = "{'next-page-token': 'second'}";
+      assertThat(client.listTableNames()).containsExactly("last");
+    }
+  }
+
   @Test
   void addsSecretsOnlyForCatalogThatUsesThem() {
     Map.of(
@@ -128,7 +166,9 @@ class RestCatalogClientTest {
                         .formatted(tokenCount.incrementAndGet(), tokenSeconds);
                 case "/v1/config" -> "{'defaults': {}, 'overrides': {}}";
                 default ->
-                    "{'identifiers': [{'namespace': ['default'], 'name': '%s'}]}".formatted(token);
+                    String.valueOf(exchange.getRequestURI().getQuery()).contains("pageToken=second")
+                        ? "{'identifiers': [{'namespace': ['default'], 'name': 'last'}]}"
+                        : listReply.formatted(token);
               };
           exchange.sendResponseHeaders(
               request.contains("token-exchange") ? 400 : isRejected ? rejectionStatus : 200,
