@@ -64,6 +64,60 @@ Traces had shown waits of up to 9 s for such loads. Both builds also still let c
 
 Seeds 211 and 523 were not run on that last build.
 
+Later runs of the unchanged checks all failed. None had a wrong row.
+
+| Check | Seed | Result |
+|---|---|---|
+| `check_storage_history.py` | 211 | Waits of 30, 34 and 61 s, and one sample of a disk tier above its limit |
+| The same | 212 | One wait of 32 s |
+| The same | 757 | Seven waits of 35 to 45 s |
+| `check_history.py` | 757 | One heavy query had no row for 34 s |
+
+## Second traces
+
+A build of c634e179 logged each attempt, the state and stack of each scan's tasks every 2 s, and each request between workers. About ten of the long waits on that build and on its variants were read in detail.
+None was a hang: apart from the seconds of a fault itself, an operator ran or a read ended every few seconds, so `ProgressWatchdog` rightly failed none.
+
+| Cause | Evidence | State |
+|---|---|---|
+| The cores are saturated, mostly not by queries | Of 654 s of CPU time in one run, the compilers took 187 s, the threads that answer other workers 119 s, the collectors 86 s, and operators and scans 103 s. Workers spent 165 s at safepoints or reaching them. | Open |
+| With over four cold queries on a worker, [no scan stops waiting for loads](cold-clients-stream-instead-of-sharing-loads.md) | One load took up to 14 s, in many consecutive round trips, and a scan runs one at a time. A query of under 2 s of CPU time for each attempt took 81 s. | Open; see the variants |
+| Contended scans do not stop waiting for extracts | A join took 29 s, mostly in such waits | Open; see the variants |
+| Slow workers discard attempts that have nearly ended | A query took 43 s | [Fixed](slow-workers-discard-finished-scans.md) |
+| A hedge runs on after its worker has recovered | Three attempts of one query streamed the same files on the same three workers | Open. Stopping the others was not tried: a worker that pauses again, or whose read stalls again, would find the query without hedges. |
+| Each deleted file and lost worker starts the query again | The query of 81 s had eight attempts | By design |
+
+Variants, of which none was kept:
+
+- **A** lets every scan stream at its deadline, however many queries are cold. That is the state which made bursts time out.
+- **B** lets four queries of a worker do so at a time, unless over four need each of their columns. It includes the fix for slow workers.
+- **C** is B, and also lets contended scans stop waiting for extracts.
+
+These runs of `check_storage_history.py` had traces, and waited 1 s instead of 60 s for the cluster to settle, so six also reported an unfinished fill. None had a wrong row.
+They had eight virtual cores to themselves, on a machine whose other cores were overloaded. The median CPU time of a decoder for one extract shows that the cores' speed probably varied twofold.
+
+| Build | Seed | Load | CPU time of an extract | Requests | Waits over 30 s |
+|---|---|---|---|---|---|
+| Unchanged | 757 | 150 s | Not logged | 218 | 32, 34, 47 and 81 s |
+| Unchanged, with a log of safepoints and a sampler | 757 | 100 s | 8 ms | 163 | 43 and 49 s |
+| A | 757 | 150 s | 7 ms | 368 | 33 s |
+| A, with the normal priority for decoders | 211 | 150 s | 7 ms | 636 | None: **passed** |
+| C | 757 | 240 s | 10 ms | 293 | Four of 31 to 37 s |
+| C, with the normal priority for decoders | 757 | 150 s | 13 ms | 176 | Ten of 31 to 68 s |
+| Unchanged | 757 | 120 s | 8 ms | 265 | Three of 30 to 31 s |
+| C | 757 | 120 s | 9 ms | 149 | Six of 31 to 55 s |
+| B | 757 | 120 s | 13 ms | 118 | Six of 35 to 71 s |
+| B | 757 | 120 s | 16 ms | 100 | Nine of 32 to 100 s, the clients' limit |
+
+So B and C showed no gain: their scans then queued for I/O threads and cores instead of for peers. In one run each, C also took 12.8 instead of 11.7 s for 32 simultaneous cold queries of the same columns, and 25.3 instead of 20.7 s for different ones.
+Compare further variants on cores of a constant speed.
+
+## The disk tier above its limit
+
+The fault `mixed_disk` kills a worker, copies an old cache over its directory and starts it. The check samples that directory even while the new process does not answer.
+In five of the runs above, such a sample was 8 to 47 MB larger than the last one before the fault, and the next was less than half as large: `DiskTier` deletes overlapping files and enforces its capacity when it opens.
+No sample of these runs exceeded 519 of 629 MB, so the violation did not recur. The check's own copy is its probable cause.
+
 ## What remains
 
 - Each lost worker, deleted file and ejection starts a query again, and an attempt on cold workers takes 5 to 15 s. Such an attempt progresses, so the watchdog does not end the query.

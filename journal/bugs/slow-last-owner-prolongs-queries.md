@@ -5,5 +5,5 @@
 - **Cause.** The worker was known to be slow. But another was restarting, so it was the last owner of some units, and was not ejected. Only an ejection moved attempts.
 - **Fix.** A query of up to 16 million rows that has spent 4 s on such workers is hedged without them, or started again if it is heavy. Its later attempts avoid them too. Other workers read the missing units from the files.
 - **Failed attempt.** At first any number of slow workers was avoided. Under overload, collections make one worker after another slow, and attempts ended up on one or two. Now at most a quarter may be slow.
-- **Cost.** Such a query loses up to 4 s of work, or more if the worker became slow late. A larger query stays, as does one whose rows have left.
+- **Cost.** Such a query loses up to 4 s of work, or more if the worker became slow late, [unless its scan has nearly ended](slow-workers-discard-finished-scans.md). A larger query stays, as does one whose rows have left.
 - **Test.** `SlowWorkerTest.leavesASlowWorkerThatIsTheLastOwnerOfAUnit`.

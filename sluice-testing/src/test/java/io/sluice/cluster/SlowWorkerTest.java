@@ -20,6 +20,15 @@ class SlowWorkerTest {
   private static final String HEAVY_QUERY =
       "SELECT count(*) FROM events, generate_series(1, 300 + amount * 0) AS s (n) WHERE n + amount > 0";
 
+  /** Does most of its work after its scan. */
+  private static final String LATE_HEAVY_QUERY =
+      """
+      SELECT count(*)
+      FROM (SELECT event_id, min(amount) AS amount FROM events GROUP BY event_id) AS e,
+        generate_series(1, 3000 + amount * 0) AS s (n)
+      WHERE n + amount > 0
+      """;
+
   private final SimulatedCluster cluster = new SimulatedCluster(3).startNodes(1, WORKER_IDS.size());
   private final Simulation simulation = cluster.getSimulation();
 
@@ -146,15 +155,7 @@ class SlowWorkerTest {
   void replacesAHeavyAttemptThatHasScannedItsRowsOnceItIsOverdue() {
     simulation.runFor(Duration.ofSeconds(2));
     WORKER_IDS.forEach(workerId -> setCpuSlowdown(workerId, 50));
-    RecordedQuery query =
-        cluster.startQuery(
-            """
-            SELECT count(*)
-            FROM (SELECT event_id, min(amount) AS amount FROM events GROUP BY event_id) AS e,
-              generate_series(1, 3000 + amount * 0) AS s (n)
-            WHERE n + amount > 0
-            """,
-            0);
+    RecordedQuery query = cluster.startQuery(LATE_HEAVY_QUERY, 0);
     cluster.runUntil(
         () -> query.getHandle().takeSnapshot().scannedRowCount() == SimulatedCluster.ROW_COUNT);
     setCpuSlowdown("w1", 2_000);
@@ -183,6 +184,25 @@ class SlowWorkerTest {
     assertThat(query.getRows()).containsExactly(Integer.toString(300 * SimulatedCluster.ROW_COUNT));
     assertThat(query.getHandle().takeSnapshot().attemptCount()).isEqualTo(2);
     cluster.assertReleasedWithin(Duration.ofMinutes(2));
+  }
+
+  @Test
+  void keepsAHeavyAttemptThatHasScannedItsRowsOnASlowLastOwnerUntilItIsOverdue() {
+    setLinkDelay("w1", Duration.ofMillis(30));
+    cluster.runUntil(() -> listEjectedIds().contains("w1"));
+    cluster.getProcess("w2").host().crash();
+    simulation.runFor(Duration.ofSeconds(1));
+    RecordedQuery query = cluster.startQuery(LATE_HEAVY_QUERY, 0);
+    cluster.runUntil(
+        () -> query.getHandle().takeSnapshot().scannedRowCount() == SimulatedCluster.ROW_COUNT);
+    setCpuSlowdown("w1", 20_000);
+
+    simulation.runFor(Duration.ofSeconds(6));
+    assertThat(query.getHandle().takeSnapshot().attemptCount()).isOne();
+
+    simulation.runFor(Duration.ofSeconds(4));
+    assertThat(query.getHandle().takeSnapshot().attemptCount()).isEqualTo(2);
+    assertThat(query.getHandle().takeSnapshot().workerIds()).doesNotContain("w1");
   }
 
   /**

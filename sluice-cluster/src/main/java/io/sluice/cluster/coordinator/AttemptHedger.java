@@ -24,6 +24,9 @@ final class AttemptHedger {
   /** Created when first needed, which few queries do. */
   private @Nullable MailboxTimer replacementTimer;
 
+  /** The query's age at which an attempt that was kept on a slow worker is replaced after all. */
+  private long overdueAgeNanos = Long.MAX_VALUE;
+
   AttemptHedger(
       Membership membership,
       QueryExecution execution,
@@ -38,6 +41,7 @@ final class AttemptHedger {
   }
 
   void handleStart(Attempt attempt) {
+    overdueAgeNanos = Long.MAX_VALUE;
     if (!findSlowerWorkers(attempt, membership.getView()).isEmpty()) {
       slowerWorkerTimer.startTimer(HedgePolicy.SLOWER_WORKER_DELAY_NANOS);
     }
@@ -75,11 +79,7 @@ final class AttemptHedger {
     Attempt attempt = attempts.getFirst();
     if (attempt.getPlacement().isInteractive()) {
       hedgeSlowerAttempt();
-    } else if (!tryReplaceAttempt(
-        worker ->
-            worker.isIntermittent()
-                ? attempt.waitsForWorker(worker)
-                : attempt.estimateProgress(worker) < HedgePolicy.MAX_ABANDONED_PROGRESS)) {
+    } else if (!tryReplaceAttempt(worker -> hasMuchWorkLeft(attempt, worker))) {
       if (replacementTimer == null) {
         replacementTimer = execution.createTimer(this::replaceOverdueAttempt);
       }
@@ -134,7 +134,8 @@ final class AttemptHedger {
    */
   boolean tryLeaveSlowWorkers() {
     Attempt attempt = supervisor.getLiveAttempts().getFirst();
-    if (!policy.tryChargeHedge(attempt)) {
+    if (!(attempt.getPlacement().isInteractive() || isWorthReplacing(attempt))
+        || !policy.tryChargeHedge(attempt)) {
       return false;
     }
     policy.avoidSlowWorkers();
@@ -144,6 +145,22 @@ final class AttemptHedger {
       supervisor.replaceAttempt(attempt);
     }
     return true;
+  }
+
+  /** Applies the rule of {@link #handleSlowWorkers} to slow workers that are not ejected. */
+  private boolean isWorthReplacing(Attempt attempt) {
+    if (HedgePolicy.findSlowWorkers(membership.getView()).stream()
+        .anyMatch(worker -> hasMuchWorkLeft(attempt, worker))) {
+      return true;
+    }
+    overdueAgeNanos = Math.min(overdueAgeNanos, 2 * execution.getAgeNanos());
+    return execution.getAgeNanos() >= overdueAgeNanos;
+  }
+
+  private static boolean hasMuchWorkLeft(Attempt attempt, Member worker) {
+    return worker.isIntermittent()
+        ? attempt.waitsForWorker(worker)
+        : attempt.estimateProgress(worker) < HedgePolicy.MAX_ABANDONED_PROGRESS;
   }
 
   private void replaceOverdueAttempt() {
