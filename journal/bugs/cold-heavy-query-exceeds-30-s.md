@@ -112,6 +112,8 @@ They had eight virtual cores to themselves, on a machine whose other cores were 
 So B and C showed no gain: their scans then queued for I/O threads and cores instead of for peers. In one run each, C also took 12.8 instead of 11.7 s for 32 simultaneous cold queries of the same columns, and 25.3 instead of 20.7 s for different ones.
 Compare further variants on cores of a constant speed.
 
+With only the fix for slow workers, and without traces, the unchanged check **failed** on seed 211: three of 1,007 requests waited 34, 36 and 36 s. It had no other violation. The other seeds and `check_history.py` were not run on that build.
+
 ## The disk tier above its limit
 
 The fault `mixed_disk` kills a worker, copies an old cache over its directory and starts it. The check samples that directory even while the new process does not answer.
