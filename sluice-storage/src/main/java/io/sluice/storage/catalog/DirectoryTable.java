@@ -7,6 +7,7 @@ import io.sluice.storage.catalog.ListedFiles.ListedFile;
 import io.sluice.storage.parquet.ParquetFile;
 import io.sluice.storage.source.FileOverlay;
 import io.sluice.storage.source.HivePartitions;
+import io.sluice.storage.source.ReadFailure;
 import io.sluice.storage.store.CatalogReads;
 import io.sluice.storage.store.ObjectStore;
 import io.sluice.storage.store.StoredObject;
@@ -159,12 +160,13 @@ final class DirectoryTable {
       throw timeout;
     }
     long failureNanos = context.clock().getNanos();
+    ReadFailure failure = ReadFailure.summarizeException(timeout);
     Stream<TableFile> uncertainFiles =
         uncertainLocations.stream()
             .map(location ->
                 new TableFile.Unreadable(
                     new StoredObject(location, 0, ""),
-                    timeout,
+                    failure,
                     failureNanos,
                     FileOverlay.NONE,
                     Map.of()));
@@ -208,7 +210,7 @@ final class DirectoryTable {
       case Incomplete incomplete ->
           incomplete.hasVanished() || context.clock().getNanos() - incomplete.deadlineNanos() >= 0;
       case Included(_, TableFile.Unreadable unreadable, _) ->
-          TableFile.isTransient(unreadable.failure());
+          TableFile.isTransient(unreadable.failure().sqlState());
       case Included _ -> lacksHash(file) && hasher.isHashed(file.getObject());
       case Skipped(_, Long checkNanos, _) when checkNanos != null ->
           context.clock().getNanos() - checkNanos >= 0;
@@ -256,7 +258,12 @@ final class DirectoryTable {
       long failureNanos = TableFile.Unreadable.getFirstFailureNanos(previous, context.clock());
       return new Included(
           listed,
-          new TableFile.Unreadable(listed, failure, failureNanos, FileOverlay.NONE, Map.of()),
+          new TableFile.Unreadable(
+              listed,
+              TableFile.retainFailure(failure, context),
+              failureNanos,
+              FileOverlay.NONE,
+              Map.of()),
           wasReadable);
     }
   }

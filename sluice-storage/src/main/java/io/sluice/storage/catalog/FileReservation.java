@@ -7,6 +7,7 @@ import io.sluice.runtime.memory.MemoryAccount;
 import io.sluice.runtime.memory.MemoryPool;
 import io.sluice.runtime.memory.PinnedMemory;
 import io.sluice.storage.source.FileSchema;
+import io.sluice.storage.source.ReadFailure;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.IdentityHashMap;
@@ -26,6 +27,9 @@ final class FileReservation {
   private static final int BYTES_PER_FILE = 704;
 
   private static final int SHORT_LOCATION_LENGTH = 128;
+
+  /** The part of {@link #BYTES_PER_FILE} that holds the bounds of one column of a table format. */
+  private static final int INCLUDED_VALUE_BYTES = 128;
 
   /** The listing, the descriptor and the messages to workers each have a copy of a location. */
   private static final int BYTES_PER_LOCATION_BYTE = 5;
@@ -61,6 +65,8 @@ final class FileReservation {
   private long summaryCount;
   private long metadataBytes;
   private long longLocationBytes;
+  private long failureBytes;
+  private long valueBytes;
 
   FileReservation(String tableLocation, MemoryPool pool, ReservationGroup group) {
     this.group = group;
@@ -118,6 +124,18 @@ final class FileReservation {
     }
   }
 
+  /** Sets the size of the partition values and bounds that a table format states for its files. */
+  synchronized void setValueBytes(long byteCount) {
+    long previousBytes = valueBytes;
+    valueBytes = byteCount;
+    try {
+      resizeMemory(fileCount, deleteCount, boundCount, summaryCount);
+    } catch (QueryException refusal) {
+      valueBytes = previousBytes;
+      throw refusal;
+    }
+  }
+
   /**
    * Reserves the row groups of {@code file}, and its schema unless another file has it. After a
    * refusal, {@link #retainFooters} must precede the next setter.
@@ -128,14 +146,28 @@ final class FileReservation {
     resizeMemory(fileCount, deleteCount, boundCount, summaryCount);
   }
 
-  /** Forgets the footers of all but {@code files}. The next setter releases their memory. */
+  /** Reserves {@code failure} in place of a footer, as {@link #addFooter} does. */
+  synchronized void addFailure(ReadFailure failure) {
+    failureBytes += failure.estimateRetainedBytes();
+    resizeMemory(fileCount, deleteCount, boundCount, summaryCount);
+  }
+
+  /**
+   * Forgets the footers and failures of all but {@code files}. The next setter releases their
+   * memory.
+   */
   synchronized void retainFooters(Stream<TableFile> files) {
     Set<FileSchema> retained = Collections.newSetFromMap(new IdentityHashMap<>());
+    Set<ReadFailure> failures = Collections.newSetFromMap(new IdentityHashMap<>());
     rowGroupCount = 0;
+    failureBytes = 0;
     files.forEach(file -> {
       if (file instanceof TableFile.Parsed parsed) {
         retained.add(parsed.schema());
         rowGroupCount += parsed.summary().rowGroupRowCounts().length;
+      } else if (file instanceof TableFile.Unreadable unreadable
+          && failures.add(unreadable.failure())) {
+        failureBytes += unreadable.failure().estimateRetainedBytes();
       }
     });
     schemas.retainSchemas(retained);
@@ -182,6 +214,7 @@ final class FileReservation {
   synchronized void releaseMemory() {
     retainFooters(Stream.empty());
     metadataBytes = 0;
+    valueBytes = 0;
     longLocationBytes = 0;
     resizeMemory(0, 0, 0, 0);
   }
@@ -193,22 +226,25 @@ final class FileReservation {
             + newSummaryCount * BYTES_PER_SUMMARY
             + schemas.getByteCount()
             + Math.max(0, rowGroupCount - newFileCount) * BYTES_PER_ROW_GROUP
+            + Math.max(0, valueBytes - newFileCount * INCLUDED_VALUE_BYTES)
             + metadataBytes;
     long totalBytes =
         newFileCount * BYTES_PER_FILE
             + longLocationBytes
+            + failureBytes
             + newDeleteCount * BYTES_PER_DELETE
             + columnBytes;
     if (!memory.tryResize(totalBytes, memory.getLimitBytes() / HEADROOM_DIVISOR)) {
       throw new QueryException(
           SqlState.OUT_OF_MEMORY,
-          ("no memory for table \"%s\" with file_count=%d, applied_delete_count=%d, column_metadata_bytes=%d: at this --memory,"
+          ("no memory for table \"%s\" with file_count=%d, applied_delete_count=%d, column_metadata_bytes=%d, read_error_bytes=%d: at this --memory,"
                   + " the catalog holds at most %d files of all tables")
               .formatted(
                   tableLocation,
                   newFileCount,
                   newDeleteCount,
                   columnBytes,
+                  failureBytes,
                   memory.getLimitBytes()
                       / (BYTES_PER_FILE + longLocationBytes / Math.max(1, newFileCount))));
     }

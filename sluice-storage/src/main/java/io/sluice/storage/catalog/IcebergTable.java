@@ -12,6 +12,7 @@ import io.sluice.storage.source.FileBinder;
 import io.sluice.storage.source.FileDefect;
 import io.sluice.storage.source.FileOverlay;
 import io.sluice.storage.source.FileVerifier;
+import io.sluice.storage.source.ReadFailure;
 import io.sluice.storage.source.TableLayout;
 import io.sluice.storage.store.CatalogReads;
 import io.sluice.storage.store.StoredObject;
@@ -55,7 +56,8 @@ final class IcebergTable {
             context.footers().getStore(),
             credentialScope,
             context.footers().getParseMemory(),
-            context.tenantColumn());
+            context.tenantColumn(),
+            context.reservation()::setValueBytes);
   }
 
   /** Returns the state that {@code metadata} describes. Blocks. */
@@ -191,11 +193,11 @@ final class IcebergTable {
         lister.listDeleteRanges();
     candidates.forEach(file ->
         file.overlay().deletes().forEach(delete -> rangesByFile.putIfAbsent(delete, Map.of())));
-    Map<FileOverlay.DeleteFile, QueryException> failures =
-        deleteFileChecker.findFailures(rangesByFile, binder);
+    Map<FileOverlay.DeleteFile, ReadFailure> failures =
+        deleteFileChecker.findFailures(rangesByFile, binder, context.reservation()::addFailure);
     for (IcebergFile file : failures.isEmpty() ? List.<IcebergFile>of() : candidates) {
       for (FileOverlay.DeleteFile delete : file.overlay().deletes()) {
-        if (failures.get(delete) instanceof QueryException failure) {
+        if (failures.get(delete) instanceof ReadFailure failure) {
           files.put(file, describeFailure(file, failure, previousFiles.get(file.object())));
         }
       }
@@ -214,7 +216,7 @@ final class IcebergTable {
       return applyOverlay(parsed, file);
     } catch (QueryException failure) {
       TableFile.rethrowRefusal(failure);
-      return describeFailure(file, failure, previous);
+      return describeFailure(file, TableFile.retainFailure(failure, context), previous);
     }
   }
 
@@ -229,7 +231,7 @@ final class IcebergTable {
   }
 
   private TableFile describeFailure(
-      IcebergFile file, QueryException failure, @Nullable TableFile previous) {
+      IcebergFile file, ReadFailure failure, @Nullable TableFile previous) {
     long failureNanos = TableFile.Unreadable.getFirstFailureNanos(previous, context.clock());
     return new TableFile.Unreadable(
         file.object(), failure, failureNanos, file.overlay(), file.ranges());
@@ -246,7 +248,7 @@ final class IcebergTable {
   /** A damaged file keeps its version if it is restored from a backup. */
   private static boolean needsReading(TableFile file) {
     return file instanceof TableFile.Unreadable unreadable
-        && (TableFile.isTransient(unreadable.failure())
-            || unreadable.failure().getSqlState() == SqlState.DATA_CORRUPTED);
+        && (TableFile.isTransient(unreadable.failure().sqlState())
+            || unreadable.failure().sqlState() == SqlState.DATA_CORRUPTED);
   }
 }

@@ -7,6 +7,7 @@ import io.sluice.storage.parquet.ParquetField;
 import io.sluice.storage.source.FileOverlay;
 import io.sluice.storage.source.FileSchema;
 import io.sluice.storage.source.NullColumnProbe;
+import io.sluice.storage.source.ReadFailure;
 import io.sluice.storage.store.CatalogReads;
 import io.sluice.storage.store.ObjectStore;
 import java.util.ArrayList;
@@ -214,7 +215,11 @@ final class NullColumnResolver {
         long failureNanos =
             TableFile.Unreadable.getFirstFailureNanos(deniedFiles.get(file), context.clock());
         return new TableFile.Unreadable(
-            file.object(), failure, failureNanos, FileOverlay.NONE, Map.of());
+            file.object(),
+            ReadFailure.summarizeException(failure),
+            failureNanos,
+            FileOverlay.NONE,
+            Map.of());
       } else if (TableFile.isTransient(failure)) {
         throw failure;
       }

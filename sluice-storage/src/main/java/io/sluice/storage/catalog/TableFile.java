@@ -8,6 +8,7 @@ import io.sluice.storage.source.FileDefect;
 import io.sluice.storage.source.FileOverlay;
 import io.sluice.storage.source.FileSchema;
 import io.sluice.storage.source.HivePartitions;
+import io.sluice.storage.source.ReadFailure;
 import io.sluice.storage.store.StoredObject;
 import io.sluice.storage.store.ThrottlingTimeout;
 import java.time.Duration;
@@ -46,6 +47,13 @@ sealed interface TableFile {
     return file;
   }
 
+  /** Returns what a file keeps of {@code failure}, and reserves its memory. */
+  static ReadFailure retainFailure(QueryException failure, TableContext context) {
+    ReadFailure summary = ReadFailure.summarizeException(failure);
+    context.reservation().addFailure(summary);
+    return summary;
+  }
+
   /** Throws {@code failure} if it is a lack of memory, which fails the refresh and not one file. */
   static void rethrowRefusal(QueryException failure) {
     if (failure.getSqlState() == SqlState.OUT_OF_MEMORY) {
@@ -55,9 +63,13 @@ sealed interface TableFile {
 
   /** Returns whether repeating the read that ended with {@code failure} may succeed. */
   static boolean isTransient(QueryException failure) {
-    return failure.getSqlState() == SqlState.IO_ERROR
-        || failure.getSqlState() == SqlState.UNDEFINED_FILE
-        || failure.getSqlState() == SqlState.SNAPSHOT_TOO_OLD;
+    return isTransient(failure.getSqlState());
+  }
+
+  static boolean isTransient(SqlState sqlState) {
+    return sqlState == SqlState.IO_ERROR
+        || sqlState == SqlState.UNDEFINED_FILE
+        || sqlState == SqlState.SNAPSHOT_TOO_OLD;
   }
 
   /** A file whose footer has been read. */
@@ -75,7 +87,7 @@ sealed interface TableFile {
    */
   record Unreadable(
       StoredObject object,
-      QueryException failure,
+      ReadFailure failure,
       long firstFailureNanos,
       FileOverlay overlay,
       Map<Integer, FileDefect.ValueRange> ranges)

@@ -104,7 +104,7 @@ final class TableStateBuilder {
     deniedFiles.clear();
     for (TableFile file : files) {
       if (file instanceof TableFile.Unreadable unreadable && columns.isEmpty()) {
-        throw unreadable.failure();
+        throw unreadable.failure().createException();
       }
       List<FileDefect> fileDefects =
           nextDefectsByFile.computeIfAbsent(file, _ -> findDefects(finder, file));
@@ -221,13 +221,13 @@ final class TableStateBuilder {
         .filter(TableFile.Unreadable.class::isInstance)
         .map(TableFile.Unreadable.class::cast)
         .filter(file ->
-            file.failure().getSqlState() == SqlState.IO_ERROR
-                || file.failure().getSqlState() == SqlState.UNDEFINED_FILE)
+            file.failure().sqlState() == SqlState.IO_ERROR
+                || file.failure().sqlState() == SqlState.UNDEFINED_FILE)
         .filter(file -> !knownScopes.contains(findDefects(finder, file).getFirst().getScope()))
         .max(Comparator.comparingLong(file -> nowNanos - file.firstFailureNanos()))
         .filter(
             file -> nowNanos - file.firstFailureNanos() < TableFile.READ_ERROR_TIMEOUT.toNanos())
-        .map(TableFile.Unreadable::failure)
+        .map(file -> file.failure().createException())
         .orElse(null);
   }
 

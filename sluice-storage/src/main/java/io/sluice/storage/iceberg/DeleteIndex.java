@@ -97,9 +97,10 @@ final class DeleteIndex {
       DeleteFile file,
       TableMetadata metadata,
       @Nullable String credentialScope,
-      IcebergSchema schema) {
+      IcebergSchema schema,
+      ManifestValues values) {
     StoredObject object = IcebergFile.describeObject(file, metadata, credentialScope, 0);
-    PartitionTuple partition = PartitionTuple.describeFile(file);
+    PartitionTuple partition = values.internPartition(PartitionTuple.describeFile(file));
     String unsupportedFeature = IcebergFile.findUnsupportedFeature(file);
     if (file.content() == FileContent.POSITION_DELETES) {
       return new Delete(
@@ -129,7 +130,7 @@ final class DeleteIndex {
         file.dataSequenceNumber() - 1,
         null,
         metadata.spec(file.specId()).isUnpartitioned() ? null : partition,
-        schema.getRanges(file, columns),
+        values.internRanges(schema.getRanges(file, columns)),
         false,
         unsupportedFeature);
   }

@@ -20,6 +20,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -70,8 +72,14 @@ public final class IcebergFileLister {
   private final StoreFileIo deleteManifestIo;
   private final TransientMemory readMemory;
   private final String tenantColumn;
-  private final Map<ManifestKey, List<DataEntry>> dataManifests = new HashMap<>();
-  private final Map<ManifestKey, List<DeleteIndex.Delete>> deleteManifests = new HashMap<>();
+  private final LongConsumer valueBytesListener;
+
+  /** The memory of the {@link ManifestValues} of the cached manifests and of those being read. */
+  private final AtomicLong valueBytes = new AtomicLong();
+
+  private final Map<ManifestKey, ParsedManifest<DataEntry>> dataManifests = new HashMap<>();
+  private final Map<ManifestKey, ParsedManifest<DeleteIndex.Delete>> deleteManifests =
+      new HashMap<>();
 
   /** The columns whose bounds the data entries hold. */
   private final Set<Integer> boundedColumns = new HashSet<>();
@@ -87,6 +95,8 @@ public final class IcebergFileLister {
   private long reservedFileCount;
 
   private record ManifestKey(@Nullable String tableUuid, String location) {}
+
+  private record ParsedManifest<E>(List<E> entries, long valueBytes) {}
 
   private static final class DataEntry {
     final IcebergFile stored;
@@ -105,11 +115,17 @@ public final class IcebergFileLister {
     }
   }
 
+  /**
+   * {@code valueBytesListener} receives the memory of all partition values and bounds as it
+   * changes, and may refuse it. It must be thread-safe.
+   */
   public IcebergFileLister(
       ObjectStore store,
       @Nullable String credentialScope,
       TransientMemory readMemory,
-      String tenantColumn) {
+      String tenantColumn,
+      LongConsumer valueBytesListener) {
+    this.valueBytesListener = valueBytesListener;
     this.readMemory = readMemory;
     this.credentialScope = credentialScope;
     this.io = new StoreFileIo(store, credentialScope, false);
@@ -153,14 +169,16 @@ public final class IcebergFileLister {
             manifests,
             ManifestContent.DELETES,
             deleteManifests,
-            manifest ->
+            (manifest, values) ->
                 readEntries(
                     ManifestFiles.readDeleteManifest(
                         manifest,
                         deleteManifestIo.withPartitionSpec(
                             metadata.spec(manifest.partitionSpecId())),
                         metadata.specsById()),
-                    file -> DeleteIndex.describeDelete(file, metadata, credentialScope, schema)));
+                    file ->
+                        DeleteIndex.describeDelete(
+                            file, metadata, credentialScope, schema, values)));
     updateDeleteIndex(deletes);
     int tenantIndex = TableLayout.findTenantColumn(schema.columns(), tenantColumn);
     if (tenantIndex >= 0) {
@@ -176,7 +194,7 @@ public final class IcebergFileLister {
             manifests,
             ManifestContent.DATA,
             dataManifests,
-            manifest -> readDataManifest(manifest, metadata, schema));
+            (manifest, values) -> readDataManifest(manifest, metadata, schema, values));
     if (snapshot != null) {
       // ClickHouse declares one file for a manifest of any size.
       checkFileCount(snapshot, manifests, Math.max(fileCount, entries.size() + deletes.size()));
@@ -353,23 +371,22 @@ public final class IcebergFileLister {
   }
 
   private List<DataEntry> readDataManifest(
-      ManifestFile manifest, TableMetadata metadata, IcebergSchema schema) {
-    Map<PartitionTuple, Map.Entry<PartitionTuple, FileOverlay>> partitions = new HashMap<>();
+      ManifestFile manifest, TableMetadata metadata, IcebergSchema schema, ManifestValues values) {
+    Map<PartitionTuple, FileOverlay> overlays = new HashMap<>();
     FileIO manifestIo = io.withPartitionSpec(metadata.spec(manifest.partitionSpecId()));
     List<Long> snapshotIds =
         manifest.minSequenceNumber() == 0 ? readSnapshotIds(manifest, manifestIo) : null;
     return readEntries(
         ManifestFiles.read(manifest, manifestIo, metadata.specsById()),
         file -> {
-          Map.Entry<PartitionTuple, FileOverlay> shared =
-              partitions.computeIfAbsent(
-                  PartitionTuple.describeFile(file),
-                  partition ->
-                      Map.entry(
-                          partition,
-                          new FileOverlay(
-                              schema.getPartitionValues(file, metadata.spec(file.specId())),
-                              List.of())));
+          PartitionTuple partition = values.internPartition(PartitionTuple.describeFile(file));
+          FileOverlay overlay =
+              overlays.computeIfAbsent(
+                  partition,
+                  _ ->
+                      values.createOverlay(
+                          schema.getPartitionValues(file, metadata.spec(file.specId()))));
+          values.addSerializedOverlay(overlay);
           IcebergFile stored =
               new IcebergFile(
                   IcebergFile.describeObject(
@@ -377,12 +394,12 @@ public final class IcebergFileLister {
                       metadata,
                       credentialScope,
                       snapshotIds == null ? 0 : snapshotIds.get(Math.toIntExact(file.pos()))),
-                  shared.getValue(),
-                  schema.getRanges(file, boundedColumns),
+                  overlay,
+                  values.internRanges(schema.getRanges(file, boundedColumns)),
                   IcebergFile.findUnsupportedFeature(file));
           return new DataEntry(
               stored,
-              shared.getKey(),
+              partition,
               Objects.requireNonNullElse(file.dataSequenceNumber(), 0L),
               file.recordCount());
         });
@@ -405,8 +422,8 @@ public final class IcebergFileLister {
       TableMetadata metadata,
       List<ManifestFile> manifests,
       ManifestContent content,
-      Map<ManifestKey, List<E>> cache,
-      Function<ManifestFile, List<E>> reader) {
+      Map<ManifestKey, ParsedManifest<E>> cache,
+      BiFunction<ManifestFile, ManifestValues, List<E>> reader) {
     Map<ManifestKey, ManifestFile> current = new LinkedHashMap<>();
     for (ManifestFile manifest : manifests) {
       if (manifest.content() == content
@@ -415,6 +432,7 @@ public final class IcebergFileLister {
       }
     }
     cache.keySet().retainAll(current.keySet());
+    recountValueBytes();
     current.entrySet().stream()
         .filter(entry -> !cache.containsKey(entry.getKey()))
         .gather(
@@ -422,17 +440,32 @@ public final class IcebergFileLister {
                 CONCURRENT_MANIFEST_READS,
                 entry -> Map.entry(entry.getKey(), readManifest(entry.getValue(), reader))))
         .forEach(result -> cache.put(result.getKey(), result.getValue()));
+    recountValueBytes();
     List<E> entries = new ArrayList<>();
-    current.keySet().forEach(key -> entries.addAll(requireNonNull(cache.get(key))));
+    current.keySet().forEach(key -> entries.addAll(requireNonNull(cache.get(key)).entries()));
     return entries;
   }
 
-  private <E> List<E> readManifest(ManifestFile manifest, Function<ManifestFile, List<E>> reader) {
+  /** Drops the values of removed manifests and of failed reads. No read may be running. */
+  private void recountValueBytes() {
+    valueBytes.set(
+        dataManifests.values().stream().mapToLong(ParsedManifest::valueBytes).sum()
+            + deleteManifests.values().stream().mapToLong(ParsedManifest::valueBytes).sum());
+    valueBytesListener.accept(valueBytes.get());
+  }
+
+  private <E> ParsedManifest<E> readManifest(
+      ManifestFile manifest, BiFunction<ManifestFile, ManifestValues, List<E>> reader) {
     return AvroBlockBudget.runStep(
         readMemory,
         MANIFEST_COPY_COUNT * manifest.length(),
         manifest.path(),
-        () -> io.readMetadata(manifest.path(), () -> reader.apply(manifest)));
+        () -> {
+          ManifestValues values =
+              new ManifestValues(bytes -> valueBytesListener.accept(valueBytes.addAndGet(bytes)));
+          List<E> entries = io.readMetadata(manifest.path(), () -> reader.apply(manifest, values));
+          return new ParsedManifest<>(entries, values.getByteCount());
+        });
   }
 
   private static <F, E> List<E> readEntries(

@@ -39,13 +39,17 @@ public record DefectFinder(FileBinder binder, Set<String> overriddenKeys) {
       if (!ObjectStore.isDenial(failure)) {
         throw failure;
       }
-      return List.of(describeUnreadableFile(object, overlay, Map.of(), failure));
+      return List.of(
+          describeUnreadableFile(
+              object, overlay, Map.of(), ReadFailure.summarizeException(failure)));
     }
     ColumnBinding[] bindings;
     try {
       bindings = binder.bindColumns(object, verifiedSchema, overlay);
     } catch (QueryException failure) {
-      return List.of(describeUnreadableFile(object, overlay, Map.of(), failure));
+      return List.of(
+          describeUnreadableFile(
+              object, overlay, Map.of(), ReadFailure.summarizeException(failure)));
     }
     List<FileDefect> defects = new ArrayList<>();
     List<ChunkStatistics> statistics = null;
@@ -88,7 +92,7 @@ public record DefectFinder(FileBinder binder, Set<String> overriddenKeys) {
       StoredObject object,
       FileOverlay overlay,
       Map<Integer, FileDefect.ValueRange> ranges,
-      QueryException failure) {
+      ReadFailure failure) {
     List<ChunkStatistics> statistics =
         new ArrayList<>(
             Collections.nCopies(binder.layout().columns().size(), ChunkStatistics.UNKNOWN));
@@ -100,10 +104,10 @@ public record DefectFinder(FileBinder binder, Set<String> overriddenKeys) {
     return new FileDefect(
         object.location(),
         null,
-        failure.getSqlState(),
-        failure.getMessage(),
+        failure.sqlState(),
+        failure.message(),
         statistics,
-        ObjectStore.isDenial(failure));
+        failure.isDenial());
   }
 
   /** Reads the columns in which, according to an untrusted writer, a leaf has only NULLs. */

@@ -18,6 +18,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /**
  * Finds the unreadable delete files of one table on its coordinator, and those with wrong bounds. A
@@ -39,7 +40,7 @@ public final class DeleteFileChecker {
       new HashMap<>();
 
   /** The files whose last finished check has found a damaged page. */
-  private final Map<FileOverlay.DeleteFile, QueryException> pageFailures = new HashMap<>();
+  private final Map<FileOverlay.DeleteFile, ReadFailure> pageFailures = new HashMap<>();
 
   /** Decoding never yields the carrier of a virtual thread, which other refreshes need. */
   private final ExecutorService pageCheckExecutor =
@@ -59,14 +60,16 @@ public final class DeleteFileChecker {
    * Returns the failures among all delete files of a snapshot. Blocks while it reads new ones.
    *
    * @param rangesByFile the files, with the ranges of {@link DeleteResolver#readFile}
+   * @param failureListener receives each new failure before it is held, and may refuse it
    */
-  public Map<FileOverlay.DeleteFile, QueryException> findFailures(
+  public Map<FileOverlay.DeleteFile, ReadFailure> findFailures(
       Map<FileOverlay.DeleteFile, Map<Integer, FileDefect.ValueRange>> rangesByFile,
-      FileBinder binder) {
+      FileBinder binder,
+      Consumer<ReadFailure> failureListener) {
     Set<FileOverlay.DeleteFile> files = rangesByFile.keySet();
     readableFiles.retainAll(files);
     collectPageChecks(rangesByFile, binder);
-    Map<FileOverlay.DeleteFile, QueryException> failures = new HashMap<>(pageFailures);
+    Map<FileOverlay.DeleteFile, ReadFailure> failures = new HashMap<>(pageFailures);
     files.stream()
         .filter(file -> !readableFiles.contains(file))
         .gather(
@@ -81,7 +84,9 @@ public final class DeleteFileChecker {
           QueryException failure = result.getValue().orElse(null);
           // A worker may have the memory that this node lacks.
           if (failure != null && failure.getSqlState() != SqlState.OUT_OF_MEMORY) {
-            failures.put(file, failure);
+            ReadFailure summary = ReadFailure.summarizeException(failure);
+            failureListener.accept(summary);
+            failures.put(file, summary);
           } else {
             readableFiles.add(file);
             if (isLarge(file) || (failure != null && !ranges.isEmpty())) {
@@ -127,7 +132,7 @@ public final class DeleteFileChecker {
             .ifPresent(failure -> {
               SqlState state = failure.getSqlState();
               if (state == SqlState.DATA_CORRUPTED) {
-                pageFailures.put(file, failure);
+                pageFailures.put(file, ReadFailure.summarizeException(failure));
                 readableFiles.remove(file);
               } else if (!ranges.isEmpty()
                   && (state.isRetryable()
