@@ -1,14 +1,14 @@
 # Four rare inputs differed from PostgreSQL
 
 - **Found by.** A model that tested SQL independently. The model that fixed them found the further forms by comparing with PostgreSQL 18.
-- **Cost.** Base64 without padding no longer decodes. If the table and the column of `has_column_privilege` are both computed, the plan holds the names of all visible columns.
+- **Cost.** Base64 without padding no longer decodes. `has_column_privilege` [does not look up](column-privilege-exhausts-planning-memory.md) a computed name in a computed table.
 - **Test.** `logic/invalid_input.test`, `logic/catalogs.test` and `logic/subqueries.test`. `regression/wrong_answers/rare_inputs_differ.py` is expected to fail for the long identifier alone.
 
 | Symptom | Cause | Fix |
 |---|---|---|
 | `decode('abc abc', 'hex')` and `'\xa bcd'::bytea` were accepted, as was a form feed | All white space was removed first | One parser skips PostgreSQL's four characters between bytes. The cast gives 22P02 where PostgreSQL gives 22023 |
 | Truncated Base64 and `'\+12'::bytea` were accepted, and `decode('\x41', 'escape')` was read as hexadecimal | Java's parsers accept more, and the escape format used the type's input | They are errors |
-| `has_column_privilege` was true for an unknown column | Only the table was looked up | `ColumnLookup` gives NULL for an unknown number, and 42703 for an unknown name. If the name or the table is computed, that is NULL, as for a computed name of no table |
+| `has_column_privilege` was true for an unknown column | Only the table was looked up | `ColumnLookup` gives NULL for an unknown number, and 42703 for an unknown name. If either the name or the table is computed, that is NULL, as for a computed name of no table |
 | `1 = ANY(ARRAY(SELECT ARRAY[1, 2]))` gave 42883, and `'{a}' = ANY(ARRAY(SELECT ARRAY['a']))` was true | It always became a join with the subquery's rows | If those are arrays and the operand is none, it is compared with the elements of the collected array |
 
 ## Long identifiers

@@ -29,7 +29,8 @@ final class ColumnLookup {
 
   /**
    * Tests whether the table {@code oid} has {@code column}, which is a name or an {@code attnum}. A
-   * constant name that a constant table lacks is error 42703.
+   * constant name that a constant table lacks is error 42703. If both are computed, any name counts
+   * as existing, since the plan would have to hold the names of all columns of all tables.
    */
   Expression testColumnExists(Expression oid, Expression column) {
     return column.type().isInteger()
@@ -54,6 +55,9 @@ final class ColumnLookup {
   private Expression testNameExists(Expression oid, Expression name) {
     Value constantOid = context.getParameters().readConstant(oid);
     Value constantName = context.getParameters().readConstant(name);
+    if (constantOid == null && (constantName == null || constantName.isNull())) {
+      return testNumberExists(oid, TypeResolver.createInteger(1));
+    }
     List<String> entries = new ArrayList<>();
     columnsByOid.forEach((tableOid, columns) -> {
       if (constantOid != null && !constantOid.equals(Value.fromLong(tableOid))) {

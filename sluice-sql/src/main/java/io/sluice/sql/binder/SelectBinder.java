@@ -253,10 +253,17 @@ final class SelectBinder {
       boolean isWrittenItem =
           !(node instanceof ExpressionNode.Literal || node instanceof ExpressionNode.ColumnName)
               && selectList.findKeyItem(node, key) >= 0;
-      keys.put(
-          node,
+      Expression separated =
           selectList.separateKey(
-              isWrittenItem ? firstExpressions.computeIfAbsent(key, _ -> node) : node, key));
+              isWrittenItem ? firstExpressions.computeIfAbsent(key, _ -> node) : node, key);
+      // In PostgreSQL, only an alias or ordinal can denote a later one of several equal items.
+      // The bindings do not show whether it finds these items equal.
+      if (selectList.isRepeatedKey(separated) && selectList.resolveItem(node).equals(node)) {
+        throw createUnsupported(
+            "a key of grouping sets that equals another with different casts or qualifiers",
+            node.position());
+      }
+      keys.put(node, separated);
     }
     firstNodes.forEach(
         (key, node) -> block.grouping().defineMaskKey(key, Objects.requireNonNull(keys.get(node))));

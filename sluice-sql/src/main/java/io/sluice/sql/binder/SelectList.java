@@ -192,6 +192,11 @@ final class SelectList {
     return column;
   }
 
+  /** Returns whether {@link #separateKey} created {@code key} for a repetition of another key. */
+  boolean isRepeatedKey(Expression key) {
+    return key instanceof ColumnReference column && repeatedKeys.containsKey(column);
+  }
+
   /**
    * Refuses to sort or deduplicate by a repeated key of grouping sets. PostgreSQL reads the first
    * of the equal keys instead, so its result is not in the requested order. After that first key in
