@@ -3,6 +3,6 @@
 - **Found by.** A model that tested the operator's tools independently.
 - **Symptom.** With `--java-options=@jvm.args`, `cluster restart` refused a healthy coordinator of an S3 endpoint with a private certificate.
 - **Cause.** The [earlier fix](restart-check-ignores-java-options.md) passed only the system properties of the command line to the check.
-- **Fix.** The command also reads those in argument files, with picocli's parser.
-- **Cost.** One read of each file. Unlike the JVM, that parser ends an argument at a quote, so a property with a space must be quoted as a whole.
-- **Test.** The second case of `regression/operation/restart_check_ignores_java_options.py`, which fails without the fix.
+- **Fix.** The command also reads those in argument files. A first version used picocli's parser, which ends an argument at a quote. A model that tested it showed that `-Dhttp.nonProxyHosts="..."` became empty, and that a healthy node was refused. `ArgumentFile` follows the launcher's syntax instead.
+- **Cost.** One read of each file.
+- **Test.** The second case of `regression/operation/restart_check_ignores_java_options.py`, which fails without the fix. `ArgumentFileTest` compares the parser with the launcher.

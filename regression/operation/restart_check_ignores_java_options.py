@@ -42,7 +42,7 @@ def find_violations() -> list[str]:
             server.context.load_cert_chain(root / "s3.crt", root / "s3.key")
         server.put_file("a.parquet", {"tenant_id": [1, 2], "value": [10, 20]})
         option = f"-Djavax.net.ssl.trustStore={root}/trust.jks"
-        (root / "jvm.args").write_text(f"# The store of the S3 endpoint\n-XX:TieredStopAtLevel=1 {option}\n")
+        (root / "jvm.args").write_text(f"# The store of the S3 endpoint\n-XX:TieredStopAtLevel=1 -Djavax.net.ssl.trustStore='{root}/trust.jks'\n")
         return check_restart(option) + check_restart(f"@{root}/jvm.args")
 
 

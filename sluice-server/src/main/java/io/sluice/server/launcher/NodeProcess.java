@@ -24,7 +24,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import picocli.CommandLine;
 
 /** The process of one node of a local cluster, tracked through a pid file. */
 public final class NodeProcess {
@@ -194,19 +193,16 @@ public final class NodeProcess {
   }
 
   /** Returns the node's {@code -D} options, also those in argument files. */
-  private List<String> listSystemProperties() {
-    Path workingDirectory = Path.of(definition.workingDirectory());
-    String[] options =
-        definition.jvmOptions().stream()
-            .map(option ->
-                option.startsWith("@")
-                    ? "@" + workingDirectory.resolve(option.substring(1))
-                    : option)
-            .toArray(String[]::new);
-    return new CommandLine(CommandLine.Model.CommandSpec.create())
-        .setUnmatchedArgumentsAllowed(true).parseArgs(options).expandedArgs().stream()
-            .filter(option -> option.startsWith("-D"))
-            .toList();
+  private List<String> listSystemProperties() throws IOException {
+    List<String> options = new ArrayList<>();
+    for (String option : definition.jvmOptions()) {
+      options.addAll(
+          option.startsWith("@")
+              ? ArgumentFile.readArguments(
+                  Path.of(definition.workingDirectory()).resolve(option.substring(1)))
+              : List.of(option));
+    }
+    return options.stream().filter(option -> option.startsWith("-D")).toList();
   }
 
   /**
