@@ -3,6 +3,6 @@
 - **Found by.** A model that tested the operator's tools independently.
 - **Symptom.** With `--java-options=@jvm.args`, `cluster restart` refused a healthy coordinator of an S3 endpoint with a private certificate.
 - **Cause.** The [earlier fix](restart-check-ignores-java-options.md) passed only the system properties of the command line to the check.
-- **Fix.** The command also reads those in argument files. A first version used picocli's parser, which ends an argument at a quote. A model that tested it showed that `-Dhttp.nonProxyHosts="..."` became empty, and that a healthy node was refused. `ArgumentFile` follows the launcher's syntax instead.
+- **Fix.** The command also reads those in argument files. A first version used picocli's parser, which ends an argument at a quote. A model that tested it showed that `-Dhttp.nonProxyHosts="..."` became empty, and that a healthy node was refused. `ArgumentFile` follows the launcher's syntax instead. It also reads a `-XX:VMOptionsFile`, which that model found to be ignored.
 - **Cost.** One read of each file.
-- **Test.** The second case of `regression/operation/restart_check_ignores_java_options.py`, which fails without the fix. `ArgumentFileTest` compares the parser with the launcher.
+- **Test.** The later cases of `regression/operation/restart_check_ignores_java_options.py`, which fail without the fix. `ArgumentFileTest` compares the parser with the launcher.

@@ -43,7 +43,8 @@ def find_violations() -> list[str]:
         server.put_file("a.parquet", {"tenant_id": [1, 2], "value": [10, 20]})
         option = f"-Djavax.net.ssl.trustStore={root}/trust.jks"
         (root / "jvm.args").write_text(f"# The store of the S3 endpoint\n-XX:TieredStopAtLevel=1 -Djavax.net.ssl.trustStore='{root}/trust.jks'\n")
-        return check_restart(option) + check_restart(f"@{root}/jvm.args")
+        (root / "jvm.options").write_text(option)
+        return check_restart(option) + check_restart(f"@{root}/jvm.args") + check_restart(f"-XX:VMOptionsFile={root}/jvm.options")
 
 
 run_check(find_violations)

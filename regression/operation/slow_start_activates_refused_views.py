@@ -1,6 +1,6 @@
 """A refused change of views stays refused after a crash, also if the first listing of their table is slow.
 
-The change deletes a view that another reads. CONTROL=1 does not delay the listing.
+The change deletes a view that another reads after the slow table. CONTROL=1 does not delay the listing.
 """
 
 import os
@@ -26,8 +26,8 @@ def find_violations() -> list[str]:
     with create_temp_directory() as root, S3Server() as server:
         server.put_file("a.parquet", {"tenant_id": [1, 2], "amount": [10, 20]})
         (views := root / "views").mkdir()
-        (views / "base.sql").write_text("SELECT amount FROM events")
-        (views / "total.sql").write_text("SELECT sum(amount) FROM base")
+        (views / "base.sql").write_text("SELECT DISTINCT tenant_id FROM events")
+        (views / "total.sql").write_text("SELECT sum(amount) FROM events JOIN base USING (tenant_id)")
         with server.create_cluster("--shared-config", str(root), "--s3-region", "us-east-1") as cluster:
             (views / "base.sql").unlink()
             assert wait_until(lambda: cluster.run_query(STATUS_QUERY)[0][1], 30), "the change was not refused"

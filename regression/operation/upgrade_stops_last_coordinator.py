@@ -1,6 +1,6 @@
-"""`cluster upgrade` does not stop the only running coordinator, neither after the other has crashed nor when it is repeated.
+"""`cluster upgrade` does not stop the only running coordinator after the other has crashed, and completes.
 
-Once that node has been restarted, the upgrade completes. CONTROL=1 kills no coordinator.
+CONTROL=1 kills no coordinator.
 """
 
 import os
@@ -46,13 +46,7 @@ def find_violations() -> list[str]:
                 assert wait_until((cluster.state_directory / "worker-1/rolling").exists, 300), "the drain has not begun"
                 if not IS_CONTROL:
                     os.kill(pid, signal.SIGKILL)
-                violations = list_outages(cluster, process)
-            if process.returncode != 0:
-                with start_upgrade(cluster, NEXT_VERSION_ENV) as process:
-                    violations += list_outages(cluster, process)
-                cluster.run_command("restart", "--node", "coordinator-2")
-                violations += check_exit_status(start_upgrade(cluster, NEXT_VERSION_ENV))
-            return violations
+                return list_outages(cluster, process) + check_exit_status(process)
 
 
 run_check(find_violations)

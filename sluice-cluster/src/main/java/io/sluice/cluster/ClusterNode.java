@@ -173,8 +173,8 @@ public final class ClusterNode implements AutoCloseable {
   }
 
   /** See {@link Node#replaceViews}. */
-  public void replaceViews(Map<String, View> views) {
-    node.replaceViews(views);
+  public void replaceViews(Map<String, View> views, boolean wasRefused) {
+    node.replaceViews(views, wasRefused);
   }
 
   /** See {@link Node#reportConfigStatuses}. */

@@ -139,8 +139,8 @@ public final class Node implements NodeMonitor {
   }
 
   /** See {@link Coordinator#replaceViews}. */
-  public void replaceViews(Map<String, View> views) {
-    requireNonNull(coordinator, "the node is not a coordinator").replaceViews(views);
+  public void replaceViews(Map<String, View> views, boolean wasRefused) {
+    requireNonNull(coordinator, "the node is not a coordinator").replaceViews(views, wasRefused);
   }
 
   /** Sets the source of this node's rows of {@code system.configuration}. It must not block. */

@@ -161,8 +161,10 @@ public final class Coordinator implements QueryService {
   /**
    * Gives {@code views} to the statements that are planned from now on, or throws and changes
    * nothing if they are invalid for the current tables. Blocks; one thread at a time may call this.
+   *
+   * @param wasRefused see {@link ViewChange#findNewError}
    */
-  public void replaceViews(Map<String, View> views) {
+  public void replaceViews(Map<String, View> views, boolean wasRefused) {
     ViewChange change = context.planner().describeChange(views);
     CatalogSnapshot snapshot = context.catalog().peekSnapshot();
     for (View view : change.listAffectedViews()) {
@@ -170,7 +172,8 @@ public final class Coordinator implements QueryService {
       QueryException error =
           context
               .planningScheduler()
-              .submitTask("", () -> Optional.ofNullable(change.findNewError(view, snapshot)))
+              .submitTask(
+                  "", () -> Optional.ofNullable(change.findNewError(view, snapshot, wasRefused)))
               .exceptionally(failure -> Optional.of(QueryException.wrapFailure(failure)))
               .join()
               .orElse(null);

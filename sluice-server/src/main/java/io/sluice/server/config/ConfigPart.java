@@ -8,6 +8,7 @@ import java.time.Instant;
 import java.util.HexFormat;
 import java.util.SortedMap;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
@@ -56,12 +57,13 @@ public final class ConfigPart {
 
   /**
    * The same, for an action that validates a change against the files in force. A change that it
-   * has refused stays refused after a restart, through a record in {@code refusalPath}.
+   * has refused stays refused after a restart, through a record in {@code refusalPath}. The action
+   * is also told whether it has refused the same files before.
    */
   public void loadAndWatch(
       ScheduledExecutorService executor,
       Path refusalPath,
-      Consumer<SortedMap<String, String>> applyAction) {
+      BiConsumer<SortedMap<String, String>, Boolean> applyAction) {
     RefusalTracker tracker = new RefusalTracker(refusalPath, applyAction);
     if (tracker.restoreFiles(readFiles()) instanceof SortedMap<String, String> files) {
       status = new ConfigStatus(name, getLocation(), computeVersion(files), Instant.now(), null);

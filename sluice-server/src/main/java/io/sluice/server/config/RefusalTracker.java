@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.SortedMap;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,11 +22,11 @@ final class RefusalTracker {
   record Refusal(SortedMap<String, String> refusedFiles, SortedMap<String, String> acceptedFiles) {}
 
   private final Path path;
-  private final Consumer<SortedMap<String, String>> applyAction;
+  private final BiConsumer<SortedMap<String, String>, Boolean> applyAction;
   private @Nullable SortedMap<String, String> acceptedFiles;
   private @Nullable Refusal storedRefusal;
 
-  RefusalTracker(Path path, Consumer<SortedMap<String, String>> applyAction) {
+  RefusalTracker(Path path, BiConsumer<SortedMap<String, String>, Boolean> applyAction) {
     this.path = path;
     this.applyAction = applyAction;
   }
@@ -54,7 +54,7 @@ final class RefusalTracker {
   @Nullable SortedMap<String, String> restoreFiles(SortedMap<String, String> currentFiles) {
     if (findRefusal(path, currentFiles) instanceof Refusal refusal) {
       try {
-        applyAction.accept(refusal.acceptedFiles());
+        applyAction.accept(refusal.acceptedFiles(), false);
         acceptedFiles = refusal.acceptedFiles();
         storedRefusal = refusal;
       } catch (RuntimeException failure) {
@@ -67,7 +67,8 @@ final class RefusalTracker {
   /** Applies {@code files}, or records their refusal and throws its reason. */
   void applyFiles(SortedMap<String, String> files) {
     try {
-      applyAction.accept(files);
+      applyAction.accept(
+          files, storedRefusal != null && storedRefusal.refusedFiles().equals(files));
     } catch (RuntimeException failure) {
       if (acceptedFiles != null) {
         storeRefusal(new Refusal(files, acceptedFiles));

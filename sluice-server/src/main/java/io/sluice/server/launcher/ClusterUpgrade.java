@@ -74,8 +74,9 @@ public record ClusterUpgrade(
       // The other half may have another version, and then no workers for these coordinators.
       cluster.checkRolesStartable(earlier.listNodes());
       Half later = isSwapped ? first : second;
-      checkCoordinatorRemains(earlier, later);
-      cluster.stopForReplacement(earlier.coordinators);
+      if (!hasLastCoordinator(earlier, later)) {
+        cluster.stopForReplacement(earlier.coordinators);
+      }
       restartHalves(earlier, later);
     } else {
       if (workers.size() < 2 || coordinators.size() < 2) {
@@ -121,7 +122,11 @@ public record ClusterUpgrade(
 
   private void restartHalves(Half first, Half second) throws IOException, InterruptedException {
     restart.restartGroup("first half", first.workers);
-    checkCoordinatorRemains(first, second);
+    if (hasLastCoordinator(first, second)) {
+      // These serve nobody. Upgraded, they serve on the first half's workers during the next step.
+      restart.restartGroup("second half", second.coordinators);
+      restart.waitUntilReady(new Half(first.workers, second.coordinators).listNodes());
+    }
     restart.restartGroup("first half", first.coordinators);
     restart.waitUntilReady(first.listNodes());
     // The queries of draining coordinators still need workers of their own version.
@@ -129,13 +134,11 @@ public record ClusterUpgrade(
     restart.restartGroup("second half", second.workers);
   }
 
-  /** Throws if a coordinator of {@code stopping} is ready, and none of {@code remaining} runs. */
-  private void checkCoordinatorRemains(Half stopping, Half remaining) {
-    if (stopping.coordinators.stream().anyMatch(ClusterUpgrade::isReady)
-        && remaining.coordinators.stream()
-            .allMatch(node -> cluster.getProcess(node).findProcess().isEmpty())) {
-      remaining.coordinators.forEach(restart::checkRunning);
-    }
+  /** Returns whether a coordinator of {@code half} is ready, and those of {@code other} are not. */
+  private static boolean hasLastCoordinator(Half half, Half other) {
+    return !other.coordinators.isEmpty()
+        && other.coordinators.stream().noneMatch(ClusterUpgrade::isReady)
+        && half.coordinators.stream().anyMatch(ClusterUpgrade::isReady);
   }
 
   private static boolean isReady(NodeDefinition node) {

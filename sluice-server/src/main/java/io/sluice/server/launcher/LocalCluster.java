@@ -278,7 +278,7 @@ public final class LocalCluster {
 
   /**
    * Returns whether the catalog is loaded and every responsive local worker has joined. During an
-   * upgrade one suffices, because those of the other protocol version cannot join.
+   * upgrade none is required, because those of the other protocol version cannot join.
    */
   private boolean isCoordinatorReady(NodeHealth health) {
     long workerCount =
@@ -286,8 +286,7 @@ public final class LocalCluster {
             .filter(node -> node.getDefinition().role().isWorker())
             .filter(node -> node.findProcess().isPresent() && !node.isPaused())
             .count();
-    return health.hasWorkers(
-        Files.exists(getUpgradeMarker()) ? Math.min(1, workerCount) : workerCount);
+    return health.hasWorkers(Files.exists(getUpgradeMarker()) ? 0 : workerCount);
   }
 
   private static void waitUntilHealthy(StartingNode starting, Predicate<NodeHealth> condition)

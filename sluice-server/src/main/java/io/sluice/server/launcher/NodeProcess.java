@@ -196,11 +196,12 @@ public final class NodeProcess {
   private List<String> listSystemProperties() throws IOException {
     List<String> options = new ArrayList<>();
     for (String option : definition.jvmOptions()) {
+      String fileName = option.replaceFirst("^(@|-XX:VMOptionsFile=)", "");
       options.addAll(
-          option.startsWith("@")
-              ? ArgumentFile.readArguments(
-                  Path.of(definition.workingDirectory()).resolve(option.substring(1)))
-              : List.of(option));
+          fileName.equals(option)
+              ? List.of(option)
+              : ArgumentFile.readArguments(
+                  Path.of(definition.workingDirectory()).resolve(fileName)));
     }
     return options.stream().filter(option -> option.startsWith("-D")).toList();
   }

@@ -155,7 +155,7 @@ public final class RollingRestart {
         "%4d s  %s".formatted(Duration.ofNanos(System.nanoTime() - startNanos).toSeconds(), text));
   }
 
-  void checkRunning(NodeDefinition node) {
+  private void checkRunning(NodeDefinition node) {
     NodeProcess process = cluster.getProcess(node);
     if (process.findProcess().isEmpty()) {
       throw new ConfigurationException(

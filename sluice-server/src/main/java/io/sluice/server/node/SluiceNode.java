@@ -307,7 +307,7 @@ public final class SluiceNode implements AutoCloseable {
       config.views.loadAndWatch(
           startScheduler("sluice-views"),
           options.stateDirectory.resolve(REFUSED_VIEWS_FILE_NAME),
-          files -> cluster.replaceViews(ViewFiles.parseViews(files)));
+          (files, wasRefused) -> cluster.replaceViews(ViewFiles.parseViews(files), wasRefused));
     }
   }
 

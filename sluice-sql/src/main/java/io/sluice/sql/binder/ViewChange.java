@@ -27,16 +27,19 @@ public record ViewChange(CatalogSettings previous, CatalogSettings next) {
 
   /**
    * Returns why no session could read {@code view}, or null. A view that is unchanged and was
-   * unreadable before has no error: a dropped table must not block other changes. A table that is
-   * only unavailable excuses no other kind of error, which would remain after its return.
+   * unreadable before has no error: a dropped table must not block other changes.
+   *
+   * @param wasRefused whether this change has been refused before. An unavailable table then
+   *     excuses no view, since its error may hide the reason.
    */
-  public @Nullable QueryException findNewError(View view, CatalogMetadata snapshot) {
+  public @Nullable QueryException findNewError(
+      View view, CatalogMetadata snapshot, boolean wasRefused) {
     QueryException error = findError(createCatalog(next, snapshot), view);
     return error != null
             && isUnchanged(view)
             && findError(createCatalog(previous, snapshot), view)
                 instanceof QueryException previousError
-            && (!isUnavailability(previousError) || isUnavailability(error))
+            && !(wasRefused && isUnavailability(previousError))
         ? null
         : error;
   }
