@@ -82,8 +82,9 @@ final class CatalogFunctions {
       }
       case "to_regclass", "to_regtype", "to_regnamespace" -> {
         String typeName = name.substring("to_".length());
-        yield displayAsName(
-            findOid(types.requireType(first, DataType.TEXT, name), typeName), typeName);
+        Expression objectName = types.requireType(first, DataType.TEXT, name);
+        checkNameResolvable(objectName, typeName, true);
+        yield displayAsName(findOid(objectName, typeName), typeName);
       }
       case "pg_get_viewdef" -> findViewDefinition(first);
       case "pg_get_userbyid" ->
@@ -93,6 +94,7 @@ final class CatalogFunctions {
       case "pg_encoding_to_char" -> propagateNull(arguments, TypeResolver.createText("UTF8"));
       case "pg_table_is_visible" -> {
         Expression oid = types.requireType(first, DataType.BIGINT, name);
+        catalog.checkVisibilityKnown();
         yield returnNullUnless(
             testTableExists(oid),
             types.resolveCall(
@@ -282,19 +284,17 @@ final class CatalogFunctions {
 
   /** Returns the OID of {@code name}, which must exist if it is a constant. */
   private Expression requireOid(Expression name, String typeName, boolean acceptsOid) {
+    checkNameResolvable(name, typeName, acceptsOid);
     Expression oid = acceptsOid ? findOid(name, typeName) : findOidByName(name, typeName);
     Value constantName = context.getParameters().readConstant(name);
     if (constantName == null || constantName.isNull()) {
       return oid;
     }
-    if (acceptsOid && constantName.toText().matches("\\d{1,10}")) {
+    if (acceptsOid && isOidText(constantName.toText())) {
       return Expressions.createBigint(Long.parseLong(constantName.toText()));
     }
     Long constantOid = findConstantOid(constantName.toText(), typeName);
     if (constantOid == null) {
-      if (typeName.equals("regclass")) {
-        catalog.checkSchemasListed(ObjectNames.splitName(constantName.toText()));
-      }
       throw new QueryException(
           typeName.equals("regclass") ? SqlState.UNDEFINED_TABLE : SqlState.UNDEFINED_OBJECT,
           "%s \"%s\" does not exist"
@@ -303,6 +303,28 @@ final class CatalogFunctions {
                   constantName.toText()));
     }
     return Expressions.createBigint(constantOid);
+  }
+
+  /**
+   * Throws if {@code name} may denote a table that is missing from its schema's list. A name that
+   * is not constant may have any schema.
+   */
+  private void checkNameResolvable(Expression name, String typeName, boolean acceptsOid) {
+    if (!typeName.equals("regclass") || catalog.areAllSchemasListed()) {
+      return;
+    }
+    Value constantName = context.getParameters().readConstant(name);
+    if (constantName == null) {
+      catalog.checkAllSchemasListed();
+    } else if (!constantName.isNull()
+        && !(acceptsOid && isOidText(constantName.toText()))
+        && findConstantOid(constantName.toText(), typeName) == null) {
+      catalog.checkSchemasListed(ObjectNames.splitName(constantName.toText()));
+    }
+  }
+
+  private static boolean isOidText(String text) {
+    return text.matches("\\d{1,10}");
   }
 
   private Expression findViewDefinition(Expression view) {

@@ -55,6 +55,9 @@ public final class VisibleCatalog {
   private @Nullable List<CatalogTable> readableViews;
   private final List<String> sessionSearchPath;
 
+  /** Whether views are being bound only for their columns in the catalogs. */
+  private boolean isListingViews;
+
   /** The view being bound, or null outside views. */
   private @Nullable View currentView;
 
@@ -162,10 +165,40 @@ public final class VisibleCatalog {
 
   /** Throws if a schema whose tables are unknown may have {@code [[database.]schema.]table}. */
   public void checkSchemasListed(List<String> parts) {
-    for (String schema : listSchemas(parts)) {
-      checkSchemaListed(schema);
-      checkListingRecent(schema);
-    }
+    listSchemas(parts).forEach(this::checkTablesKnown);
+  }
+
+  /** Throws if the tables of any schema are unknown. */
+  public void checkAllSchemasListed() {
+    listDataSchemas().forEach(this::checkTablesKnown);
+  }
+
+  public boolean areAllSchemasListed() {
+    return listDataSchemas().stream()
+        .allMatch(
+            schema -> snapshot.findListingError(schema) == null && findExpiryError(schema) == null);
+  }
+
+  /** Throws if unknown tables may hide those of a later schema of the search path. */
+  public void checkVisibilityKnown() {
+    List<String> schemas = addSystemSchema(sessionSearchPath);
+    schemas.subList(0, schemas.size() - 1).forEach(this::checkTablesKnown);
+  }
+
+  private List<String> listDataSchemas() {
+    return Stream.concat(Stream.of(DATA_SCHEMA), settings.schemas().stream().sorted()).toList();
+  }
+
+  private void checkTablesKnown(String schema) {
+    checkSchemaListed(schema);
+    checkListingRecent(schema);
+  }
+
+  /**
+   * The catalogs describe views, like tables, by the last list of tables, even if it has expired.
+   */
+  private @Nullable String findExpiryError(String schema) {
+    return isListingViews ? null : snapshot.findExpiryError(getSnapshotSchema(schema));
   }
 
   private void checkSchemaListed(String schema) {
@@ -175,7 +208,7 @@ public final class VisibleCatalog {
   }
 
   private void checkListingRecent(String schema) {
-    if (snapshot.findExpiryError(getSnapshotSchema(schema)) instanceof String error) {
+    if (findExpiryError(schema) instanceof String error) {
       throw createListingError(schema, "within --max-staleness", error);
     }
   }
@@ -279,7 +312,7 @@ public final class VisibleCatalog {
       }
       Identifiers.addFoldedNames(oidsBySchema.getOrDefault(schema, Map.of()))
           .forEach((name, oid) -> oids.putIfAbsent(ObjectNames.joinName(List.of(name)), oid));
-      if (snapshot.findExpiryError(getSnapshotSchema(schema)) != null) {
+      if (findExpiryError(schema) != null) {
         break;
       }
     }
@@ -363,11 +396,16 @@ public final class VisibleCatalog {
     if (readableViews == null) {
       // A view may use the catalog functions, which call this method again.
       readableViews = new ArrayList<>();
-      for (View view : new TreeMap<>(views).values()) {
-        List<Column> columns = viewDescriber.describeView(this, view);
-        if (columns != null && !dataTables.containsKey(view.name())) {
-          readableViews.add(settings.createTable(view.name(), columns, -1));
+      isListingViews = true;
+      try {
+        for (View view : new TreeMap<>(views).values()) {
+          List<Column> columns = viewDescriber.describeView(this, view);
+          if (columns != null && !dataTables.containsKey(view.name())) {
+            readableViews.add(settings.createTable(view.name(), columns, -1));
+          }
         }
+      } finally {
+        isListingViews = false;
       }
     }
     return readableViews;
