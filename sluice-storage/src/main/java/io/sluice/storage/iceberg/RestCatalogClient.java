@@ -1,5 +1,6 @@
 package io.sluice.storage.iceberg;
 
+import com.fasterxml.jackson.core.JsonParser;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
@@ -35,9 +36,11 @@ import org.apache.iceberg.exceptions.NoSuchNamespaceException;
 import org.apache.iceberg.exceptions.NoSuchTableException;
 import org.apache.iceberg.exceptions.NoSuchWarehouseException;
 import org.apache.iceberg.exceptions.NotAuthorizedException;
+import org.apache.iceberg.exceptions.NotFoundException;
 import org.apache.iceberg.exceptions.RESTException;
 import org.apache.iceberg.exceptions.ServiceFailureException;
 import org.apache.iceberg.exceptions.ServiceUnavailableException;
+import org.apache.iceberg.exceptions.ValidationException;
 import org.apache.iceberg.rest.HTTPClient;
 import org.apache.iceberg.rest.RESTSessionCatalog;
 import org.apache.iceberg.rest.RESTUtil;
@@ -130,10 +133,15 @@ public final class RestCatalogClient implements AutoCloseable {
 
   /** Returns whether a catalog has rejected the credentials or the namespace. */
   public static boolean isRejection(QueryException failure) {
-    return failure.getCause() instanceof NotAuthorizedException
+    return (failure.getCause() instanceof RESTException reply && isTokenRejected(reply))
         || failure.getCause() instanceof ForbiddenException
         || failure.getCause() instanceof BadRequestException
         || isMissingNamespace(failure);
+  }
+
+  private static boolean isTokenRejected(RESTException failure) {
+    return failure instanceof NotAuthorizedException
+        || String.valueOf(failure.getMessage()).startsWith(EXPIRED_TOKEN_MESSAGE);
   }
 
   /** Returns whether a catalog has answered that the namespace or its warehouse does not exist. */
@@ -187,9 +195,25 @@ public final class RestCatalogClient implements AutoCloseable {
               : SqlState.INSUFFICIENT_PRIVILEGE,
           "the Iceberg catalog refuses table \"%s\": %s".formatted(tableName, failure.getMessage()),
           failure);
+    } catch (NotFoundException failure) {
+      throw describeUnreadableCommit(failure);
     } catch (RuntimeException failure) {
       throw StoreFileIo.describeFailure(uri, failure);
     }
+  }
+
+  /** A reply that is cut off or is no JSON fails with an I/O error, and counts as an outage. */
+  private MetadataReader.ParsedMetadata parseReply(
+      MetadataReader.Attempt attempt, JsonParser parser) {
+    try {
+      return attempt.parseMetadata(parser);
+    } catch (IllegalArgumentException | ValidationException failure) {
+      throw describeUnreadableCommit(failure);
+    }
+  }
+
+  private QueryException describeUnreadableCommit(RuntimeException failure) {
+    return UnreadableCommitException.markFailure(StoreFileIo.describeFailure(uri, failure), false);
   }
 
   @Override
@@ -208,7 +232,7 @@ public final class RestCatalogClient implements AutoCloseable {
         TableReplyDeserializer.runRequest(
             parser ->
                 attempt.runRemoteStep(() -> {
-                  MetadataReader.ParsedMetadata parsed = attempt.parseMetadata(parser);
+                  MetadataReader.ParsedMetadata parsed = parseReply(attempt, parser);
                   retainedBytesListener.accept(parsed.retainedBytes());
                   return parsed.metadata();
                 }),
@@ -294,8 +318,7 @@ public final class RestCatalogClient implements AutoCloseable {
     try {
       return call.apply(current);
     } catch (RESTException failure) {
-      if (!(failure instanceof NotAuthorizedException
-          || String.valueOf(failure.getMessage()).startsWith(EXPIRED_TOKEN_MESSAGE))) {
+      if (!isTokenRejected(failure)) {
         throw failure;
       }
       return call.apply(replaceCatalog(current));
