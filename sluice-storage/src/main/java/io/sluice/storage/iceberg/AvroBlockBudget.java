@@ -1,6 +1,7 @@
 package io.sluice.storage.iceberg;
 
 import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
 import io.sluice.storage.store.TransientMemory;
 import java.io.IOException;
 import java.util.function.Supplier;
@@ -34,6 +35,7 @@ final class AvroBlockBudget {
   static <T> T runStep(
       TransientMemory memory, long byteCount, String location, Supplier<T> reader) {
     long blockBytes = 0;
+    long requiredBlockBytes = 0;
     while (true) {
       AvroBlockBudget budget = new AvroBlockBudget(Math.max(blockBytes, INITIAL_BLOCK_BYTES));
       try {
@@ -42,10 +44,16 @@ final class AvroBlockBudget {
             location,
             () -> ScopedValue.where(CURRENT, budget).call(reader::get));
       } catch (QueryException failure) {
-        if (budget.refusedBlockBytes == 0) {
+        if (budget.refusedBlockBytes > 0) {
+          requiredBlockBytes = budget.refusedBlockBytes;
+          blockBytes = Math.max(requiredBlockBytes, 2 * blockBytes);
+        } else if (failure.getSqlState() == SqlState.OUT_OF_MEMORY
+            && blockBytes > requiredBlockBytes) {
+          // The doubling only saves repetitions.
+          blockBytes = requiredBlockBytes;
+        } else {
           throw failure;
         }
-        blockBytes = Math.max(budget.refusedBlockBytes, 2 * blockBytes);
       }
     }
   }
