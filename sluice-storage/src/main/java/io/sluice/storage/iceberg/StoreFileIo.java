@@ -144,15 +144,15 @@ final class StoreFileIo implements FileIO {
       throw createDamageError(
           object.location(),
           new IOException(
-              "a block of the Avro file of size=%d does not end with its sync marker"
+              "a block of the Avro file of size=%d does not end with its sync marker, or has entries and follows an empty block"
                   .formatted(content.length)));
     }
     return readsDeleteManifests ? narrowEqualityIds(content) : content;
   }
 
   /**
-   * Avro's reader takes an incomplete block for the end of the file, and allocates any size that a
-   * block declares.
+   * Avro's reader takes an incomplete or empty block for the end of the file, and allocates any
+   * size that a block declares.
    */
   private static boolean hasCompleteBlocks(byte[] content) {
     BinaryDecoder input = DecoderFactory.get().binaryDecoder(content, null);
@@ -167,12 +167,17 @@ final class StoreFileIo implements FileIO {
         }
       }
       input.readFixed(marker);
+      boolean hasEmptyBlock = false;
       while (!input.isEnd()) {
         long entryCount = input.readLong();
         long blockBytes = input.readLong();
         if (entryCount < 0 || blockBytes < 0 || blockBytes > content.length) {
           return false;
         }
+        if (hasEmptyBlock && entryCount > 0) {
+          return false;
+        }
+        hasEmptyBlock = entryCount == 0;
         input.skipFixed((int) blockBytes);
         input.readFixed(blockMarker);
         if (!Arrays.equals(marker, blockMarker)) {
