@@ -94,7 +94,12 @@ public final class IcebergFileLister {
   private int deleteIndexNumber;
   private long reservedFileCount;
 
-  private record ManifestKey(@Nullable String tableUuid, String location) {}
+  /** Entries inherit the last two from the manifest list, so another commit can change them. */
+  private record ManifestKey(
+      @Nullable String tableUuid,
+      String location,
+      long sequenceNumber,
+      @Nullable Long snapshotId) {}
 
   private record ParsedManifest<E>(List<E> entries, long valueBytes) {}
 
@@ -428,7 +433,10 @@ public final class IcebergFileLister {
     for (ManifestFile manifest : manifests) {
       if (manifest.content() == content
           && (manifest.hasAddedFiles() || manifest.hasExistingFiles())) {
-        current.put(new ManifestKey(metadata.uuid(), manifest.path()), manifest);
+        current.put(
+            new ManifestKey(
+                metadata.uuid(), manifest.path(), manifest.sequenceNumber(), manifest.snapshotId()),
+            manifest);
       }
     }
     cache.keySet().retainAll(current.keySet());

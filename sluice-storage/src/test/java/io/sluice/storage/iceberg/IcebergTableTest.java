@@ -65,6 +65,7 @@ import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.FileMetadata;
 import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.ManifestFiles;
 import org.apache.iceberg.MetadataColumns;
 import org.apache.iceberg.Metrics;
 import org.apache.iceberg.PartitionSpec;
@@ -896,6 +897,26 @@ class IcebergTableTest extends CatalogFixture {
     table.rewriteManifests().clusterBy(_ -> 0).commit();
     catalog.refreshSnapshot();
     assertThat(getFirstDescriptor(catalog)).isEqualTo(descriptor);
+  }
+
+  @Test
+  void appliesNoOlderDeleteToManifestThatIsCommittedAgain() throws Exception {
+    createTable(2, PartitionSpec.unpartitioned());
+    DataFile file = writeDataFile("a", ROWS, 12000);
+    var writer =
+        ManifestFiles.write(
+            2, table.spec(), table.io().newOutputFile(directory + "/load.avro"), null);
+    try (writer) {
+      writer.add(file);
+    }
+    table.newFastAppend().appendManifest(writer.toManifestFile()).commit();
+    deleteTenant(1);
+    RefreshingCatalog catalog = openCatalog();
+    assertRows(catalog, "FROM (%s) WHERE tenant_id IS DISTINCT FROM 1".formatted(ROWS));
+
+    table.newDelete().deleteFile(file).commit();
+    table.newFastAppend().appendManifest(writer.toManifestFile()).commit();
+    assertRows(catalog, ROWS);
   }
 
   @Test
