@@ -9,7 +9,7 @@ import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Reads an {@code @file} of the {@code java} command, which has no API for that. */
+/** Reads and writes files of options of the {@code java} command, which has no API for that. */
 final class ArgumentFile {
   /** A quoted part of an argument. The end of its line also closes it, unless that is escaped. */
   private static final Pattern QUOTED_PART =
@@ -19,11 +19,38 @@ final class ArgumentFile {
       Pattern.compile("#.*|(?:[^\\s\"'#]|" + QUOTED_PART.pattern() + ")++");
   private static final Pattern ESCAPE = Pattern.compile("\\\\(?:\\R\\s*|(.))");
 
+  /** A {@code -XX:VMOptionsFile} has quotes, but neither comments nor escapes. */
+  private static final Pattern VM_OPTION = Pattern.compile("(?:[^\\s\"']|\"[^\"]*\"|'[^']*')++");
+
   private ArgumentFile() {}
 
+  static List<String> readVmOptions(Path file) throws IOException {
+    return VM_OPTION
+        .matcher(readText(file))
+        .results()
+        .map(option -> option.group().replaceAll("\"([^\"]*)\"|'([^']*)'", "$1$2"))
+        .toList();
+  }
+
+  /** Writes {@code arguments} as an {@code @file}. */
+  static void writeArguments(Path file, List<String> arguments) throws IOException {
+    Files.write(file, arguments.stream().map(ArgumentFile::quoteArgument).toList());
+  }
+
+  private static String quoteArgument(String argument) {
+    return '"'
+        + argument.replaceAll("[\"\\\\]", "\\\\$0").replace("\n", "\\n").replace("\r", "\\r")
+        + '"';
+  }
+
+  private static String readText(Path file) throws IOException {
+    return new String(Files.readAllBytes(file), StandardCharsets.UTF_8);
+  }
+
+  /** Returns the arguments of an {@code @file}. */
   static List<String> readArguments(Path file) throws IOException {
     return COMMENT_OR_ARGUMENT
-        .matcher(new String(Files.readAllBytes(file), StandardCharsets.UTF_8))
+        .matcher(readText(file))
         .results()
         .map(MatchResult::group)
         .filter(token -> !token.startsWith("#"))

@@ -194,14 +194,17 @@ public final class NodeProcess {
 
   /** Returns the node's {@code -D} options, also those in argument files. */
   private List<String> listSystemProperties() throws IOException {
+    Path workingDirectory = Path.of(definition.workingDirectory());
     List<String> options = new ArrayList<>();
     for (String option : definition.jvmOptions()) {
-      String fileName = option.replaceFirst("^(@|-XX:VMOptionsFile=)", "");
-      options.addAll(
-          fileName.equals(option)
-              ? List.of(option)
-              : ArgumentFile.readArguments(
-                  Path.of(definition.workingDirectory()).resolve(fileName)));
+      if (option.startsWith("@")) {
+        options.addAll(ArgumentFile.readArguments(workingDirectory.resolve(option.substring(1))));
+      } else if (option.startsWith("-XX:VMOptionsFile=")) {
+        options.addAll(
+            ArgumentFile.readVmOptions(workingDirectory.resolve(option.split("=", 2)[1])));
+      } else {
+        options.add(option);
+      }
     }
     return options.stream().filter(option -> option.startsWith("-D")).toList();
   }
@@ -211,8 +214,20 @@ public final class NodeProcess {
    * system properties, which can name a trust store, a proxy or credentials.
    */
   private void checkConfiguration(Duration timeout) throws IOException, InterruptedException {
-    List<String> command = new ArrayList<>(List.of(JvmOptions.getJavaExecutable()));
-    command.addAll(omitSharedOptions(listSystemProperties()));
+    // Every user can read a command line, but only its owner this file.
+    Path propertyFile = Files.createTempFile(directory, "check", ".args");
+    try {
+      ArgumentFile.writeArguments(propertyFile, omitSharedOptions(listSystemProperties()));
+      runConfigurationCheck(propertyFile, timeout);
+    } finally {
+      Files.deleteIfExists(propertyFile);
+    }
+  }
+
+  private void runConfigurationCheck(Path propertyFile, Duration timeout)
+      throws IOException, InterruptedException {
+    List<String> command =
+        new ArrayList<>(List.of(JvmOptions.getJavaExecutable(), "@" + propertyFile));
     Collections.addAll(
         command,
         "-XX:+UseSerialGC",

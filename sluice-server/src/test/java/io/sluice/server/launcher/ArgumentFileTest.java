@@ -25,18 +25,32 @@ class ArgumentFileTest {
             -Dtest.h="unclosed quote
             -Dtest.i=last
             """);
-    Process process =
-        new ProcessBuilder(
-                JvmOptions.getJavaExecutable(), "@" + file, "-XshowSettings:properties", "-version")
-            .start();
-    List<String> expected =
-        process
-            .errorReader(StandardCharsets.UTF_8)
-            .lines()
-            .map(String::strip)
-            .filter(line -> line.startsWith("test."))
-            .map(line -> "-D" + line.replace(" = ", "="))
-            .toList();
+    List<String> expected = listProperties("@" + file);
     assertThat(ArgumentFile.readArguments(file)).hasSize(7).isEqualTo(expected);
+
+    ArgumentFile.writeArguments(file, expected);
+    assertThat(listProperties("@" + file)).isEqualTo(expected);
+  }
+
+  @Test
+  void readsVmOptionsAsTheJvmDoes(@TempDir Path directory) throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("jvm.options"), "-Dtest.a=x#y\n-Dtest.b=\"it's \\t\"'$1'");
+    assertThat(ArgumentFile.readVmOptions(file))
+        .hasSize(2)
+        .isEqualTo(listProperties("-XX:VMOptionsFile=" + file));
+  }
+
+  private static List<String> listProperties(String option) throws IOException {
+    return new ProcessBuilder(
+            JvmOptions.getJavaExecutable(), option, "-XshowSettings:properties", "-version")
+        .start()
+        .errorReader(StandardCharsets.UTF_8)
+        .lines()
+        .map(String::strip)
+        .filter(line -> line.startsWith("test."))
+        .map(line -> "-D" + line.replace(" = ", "="))
+        .toList();
   }
 }

@@ -30,7 +30,7 @@ public record ViewChange(CatalogSettings previous, CatalogSettings next) {
    * unreadable before has no error: a dropped table must not block other changes.
    *
    * @param wasRefused whether this change has been refused before. An unavailable table then
-   *     excuses no view, since its error may hide the reason.
+   *     excuses no view, since its error may hide the reason, unless the change only adds views.
    */
   public @Nullable QueryException findNewError(
       View view, CatalogMetadata snapshot, boolean wasRefused) {
@@ -39,13 +39,18 @@ public record ViewChange(CatalogSettings previous, CatalogSettings next) {
             && isUnchanged(view)
             && findError(createCatalog(previous, snapshot), view)
                 instanceof QueryException previousError
-            && !(wasRefused && isUnavailability(previousError))
+            && !(wasRefused && isUnavailability(previousError) && !isOnlyAddition())
         ? null
         : error;
   }
 
   private static boolean isUnavailability(QueryException error) {
     return error.getSqlState().isRetryable() || error.getSqlState() == SqlState.IO_ERROR;
+  }
+
+  private boolean isOnlyAddition() {
+    return next.views().values().stream().filter(this::isUnchanged).count()
+        == previous.views().size();
   }
 
   private boolean isUnchanged(View view) {
