@@ -53,6 +53,8 @@ def find_violations() -> list[str]:
             upload_file("views/total.sql", "SELECT max(amount) + 1 FROM events")
             check_result(tenant, "TABLE total", "0A000")
             check_result(tenant, "SELECT * FROM total", 11)
+            # The other coordinator reloads on its own, and a statement that it prepared before would keep the old type.
+            wait_until(lambda: service.execute("SELECT * FROM total", prepare=False).fetchall() == [(21,)], TIMEOUT_SECONDS)
             check_result(service, "TABLE total", 21)
             check_result(tenant, "SELECT count(*) FROM system.configuration", 0)
 

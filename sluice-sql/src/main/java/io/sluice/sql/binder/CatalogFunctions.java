@@ -307,7 +307,8 @@ final class CatalogFunctions {
 
   /**
    * Throws if {@code name} may denote a table that is missing from its schema's list. A name that
-   * is not constant may have any schema.
+   * is not constant is looked up in the last lists, like a row of {@code pg_class}, unless it could
+   * fall through to a later schema.
    */
   private void checkNameResolvable(Expression name, String typeName, boolean acceptsOid) {
     if (!typeName.equals("regclass") || catalog.areAllSchemasListed()) {
@@ -315,7 +316,7 @@ final class CatalogFunctions {
     }
     Value constantName = context.getParameters().readConstant(name);
     if (constantName == null) {
-      catalog.checkAllSchemasListed();
+      catalog.checkVisibilityKnown();
     } else if (!constantName.isNull()
         && !(acceptsOid && isOidText(constantName.toText()))
         && findConstantOid(constantName.toText(), typeName) == null) {

@@ -168,11 +168,6 @@ public final class VisibleCatalog {
     listSchemas(parts).forEach(this::checkTablesKnown);
   }
 
-  /** Throws if the tables of any schema are unknown. */
-  public void checkAllSchemasListed() {
-    listDataSchemas().forEach(this::checkTablesKnown);
-  }
-
   public boolean areAllSchemasListed() {
     return listDataSchemas().stream()
         .allMatch(
@@ -181,6 +176,9 @@ public final class VisibleCatalog {
 
   /** Throws if unknown tables may hide those of a later schema of the search path. */
   public void checkVisibilityKnown() {
+    if (isListingViews) {
+      return;
+    }
     List<String> schemas = addSystemSchema(sessionSearchPath);
     schemas.subList(0, schemas.size() - 1).forEach(this::checkTablesKnown);
   }
