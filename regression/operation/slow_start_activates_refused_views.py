@@ -1,6 +1,6 @@
 """A refused change of views stays refused after a crash, also if the first listing of their table is slow.
 
-The change deletes a view that another reads after the slow table. CONTROL=1 does not delay the listing.
+The change deletes a view that another reads, alone or after the slow table. CONTROL=1 does not delay the listing.
 """
 
 import os
@@ -22,12 +22,12 @@ def read_value(cluster: Cluster, sql: str) -> object:
         return error.sqlstate
 
 
-def find_violations() -> list[str]:
+def check_view(view_sql: str) -> list[str]:
     with create_temp_directory() as root, S3Server() as server:
         server.put_file("a.parquet", {"tenant_id": [1, 2], "amount": [10, 20]})
         (views := root / "views").mkdir()
-        (views / "base.sql").write_text("SELECT DISTINCT tenant_id FROM events")
-        (views / "total.sql").write_text("SELECT sum(amount) FROM events JOIN base USING (tenant_id)")
+        (views / "base.sql").write_text("SELECT tenant_id, amount FROM events")
+        (views / "total.sql").write_text(view_sql)
         with server.create_cluster("--shared-config", str(root), "--s3-region", "us-east-1") as cluster:
             (views / "base.sql").unlink()
             assert wait_until(lambda: cluster.run_query(STATUS_QUERY)[0][1], 30), "the change was not refused"
@@ -44,4 +44,4 @@ def find_violations() -> list[str]:
             return [] if actual == expected else [f"{expected=} {actual=}"]
 
 
-run_check(find_violations)
+run_check(lambda: check_view("SELECT sum(amount) FROM base") + check_view("SELECT sum(base.amount) FROM events JOIN base USING (tenant_id)"))
