@@ -30,7 +30,8 @@ public record ViewChange(CatalogSettings previous, CatalogSettings next) {
    * unreadable before has no error: a dropped table must not block other changes.
    *
    * @param wasRefused whether this change has been refused before. An unavailable table then
-   *     excuses no view, since its error may hide the reason, unless the change only adds views.
+   *     excuses no view, since its error may hide the reason, unless the change only adds views and
+   *     the view still has that kind of error.
    */
   public @Nullable QueryException findNewError(
       View view, CatalogMetadata snapshot, boolean wasRefused) {
@@ -39,7 +40,9 @@ public record ViewChange(CatalogSettings previous, CatalogSettings next) {
             && isUnchanged(view)
             && findError(createCatalog(previous, snapshot), view)
                 instanceof QueryException previousError
-            && !(wasRefused && isUnavailability(previousError) && !isOnlyAddition())
+            && !(wasRefused
+                && isUnavailability(previousError)
+                && !(isOnlyAddition() && isUnavailability(error)))
         ? null
         : error;
   }
