@@ -27,5 +27,6 @@ Light queries a second in the [production benchmark](../docs/performance.md#the-
 | b4bf83ab | 419 | 853, 869, 978 | 885, 977, 825 | -2% | |
 | 1f8e3972 | 631 | 843, 981, 1,017 | 1,306, 1,284, 1,309 | -25% | 401 to 497; 81 to 100 |
 | ac4de5a1 | 641 | 1,082, 1,242, 1,076 | 1,331, 1,217, 1,359 | -19% | 146 to 647; 87 to 116 |
+| 03438f79 | 809 | 1,335, 1,264, 1,262 | 1,371, 1,241, 1,343 | -6% | 70 to 77; 74 to 79 |
 
-The change that costs the rate is not identified. Two candidates lie between the second and the third row: [heavy reads on foreground threads](bugs/low-priority-reads-starve.md), and the [faster verification of bounds](bugs/latency-delays-verification.md).
+No change between the last two rows aimed at speed, so the last may differ only by its seed or machine. The change that cost the rate in the two rows before is not identified. Two candidates lie between the second and the third row: [heavy reads on foreground threads](bugs/low-priority-reads-starve.md), and the [faster verification of bounds](bugs/latency-delays-verification.md).
