@@ -114,6 +114,8 @@ Compare further variants on cores of a constant speed.
 
 With only the fix for slow workers, and without traces, the unchanged check **failed** on seed 211: three of 1,007 requests waited 34, 36 and 36 s. It had no other violation. The other seeds and `check_history.py` were not run on that build.
 
+On commit daec0988, with eight cores for each of three concurrent checks, seeds 212 and 863 passed. Seed 211 failed with waits of 31 to 45 s, and no wrong row.
+
 ## The disk tier above its limit
 
 The fault `mixed_disk` kills a worker, copies an old cache over its directory and starts it. The check samples that directory even while the new process does not answer.
