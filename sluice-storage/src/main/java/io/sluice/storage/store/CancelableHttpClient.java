@@ -6,7 +6,10 @@ import software.amazon.awssdk.http.ExecutableHttpRequest;
 import software.amazon.awssdk.http.HttpExecuteRequest;
 import software.amazon.awssdk.http.SdkHttpClient;
 
-/** Lets a {@link ReadCancellation} abort requests. An interrupt does not end a socket's read. */
+/**
+ * Lets a {@link ReadCancellation} and a {@link RequestWatch} abort requests. An interrupt does not
+ * end a socket's read.
+ */
 record CancelableHttpClient(SdkHttpClient delegate) implements SdkHttpClient {
   @Override
   public ExecutableHttpRequest prepareRequest(HttpExecuteRequest request) {
@@ -15,6 +18,7 @@ record CancelableHttpClient(SdkHttpClient delegate) implements SdkHttpClient {
     if (!ReadCancellation.registerRequest(prepared::abort)) {
       throw AbortedException.create("the read was canceled");
     }
+    RequestWatch.startAttempt(prepared::abort);
     return prepared;
   }
 

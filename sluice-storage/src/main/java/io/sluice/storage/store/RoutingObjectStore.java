@@ -43,7 +43,7 @@ public final class RoutingObjectStore implements ObjectStore, AutoCloseable {
    * Returns the objects that start with {@code prefix} and have no later slash, hidden ones too.
    */
   public List<StoredObject> listS3Siblings(String prefix) {
-    return ((S3ObjectStore) chooseStore(prefix)).listSiblings(prefix);
+    return getS3Store(prefix).listSiblings(prefix);
   }
 
   @Override
@@ -135,15 +135,18 @@ public final class RoutingObjectStore implements ObjectStore, AutoCloseable {
   }
 
   private ObjectStore chooseStore(String location) {
-    if (isLocal(location)) {
-      return local;
-    } else if (S3_SCHEMES.stream().anyMatch(location::startsWith)) {
-      return getS3Store();
-    }
-    throw QueryException.createUnsupported("the scheme of location \"" + location + "\"");
+    return isLocal(location) ? local : getS3Store(location);
   }
 
-  private synchronized S3ObjectStore getS3Store() {
+  /** Returns the store of {@code location}, which must be on S3. */
+  public S3ObjectStore getS3Store(String location) {
+    if (S3_SCHEMES.stream().noneMatch(location::startsWith)) {
+      throw QueryException.createUnsupported("the scheme of location \"" + location + "\"");
+    }
+    return s3 instanceof S3ObjectStore store ? store : createS3Store();
+  }
+
+  private synchronized S3ObjectStore createS3Store() {
     if (s3 == null) {
       s3 = new S3ObjectStore(s3Config, credentials);
     }

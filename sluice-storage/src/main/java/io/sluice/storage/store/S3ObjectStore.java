@@ -3,17 +3,17 @@ package io.sluice.storage.store;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.sluice.runtime.error.QueryException;
-import java.io.EOFException;
-import java.io.IOException;
+import io.sluice.runtime.error.SqlState;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.regex.Pattern;
@@ -24,10 +24,12 @@ import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
-import software.amazon.awssdk.core.exception.RetryableException;
 import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.ContentStreamProvider;
 import software.amazon.awssdk.http.HttpStatusCode;
 import software.amazon.awssdk.http.SdkHttpClient;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
@@ -36,9 +38,10 @@ import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.EncodingType;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
-import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Object;
 import software.amazon.awssdk.utils.StringUtils;
@@ -48,7 +51,7 @@ import software.amazon.awssdk.utils.StringUtils;
  * names in {@code If-Match} and compares with the reply, so the bytes of two versions are never
  * mixed.
  */
-final class S3ObjectStore implements ObjectStore, AutoCloseable {
+public final class S3ObjectStore implements ObjectStore, AutoCloseable {
   private static final int PREFERRED_READ_BYTES = 2 << 20;
   private static final int MAX_CONNECTION_COUNT = 256;
   private static final int MAX_ATTEMPT_COUNT = 4;
@@ -59,8 +62,13 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
   private static final Duration CONNECTION_TIMEOUT = Duration.ofMillis(3100);
   private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(25);
+  private static final long MIN_UPLOAD_BYTES_PER_SECOND = 256 << 10;
 
   private static final int UNAUTHORIZED = 401;
+
+  /** S3 answers so while another conditional put of the key is running. */
+  private static final int CONFLICT = 409;
+
   private static final int PRECONDITION_FAILED = 412;
   private static final int RANGE_NOT_SATISFIABLE = 416;
   private static final Pattern MULTIPART_TAG = Pattern.compile("\"?\\p{XDigit}{32}-[0-9]+\"?");
@@ -73,8 +81,10 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
       Caffeine.newBuilder().executor(Runnable::run).expireAfterAccess(Duration.ofDays(1)).build();
   private final LongAdder totalReadBytes = new LongAdder();
 
-  /** The start of each running read, which includes its retries. */
-  private final Map<Thread, Long> readStartNanos = new ConcurrentHashMap<>();
+  private final Set<S3RangeRead> runningReads = ConcurrentHashMap.newKeySet();
+
+  /** See {@link RequestWatch}. */
+  private final AtomicLong firstByteNanos = new AtomicLong(CALL_TIMEOUT.toNanos() / 100);
 
   /** A location's parts. {@code root} is the scheme and the bucket, with a final slash. */
   private record Address(String root, String bucket, String key) {
@@ -113,6 +123,9 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
                     config.credentials(),
                     () -> new NodeCredentials(region.id(), config.usesInstanceRole())))
             .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
+            // Objects have checksums of their own, and not every server decodes chunked bodies.
+            .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+            .serviceConfiguration(service -> service.chunkedEncodingEnabled(false))
             .httpClient(httpClient)
             .overrideConfiguration(overrides ->
                 overrides
@@ -124,7 +137,8 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
                                 .maxAttempts(MAX_ATTEMPT_COUNT)
                                 // The concurrent reads of one scan would use up its tokens.
                                 .circuitBreakerEnabled(false)
-                                .build())));
+                                .build(),
+                            new SharedBackoff())));
     if (config.endpoint() != null) {
       builder.endpointOverride(config.endpoint()).forcePathStyle(true);
     }
@@ -134,7 +148,7 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
   @Override
   public List<String> listDirectories(String location) {
     Address address = Address.parseLocation(location);
-    return listLevel(location, address.getPrefix())
+    return listPages(location, address.getPrefix(), "/")
         .flatMap(page -> page.commonPrefixes().stream())
         .map(child ->
             child.prefix().substring(address.getPrefix().length(), child.prefix().length() - 1))
@@ -144,8 +158,17 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
 
   /** See {@link RoutingObjectStore#listS3Siblings}. */
   List<StoredObject> listSiblings(String prefix) {
+    return listPrefix(prefix, "/");
+  }
+
+  /** Returns all objects whose locations start with {@code prefix}. */
+  public List<StoredObject> listPrefix(String prefix) {
+    return listPrefix(prefix, null);
+  }
+
+  private List<StoredObject> listPrefix(String prefix, @Nullable String delimiter) {
     Address address = Address.parseLocation(prefix);
-    return listLevel(prefix.substring(0, prefix.lastIndexOf('/')), address.key())
+    return listPages(prefix.substring(0, prefix.lastIndexOf('/')), address.key(), delimiter)
         .flatMap(page -> page.contents().stream())
         .filter(object -> !object.key().endsWith("/"))
         .map(
@@ -198,8 +221,8 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
   @Override
   public boolean hasStalledRead() {
     long nowNanos = System.nanoTime();
-    return readStartNanos.values().stream()
-        .anyMatch(startNanos -> nowNanos - startNanos >= SOCKET_TIMEOUT.toNanos());
+    return runningReads.stream()
+        .anyMatch(read -> nowNanos - read.getLastProgressNanos() >= SOCKET_TIMEOUT.toNanos());
   }
 
   @Override
@@ -212,10 +235,7 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
     return new ReadableObject() {
       @Override
       public void readFully(long position, byte[] target, int offset, int length) {
-        if (length > 0) {
-          totalReadBytes.add(length);
-          readRange(object, position, target, offset, length);
-        }
+        readRange(object, position, List.of(ByteBuffer.wrap(target, offset, length)));
       }
 
       @Override
@@ -235,15 +255,16 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
   }
 
   /**
-   * Lists the entries directly below {@code location} whose keys start with {@code keyPrefix}. The
-   * stream holds one page at a time.
+   * Lists the entries below {@code location} whose keys start with {@code keyPrefix}. The stream
+   * holds one page at a time.
    */
-  private Stream<ListObjectsV2Response> listLevel(String location, String keyPrefix) {
+  private Stream<ListObjectsV2Response> listPages(
+      String location, String keyPrefix, @Nullable String delimiter) {
     ListObjectsV2Request.Builder request =
         ListObjectsV2Request.builder()
             .bucket(Address.parseLocation(location).bucket())
             .prefix(keyPrefix)
-            .delimiter("/");
+            .delimiter(delimiter);
     return Stream.iterate(
         listPage(location, request.build()),
         Objects::nonNull,
@@ -295,58 +316,108 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
             && !"RequestTimeTooSkewed".equals(failure.awsErrorDetails().errorCode()));
   }
 
-  /** Some servers and proxies ignore {@code If-Match}, or quote a tag in only one of its places. */
-  private static boolean hasVersion(GetObjectResponse response, StoredObject object) {
-    return object.isImmutable()
-        || response.eTag() == null
-        || stripEntityTag(response.eTag()).equals(stripEntityTag(object.version()));
-  }
-
-  private static String stripEntityTag(String tag) {
-    return (tag.startsWith("W/") ? tag.substring(2) : tag).replace("\"", "");
-  }
-
-  private void readRange(
-      StoredObject object, long position, byte[] target, int offset, int length) {
+  /** Fills the heap buffers {@code targets} in order, without moving their positions. */
+  public void readRange(StoredObject object, long position, List<ByteBuffer> targets) {
     Address address = Address.parseLocation(object.location());
     GetObjectRequest.Builder request =
         GetObjectRequest.builder()
             .bucket(address.bucket())
             .key(address.key())
-            .range("bytes=" + position + "-" + (position + length - 1))
             .ifMatch(object.isImmutable() ? null : object.version());
-    readStartNanos.put(Thread.currentThread(), System.nanoTime());
+    S3RangeRead read = new S3RangeRead(object, position, targets, firstByteNanos);
+    totalReadBytes.add(read.getByteCount());
+    runningReads.add(read);
     try {
-      sendRequest(
-          object.location(),
-          object.findCredentialScope(),
-          identity ->
-              client.getObject(
-                  request.overrideConfiguration(identity).build(),
-                  (response, body) -> {
-                    if (!hasVersion(response, object)
-                        || (response.contentLength() instanceof Long sent && sent != length)) {
-                      throw ObjectStore.createVanishedError(object.location());
-                    }
-                    try {
-                      if (body.readNBytes(target, offset, length) < length) {
-                        throw new EOFException("response ended before length=" + length);
-                      }
-                      if (response.contentLength() == null && body.read() >= 0) {
-                        throw new IOException("response continues after length=" + length);
-                      }
-                      return response;
-                    } catch (IOException failure) {
-                      throw RetryableException.create("could not read the response body", failure);
-                    }
-                  }));
-      ReadProgress.recordOperation();
+      read.runRead(
+          range ->
+              sendRequest(
+                  object.location(),
+                  object.findCredentialScope(),
+                  identity ->
+                      client.getObject(
+                          request.range(range).overrideConfiguration(identity).build())),
+          MAX_ATTEMPT_COUNT);
     } catch (SdkException | UncheckedIOException failure) {
       throw describeReadFailure(object.location(), failure);
     } finally {
-      readStartNanos.remove(Thread.currentThread());
+      runningReads.remove(read);
       ReadCancellation.unregisterRequest();
     }
+  }
+
+  /** Returns a whole object, or null if it does not exist. */
+  public byte @Nullable [] readObject(String location) {
+    Address address = Address.parseLocation(location);
+    GetObjectRequest.Builder request =
+        GetObjectRequest.builder().bucket(address.bucket()).key(address.key());
+    try {
+      return sendRequest(
+              location,
+              null,
+              identity -> client.getObjectAsBytes(request.overrideConfiguration(identity).build()))
+          .asByteArrayUnsafe();
+    } catch (NoSuchKeyException _) {
+      return null;
+    } catch (SdkException | UncheckedIOException failure) {
+      throw ObjectStore.createIoError(location, failure);
+    }
+  }
+
+  /**
+   * Creates an object with {@code If-None-Match: *}. Returns false if it exists, which may be the
+   * effect of an attempt whose reply was lost.
+   */
+  public boolean putIfAbsent(String location, long byteCount, ContentStreamProvider content) {
+    Address address = Address.parseLocation(location);
+    PutObjectRequest.Builder request =
+        PutObjectRequest.builder().bucket(address.bucket()).key(address.key()).ifNoneMatch("*");
+    RequestBody body =
+        RequestBody.fromContentProvider(content, byteCount, "application/octet-stream");
+    Duration timeout = CALL_TIMEOUT.plusSeconds(byteCount / MIN_UPLOAD_BYTES_PER_SECOND);
+    for (int attemptCount = 1; ; attemptCount++) {
+      try {
+        sendRequest(
+            location,
+            null,
+            identity ->
+                client.putObject(
+                    request
+                        .overrideConfiguration(identity.toBuilder().apiCallTimeout(timeout).build())
+                        .build(),
+                    body));
+        return true;
+      } catch (SdkException | UncheckedIOException failure) {
+        int status = failure instanceof S3Exception response ? response.statusCode() : 0;
+        if (status == PRECONDITION_FAILED) {
+          return false;
+        } else if (status != CONFLICT || attemptCount == MAX_ATTEMPT_COUNT) {
+          throw createWriteError(location, failure);
+        }
+      }
+    }
+  }
+
+  /** Deletes an object, if it exists. */
+  public void deleteObject(String location) {
+    Address address = Address.parseLocation(location);
+    try {
+      sendRequest(
+          location,
+          null,
+          identity ->
+              client.deleteObject(request ->
+                  request
+                      .bucket(address.bucket())
+                      .key(address.key())
+                      .overrideConfiguration(identity)));
+    } catch (SdkException | UncheckedIOException failure) {
+      throw createWriteError(location, failure);
+    }
+  }
+
+  private static QueryException createWriteError(String location, Exception cause) {
+    return new QueryException(
+        SqlState.IO_ERROR, "could not write \"%s\": %s".formatted(location, cause), cause);
   }
 
   private static void visitObject(Address directory, S3Object object, ListingVisitor visitor) {

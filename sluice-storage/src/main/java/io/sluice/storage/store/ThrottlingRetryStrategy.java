@@ -1,11 +1,11 @@
 package io.sluice.storage.store;
 
 import java.time.Duration;
+import software.amazon.awssdk.core.exception.AbortedException;
 import software.amazon.awssdk.core.exception.SdkServiceException;
 import software.amazon.awssdk.http.HttpStatusCode;
 import software.amazon.awssdk.retries.api.AcquireInitialTokenRequest;
 import software.amazon.awssdk.retries.api.AcquireInitialTokenResponse;
-import software.amazon.awssdk.retries.api.BackoffStrategy;
 import software.amazon.awssdk.retries.api.RecordSuccessRequest;
 import software.amazon.awssdk.retries.api.RecordSuccessResponse;
 import software.amazon.awssdk.retries.api.RefreshRetryTokenRequest;
@@ -15,35 +15,35 @@ import software.amazon.awssdk.retries.api.RetryToken;
 import software.amazon.awssdk.retries.api.TokenAcquisitionFailedException;
 
 /**
- * Retries a throttled request until its {@link ThrottlingTimeout}. Only other failures count among
- * the attempts of {@code delegate}; the SDK's strategies have one limit for both.
+ * Retries a throttled request until its {@link ThrottlingTimeout}, and one that its {@link
+ * RequestWatch} has aborted at once. Only other failures count among the attempts of {@code
+ * delegate}; the SDK's strategies have one limit for all.
  */
-record ThrottlingRetryStrategy(RetryStrategy delegate) implements RetryStrategy {
-  private static final BackoffStrategy BACKOFF =
-      BackoffStrategy.exponentialDelayHalfJitter(Duration.ofMillis(100), Duration.ofSeconds(3));
-
-  private record Token(RetryToken delegateToken, long startNanos, int throttledCount)
-      implements RetryToken {}
+record ThrottlingRetryStrategy(RetryStrategy delegate, SharedBackoff backoff)
+    implements RetryStrategy {
+  private record Token(RetryToken delegateToken, long startNanos) implements RetryToken {}
 
   @Override
   public AcquireInitialTokenResponse acquireInitialToken(AcquireInitialTokenRequest request) {
     AcquireInitialTokenResponse response = delegate.acquireInitialToken(request);
     return AcquireInitialTokenResponse.create(
-        new Token(response.token(), System.nanoTime(), 0), response.delay());
+        new Token(response.token(), System.nanoTime()),
+        response.delay().plus(backoff.computeInitialDelay()));
   }
 
   @Override
   public RefreshRetryTokenResponse refreshRetryToken(RefreshRetryTokenRequest request) {
     Token token = (Token) request.token();
-    if (!isThrottled(request.failure())) {
+    if (RequestWatch.finishFailedAttempt() && !(request.failure() instanceof AbortedException)) {
+      return RefreshRetryTokenResponse.create(token, Duration.ZERO);
+    } else if (!isThrottled(request.failure())) {
       RefreshRetryTokenResponse response =
           delegate.refreshRetryToken(request.toBuilder().token(token.delegateToken()).build());
       return RefreshRetryTokenResponse.create(
-          new Token(response.token(), token.startNanos(), token.throttledCount()),
-          response.delay());
+          new Token(response.token(), token.startNanos()), response.delay());
     }
-    int throttledCount = token.throttledCount() + 1;
-    Duration delay = BACKOFF.computeDelay(throttledCount + 1);
+    backoff.recordReply(true);
+    Duration delay = backoff.computeRetryDelay();
     Duration timeout = ThrottlingTimeout.getTimeout();
     if (delay.plusNanos(System.nanoTime() - token.startNanos()).compareTo(timeout) > 0) {
       throw new TokenAcquisitionFailedException(
@@ -51,12 +51,12 @@ record ThrottlingRetryStrategy(RetryStrategy delegate) implements RetryStrategy 
           token,
           request.failure());
     }
-    return RefreshRetryTokenResponse.create(
-        new Token(token.delegateToken(), token.startNanos(), throttledCount), delay);
+    return RefreshRetryTokenResponse.create(token, delay);
   }
 
   @Override
   public RecordSuccessResponse recordSuccess(RecordSuccessRequest request) {
+    backoff.recordReply(false);
     return delegate.recordSuccess(
         RecordSuccessRequest.create(((Token) request.token()).delegateToken()));
   }

@@ -1,2 +1,2 @@
-/** Read-only access to the objects that hold tables: local files or S3. Every call blocks. */
+/** Access to the objects that hold tables, as local files or on S3. Every call blocks. */
 package io.sluice.storage.store;

@@ -1,5 +1,7 @@
 package io.sluice.storage.segmentstore.log;
 
+import static java.util.Objects.requireNonNull;
+
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.storage.segmentstore.log.LogDirectory.Entry;
@@ -53,7 +55,7 @@ public final class ManifestLog<T, D> {
 
   /** Returns the latest version that this instance has read or committed. Takes no lock. */
   public Versioned<T> getCached() {
-    return cachedVersion.get();
+    return requireNonNull(cachedVersion.get());
   }
 
   /** Returns a version that includes every commit which has returned before this call. */
@@ -156,14 +158,14 @@ public final class ManifestLog<T, D> {
   }
 
   /**
-   * Deletes what precedes the latest checkpoint that was written before {@code beforeMicros}.
-   * Returns the number of deleted objects.
+   * Deletes what no version from {@code minVersion} on needs. Returns the number of deleted
+   * objects.
    */
-  public int deleteHistory(long beforeMicros) {
+  public int deleteHistory(long minVersion) {
     List<Entry> checkpoints = directory.listEntries(Kind.CHECKPOINT);
     long boundary =
         checkpoints.stream()
-            .filter(entry -> entry.object().creationMicros() < beforeMicros)
+            .filter(entry -> entry.version() <= minVersion)
             .mapToLong(Entry::version)
             .max()
             .orElse(0);

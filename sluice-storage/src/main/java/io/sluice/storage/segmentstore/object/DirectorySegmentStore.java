@@ -24,7 +24,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -126,11 +125,7 @@ public final class DirectorySegmentStore implements SegmentStore {
             public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
               String path = root.relativize(file.normalize()).toString();
               if (path.startsWith(prefix) && ObjectKey.isValidPath(path)) {
-                objects.add(
-                    new ListedObject(
-                        new ObjectKey(path),
-                        attributes.size(),
-                        attributes.lastModifiedTime().to(TimeUnit.MICROSECONDS)));
+                objects.add(new ListedObject(new ObjectKey(path), attributes.size()));
               }
               return FileVisitResult.CONTINUE;
             }

@@ -1,0 +1,153 @@
+package io.sluice.storage.store;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import java.time.Duration;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Aborts the slow attempts of one read, which then continues on a new connection from the byte that
+ * it has reached. So no byte is requested twice, and a saturated link gets no further load.
+ * Thread-safe.
+ */
+final class RequestWatch {
+  /** A first byte is late after this multiple of the usual time, within these bounds. */
+  private static final int LATE_FACTOR = 8;
+
+  private static final long MIN_LATE_NANOS = Duration.ofMillis(500).toNanos();
+  private static final long MAX_LATE_NANOS = Duration.ofSeconds(2).toNanos();
+
+  /** The interval of the first check of a body. Each abort multiplies all intervals. */
+  private static final long BODY_NANOS = Duration.ofSeconds(2).toNanos();
+
+  private static final int BACKOFF_FACTOR = 4;
+
+  private static final ScopedValue<RequestWatch> CURRENT = ScopedValue.newInstance();
+  private static final ScheduledThreadPoolExecutor TIMER = createTimer();
+
+  /** The moving average of the client's times to a first byte. */
+  private final AtomicLong usualNanos;
+
+  private final long byteCount;
+  private volatile long receivedBytes;
+  private volatile long lastProgressNanos = System.nanoTime();
+
+  @GuardedBy("this")
+  private Runnable abortAction = () -> {};
+
+  @GuardedBy("this")
+  private @Nullable Future<?> check;
+
+  @GuardedBy("this")
+  private long attemptStartNanos;
+
+  @GuardedBy("this")
+  private long intervalFactor = 1;
+
+  @GuardedBy("this")
+  private boolean hasAborted;
+
+  RequestWatch(AtomicLong usualNanos, long byteCount) {
+    this.usualNanos = usualNanos;
+    this.byteCount = byteCount;
+  }
+
+  /** Runs {@code request}, which returns when a reply's headers have arrived. */
+  <T> T awaitReply(Supplier<T> request) {
+    T reply = ScopedValue.where(CURRENT, this).call(request::get);
+    synchronized (this) {
+      long nanos = System.nanoTime() - attemptStartNanos;
+      usualNanos.updateAndGet(usual -> usual + (nanos - usual) / 16);
+      scheduleBodyCheck();
+    }
+    return reply;
+  }
+
+  /** Starts to watch an attempt of the calling thread, if that is in {@link #awaitReply}. */
+  static void startAttempt(Runnable abortAction) {
+    if (CURRENT.isBound()) {
+      CURRENT.get().watchAttempt(abortAction);
+    }
+  }
+
+  /** Ends the calling thread's failed attempt, and returns whether this class has aborted it. */
+  static boolean finishFailedAttempt() {
+    return CURRENT.isBound() && CURRENT.get().finishAttempt();
+  }
+
+  /** Stops watching, and returns whether the attempt was aborted. */
+  synchronized boolean finishAttempt() {
+    replaceCheck(null);
+    abortAction = () -> {};
+    boolean wasAborted = hasAborted;
+    hasAborted = false;
+    return wasAborted;
+  }
+
+  /** Called only by the reading thread. */
+  void recordBytes(long totalBytes) {
+    receivedBytes = totalBytes;
+    lastProgressNanos = System.nanoTime();
+  }
+
+  long getLastProgressNanos() {
+    return lastProgressNanos;
+  }
+
+  private synchronized void watchAttempt(Runnable action) {
+    abortAction = action;
+    attemptStartNanos = System.nanoTime();
+    long lateNanos = Math.clamp(LATE_FACTOR * usualNanos.get(), MIN_LATE_NANOS, MAX_LATE_NANOS);
+    replaceCheck(
+        TIMER.schedule(
+            () -> abortAttempt(action), intervalFactor * lateNanos, TimeUnit.NANOSECONDS));
+  }
+
+  /** A body is slow if it needs longer than another interval at the rate of the last. */
+  @GuardedBy("this")
+  private void scheduleBodyCheck() {
+    Runnable action = abortAction;
+    long startBytes = receivedBytes;
+    replaceCheck(
+        TIMER.schedule(
+            () -> checkBody(action, startBytes),
+            intervalFactor * BODY_NANOS,
+            TimeUnit.NANOSECONDS));
+  }
+
+  private synchronized void checkBody(Runnable action, long startBytes) {
+    if (receivedBytes - startBytes < byteCount - receivedBytes) {
+      abortAttempt(action);
+    } else if (action == abortAction) {
+      scheduleBodyCheck();
+    }
+  }
+
+  private synchronized void abortAttempt(Runnable action) {
+    if (action == abortAction) {
+      hasAborted = true;
+      intervalFactor *= BACKOFF_FACTOR;
+      // Closing a TLS connection may wait for its peer.
+      Thread.startVirtualThread(action);
+    }
+  }
+
+  @GuardedBy("this")
+  private void replaceCheck(@Nullable Future<?> next) {
+    if (check != null) {
+      check.cancel(false);
+    }
+    check = next;
+  }
+
+  private static ScheduledThreadPoolExecutor createTimer() {
+    ScheduledThreadPoolExecutor timer =
+        new ScheduledThreadPoolExecutor(1, Thread.ofVirtual().name("sluice-s3-watch").factory());
+    timer.setRemoveOnCancelPolicy(true);
+    return timer;
+  }
+}
