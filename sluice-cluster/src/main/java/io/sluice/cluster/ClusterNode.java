@@ -368,6 +368,7 @@ public final class ClusterNode implements AutoCloseable {
         new DiskProbe(
             spillSpace.getStorage(),
             startThreads(Thread.ofPlatform().name("sluice-disk-probe").daemon().factory(), 1)),
+        storage.getTableReader(),
         storage.getSegmentCache(),
         states,
         new Precomputer(

@@ -10,6 +10,8 @@ import io.sluice.storage.catalog.PhysicalDesign;
 import io.sluice.storage.catalog.RefreshingCatalog;
 import io.sluice.storage.disk.DiskTier;
 import io.sluice.storage.iceberg.RestCatalogClient;
+import io.sluice.storage.scan.CacheReader;
+import io.sluice.storage.scan.TableReader;
 import io.sluice.storage.source.FooterCache;
 import io.sluice.storage.store.CredentialRegistry;
 import io.sluice.storage.store.RoutingObjectStore;
@@ -69,6 +71,10 @@ public final class Storage implements AutoCloseable {
             .anyMatch(location -> location.startsWith(RestCatalogClient.SCHEME_PREFIX))
         ? store.getCredentials()
         : null;
+  }
+
+  public TableReader getTableReader() {
+    return new CacheReader(segmentCache);
   }
 
   public SegmentCache getSegmentCache() {

@@ -21,6 +21,7 @@ import io.sluice.storage.catalog.Split;
 import io.sluice.storage.catalog.TableSnapshot;
 import io.sluice.storage.scan.MorselCursor;
 import io.sluice.storage.scan.ScanConditions;
+import io.sluice.storage.scan.ScanRequest;
 import io.sluice.storage.scan.TableScan;
 import io.sluice.storage.segment.ColumnBuffer;
 import io.sluice.storage.segment.PeerRequest;
@@ -199,15 +200,9 @@ public final class TestWorker implements Clock {
       QueryMemory memory) {
     ScanConditions conditions = new ScanConditions(columns, constraints);
     return new TableScan(
-        storage.getSegmentCache(),
-        splits,
-        conditions,
-        false,
-        memory,
-        executor,
-        null,
-        new ReadProgress(),
-        priorNanos);
+        storage.getTableReader(),
+        new ScanRequest(
+            splits, conditions, false, memory, executor, null, new ReadProgress(), priorNanos));
   }
 
   /** Makes further scans those of an attempt that follows {@code time} of earlier ones. */

@@ -37,6 +37,7 @@ import io.sluice.storage.StorageConfig;
 import io.sluice.storage.cache.SegmentCache;
 import io.sluice.storage.catalog.Catalog;
 import io.sluice.storage.catalog.MemoryCatalog;
+import io.sluice.storage.scan.CacheReader;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.ZoneOffset;
@@ -298,6 +299,7 @@ public final class SimulatedCluster {
             exchangeBufferBytes),
         spillSpace,
         new DiskProbe(host.getDisk(), action -> ioExecutor.execute(null, action)),
+        new CacheReader(segments),
         segments,
         states,
         new Precomputer(

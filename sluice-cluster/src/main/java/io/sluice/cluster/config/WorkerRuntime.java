@@ -8,6 +8,7 @@ import io.sluice.runtime.io.DiskProbe;
 import io.sluice.runtime.io.IoExecutor;
 import io.sluice.runtime.scheduler.Scheduler;
 import io.sluice.storage.cache.SegmentCache;
+import io.sluice.storage.scan.TableReader;
 
 /** The services that a node needs in addition to its {@link NodeRuntime} to be a worker. */
 public record WorkerRuntime(
@@ -16,6 +17,7 @@ public record WorkerRuntime(
     ExchangeService exchanges,
     SpillSpace spillSpace,
     DiskProbe diskProbe,
+    TableReader tableReader,
     SegmentCache segmentCache,
     StateCache stateCache,
     Precomputer precomputer) {

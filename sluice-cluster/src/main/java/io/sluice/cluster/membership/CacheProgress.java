@@ -1,8 +1,8 @@
 package io.sluice.cluster.membership;
 
 import io.sluice.cluster.protocol.StatusMessage;
-import io.sluice.storage.cache.fill.PreloadState;
-import io.sluice.storage.cache.group.OwnedRows;
+import io.sluice.storage.source.OwnedRows;
+import io.sluice.storage.source.PreloadState;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;

@@ -19,7 +19,7 @@ import io.sluice.runtime.scheduler.PriorityLevels;
 import io.sluice.runtime.transport.Message;
 import io.sluice.runtime.transport.NodeAddress;
 import io.sluice.runtime.transport.Transport;
-import io.sluice.storage.cache.group.OwnedRows;
+import io.sluice.storage.source.OwnedRows;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -2,7 +2,7 @@ package io.sluice.cluster.membership;
 
 import io.sluice.cluster.protocol.PlacementMap;
 import io.sluice.cluster.protocol.PlacementUnit;
-import io.sluice.storage.cache.group.OwnedRows;
+import io.sluice.storage.source.OwnedRows;
 import io.sluice.storage.source.Shard;
 import java.util.BitSet;
 import java.util.HashMap;

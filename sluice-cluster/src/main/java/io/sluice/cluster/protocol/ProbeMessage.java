@@ -5,7 +5,7 @@ import io.sluice.columnar.wire.WirePrimitives;
 import io.sluice.runtime.transport.Message;
 import io.sluice.runtime.transport.MessageType;
 import io.sluice.runtime.transport.NodeAddress;
-import io.sluice.storage.cache.group.OwnedRows;
+import io.sluice.storage.source.OwnedRows;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

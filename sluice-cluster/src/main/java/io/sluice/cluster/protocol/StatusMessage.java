@@ -4,8 +4,8 @@ import io.netty.buffer.ByteBuf;
 import io.sluice.columnar.wire.WirePrimitives;
 import io.sluice.runtime.transport.Message;
 import io.sluice.runtime.transport.MessageType;
-import io.sluice.storage.cache.fill.PreloadState;
-import io.sluice.storage.cache.group.OwnedRows;
+import io.sluice.storage.source.OwnedRows;
+import io.sluice.storage.source.PreloadState;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -38,7 +38,6 @@ import io.sluice.runtime.scheduler.TaskStatus;
 import io.sluice.runtime.scheduler.WaitReason;
 import io.sluice.runtime.transport.NodeAddress;
 import io.sluice.runtime.transport.Transport;
-import io.sluice.storage.cache.SegmentCache;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -127,7 +126,7 @@ final class WorkerAttempt implements InstanceListener {
         new StallDetector(taskGroup, worker.getClock(), this::waitsOnlyForOtherNodes);
     this.scanInputs =
         new ScanInputs(
-            worker.getServices().segmentCache(),
+            worker.getServices().tableReader(),
             assignment.splits(),
             worker.getServices().scheduler().getThreadCount(),
             TimeUnit.SECONDS.toNanos(assignment.attempt().priorSeconds()));
@@ -313,9 +312,8 @@ final class WorkerAttempt implements InstanceListener {
 
   /** Returns whether the worker has read any file or disk record since the last call. */
   private synchronized boolean pollWorkerReads() {
-    SegmentCache cache = worker.getServices().segmentCache();
     long previousBytes = reportedReadBytes;
-    reportedReadBytes = cache.getReadBytes() + cache.getDiskReadBytes();
+    reportedReadBytes = worker.getServices().tableReader().countReadBytes();
     return reportedReadBytes != previousBytes;
   }
 

@@ -18,6 +18,7 @@ import io.sluice.runtime.scheduler.TaskGroup;
 import io.sluice.storage.cache.SegmentCache;
 import io.sluice.storage.cache.StoredTenantRows;
 import io.sluice.storage.catalog.Split;
+import io.sluice.storage.scan.CacheReader;
 import io.sluice.storage.source.TenantBuckets;
 import java.time.Duration;
 import java.util.Collections;
@@ -227,7 +228,9 @@ public final class Precomputer {
     query.registerService(
         ScanInputs.class,
         new ScanInputs(
-            segments, Collections.nCopies(fragment.getFactNode().scanId() + 1, List.of(split)), 1));
+            new CacheReader(segments),
+            Collections.nCopies(fragment.getFactNode().scanId() + 1, List.of(split)),
+            1));
     OperatorFactory sink =
         context ->
             new PrecomputeOperator(

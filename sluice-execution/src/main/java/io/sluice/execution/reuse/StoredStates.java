@@ -4,6 +4,7 @@ import io.sluice.execution.operator.QueryContext;
 import io.sluice.execution.scan.ScanInputs;
 import io.sluice.storage.cache.group.StateRecords;
 import io.sluice.storage.cache.resource.StateStore;
+import io.sluice.storage.scan.CacheReader;
 import io.sluice.storage.segment.DictionaryDomain;
 import io.sluice.storage.segment.Interval;
 import java.util.List;
@@ -68,7 +69,10 @@ final class StoredStates {
   }
 
   private @Nullable StateStore findStore() {
-    return key.isStorable() ? query.getService(ScanInputs.class).getCache().findStateStore() : null;
+    return key.isStorable()
+            && query.getService(ScanInputs.class).getReader() instanceof CacheReader reader
+        ? reader.cache().findStateStore()
+        : null;
   }
 
   private StateStore.FragmentName getName() {

@@ -115,7 +115,7 @@ final class TaskQueue {
     long minRowCount = (long) MIN_SPAN_COUNT * cache.getMinSpanRowCount();
     if (!isLocating) {
       boolean lacksSpace =
-          cache.isMemoryShort() && !query.getService(ScanInputs.class).getCache().hasDiskTier();
+          cache.isMemoryShort() && !query.getService(ScanInputs.class).getReader().canLocateRuns();
       FragmentKey key = fragment.getLowestFragment().createKey(query, scan.getTimePosition());
       keyHashCode = key.hashCode();
       if (lacksSpace || !fragment.isRecurring(query, key, cache)) {

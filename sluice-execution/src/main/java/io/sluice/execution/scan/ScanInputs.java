@@ -1,8 +1,8 @@
 package io.sluice.execution.scan;
 
-import io.sluice.storage.cache.SegmentCache;
 import io.sluice.storage.catalog.Split;
 import io.sluice.storage.scan.ScanCounters;
+import io.sluice.storage.scan.TableReader;
 import io.sluice.storage.segment.DictionaryVersions;
 import io.sluice.storage.store.ReadProgress;
 import java.util.Arrays;
@@ -18,7 +18,7 @@ public final class ScanInputs {
 
   private static final int MAX_ESTIMATION_ERROR = 16;
 
-  private final SegmentCache cache;
+  private final TableReader reader;
   private final List<List<Split>> splitsByScanId;
   private final int threadCount;
   private final long priorNanos;
@@ -30,17 +30,17 @@ public final class ScanInputs {
   private final AtomicLong scannedRowCount = new AtomicLong();
   private final AtomicLong reusedRowCount = new AtomicLong();
 
-  public ScanInputs(SegmentCache cache, List<List<Split>> splitsByScanId, int threadCount) {
-    this(cache, splitsByScanId, threadCount, 0);
+  public ScanInputs(TableReader reader, List<List<Split>> splitsByScanId, int threadCount) {
+    this(reader, splitsByScanId, threadCount, 0);
   }
 
   /** Creates the inputs of an attempt that follows {@code priorNanos} of earlier ones. */
   public ScanInputs(
-      SegmentCache cache, List<List<Split>> splitsByScanId, int threadCount, long priorNanos) {
+      TableReader reader, List<List<Split>> splitsByScanId, int threadCount, long priorNanos) {
     this.priorNanos = priorNanos;
     this.threadCount = threadCount;
 
-    this.cache = cache;
+    this.reader = reader;
     this.splitsByScanId = splitsByScanId;
     this.gates = new ReaderGate[splitsByScanId.size()];
     Arrays.setAll(
@@ -78,8 +78,8 @@ public final class ScanInputs {
     return !getSplits(scanId).isEmpty();
   }
 
-  public SegmentCache getCache() {
-    return cache;
+  public TableReader getReader() {
+    return reader;
   }
 
   public DictionaryVersions getDictionaryVersions() {

@@ -12,6 +12,7 @@ import io.sluice.plan.Expressions;
 import io.sluice.plan.PlanNode;
 import io.sluice.runtime.memory.MemoryAccount;
 import io.sluice.storage.scan.ScanConditions;
+import io.sluice.storage.scan.ScanRequest;
 import io.sluice.storage.scan.TableScan;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -83,15 +84,16 @@ public final class ScanOperatorFactory implements OperatorFactory {
   public TableScan createTableScan(QueryContext query, boolean isDescending) {
     ScanInputs inputs = query.getService(ScanInputs.class);
     return new TableScan(
-        inputs.getCache(),
-        inputs.getSplits(scan.scanId()),
-        new ScanConditions(scan.columns(), constraints.bindConstraints(query)),
-        isDescending,
-        query.getMemory(),
-        query.getIoExecutor(),
-        query.getTaskGroup(),
-        inputs.getReadProgress(),
-        inputs.getPriorNanos());
+        inputs.getReader(),
+        new ScanRequest(
+            inputs.getSplits(scan.scanId()),
+            new ScanConditions(scan.columns(), constraints.bindConstraints(query)),
+            isDescending,
+            query.getMemory(),
+            query.getIoExecutor(),
+            query.getTaskGroup(),
+            inputs.getReadProgress(),
+            inputs.getPriorNanos()));
   }
 
   List<SubstringFilter> createSubstringFilters(QueryContext query, MemoryAccount memory) {

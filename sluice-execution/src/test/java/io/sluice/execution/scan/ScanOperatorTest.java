@@ -25,6 +25,7 @@ import io.sluice.storage.StorageConfig;
 import io.sluice.storage.cache.SegmentCache;
 import io.sluice.storage.catalog.MemoryCatalog;
 import io.sluice.storage.catalog.Split;
+import io.sluice.storage.scan.CacheReader;
 import io.sluice.storage.scan.RowRun;
 import io.sluice.storage.scan.TableScan;
 import java.lang.ref.WeakReference;
@@ -86,7 +87,8 @@ class ScanOperatorTest {
             pool.createQueryMemory(),
             node.getScheduler().createGroup("tenant"),
             ioExecutor);
-    query.registerService(ScanInputs.class, new ScanInputs(cache, List.of(splits), 1));
+    query.registerService(
+        ScanInputs.class, new ScanInputs(new CacheReader(cache), List.of(splits), 1));
     return new PolledContext(query);
   }
 

@@ -27,7 +27,7 @@ final class MorselQueue {
   /** A cursor searches this many ready runs for one of its current tenant. */
   private static final int MAX_SEARCHED_RUN_COUNT = 64;
 
-  private final CachedRunFinder finder;
+  private final RunSource source;
   private final ScanConditions conditions;
   private final boolean isDescending;
   private final List<MorselCursor> cursors = new ArrayList<>(1);
@@ -39,8 +39,8 @@ final class MorselQueue {
    */
   private final List<RowRun> deferredRuns = new ArrayList<>(0);
 
-  MorselQueue(CachedRunFinder finder, ScanConditions conditions, boolean isDescending) {
-    this.finder = finder;
+  MorselQueue(RunSource source, ScanConditions conditions, boolean isDescending) {
+    this.source = source;
     this.conditions = conditions;
     this.isDescending = isDescending;
   }
@@ -68,7 +68,7 @@ final class MorselQueue {
     return cursors.size();
   }
 
-  /** Returns whether the next morsel of {@code cursor} has to come from the finder. */
+  /** Returns whether the next morsel of {@code cursor} has to come from the source. */
   boolean needsRuns(MorselCursor cursor) {
     return (cursor.run == null || cursor.run.getRowCount() == 0)
         && cursor.nextRuns.isEmpty()
@@ -171,7 +171,7 @@ final class MorselQueue {
 
   private @Nullable RowRun pollRun(MorselCursor cursor) {
     if (cursor.nextRuns.isEmpty() && readyRuns.isEmpty()) {
-      finder.findNextRuns(cursor.nextRuns);
+      source.findNextRuns(cursor.nextRuns);
     }
     RowRun run = cursor.nextRuns.isEmpty() ? takeReadyRun(cursor) : cursor.nextRuns.remove();
     for (int index = 0; run == null && index < cursors.size(); index++) {

@@ -30,16 +30,7 @@ final class ReadScheduler {
   /** While a file operation is stalled, a scan fails after so many reports without progress. */
   private static final int MAX_STALL_REPORT_COUNT = 18;
 
-  /** The scan that consumes the runs. */
-  interface RunSink {
-    void addRun(RowRun run);
-
-    /** Returns how many tasks may run now; 0 while enough runs are ready. */
-    int countAllowedTasks();
-
-    /** Wakes the cursors that can advance. */
-    void wakeCursors();
-  }
+  private static final int MIN_TASK_LIMIT = 4;
 
   /** One wait of a task. Unlike a record, it equals no other. */
   private static final class HeldTask {
@@ -54,6 +45,7 @@ final class ReadScheduler {
   private final IoExecutor ioExecutor;
   private final @Nullable TaskGroup taskGroup;
   private final QueryMemory memory;
+  private final long poolBytes;
   private final @Nullable StallMonitor stalls;
   private final ReadCancellation cancellation = new ReadCancellation();
   private final ReadProgress progress;
@@ -89,17 +81,25 @@ final class ReadScheduler {
 
   ReadScheduler(
       RunSink sink,
-      IoExecutor ioExecutor,
-      @Nullable TaskGroup taskGroup,
-      QueryMemory memory,
+      ScanRequest request,
+      long poolBytes,
       @Nullable StallMonitor stalls,
       ReadProgress progress) {
     this.sink = sink;
-    this.ioExecutor = ioExecutor;
-    this.taskGroup = taskGroup;
-    this.memory = memory;
+    this.ioExecutor = request.ioExecutor();
+    this.taskGroup = request.taskGroup();
+    this.memory = request.memory();
+    this.poolBytes = poolBytes;
     this.stalls = stalls;
     this.progress = progress;
+  }
+
+  /** Returns how many tasks may run at once. */
+  int getTaskLimit() {
+    return Math.clamp(
+        poolBytes / StreamGate.BYTES_PER_STREAM,
+        1,
+        Math.max(MIN_TASK_LIMIT, Math.max(ioExecutor.getThreadCount(), sink.getCursorCount())));
   }
 
   /** Queues {@code task} for the next {@link #startTasks}. */
@@ -122,8 +122,7 @@ final class ReadScheduler {
   }
 
   void startTasks() {
-    while (hasQueuedTasks()
-        && pollStartableTask(sink.countAllowedTasks()) instanceof ColdTask task) {
+    while (hasQueuedTasks() && pollStartableTask(countAllowedTasks()) instanceof ColdTask task) {
       submitTask(task, null);
     }
   }
@@ -162,6 +161,12 @@ final class ReadScheduler {
     } else {
       submitTask(new BufferRelease(tasks), null);
     }
+  }
+
+  /** Returns how many tasks may run now; 0 while enough runs are ready. */
+  private int countAllowedTasks() {
+    int limit = getTaskLimit();
+    return sink.isFull(limit) ? 0 : limit;
   }
 
   private synchronized boolean hasQueuedTasks() {

@@ -38,6 +38,12 @@ public final class RowRun {
   /** See {@link #getIdentity}. */
   public record Identity(Segment.Identity segment, long maskHash, @Nullable Value tenant) {}
 
+  /** Where the {@link RunSource} finds the rows of a run whose columns have only their heads. */
+  public interface Location {
+    /** Returns the rows in blocks that lie wholly within the scan's time range. */
+    Interval innerRows();
+  }
+
   private final Rows rows;
   private Runnable releaseAction;
 
@@ -49,8 +55,8 @@ public final class RowRun {
   int startRow;
   int endRow;
 
-  /** Set if the rows have yet to be read from the disk tier. No cursor gets such a run. */
-  StoredRunLocator.@Nullable Location location;
+  /** Set if the rows have yet to be read from their segment. No cursor gets such a run. */
+  @Nullable Location location;
 
   /** The bytes that the run holds if it was read from the disk tier, or else 0. */
   long bufferBytes;
@@ -147,7 +153,7 @@ public final class RowRun {
     return location == null ? new Interval(startRow, endRow) : location.innerRows();
   }
 
-  /** Returns whether the rows of a taken run are only in the disk tier. */
+  /** Returns whether the rows of a taken run have yet to be read. */
   public boolean isLocated() {
     return location != null;
   }

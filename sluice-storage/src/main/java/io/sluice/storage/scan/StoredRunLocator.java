@@ -29,7 +29,8 @@ final class StoredRunLocator implements ColdTask {
    *
    * @param innerRows those in blocks that lie wholly within the scan's time range
    */
-  record Location(StoredReadPlan.Read read, StoredSegment segment, Interval innerRows) {}
+  record Location(StoredReadPlan.Read read, StoredSegment segment, Interval innerRows)
+      implements RowRun.Location {}
 
   private final ScanContext context;
   private final List<GroupMiss> misses;

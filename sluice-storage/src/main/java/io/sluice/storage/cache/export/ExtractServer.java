@@ -2,7 +2,6 @@ package io.sluice.storage.cache.export;
 
 import io.sluice.storage.cache.erasure.DictionaryEraser;
 import io.sluice.storage.cache.fill.DiskFill;
-import io.sluice.storage.cache.fill.PreloadState;
 import io.sluice.storage.cache.fill.Preloader;
 import io.sluice.storage.cache.group.CachedTable;
 import io.sluice.storage.cache.group.CachedTables;
@@ -24,6 +23,7 @@ import io.sluice.storage.segment.PeerRequest;
 import io.sluice.storage.segment.RecordRequest;
 import io.sluice.storage.segment.SourceChunk;
 import io.sluice.storage.source.FilePart;
+import io.sluice.storage.source.PreloadState;
 import io.sluice.storage.store.ScopedBudget;
 import java.time.Duration;
 import java.util.List;

@@ -1,11 +1,11 @@
 package io.sluice.storage.cache.fill;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import io.sluice.storage.cache.group.OwnedRows;
 import io.sluice.storage.cache.group.Ownership;
 import io.sluice.storage.cache.resource.BackgroundQueue;
 import io.sluice.storage.cache.resource.BackgroundQueue.LoadPriority;
 import io.sluice.storage.cache.resource.CacheResources;
+import io.sluice.storage.source.OwnedRows;
 
 /**
  * The owned units whose hot columns a worker has caught up on. Coordinators route a unit's queries

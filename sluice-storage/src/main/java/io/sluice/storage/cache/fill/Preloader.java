@@ -19,6 +19,7 @@ import io.sluice.storage.cache.resource.CacheResources;
 import io.sluice.storage.segment.BucketDirectory;
 import io.sluice.storage.source.FilePart;
 import io.sluice.storage.source.Manifest;
+import io.sluice.storage.source.PreloadState;
 import io.sluice.storage.source.ShardFilter;
 import io.sluice.storage.source.TenantBuckets;
 import java.util.BitSet;

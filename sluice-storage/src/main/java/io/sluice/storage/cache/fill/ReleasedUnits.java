@@ -1,12 +1,12 @@
 package io.sluice.storage.cache.fill;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import io.sluice.storage.cache.group.OwnedRows;
 import io.sluice.storage.cache.group.Ownership;
 import io.sluice.storage.cache.resource.CacheResources;
 import io.sluice.storage.disk.DiskTier;
 import io.sluice.storage.disk.RecordKey;
 import io.sluice.storage.segment.SegmentKey;
+import io.sluice.storage.source.OwnedRows;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.Set;

@@ -1,6 +1,7 @@
 package io.sluice.storage.cache.group;
 
 import io.sluice.storage.cache.resource.EvictionQueue;
+import io.sluice.storage.source.OwnedRows;
 import io.sluice.storage.source.Shard;
 import io.sluice.storage.source.ShardFilter;
 import io.sluice.storage.source.TableDefinition;

@@ -1,4 +1,4 @@
-package io.sluice.storage.cache.fill;
+package io.sluice.storage.source;
 
 /** How far a worker has loaded its {@code OwnedRows}, in the order in which it does. */
 public enum PreloadState {

@@ -1,10 +1,7 @@
-package io.sluice.storage.cache.group;
+package io.sluice.storage.source;
 
 import io.netty.buffer.ByteBuf;
 import io.sluice.columnar.wire.WirePrimitives;
-import io.sluice.storage.source.Shard;
-import io.sluice.storage.source.ShardKeys;
-import io.sluice.storage.source.TenantBuckets;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
