@@ -140,3 +140,4 @@ Each file records one decision: its problem, the options with their figures, and
 - [Window functions](windows.md)
 - [Writing to the disk tier, and keeping it small](write-behind.md)
 - [`set_config` does not affect its own statement](set-config-evaluation-order.md)
+- [Each query's critical path, and its CPU time](critical-path.md)

@@ -1,8 +1,11 @@
 package io.sluice.cluster.api;
 
+import io.sluice.execution.operator.TimeReason;
 import java.time.Instant;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +22,10 @@ import org.jspecify.annotations.Nullable;
  * @param workerIds the workers that still run the latest attempt
  * @param stages filled only if a {@link QueryFilter} names the query; producers precede their
  *     consumers
+ * @param waitMillis the elapsed time along the critical path, by the label of a {@link TimeReason}
+ * @param slowestWorkerId the worker with the most time on that path, which is {@code
+ *     slowestWorkerMillis}
+ * @param workers filled like {@code stages}
  */
 public record QuerySnapshot(
     String queryId,
@@ -41,9 +48,33 @@ public record QuerySnapshot(
     @Nullable String sqlstate,
     @Nullable String errorMessage,
     List<String> workerIds,
-    List<StageSnapshot> stages) {
+    List<StageSnapshot> stages,
+    String applicationName,
+    @Nullable String traceparent,
+    Map<String, Double> waitMillis,
+    @Nullable String slowestWorkerId,
+    @Nullable Double slowestWorkerMillis,
+    List<WorkerSnapshot> workers) {
   /** The most characters of a statement or an error that monitoring retains and reports. */
   private static final int MAX_TEXT_LENGTH = 8 << 10;
+
+  /** The other reasons would show a bound user the load and the faults of the shared workers. */
+  private static final Set<String> UNREDACTED_REASONS =
+      Set.of(
+          TimeReason.PLANNING.getLabel(),
+          TimeReason.QUEUE.getLabel(),
+          TimeReason.CLIENT.getLabel());
+
+  /** Sums the reasons that a bound user may not tell apart as {@code execution}. */
+  public static Map<String, Double> redactWaits(Map<String, Double> waitMillis) {
+    Map<String, Double> redacted = new LinkedHashMap<>();
+    waitMillis.forEach((label, millis) ->
+        redacted.merge(
+            UNREDACTED_REASONS.contains(label) ? label : TimeReason.EXECUTION.getLabel(),
+            millis,
+            (left, right) -> Math.round((left + right) * 1e3) / 1e3));
+    return redacted;
+  }
 
   /** Omits the placement, and the counts that include other tenants' rows of shared files. */
   public QuerySnapshot redactForBoundUser() {
@@ -68,7 +99,13 @@ public record QuerySnapshot(
         sqlstate,
         errorMessage,
         List.of(),
-        stages);
+        stages,
+        applicationName,
+        traceparent,
+        redactWaits(waitMillis),
+        null,
+        null,
+        List.of());
   }
 
   /** Returns this query with {@code mapper} applied to its statement and its error. */
@@ -94,16 +131,44 @@ public record QuerySnapshot(
         sqlstate,
         errorMessage == null ? null : mapper.apply(errorMessage),
         workerIds,
-        stages);
+        stages,
+        applicationName,
+        traceparent,
+        waitMillis,
+        slowestWorkerId,
+        slowestWorkerMillis,
+        workers);
   }
 
   public static String truncateText(String text) {
-    if (text.length() <= MAX_TEXT_LENGTH) {
+    return truncateText(text, MAX_TEXT_LENGTH);
+  }
+
+  /** Returns up to {@code maxLength} characters, without dividing a surrogate pair. */
+  public static String truncateText(String text, int maxLength) {
+    if (text.length() <= maxLength) {
       return text;
     }
     return text.substring(
-        0, MAX_TEXT_LENGTH - (Character.isLowSurrogate(text.charAt(MAX_TEXT_LENGTH)) ? 1 : 0));
+        0, maxLength - (Character.isLowSurrogate(text.charAt(maxLength)) ? 1 : 0));
   }
+
+  /**
+   * One worker's part in the attempt that decided the query's time.
+   *
+   * @param startMillis the attempt's start, since the query's
+   * @param endMillis the arrival of the worker's report, or null if there is none
+   * @param criticalMillis its time on the critical path
+   * @param waitMillis the times by reason of its busiest stage, from {@code startMillis}
+   */
+  public record WorkerSnapshot(
+      String workerId,
+      double startMillis,
+      @Nullable Double endMillis,
+      double criticalMillis,
+      double cpuMillis,
+      long scannedRowCount,
+      Map<String, Double> waitMillis) {}
 
   /**
    * One stage's totals over its instances.

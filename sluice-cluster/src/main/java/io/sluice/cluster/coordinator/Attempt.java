@@ -222,7 +222,7 @@ final class Attempt {
     if (!recordUsage(message.usage())) {
       return;
     }
-    record.addProfiles(attemptId, message.profiles());
+    record.addFinalReport(message);
     if (message.outcome() instanceof EndMessage.Completed) {
       PrunedQuery pruned = supervisor.getPrunedQuery();
       pruned
@@ -270,6 +270,7 @@ final class Attempt {
     }
     if (workerIndex >= 0) {
       recordUsage(clearMemory(Objects.requireNonNull(usages[workerIndex])));
+      record.recordWorkerLoss(member.getNodeId());
       removeWorker(workerIndex);
       supervisor
           .getWorkerLosses()

@@ -16,6 +16,7 @@ import io.sluice.columnar.BatchBuilder;
 import io.sluice.columnar.Column;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Value;
+import io.sluice.execution.operator.TimeReason;
 import io.sluice.execution.result.ChunkEncoder;
 import io.sluice.execution.result.ResultChunk;
 import io.sluice.runtime.error.QueryException;
@@ -360,6 +361,7 @@ final class QueryExecution implements QueryHandle {
 
   private void awaitSnapshot(CompletableFuture<CatalogSnapshot> refresh) {
     changeState(State.REFRESHING);
+    record.recordPhase(TimeReason.CATALOG);
     // The mailbox may run on the thread that made the previous plan, whose time limit can be over.
     var _ =
         refresh.thenAccept(snapshot ->
@@ -368,6 +370,7 @@ final class QueryExecution implements QueryHandle {
 
   private void planQuery(CatalogSnapshot snapshot) {
     changeState(State.PLANNING);
+    record.recordPhase(TimeReason.PLANNING);
     PlanRequest<CatalogSnapshot> planRequest =
         new PlanRequest<>(
             request.sql(),

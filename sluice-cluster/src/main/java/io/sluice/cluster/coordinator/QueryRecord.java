@@ -3,11 +3,14 @@ package io.sluice.cluster.coordinator;
 import io.sluice.cluster.api.QuerySnapshot;
 import io.sluice.cluster.api.QueryTimeouts;
 import io.sluice.cluster.api.SessionState;
+import io.sluice.cluster.api.TraceParent;
 import io.sluice.cluster.placement.Placement;
 import io.sluice.cluster.placement.PlanVariant;
 import io.sluice.cluster.protocol.AttemptProfile;
 import io.sluice.cluster.protocol.AttemptUsage;
+import io.sluice.cluster.protocol.EndMessage;
 import io.sluice.cluster.protocol.StageProfile;
+import io.sluice.execution.operator.TimeReason;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.io.Clock;
 import java.time.Instant;
@@ -31,6 +34,9 @@ final class QueryRecord {
   private static final int STAGE_BYTES = 300;
   private static final int OPERATOR_BYTES = 32;
 
+  /** PostgreSQL's limit. */
+  private static final int MAX_APPLICATION_NAME_LENGTH = 63;
+
   private final long sequenceId;
   private final SessionState session;
   private final Clock clock;
@@ -38,6 +44,9 @@ final class QueryRecord {
   private final TenantRegistry tenants;
   private final long startEpochMicros;
   private final long startNanos;
+  private final String applicationName;
+  private final @Nullable String traceparent;
+  private final QueryTimeline timeline;
   private final CompletableFuture<Void> finalUsage = new CompletableFuture<>();
 
   /** Counts the query until its end, and each worker of each attempt until its last report. */
@@ -84,8 +93,12 @@ final class QueryRecord {
     // The record outlives the session, and must not retain its snapshot or settings.
     this.session = session.withoutDetails();
     this.sql = sql;
-
+    this.applicationName =
+        QuerySnapshot.truncateText(
+            session.settings().getOrDefault("application_name", ""), MAX_APPLICATION_NAME_LENGTH);
+    this.traceparent = TraceParent.findValue(session, sql);
     this.startNanos = clock.getNanos();
+    this.timeline = new QueryTimeline(startNanos);
   }
 
   /** Returns the number of which {@code queryId} is the text form, or null if there is none. */
@@ -147,10 +160,16 @@ final class QueryRecord {
     getTenantCounters();
   }
 
+  /** Attributes the time from now until the next phase, wait or attempt to {@code reason}. */
+  synchronized void recordPhase(TimeReason reason) {
+    timeline.enterPhase(reason, clock.getNanos());
+  }
+
   synchronized void recordWait() {
     endWait();
     state = "queued";
     waitStartNanos = clock.getNanos();
+    timeline.enterPhase(TimeReason.QUEUE, waitStartNanos);
     getTenantCounters().addQueuedQueries(1, waitStartNanos);
   }
 
@@ -164,8 +183,15 @@ final class QueryRecord {
     profiles = List.of();
     partitionCount = placement.partitionCount();
     instanceCount = placement.variant().countInstances(partitionCount);
-    runningWorkerIds = new String[placement.shares().size()];
-    Arrays.setAll(runningWorkerIds, index -> placement.shares().get(index).worker().getNodeId());
+    String[] workerIds = new String[placement.shares().size()];
+    Arrays.setAll(workerIds, index -> placement.shares().get(index).worker().getNodeId());
+    runningWorkerIds = workerIds;
+    timeline.startAttempt(
+        new AttemptTimeline(attemptId, clock.getNanos(), stages, List.of(workerIds)));
+  }
+
+  synchronized void recordWorkerLoss(String workerId) {
+    timeline.recordWorkerLoss(workerId);
   }
 
   synchronized void recordWorkerEnd(long endedAttemptId, int workerIndex) {
@@ -201,9 +227,11 @@ final class QueryRecord {
     getTenantCounters().addUsage(previous, current, clock.getNanos());
   }
 
-  synchronized void addProfiles(long profiledAttemptId, List<StageProfile> workerProfiles) {
-    if (profiledAttemptId == attemptId && !stages.isEmpty()) {
-      profiles = sumProfiles(profiles, workerProfiles);
+  /** Adds the times and profiles with which a worker ends its part of an attempt. */
+  synchronized void addFinalReport(EndMessage message) {
+    timeline.addReport(message, clock.getNanos());
+    if (message.usage().attemptId() == attemptId && !stages.isEmpty()) {
+      profiles = sumProfiles(profiles, message.profiles());
     }
   }
 
@@ -212,6 +240,7 @@ final class QueryRecord {
     endWait();
     hasEnded = true;
     endNanos = clock.getNanos();
+    timeline.recordEnd(endNanos);
     sql = QuerySnapshot.truncateText(sql);
     if (error == null) {
       state = "finished";
@@ -224,7 +253,7 @@ final class QueryRecord {
 
   /** Returns the size of the stages' outlines and profiles, also of those that may still arrive. */
   synchronized long estimateStageBytes() {
-    long bytes = 0;
+    long bytes = timeline.estimateBytes();
     for (PlanVariant.StageOutline stage : stages) {
       bytes += STAGE_BYTES + (long) OPERATOR_BYTES * stage.operators().size();
     }
@@ -235,6 +264,7 @@ final class QueryRecord {
   synchronized void dropStages() {
     stages = List.of();
     profiles = List.of();
+    timeline.dropAttempts();
   }
 
   /** Records that the result of a finished query has not reached its client. */
@@ -252,7 +282,7 @@ final class QueryRecord {
 
   /** Returns the query's state without its stages. */
   synchronized QuerySnapshot takeSnapshot() {
-    return createSnapshot(List.of());
+    return createSnapshot(timeline, null);
   }
 
   /**
@@ -271,6 +301,7 @@ final class QueryRecord {
     List<StageProfile> sums =
         running.stream().map(AttemptProfile::stages).reduce(profiles, QueryRecord::sumProfiles);
     return createSnapshot(
+        timeline.includeLiveProfiles(running),
         IntStream.range(0, stages.size())
             .mapToObj(stageId -> describeStage(stageId, sums, running))
             .toList());
@@ -302,8 +333,12 @@ final class QueryRecord {
         startEpochMicros + TimeUnit.NANOSECONDS.toMicros(nanos - startNanos), ChronoUnit.MICROS);
   }
 
-  private QuerySnapshot createSnapshot(List<QuerySnapshot.StageSnapshot> stageSnapshots) {
+  /** Omits the stages and the workers if {@code stageSnapshots} is null. */
+  private QuerySnapshot createSnapshot(
+      QueryTimeline measuredTimeline, @Nullable List<QuerySnapshot.StageSnapshot> stageSnapshots) {
     long nowNanos = hasEnded ? endNanos : clock.getNanos();
+    CriticalPath path = measuredTimeline.tracePath(nowNanos);
+    String slowestWorkerId = path.findSlowestWorkerId();
     long waitNanos = waitStartNanos == NOT_WAITING ? 0 : nowNanos - waitStartNanos;
     return new QuerySnapshot(
         getQueryId(),
@@ -326,7 +361,13 @@ final class QueryRecord {
         sqlState,
         errorMessage,
         listRunningWorkerIds(),
-        stageSnapshots);
+        Objects.requireNonNullElse(stageSnapshots, List.of()),
+        applicationName,
+        traceparent,
+        TimeReason.convertToMillis(path.getTimes()),
+        slowestWorkerId,
+        slowestWorkerId == null ? null : path.getWorkerNanos(slowestWorkerId) / 1e6,
+        stageSnapshots == null ? List.of() : measuredTimeline.describeWorkers(path));
   }
 
   private QuerySnapshot.StageSnapshot describeStage(

@@ -13,8 +13,13 @@ final class RecordRows {
 
   private RecordRows() {}
 
-  /** Returns a mutable row with each component of {@code record} under its snake_case name. */
+  /**
+   * Returns a mutable row with each component of {@code record} under its snake_case name. A map
+   * becomes JSON text.
+   */
   static Map<String, Object> convertRecord(Record record) {
-    return MAPPER.convertValue(record, ROW_TYPE);
+    Map<String, Object> row = MAPPER.convertValue(record, ROW_TYPE);
+    row.replaceAll((_, value) -> value instanceof Map ? MAPPER.writeValueAsString(value) : value);
+    return row;
   }
 }

@@ -11,7 +11,7 @@ final class ReportLimiter {
   private static final String TRUNCATION_MARKER = "... [truncated]";
 
   /** The encoded size of a query or a connection without those texts. */
-  private static final int ROW_BYTES = 512;
+  private static final int ROW_BYTES = 1024;
 
   /** A text of this size is never shortened. */
   private static final int MIN_TEXT_BYTES = 256;

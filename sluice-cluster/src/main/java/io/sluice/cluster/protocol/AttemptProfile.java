@@ -14,11 +14,17 @@ import java.util.TreeMap;
  *
  * @param instanceCounts the instances that have not ended, by wait reason or {@code runnable}
  */
-public record AttemptProfile(List<StageProfile> stages, List<Map<String, Integer>> instanceCounts) {
-  public static final AttemptProfile EMPTY = new AttemptProfile(List.of(), List.of());
+public record AttemptProfile(
+    List<StageProfile> stages,
+    List<Map<String, Integer>> instanceCounts,
+    AttemptUsage usage,
+    WorkerTimes times) {
+  public static final AttemptProfile EMPTY =
+      new AttemptProfile(List.of(), List.of(), AttemptUsage.createEmpty(0, 0), WorkerTimes.EMPTY);
 
   /** Sums the profiles of {@code drivers}, which may still run. */
-  public static AttemptProfile measureDrivers(CompiledPlan plan, List<Driver> drivers) {
+  public static AttemptProfile measureDrivers(
+      CompiledPlan plan, List<Driver> drivers, AttemptUsage usage, WorkerTimes times) {
     List<StageProfile> stages = new ArrayList<>();
     List<Map<String, Integer>> instanceCounts = new ArrayList<>();
     for (OperatorTree tree : plan.operatorTrees()) {
@@ -38,6 +44,6 @@ public record AttemptProfile(List<StageProfile> stages, List<Map<String, Integer
                 Integer::sum);
       }
     }
-    return new AttemptProfile(stages, instanceCounts);
+    return new AttemptProfile(stages, instanceCounts, usage, times);
   }
 }

@@ -16,13 +16,17 @@ import java.util.List;
  * @param dequeueAction runs on the sender when the transport no longer holds the message
  */
 public record EndMessage(
-    AttemptUsage usage, Outcome outcome, List<StageProfile> profiles, Runnable dequeueAction)
+    AttemptUsage usage,
+    Outcome outcome,
+    List<StageProfile> profiles,
+    WorkerTimes times,
+    Runnable dequeueAction)
     implements Message {
   public static final MessageType<EndMessage> TYPE =
       new MessageType<>(MessageCodes.END, EndMessage::decode);
 
   public EndMessage(AttemptUsage usage, Outcome outcome, List<StageProfile> profiles) {
-    this(usage, outcome, profiles, () -> {});
+    this(usage, outcome, profiles, WorkerTimes.EMPTY, () -> {});
   }
 
   /** How the attempt ended on the worker. */
@@ -71,6 +75,7 @@ public record EndMessage(
       }
     }
     WirePrimitives.writeList(output, profiles, profile -> profile.encode(output));
+    times.encode(output);
   }
 
   @Override
@@ -92,6 +97,10 @@ public record EndMessage(
           default -> new Completed(ResultChunk.decode(input), ResultTotals.decode(input));
         };
     return new EndMessage(
-        usage, outcome, WirePrimitives.readList(input, () -> StageProfile.decode(input)));
+        usage,
+        outcome,
+        WirePrimitives.readList(input, () -> StageProfile.decode(input)),
+        WorkerTimes.decode(input),
+        () -> {});
   }
 }

@@ -11,6 +11,7 @@ import io.sluice.cluster.protocol.CompiledPlan;
 import io.sluice.cluster.protocol.EndMessage;
 import io.sluice.cluster.protocol.ResultDefinition;
 import io.sluice.cluster.protocol.StageProfile;
+import io.sluice.cluster.protocol.WorkerTimes;
 import io.sluice.execution.exchange.PartitionPlacement;
 import io.sluice.execution.exchange.QueryExchanges;
 import io.sluice.execution.operator.Driver;
@@ -70,6 +71,7 @@ final class WorkerAttempt implements InstanceListener {
   private final CoordinatorSession session;
   private final Assignment assignment;
   private final int messageBytes;
+  private final long startNanos;
   private final AttemptDefinition attempt;
   private final AttemptReservation reservation;
   private final QueryMemory memory;
@@ -112,6 +114,7 @@ final class WorkerAttempt implements InstanceListener {
     this.session = session;
     this.assignment = assignment;
     this.messageBytes = messageBytes;
+    this.startNanos = worker.getClock().getNanos();
     this.attempt = assignment.attempt();
     this.reservation = reservation;
     this.memory = reservation.getMemory();
@@ -243,9 +246,19 @@ final class WorkerAttempt implements InstanceListener {
   /** Returns the measurements so far. An attempt that was not measured is from now on. */
   AttemptProfile measureStages() {
     CompiledPlan plan = attempt.plan().findCompiledPlan();
-    return plan == null
-        ? AttemptProfile.EMPTY
-        : AttemptProfile.measureDrivers(plan, startProfiles());
+    return plan == null ? AttemptProfile.EMPTY : measureDrivers(plan, startProfiles());
+  }
+
+  private AttemptProfile measureDrivers(CompiledPlan plan, List<Driver> measuredDrivers) {
+    return AttemptProfile.measureDrivers(
+        plan,
+        measuredDrivers,
+        measureUsage(0, AttemptUsage.Activity.WAITING),
+        measureTimes(measuredDrivers));
+  }
+
+  private WorkerTimes measureTimes(List<Driver> measuredDrivers) {
+    return WorkerTimes.measureDrivers(worker.getClock().getNanos() - startNanos, measuredDrivers);
   }
 
   private synchronized List<Driver> startProfiles() {
@@ -443,7 +456,9 @@ final class WorkerAttempt implements InstanceListener {
     OperatorTree tree = plan.operatorTrees().get(instanceId.stageId());
     InstanceProfile profile =
         attempt.isProfiled() ? new InstanceProfile(tree, worker.getClock()) : null;
-    return new Driver(tree, query, instanceId, this, profile);
+    Driver driver = new Driver(tree, query, instanceId, this, profile);
+    driver.startTimer(worker.getClock(), startNanos);
+    return driver;
   }
 
   void failAttempt(QueryException failure) {
@@ -497,6 +512,7 @@ final class WorkerAttempt implements InstanceListener {
             measureUsage(0, AttemptUsage.Activity.WAITING),
             finalOutcome,
             sumProfiles(endedDrivers),
+            measureTimes(endedDrivers),
             resultSender == null ? () -> {} : resultSender::releaseLastChunk));
   }
 
@@ -518,8 +534,6 @@ final class WorkerAttempt implements InstanceListener {
     boolean isProfiled =
         attempt.isProfiled()
             || (!endedDrivers.isEmpty() && endedDrivers.getFirst().getProfile() != null);
-    return isProfiled && plan != null
-        ? AttemptProfile.measureDrivers(plan, endedDrivers).stages()
-        : List.of();
+    return isProfiled && plan != null ? measureDrivers(plan, endedDrivers).stages() : List.of();
   }
 }

@@ -43,6 +43,10 @@ public final class Driver implements Task, OperatorContext {
   private final InstanceListener listener;
 
   private final TaskHandle handle;
+  private final Waker waker = this::wakeInstance;
+
+  /** Null unless {@link #startTimer} was called. */
+  private @Nullable InstanceTimer timer;
 
   /** By position in the tree; null before the first run and after the operator is closed. */
   private final @Nullable Operator[] operators;
@@ -92,6 +96,16 @@ public final class Driver implements Task, OperatorContext {
     this.handle = query.getTaskGroup().createTask(this);
   }
 
+  /** Measures the instance's time by reason. Must precede its start. */
+  public void startTimer(Clock clock, long attemptStartNanos) {
+    timer = new InstanceTimer(clock, attemptStartNanos);
+  }
+
+  /** Returns the times by {@link TimeReason} so far. Another thread gets approximate values. */
+  public long[] measureTimes() {
+    return Objects.requireNonNull(timer).measureTimes(waitReason, hasEnded);
+  }
+
   public void start() {
     handle.wake();
   }
@@ -107,6 +121,13 @@ public final class Driver implements Task, OperatorContext {
   /** Makes the instance close its operators and end. Any thread may call this at any time. */
   public void cancel() {
     cancelled = true;
+    wakeInstance();
+  }
+
+  private void wakeInstance() {
+    if (timer != null) {
+      timer.recordWake();
+    }
     handle.wake();
   }
 
@@ -157,7 +178,7 @@ public final class Driver implements Task, OperatorContext {
 
   @Override
   public Waker getWaker() {
-    return handle;
+    return waker;
   }
 
   @Override
@@ -191,6 +212,9 @@ public final class Driver implements Task, OperatorContext {
 
   @Override
   public TaskStatus run(Quantum quantum) {
+    if (timer != null) {
+      timer.startRun(waitReason);
+    }
     if (profile != null) {
       profile.startRun(waitReason);
     }
@@ -205,6 +229,7 @@ public final class Driver implements Task, OperatorContext {
       TaskStatus status =
           StepCancellation.runSteps(() -> cancelled, () -> advanceOperators(quantum, meter));
       if (status != TaskStatus.FINISHED) {
+        finishTimedRun(quantum);
         return status;
       }
     } catch (RuntimeException | Error exception) {
@@ -221,9 +246,16 @@ public final class Driver implements Task, OperatorContext {
     if (columnMemory != null) {
       columnMemory.releaseAll();
     }
+    finishTimedRun(quantum);
     hasEnded = true;
     listener.handleInstanceEnd(this, failure != null ? failure : closeFailure);
     return TaskStatus.FINISHED;
+  }
+
+  private void finishTimedRun(Quantum quantum) {
+    if (timer != null) {
+      timer.finishRun(quantum.takeDescheduledNanos());
+    }
   }
 
   /** Runs for a cancelled instance too, because shared state counts the operators that close. */
@@ -308,7 +340,7 @@ public final class Driver implements Task, OperatorContext {
     }
     if (continuation == null) {
       continuation = query.getMemory().requestContinuation();
-      var _ = continuation.whenComplete((_, _) -> handle.wake());
+      var _ = continuation.whenComplete((_, _) -> wakeInstance());
     }
     if (!continuation.isDone()) {
       return true;

@@ -47,9 +47,7 @@ abstract sealed class AbstractScheduler implements Scheduler
   /** Queues a task that has just left the idle state. */
   abstract void enqueueTask(ScheduledTask task);
 
-  /**
-   * Returns the time for which the calling thread has been running a task of {@code group}, or 0.
-   */
+  /** Returns the CPU time of the calling thread's current run of a task of {@code group}, or 0. */
   abstract long getCurrentRunNanos(ScheduledGroup group);
 
   /** Moves the queued tasks of {@code group} to the level that it has now. */

@@ -8,4 +8,9 @@ public interface Quantum {
 
   /** Returns whether the task must return to the scheduler. Cheap enough to call for each batch. */
   boolean shouldYield();
+
+  /** Returns for how long the run's thread has had no core since the previous call. */
+  default long takeDescheduledNanos() {
+    return 0;
+  }
 }

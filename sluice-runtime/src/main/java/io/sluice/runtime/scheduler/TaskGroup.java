@@ -11,7 +11,8 @@ public interface TaskGroup {
   int countIdleThreads();
 
   /**
-   * Returns the time of the group's completed runs on this node, and of the caller's current run.
+   * Returns the CPU time of the group's completed runs on this node, and of the caller's current
+   * run.
    */
   long getCpuNanos();
 

@@ -151,7 +151,7 @@ public final class ThreadPoolScheduler extends AbstractScheduler implements Auto
   @Override
   long getCurrentRunNanos(ScheduledGroup group) {
     return Thread.currentThread() instanceof ComputeThread thread && thread.runsGroup(group)
-        ? System.nanoTime() - thread.startNanos
+        ? thread.meter.measureCpuNanos(System.nanoTime())
         : 0;
   }
 
@@ -253,6 +253,7 @@ public final class ThreadPoolScheduler extends AbstractScheduler implements Auto
     final List<ScheduledTask> wokenTasks = new ArrayList<>();
 
     final ThreadMXBean threadClocks = ManagementFactory.getThreadMXBean();
+    final RunMeter meter = new RunMeter(threadClocks::getCurrentThreadCpuTime);
     volatile boolean idle;
 
     /** Whether the running task has asked to continue in the {@link LongStepPool}. */
@@ -261,7 +262,6 @@ public final class ThreadPoolScheduler extends AbstractScheduler implements Auto
     private final List<ComputeThread> claimedThreads = new ArrayList<>();
     private long lastClockNanos;
     private int untimedStepCount;
-    private long startNanos;
     private long deadlineNanos;
     private int runCount;
 
@@ -277,10 +277,12 @@ public final class ThreadPoolScheduler extends AbstractScheduler implements Auto
     @GuardedBy("runQueue")
     abstract @Nullable ComputeThread startTurn();
 
-    void handleRunStart(ScheduledTask task) {}
+    abstract void handleRunEnd(long elapsedNanos, long cpuNanos);
 
-    /** Returns the time to charge for a run that took {@code elapsedNanos}. */
-    abstract long measureCpuNanos(long elapsedNanos);
+    @Override
+    public long takeDescheduledNanos() {
+      return meter.takeDescheduledNanos(System.nanoTime());
+    }
 
     @Override
     public boolean shouldYield() {
@@ -334,8 +336,8 @@ public final class ThreadPoolScheduler extends AbstractScheduler implements Auto
           }
           continue;
         }
-        handleRunStart(task);
-        startNanos = System.nanoTime();
+        long startNanos = System.nanoTime();
+        meter.startRun(startNanos);
         lastClockNanos = startNanos;
         untimedStepCount = 0;
         deadlineNanos =
@@ -346,7 +348,9 @@ public final class ThreadPoolScheduler extends AbstractScheduler implements Auto
         requeue = runTask(task);
         runFollowers();
         flushWokenTasks();
-        cpuNanos = measureCpuNanos(System.nanoTime() - startNanos);
+        long endNanos = System.nanoTime();
+        cpuNanos = meter.finishRun(endNanos);
+        handleRunEnd(endNanos - startNanos, cpuNanos);
       }
     }
 
@@ -390,9 +394,6 @@ public final class ThreadPoolScheduler extends AbstractScheduler implements Auto
   }
 
   private final class ForegroundThread extends ComputeThread {
-    /** The thread's CPU time at the start of the run, or -1 if the clock was not read. */
-    private long startCpuNanos;
-
     private final AtomicLong totalRunNanos = new AtomicLong();
 
     ForegroundThread(int index) {
@@ -419,23 +420,12 @@ public final class ThreadPoolScheduler extends AbstractScheduler implements Auto
     }
 
     @Override
-    void handleRunStart(ScheduledTask task) {
-      boolean isLong = task.group.getPriority() >= PriorityLevels.FIRST_BACKGROUND;
-      startCpuNanos = isLong ? threadClocks.getCurrentThreadCpuTime() : -1;
-    }
-
-    /** A wait for a core must not lower a large light query to the levels of the heavy ones. */
-    @Override
-    long measureCpuNanos(long elapsedNanos) {
+    void handleRunEnd(long elapsedNanos, long cpuNanos) {
       totalRunNanos.setOpaque(totalRunNanos.getPlain() + elapsedNanos);
-      return startCpuNanos < 0
-          ? elapsedNanos
-          : Math.min(elapsedNanos, threadClocks.getCurrentThreadCpuTime() - startCpuNanos);
     }
   }
 
   private final class BackgroundThread extends ComputeThread {
-    private long totalCpuNanos;
     private boolean wasPreempted;
     private long lastKernelYieldNanos;
 
@@ -475,17 +465,12 @@ public final class ThreadPoolScheduler extends AbstractScheduler implements Auto
       }
     }
 
-    /** Leaves out the time for which the kernel has preempted this thread. */
     @Override
-    long measureCpuNanos(long elapsedNanos) {
-      long previousCpuNanos = totalCpuNanos;
-      totalCpuNanos = threadClocks.getCurrentThreadCpuTime();
-      long cpuNanos = Math.min(elapsedNanos, totalCpuNanos - previousCpuNanos);
+    void handleRunEnd(long elapsedNanos, long cpuNanos) {
       wasPreempted = elapsedNanos - cpuNanos > quantumNanos;
       if (elapsedNanos - cpuNanos > STARVATION_NANOS) {
         suspendBackgroundThreads();
       }
-      return cpuNanos;
     }
   }
 }

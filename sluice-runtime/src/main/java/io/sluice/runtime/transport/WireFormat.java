@@ -35,7 +35,7 @@ final class WireFormat {
   private static final int MAGIC = 0x534C4345;
 
   /** Increase it in each release that changes the encoding of a message or a plan. */
-  private static final int RELEASE_VERSION = 13;
+  private static final int RELEASE_VERSION = 14;
 
   /** The property lets one build rehearse an upgrade to an incompatible one. */
   private static final int PROTOCOL_VERSION =

@@ -2,6 +2,7 @@ package io.sluice.server.http;
 
 import static io.sluice.server.http.HttpException.createBadRequest;
 
+import io.sluice.cluster.api.TraceParent;
 import io.sluice.columnar.DataType;
 import io.sluice.execution.result.ResultFormat;
 import io.sluice.server.session.ParameterValue;
@@ -38,7 +39,8 @@ record QueryBody(
           .build()
           .readerFor(JsonNode.class);
 
-  static QueryBody parseBody(byte[] content) {
+  /** As W3C Trace Context requires, an invalid {@code traceparent} header is ignored. */
+  static QueryBody parseBody(byte[] content, String traceparent) {
     JsonNode root;
     try {
       root = READER.readValue(content);
@@ -51,6 +53,9 @@ record QueryBody(
     checkSurrogates(root);
     List<JsonNode> parameters = new ArrayList<>();
     Map<String, String> settings = new HashMap<>();
+    if (!traceparent.isEmpty() && TraceParent.isValid(traceparent)) {
+      settings.put(TraceParent.SETTING, traceparent);
+    }
     for (Map.Entry<String, JsonNode> field : root.properties()) {
       String name = field.getKey();
       JsonNode value = field.getValue();

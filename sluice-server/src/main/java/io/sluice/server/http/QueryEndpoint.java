@@ -43,10 +43,11 @@ final class QueryEndpoint {
     this.gateway = gateway;
   }
 
-  void handleQuery(User user, byte[] content, Response response) {
+  void handleQuery(User user, String traceparent, byte[] content, Response response) {
     requestBytes = RequestSizes.estimateJsonBytes(content);
     connection.awaitValue(
-        gateway.runParser(user.getMemoryOwner(), requestBytes, () -> QueryBody.parseBody(content)),
+        gateway.runParser(
+            user.getMemoryOwner(), requestBytes, () -> QueryBody.parseBody(content, traceparent)),
         body -> splitStatements(user, body, response));
   }
 

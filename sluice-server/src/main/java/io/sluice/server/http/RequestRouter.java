@@ -86,7 +86,8 @@ final class RequestRouter {
             Setting.TENANT + " belongs in the body's \"settings\", not in the URL");
       }
       context.limits().recordRequest();
-      getQueryEndpoint().handleQuery(user, content, response);
+      getQueryEndpoint()
+          .handleQuery(user, request.headers().get("traceparent", ""), content, response);
       return;
     }
     if (path.startsWith(QUERY_ID_PREFIX) && request.method().equals(HttpMethod.DELETE)) {

@@ -80,10 +80,14 @@ public final class QueryLog {
         .addKeyValue("queued_millis", query.queuedMillis())
         .addKeyValue("cpu_millis", query.cpuMillis())
         .addKeyValue("elapsed_millis", query.elapsedMillis())
+        .addKeyValue("wait_millis", query.waitMillis())
+        .addKeyValue("slowest_worker_id", query.slowestWorkerId())
+        .addKeyValue("slowest_worker_millis", query.slowestWorkerMillis())
+        .addKeyValue("application_name", query.applicationName())
+        .addKeyValue("traceparent", query.traceparent())
         .addKeyValue("scanned_row_count", query.scannedRowCount())
         .addKeyValue("row_count", rowCount)
-        .addKeyValue(
-            "sql", query.sql().substring(0, Math.min(query.sql().length(), MAX_SQL_LENGTH)))
+        .addKeyValue("sql", QuerySnapshot.truncateText(query.sql(), MAX_SQL_LENGTH))
         .log(error == null ? "query finished" : QuerySnapshot.truncateText(error.getMessage()));
   }
 }

@@ -1,6 +1,7 @@
 package io.sluice.server.session;
 
 import io.sluice.cluster.api.SessionState;
+import io.sluice.cluster.api.TraceParent;
 import io.sluice.columnar.time.ZoneDatabase;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
@@ -66,6 +67,7 @@ public record Setting(
     define(SessionState.REUSE_SETTING, "on", Setting::normalizeBoolean);
     define(PlannerSettings.REWRITES, "on", Setting::normalizeBoolean);
     define(TENANT, "", Setting::acceptTenant);
+    define(TraceParent.SETTING, "", Setting::acceptTraceParent);
     define(STATEMENT_TIMEOUT, "0", Setting::normalizeDuration);
     define("TimeZone", "UTC", TimeZoneSetting::normalizeName);
     define("extra_float_digits", "1", acceptInteger(-15, 3));
@@ -201,6 +203,13 @@ public record Setting(
   private static String acceptTenant(String text) {
     if (text.isEmpty()) {
       throw new IllegalArgumentException("expected a tenant; RESET removes the restriction");
+    }
+    return text;
+  }
+
+  private static String acceptTraceParent(String text) {
+    if (!text.isEmpty() && !TraceParent.isValid(text)) {
+      throw new IllegalArgumentException("expected a traceparent of W3C Trace Context");
     }
     return text;
   }

@@ -230,6 +230,12 @@ public final class ScriptedQueryService implements QueryService, NodeMonitor {
           null,
           null,
           List.of(),
+          List.of(),
+          "",
+          null,
+          Map.of(),
+          null,
+          null,
           List.of());
     }
   }
