@@ -115,7 +115,7 @@ public final class TableSnapshot implements TableMetadata {
   }
 
   /** Returns the definition of a table that has files. */
-  TableDefinition getDefinition() {
+  public TableDefinition getDefinition() {
     return summaries.getFirst().getManifest().table();
   }
 
@@ -185,6 +185,11 @@ public final class TableSnapshot implements TableMetadata {
 
   boolean isClusteredByTenant() {
     return layout.tenantColumnIndex() >= 0 && !summaries.isEmpty();
+  }
+
+  /** Returns the manifests in the order of their times. */
+  public List<Manifest> listManifests() {
+    return getManifests().stream().map(ManifestSummary::getManifest).toList();
   }
 
   /** Returns the manifests in the order of their times, including those of upcoming files. */

@@ -85,7 +85,13 @@ final class ColumnBody {
     output.put(bytes, origin, countBytes());
   }
 
-  private int countBytes() {
+  /** Returns a view of {@code blocks}, which must be present. */
+  ByteBuffer wrapBlocks(Interval blocks) {
+    int start = blockOffsets[blocks.start()];
+    return ByteBuffer.wrap(bytes, origin + start, blockOffsets[blocks.end()] - start);
+  }
+
+  int countBytes() {
     return blockOffsets[firstBlock + blockCount] - blockOffsets[firstBlock];
   }
 }

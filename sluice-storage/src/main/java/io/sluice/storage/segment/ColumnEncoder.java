@@ -98,8 +98,12 @@ final class ColumnEncoder {
     boolean isIdentifier =
         table.tenantColumnIndex() >= 0
             && TableLayout.isIdentifierName(table.getColumn(columnIndex).name());
-    return integerRange.getAsDouble()
-        > (isIdentifier ? MIN_IDENTIFIER_DICTIONARY_RANGE : MIN_DICTIONARY_RANGE);
+    return integerRange.getAsDouble() > getMinDictionaryRange(isIdentifier);
+  }
+
+  /** Returns the range of integers above which they may get a dictionary. */
+  static long getMinDictionaryRange(boolean isIdentifier) {
+    return isIdentifier ? MIN_IDENTIFIER_DICTIONARY_RANGE : MIN_DICTIONARY_RANGE;
   }
 
   /** Encodes all rows of a staged column for a single scan, which does not repay any hashing. */
@@ -138,7 +142,7 @@ final class ColumnEncoder {
     return encodeRows(start, end, false, false);
   }
 
-  private EncodedColumn encodeRows(int start, int end, boolean isKey, boolean compressesStrings) {
+  EncodedColumn encodeRows(int start, int end, boolean isKey, boolean compressesStrings) {
     int[] entryIndexes = staged.entryIndexes();
     return entryIndexes == null
         ? encodeNumbers((Int64Vector) staged.entries(), start, end)

@@ -10,6 +10,7 @@ import io.sluice.columnar.DataType;
 import io.sluice.columnar.Dictionary;
 import io.sluice.columnar.FlatVector;
 import io.sluice.storage.store.MemoryBudget;
+import io.sluice.storage.store.ScratchBudget;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
@@ -54,10 +55,35 @@ public final class SegmentCodec {
    * offsets of the blocks, the column's kind, and what that kind needs.
    */
   public static void encodeColumn(EncodedColumn column, ByteBuffer output) {
+    encodeHead(column, output);
+    getBody(column).encodeBlocks(output);
+  }
+
+  /** Returns the head of {@code column}, in an array of its exact length. */
+  public static byte[] encodeHead(EncodedColumn column, MemoryBudget budget) {
+    try (ScratchBudget scratch = new ScratchBudget(budget)) {
+      ByteBuffer output =
+          allocateBuffer(column.getRetainedBytes() - getBody(column).countBytes(), scratch);
+      encodeHead(column, output);
+      byte[] head = new byte[output.position()];
+      output.get(0, head);
+      return head;
+    }
+  }
+
+  /** Returns a view of the bytes of the body that {@code rows} need. */
+  public static ByteBuffer wrapBody(EncodedColumn column, Interval rows) {
+    return getBody(column).wrapBlocks(ColumnHead.getBlocks(rows));
+  }
+
+  private static ColumnBody getBody(EncodedColumn column) {
+    return requireNonNull(column.findBody(), "body of a cached column");
+  }
+
+  private static void encodeHead(EncodedColumn column, ByteBuffer output) {
     int start = output.position();
     output.putInt(0);
-    ColumnBody body = requireNonNull(column.findBody(), "body of a cached column");
-    body.encodeOffsets(output);
+    getBody(column).encodeOffsets(output);
     switch (column) {
       case PackedColumn packed -> packed.encodeHead(output.put(PACKED_KIND));
       case DictionaryColumn encoded when encoded.getDomain() == null -> {
@@ -74,7 +100,6 @@ public final class SegmentCodec {
       case PlainColumn _ -> throw new IllegalArgumentException("a streamed column has no head");
     }
     output.putInt(start, output.position() - start);
-    body.encodeBlocks(output);
   }
 
   /** Returns a bound on the length of a column's head, unless that has a dictionary or symbols. */

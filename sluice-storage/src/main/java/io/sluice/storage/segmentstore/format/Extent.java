@@ -3,33 +3,36 @@ package io.sluice.storage.segmentstore.format;
 import io.netty.buffer.ByteBuf;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
+import io.sluice.storage.segmentstore.object.Checksums;
+import io.sluice.storage.segmentstore.object.ObjectKey;
 import java.nio.ByteBuffer;
-import java.util.zip.CRC32C;
 
-/** A range of a data object, and the CRC-32C of its bytes. */
-public record Extent(long objectId, long offset, int length, int checksum) {
-  /** Returns the CRC-32C of the remaining bytes of {@code bytes}, without consuming them. */
-  public static int computeChecksum(ByteBuffer bytes) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(bytes.duplicate());
-    return (int) checksum.getValue();
+/** A range of a data object, and the {@linkplain Checksums checksum} of its bytes. */
+public record Extent(long objectId, long offset, int length, long checksum) {
+  /** Describes the remaining {@code bytes}, without consuming them. */
+  static Extent describeBytes(long objectId, long offset, ByteBuffer bytes) {
+    return new Extent(objectId, offset, bytes.remaining(), Checksums.computeChecksum(bytes));
   }
 
-  /** Throws with SQLSTATE XX001 unless the remaining {@code bytes} are those of this extent. */
+  public ObjectKey createObjectKey() {
+    return ObjectKey.createDataKey(objectId);
+  }
+
+  /** Throws the store's error for damage unless the remaining {@code bytes} are this extent's. */
   public void verifyBytes(ByteBuffer bytes) {
-    if (bytes.remaining() != length || computeChecksum(bytes) != checksum) {
+    if (bytes.remaining() != length || Checksums.computeChecksum(bytes) != checksum) {
       throw new QueryException(
-          SqlState.DATA_CORRUPTED,
-          "object %016x of the segment store has a wrong checksum: offset=%d, length=%d"
-              .formatted(objectId, offset, length));
+          SqlState.INDEX_CORRUPTED,
+          "object \"%s\" of the segment store has a wrong checksum: offset=%d, length=%d"
+              .formatted(createObjectKey(), offset, length));
     }
   }
 
   public void encode(ByteBuf output) {
-    output.writeLong(objectId).writeLong(offset).writeInt(length).writeInt(checksum);
+    output.writeLong(objectId).writeLong(offset).writeInt(length).writeLong(checksum);
   }
 
   public static Extent decode(ByteBuf input) {
-    return new Extent(input.readLong(), input.readLong(), input.readInt(), input.readInt());
+    return new Extent(input.readLong(), input.readLong(), input.readInt(), input.readLong());
   }
 }

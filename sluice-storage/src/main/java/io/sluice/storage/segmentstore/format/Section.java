@@ -8,8 +8,7 @@ import io.sluice.storage.source.Shard;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Rows of one table whose columns are encoded together, sorted by time and then by row id. NULL
- * times come last.
+ * Rows of one table whose columns are encoded together, sorted by time. NULL times come last.
  *
  * @param partition the partition for which the rows were selected. After a split, its descendants
  *     read the section and keep their own rows

@@ -52,7 +52,7 @@ public record SectionDirectory(List<ColumnEntry> columns) {
     int version = input.readInt();
     if (version != FORMAT_VERSION) {
       throw new QueryException(
-          SqlState.DATA_CORRUPTED,
+          SqlState.INDEX_CORRUPTED,
           "object %016x of the segment store has format version %d, expected %d"
               .formatted(extent.objectId(), version, FORMAT_VERSION));
     }
@@ -89,9 +89,11 @@ public record SectionDirectory(List<ColumnEntry> columns) {
     for (ColumnEntry column : columns) {
       output.writeLong(column.columnId()).writeLong(column.dictionaryId());
       output.writeInt(column.dictionaryEntryCount()).writeInt(column.pageRowCount());
-      output.writeInt(column.head().length()).writeInt(column.head().checksum());
+      output.writeInt(column.head().length()).writeLong(column.head().checksum());
       WirePrimitives.writeList(
-          output, column.pages(), page -> output.writeInt(page.length()).writeInt(page.checksum()));
+          output,
+          column.pages(),
+          page -> output.writeInt(page.length()).writeLong(page.checksum()));
     }
   }
 
@@ -108,7 +110,7 @@ public record SectionDirectory(List<ColumnEntry> columns) {
     }
 
     Extent readExtent() {
-      Extent extent = new Extent(objectId, offset, input.readInt(), input.readInt());
+      Extent extent = new Extent(objectId, offset, input.readInt(), input.readLong());
       offset += extent.length();
       return extent;
     }

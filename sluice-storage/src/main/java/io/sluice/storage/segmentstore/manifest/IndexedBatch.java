@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.sluice.columnar.wire.WirePrimitives;
 import io.sluice.storage.segmentstore.format.Section;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The level-0 sections of some parts, before their commit. Its row ids start at 0, and the commit
@@ -14,6 +15,19 @@ public record IndexedBatch(
   /** Returns the row id after the last part's. */
   public long getEndRowId() {
     return parts.isEmpty() ? 0 : parts.getLast().getRowIds().high() + 1;
+  }
+
+  /** Returns the parts of this batch, followed by those of {@code next} from the same schema. */
+  public IndexedBatch appendBatch(IndexedBatch next) {
+    long offset = getEndRowId();
+    return new IndexedBatch(
+        parts.isEmpty() ? next.columns : columns,
+        Stream.concat(parts.stream(), next.parts.stream().map(part -> part.shiftRowIds(offset)))
+            .toList(),
+        Stream.concat(
+                sections.stream(),
+                next.sections.stream().map(section -> section.shiftRowIds(offset)))
+            .toList());
   }
 
   public void encode(ByteBuf output) {

@@ -10,8 +10,10 @@ import io.sluice.storage.source.TableLayout;
  * A column that sections hold. It lets a compaction run without the table's definition.
  *
  * @param id see {@link TableDefinition#computeColumnId}
+ * @param isJoinKey whether it gets a dictionary even if its values are unique
  */
-public record StoredColumn(long id, String name, DataType type, Role role, boolean isShardKey) {
+public record StoredColumn(
+    long id, String name, DataType type, Role role, boolean isShardKey, boolean isJoinKey) {
   /** How the column orders the rows. The ordinals are stored. */
   public enum Role {
     TENANT,
@@ -22,7 +24,7 @@ public record StoredColumn(long id, String name, DataType type, Role role, boole
   public void encode(ByteBuf output) {
     WirePrimitives.writeText(output.writeLong(id), name);
     TableLayout.encodeType(output, type);
-    output.writeByte(role.ordinal()).writeBoolean(isShardKey);
+    output.writeByte(role.ordinal()).writeBoolean(isShardKey).writeBoolean(isJoinKey);
   }
 
   public static StoredColumn decode(ByteBuf input) {
@@ -31,6 +33,7 @@ public record StoredColumn(long id, String name, DataType type, Role role, boole
         WirePrimitives.readText(input),
         TableLayout.decodeType(input),
         Role.values()[input.readByte()],
+        input.readBoolean(),
         input.readBoolean());
   }
 }

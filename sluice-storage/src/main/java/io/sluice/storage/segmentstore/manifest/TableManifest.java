@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -85,14 +84,15 @@ public record TableManifest(
       }
     }
 
-    Set<StoredColumn> newColumns = new LinkedHashSet<>(columns);
+    Map<Long, StoredColumn> newColumns = new LinkedHashMap<>();
+    columns.forEach(column -> newColumns.put(column.id(), column));
     Set<Long> addedIds = new HashSet<>();
     List<IndexedPart> added = new ArrayList<>();
     long limit = rowIdLimit;
     for (IndexedBatch batch : delta.batches()) {
       long firstRowId = limit;
       limit += batch.getEndRowId();
-      newColumns.addAll(batch.columns());
+      batch.columns().forEach(column -> newColumns.put(column.id(), column));
       for (IndexedPart part : batch.parts()) {
         if (remaining.findPart(part.partId()) == null && addedIds.add(part.partId())) {
           added.add(part.shiftRowIds(firstRowId));
@@ -109,7 +109,7 @@ public record TableManifest(
     return new TableManifest(
         version + 1,
         limit,
-        List.copyOf(newColumns),
+        List.copyOf(newColumns.values()),
         remaining.replaceParts(List.of(), added),
         List.copyOf(newLevel0),
         Collections.unmodifiableMap(newRetiredRowIds),
