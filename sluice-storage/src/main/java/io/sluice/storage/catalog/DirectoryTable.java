@@ -12,6 +12,8 @@ import io.sluice.storage.store.CatalogReads;
 import io.sluice.storage.store.ObjectStore;
 import io.sluice.storage.store.StoredObject;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -56,6 +58,32 @@ final class DirectoryTable {
   private boolean isStateStale;
   private TableState state = TableState.EMPTY;
 
+  /** The merger of the files of {@link #state}. */
+  private @Nullable SchemaMerger merger;
+
+  /** Null unless files have only been added since {@link #state} was built. */
+  private @Nullable Arrivals arrivals;
+
+  private static final class Arrivals {
+    final List<TableFile.Parsed> files = new ArrayList<>();
+    int skippedCountChange;
+
+    /**
+     * Returns false if the change of a file from {@code previous} to {@code next} is no arrival.
+     */
+    boolean tryAddChange(@Nullable FileState previous, FileState next) {
+      if (previous != null && !(previous instanceof Incomplete)) {
+        return false;
+      } else if (next instanceof Included(_, TableFile.Parsed file, _)) {
+        files.add(file);
+        skippedCountChange -= previous == null ? 0 : 1;
+        return true;
+      }
+      skippedCountChange += previous == null ? 1 : 0;
+      return next instanceof Incomplete;
+    }
+  }
+
   private sealed interface FileState extends ListedFiles.ReadOutcome {
     @Override
     default boolean hasRows() {
@@ -92,6 +120,7 @@ final class DirectoryTable {
 
   /** Lists the table's directory. If this throws, the next call repeats the unfinished work. */
   TableState refreshState() {
+    arrivals = isStateStale ? null : new Arrivals();
     hasher.hashObjects(
         listing
             .getFiles()
@@ -119,8 +148,13 @@ final class DirectoryTable {
               .filter(observedFiles::contains)
               .collect(Collectors.toSet()));
     }
-    isStateStale |= nullColumns.pollNewResult();
-    if (isStateStale || context.isStateOutdated()) {
+    if (nullColumns.pollNewResult() || (arrivals != null && context.isStateOutdated())) {
+      isStateStale = true;
+    } else if (isStateStale && arrivals != null && tryAppendFiles(arrivals)) {
+      isStateStale = false;
+    }
+    arrivals = null;
+    if (isStateStale) {
       TableState built = buildState(streamIncludedFiles());
       state =
           nullColumns.addConflicts(built, streamIncludedFiles())
@@ -129,6 +163,28 @@ final class DirectoryTable {
       isStateStale = false;
     }
     return state;
+  }
+
+  /** Adds the files to the state without visiting the others, unless they affect those. */
+  private boolean tryAppendFiles(Arrivals added) {
+    TableSnapshot previous = state.snapshot();
+    if (previous == null || merger == null || state.isPartial() || nullColumns.hasConflicts()) {
+      return false;
+    }
+    added.files.sort(Comparator.comparing(file -> file.object().location()));
+    added.files.forEach(file -> ForeignFormats.checkContent(context.location(), file));
+    if (added.files.stream().allMatch(merger::tryInsertFile)
+        && merger.buildColumns(context.tenantColumn()).equals(previous.getColumns())
+        && merger.getUncertainKeys().isEmpty()
+        && context.stateBuilder().tryAppendFiles(previous, added.files)
+            instanceof TableSnapshot next) {
+      state =
+          new TableState(next, state.defects(), 0)
+              .withSkippedFiles(
+                  state.skippedFileCount() + added.skippedCountChange, state.warning());
+      return true;
+    }
+    return false;
   }
 
   /**
@@ -140,6 +196,7 @@ final class DirectoryTable {
   }
 
   private void handleRemoval() {
+    arrivals = null;
     isStateStale = true;
     releaseUnusedFooters();
   }
@@ -188,13 +245,17 @@ final class DirectoryTable {
         // A read reserves its footer, which the next refresh must release even if no read succeeds.
         .peek(_ -> isStateStale = true)
         .gather(
-            CatalogReads.mapReads(
+            CatalogReads.mapUnorderedReads(
                 TableFile.CONCURRENT_FOOTER_READS,
                 file -> Map.entry(file, readState(file, observedFiles))))
         .forEach(result -> {
           if (result.getKey().state instanceof Included(_, TableFile.Parsed previous, _)
               && !(result.getValue() instanceof Included next && next.file().equals(previous))) {
             hasReplacement.set(true);
+          }
+          if (arrivals != null
+              && !arrivals.tryAddChange(result.getKey().state, result.getValue())) {
+            arrivals = null;
           }
           result.getKey().state = result.getValue();
           isStateStale = true;
@@ -330,7 +391,7 @@ final class DirectoryTable {
     files.forEach(file -> ForeignFormats.checkContent(context.location(), file));
     int skippedFileCount =
         (int) (listing.getFiles().streamFiles().count() - streamIncludedFiles().count());
-    SchemaMerger merger = new SchemaMerger(context.location());
+    merger = new SchemaMerger(context.location());
     files.forEach(merger::addFile);
     List<Column> columns = merger.buildColumns(context.tenantColumn());
     nullColumns.setUncertainKeys(merger.getUncertainKeys());

@@ -165,7 +165,7 @@ final class IcebergTable {
     try {
       unreadFiles.stream()
           .gather(
-              CatalogReads.mapReads(
+              CatalogReads.mapUnorderedReads(
                   TableFile.CONCURRENT_FOOTER_READS,
                   file ->
                       Map.entry(file, readFile(file, previousFiles.get(file.object()), binder))))

@@ -10,10 +10,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.IntConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,12 +28,6 @@ import org.jspecify.annotations.Nullable;
  * new files, and for the rest of a manifest that has lost one.
  */
 final class ManifestPacker {
-  /** Workers merge a manifest's files, so large manifests give a tenant few segments. */
-  private static final long CLUSTERED_TARGET_WEIGHT = 16 << 20;
-
-  /** A manifest of a table without tenants is one segment and one split, so it is smaller. */
-  private static final long UNCLUSTERED_TARGET_WEIGHT = 1 << 20;
-
   /** A file of this fraction of the target weight is large. */
   private static final int LARGE_FILE_DIVISOR = 4;
 
@@ -38,12 +35,6 @@ final class ManifestPacker {
 
   /** Files below this fraction are kept apart from the others: compaction will replace them. */
   private static final int SMALL_FILE_DIVISOR = 64;
-
-  /** Bounds the work for each new version of a manifest. */
-  private static final int MAX_PART_COUNT = 2048;
-
-  /** Bounds the memory of a manifest's footers, which nodes hold together. */
-  private static final int MAX_OPEN_BYTES = 24 << 20;
 
   /** A manifest that has shrunk to this share of the limits hands its files to the open one. */
   private static final double MIN_FILL = 0.125;
@@ -63,6 +54,7 @@ final class ManifestPacker {
 
   private static final class OpenManifest {
     final long key;
+    final long ordinal;
     final List<Member> members = new ArrayList<>();
     long weight;
     long openBytes;
@@ -75,7 +67,11 @@ final class ManifestPacker {
     /** Null if the members have changed. */
     @Nullable ManifestSummary summary;
 
-    OpenManifest(long key) {
+    /** The version that the tree has. */
+    @Nullable ManifestSummary published;
+
+    OpenManifest(long key, long ordinal) {
+      this.ordinal = ordinal;
       this.key = key;
     }
   }
@@ -83,6 +79,7 @@ final class ManifestPacker {
   private TableDefinition table;
   private final BiFunction<TableDefinition, List<FilePart>, RowGroupIndex> indexReader;
   private final int concurrentReadCount;
+  private final CatalogLimits limits;
   private final long targetWeight;
   private final Map<StoredObject, FileEntry> entries = new HashMap<>();
   private final Map<Long, OpenManifest> openManifests = new LinkedHashMap<>();
@@ -90,19 +87,27 @@ final class ManifestPacker {
   /** By whether their files are small. */
   private final Map<Boolean, OpenManifest> openOpenManifests = new HashMap<>();
 
+  /** The manifests whose published versions are outdated, including those that are gone. */
+  private Set<OpenManifest> changedManifests = new LinkedHashSet<>();
+
+  private ManifestTree tree;
   private int listingNumber;
+  private long createdManifestCount;
 
   ManifestPacker(
       TableDefinition table,
       BiFunction<TableDefinition, List<FilePart>, RowGroupIndex> indexReader,
-      int concurrentReadCount) {
+      int concurrentReadCount,
+      CatalogLimits limits) {
+    this.limits = limits;
+    this.tree = new ManifestTree(table.getLayout(), limits);
     this.concurrentReadCount = concurrentReadCount;
     this.table = table;
     this.indexReader = indexReader;
     this.targetWeight =
         table.getLayout().tenantColumnIndex() >= 0
-            ? CLUSTERED_TARGET_WEIGHT
-            : UNCLUSTERED_TARGET_WEIGHT;
+            ? limits.clusteredTargetWeight()
+            : limits.unclusteredTargetWeight();
   }
 
   /**
@@ -118,6 +123,8 @@ final class ManifestPacker {
     }
     TableDefinition previous = table;
     table = next;
+    tree = new ManifestTree(next.getLayout(), limits);
+    changedManifests.clear();
     for (OpenManifest openManifest : openManifests.values()) {
       openManifest.members.replaceAll(
           member -> createMember(member.entry(), member.firstRowGroup(), member.endRowGroup()));
@@ -125,10 +132,11 @@ final class ManifestPacker {
         openManifest.openBytes =
             openManifest.members.stream().mapToLong(this::estimateOpenBytes).sum();
       }
-      if (openManifest.members.size() > 1 && openManifest.openBytes > 2L * MAX_OPEN_BYTES) {
+      if (openManifest.members.size() > 1 && openManifest.openBytes > 2L * limits.maxOpenBytes()) {
         return false;
       }
-      openManifest.summary = null;
+      openManifest.published = null;
+      markChanged(openManifest);
       openManifest.index =
           openManifest.index == null ? null : openManifest.index.translateIndex(previous, next);
     }
@@ -140,7 +148,7 @@ final class ManifestPacker {
    *
    * @param manifestCountListener is called before the manifests are summarized, and may throw
    */
-  List<ManifestSummary> packFiles(List<CatalogFile> files, IntConsumer manifestCountListener) {
+  ManifestTree packFiles(List<CatalogFile> files, IntConsumer manifestCountListener) {
     listingNumber++;
     List<FileEntry> unpacked = new ArrayList<>();
     for (CatalogFile file : files) {
@@ -160,12 +168,44 @@ final class ManifestPacker {
       updateOpenManifest(openManifest, unpacked);
     }
     unpacked.forEach(this::addFile);
+    return publishChanges(manifestCountListener);
+  }
+
+  /**
+   * Like {@link #packFiles} for the previous files and {@code newFiles}, but visits only the
+   * latter. If this throws, the next call must be that one.
+   */
+  ManifestTree appendFiles(List<CatalogFile> newFiles, IntConsumer manifestCountListener) {
+    for (CatalogFile file : newFiles) {
+      FileEntry entry = new FileEntry(file);
+      entry.listingNumber = listingNumber;
+      if (entries.putIfAbsent(file.object(), entry) == null) {
+        addFile(entry);
+      }
+    }
+    return publishChanges(manifestCountListener);
+  }
+
+  private ManifestTree publishChanges(IntConsumer manifestCountListener) {
     manifestCountListener.accept(openManifests.size());
-    openManifests.values().stream()
+    List<OpenManifest> remaining =
+        changedManifests.stream().filter(each -> openManifests.get(each.key) == each).toList();
+    remaining.stream()
         .filter(openManifest -> openManifest.index == null)
-        .gather(CatalogReads.mapReads(concurrentReadCount, this::summarizeOpenManifest))
+        .gather(CatalogReads.mapUnorderedReads(concurrentReadCount, this::summarizeOpenManifest))
         .forEach(_ -> {});
-    return openManifests.values().stream().map(this::summarizeOpenManifest).toList();
+    tree =
+        tree.replaceManifests(
+            changedManifests.stream().flatMap(each -> Stream.ofNullable(each.published)).toList(),
+            remaining.stream().map(this::summarizeOpenManifest).toList());
+    remaining.forEach(openManifest -> openManifest.published = openManifest.summary);
+    changedManifests = new LinkedHashSet<>();
+    return tree;
+  }
+
+  private void markChanged(OpenManifest openManifest) {
+    openManifest.summary = null;
+    changedManifests.add(openManifest);
   }
 
   private void updateOpenManifest(OpenManifest openManifest, List<FileEntry> unpacked) {
@@ -175,7 +215,7 @@ final class ManifestPacker {
       openManifest.openBytes =
           openManifest.members.stream().mapToLong(this::estimateOpenBytes).sum();
       openManifest.index = null;
-      openManifest.summary = null;
+      markChanged(openManifest);
       if (getFill(openManifest.weight, openManifest.members.size(), openManifest.openBytes)
               < MIN_FILL
           && (openManifest.members.isEmpty() || !openOpenManifests.containsValue(openManifest))) {
@@ -193,7 +233,7 @@ final class ManifestPacker {
       }
       Member changed = createMember(member.entry(), member.firstRowGroup(), member.endRowGroup());
       openManifest.index = changed.part().id() == member.part().id() ? openManifest.index : null;
-      openManifest.summary = null;
+      markChanged(openManifest);
       return changed;
     });
   }
@@ -222,7 +262,7 @@ final class ManifestPacker {
       openManifest.members.add(member);
       openManifest.weight += weight;
       openManifest.openBytes += estimateOpenBytes(member);
-      openManifest.summary = null;
+      markChanged(openManifest);
     }
   }
 
@@ -271,8 +311,8 @@ final class ManifestPacker {
 
   private double getFill(long weight, int partCount, long openBytes) {
     return Math.max(
-        Math.max((double) weight / targetWeight, (double) partCount / MAX_PART_COUNT),
-        (double) openBytes / MAX_OPEN_BYTES);
+        Math.max((double) weight / targetWeight, (double) partCount / limits.maxPartCount()),
+        (double) openBytes / limits.maxOpenBytes());
   }
 
   /** Coordinators that begin a manifest with the same part give it the same key. */
@@ -281,7 +321,8 @@ final class ManifestPacker {
     while (openManifests.containsKey(key)) {
       key++;
     }
-    OpenManifest openManifest = new OpenManifest(key);
+    OpenManifest openManifest = new OpenManifest(key, createdManifestCount++);
+    markChanged(openManifest);
     openManifests.put(key, openManifest);
     return openManifest;
   }
@@ -323,7 +364,8 @@ final class ManifestPacker {
                   parts,
                   index.isClustered(),
                   index.estimateLargestTenantRows()),
-              index);
+              index,
+              openManifest.ordinal);
       openManifest.index = openManifest.summary.getIndex();
       openManifest.indexedCount = parts.size();
     }

@@ -5,6 +5,7 @@ import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.Values;
 import io.sluice.storage.source.ColumnBounds;
+import io.sluice.storage.source.ColumnSummary;
 import io.sluice.storage.source.Int64Range;
 import io.sluice.storage.source.Manifest;
 import io.sluice.storage.source.RowGroupIndex;
@@ -14,7 +15,7 @@ import java.util.List;
 import java.util.stream.LongStream;
 
 /** What a coordinator keeps of one manifest in order to prune it and to estimate row counts. */
-final class ManifestSummary {
+final class ManifestSummary implements ManifestTree.Node {
   /** Integer tenant ranges up to this wide are enumerated to attribute rows to buckets. */
   private static final int MAX_ENUMERATED_TENANTS = 64;
 
@@ -23,9 +24,17 @@ final class ManifestSummary {
 
   private final Manifest manifest;
   private final RowGroupIndex index;
+  private final long ordinal;
+  private final long maxTime;
   private final float[] bucketRowCounts;
 
-  ManifestSummary(Manifest manifest, RowGroupIndex index) {
+  /** {@code ordinal} orders the manifests of equal times, and differs for all of a table's. */
+  ManifestSummary(Manifest manifest, RowGroupIndex index, long ordinal) {
+    int timeColumn = index.getLayout().timeColumnIndex();
+    Value max =
+        timeColumn < 0 ? Values.NULL : index.getSummary(timeColumn).bounds().getMaxes().getValue(0);
+    this.maxTime = max.isNull() ? 0 : max.toLong();
+    this.ordinal = ordinal;
     this.manifest = manifest;
     this.index = index.retainClusteringBounds();
     this.bucketRowCounts =
@@ -49,9 +58,21 @@ final class ManifestSummary {
    * Returns the manifest's latest time, or 0 if it is unknown. Splits list manifests in this order.
    */
   long getMaxTime() {
-    int timeColumn = index.getLayout().timeColumnIndex();
-    Value max = timeColumn < 0 ? Values.NULL : getBounds(timeColumn).getMaxes().getValue(0);
-    return max.isNull() ? 0 : max.toLong();
+    return maxTime;
+  }
+
+  long getOrdinal() {
+    return ordinal;
+  }
+
+  @Override
+  public ColumnSummary getSummary(int columnIndex) {
+    return index.getSummary(columnIndex);
+  }
+
+  @Override
+  public long getRowCount() {
+    return index.getRowCount();
   }
 
   float getBucketRowCount(int bucket) {

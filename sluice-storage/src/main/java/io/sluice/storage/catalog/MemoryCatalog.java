@@ -63,14 +63,15 @@ public final class MemoryCatalog implements Catalog {
   public synchronized void putManifests(
       String name, TableDefinition definition, List<List<FilePart>> partLists) {
     TableLayout layout = definition.getLayout();
-    List<ManifestSummary> summaries =
-        partLists.stream()
-            .map(parts ->
-                new ManifestSummary(
-                    Manifest.createManifest(
-                        parts.getFirst().id(), definition, List.copyOf(parts), false),
-                    InlineSource.openParts(layout, parts).getIndex()))
-            .toList();
+    List<ManifestSummary> summaries = new ArrayList<>();
+    for (List<FilePart> parts : partLists) {
+      summaries.add(
+          new ManifestSummary(
+              Manifest.createManifest(parts.getFirst().id(), definition, List.copyOf(parts), false),
+              InlineSource.openParts(layout, parts).getIndex(),
+              summaries.size()));
+    }
+    ManifestTree emptyTree = new ManifestTree(layout, CatalogLimits.MINIMAL);
     List<TableSnapshot> tables = new ArrayList<>(snapshot.listTables());
     tables.removeIf(table -> table.getName().equals(name));
     tables.add(
@@ -79,8 +80,8 @@ public final class MemoryCatalog implements Catalog {
             definition.getLocationId(),
             layout,
             layout.tenantColumnIndex(),
-            summaries,
-            List.of(),
+            emptyTree.replaceManifests(List.of(), summaries),
+            emptyTree,
             new TimeColumnSelector(null),
             null));
     snapshot = new CatalogSnapshot(tables);

@@ -58,6 +58,11 @@ final class NullColumnResolver {
     return longDecimals.pollNewValue() || !deniedFiles.isEmpty();
   }
 
+  /** Returns whether {@link #resolveFiles} may return other files than it is given. */
+  boolean hasConflicts() {
+    return !foldedNames.isEmpty();
+  }
+
   /** Makes the next {@link #addConflicts} add {@code keys}. */
   void setUncertainKeys(List<String> keys) {
     uncertainKeys = keys;
@@ -157,7 +162,9 @@ final class NullColumnResolver {
         .filter(file -> !resolvedFiles.containsKey(file) || deniedFiles.containsKey(file))
         .toList()
         .stream()
-        .gather(CatalogReads.mapReads(CONCURRENT_PROBES, file -> Map.entry(file, probeFile(file))))
+        .gather(
+            CatalogReads.mapUnorderedReads(
+                CONCURRENT_PROBES, file -> Map.entry(file, probeFile(file))))
         .forEach(result -> resolvedFiles.put(result.getKey(), result.getValue()));
     IdentityHashMap<TableFile, TableFile> retained = new IdentityHashMap<>(files.size());
     files.forEach(file -> retained.put(file, resolvedFiles.get(file)));

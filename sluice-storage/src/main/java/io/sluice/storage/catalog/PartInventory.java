@@ -16,7 +16,6 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Follows the file parts of a catalog from one snapshot to the next, so that workers can be told
@@ -54,8 +53,12 @@ public final class PartInventory {
         .distinct()
         .forEach(name -> {
           if (tables.get(name) != current.get(name)) {
+            ManifestTree.Difference difference =
+                TableSnapshot.compareManifests(tables.get(name), current.get(name));
             compareManifests(
-                indexManifests(tables.get(name)), indexManifests(current.get(name)), nanos);
+                indexManifests(difference.removed().stream()),
+                indexManifests(difference.added().stream()),
+                nanos);
           }
         });
     tables = current;
@@ -70,7 +73,10 @@ public final class PartInventory {
       return;
     }
     List<Manifest> currentManifests =
-        tables.values().stream().flatMap(table -> indexManifests(table).values().stream()).toList();
+        tables.values().stream()
+            .flatMap(TableSnapshot::streamManifests)
+            .map(ManifestSummary::getManifest)
+            .toList();
     Map<Long, Manifest> currentByKey = new HashMap<>();
     currentManifests.forEach(each -> currentByKey.put(each.key(), each));
     Set<Long> partIds = new HashSet<>();
@@ -128,8 +134,7 @@ public final class PartInventory {
   /** Returns the versions of all parts that have delete files, by part id. */
   public Map<Long, Long> listVersionIds() {
     Map<Long, Long> versionIds = new HashMap<>();
-    tables.values().stream()
-        .flatMap(table -> listOwnParts(indexManifests(table), Map.of()))
+    streamParts()
         .filter(FilePart::hasDeletes)
         .forEach(part -> versionIds.put(part.id(), part.versionId()));
     return versionIds;
@@ -137,9 +142,7 @@ public final class PartInventory {
 
   /** Returns the sorted ids of all parts that are not obsolete. */
   public long[] listLiveIds() {
-    Stream<FilePart> parts =
-        tables.values().stream().flatMap(table -> listOwnParts(indexManifests(table), Map.of()));
-    return Stream.concat(parts.map(FilePart::id), removalNanos.keySet().stream())
+    return Stream.concat(streamParts().map(FilePart::id), removalNanos.keySet().stream())
         .mapToLong(Long::longValue)
         .sorted()
         .toArray();
@@ -153,7 +156,7 @@ public final class PartInventory {
       TableSnapshot table, BitSet columns, long capacityBytes, long descriptorBytes) {
     int[] columnIndexes = columns.stream().toArray();
     List<Manifest> selected = new ArrayList<>();
-    for (ManifestSummary summary : table.getManifests().reversed()) {
+    for (ManifestSummary summary : table.iterateNewestManifests()) {
       RowGroupIndex index = summary.getIndex();
       if (capacityBytes <= 0 || descriptorBytes <= 0 || index.getLayout().tenantColumnIndex() < 0) {
         break;
@@ -187,11 +190,15 @@ public final class PartInventory {
         .flatMap(manifest -> manifest.parts().stream());
   }
 
-  private static Map<Long, Manifest> indexManifests(@Nullable TableSnapshot table) {
-    return table == null
-        ? Map.of()
-        : table.getManifests().stream()
-            .map(ManifestSummary::getManifest)
-            .collect(Collectors.toMap(Manifest::id, manifest -> manifest));
+  private Stream<FilePart> streamParts() {
+    return tables.values().stream()
+        .flatMap(TableSnapshot::streamManifests)
+        .flatMap(summary -> summary.getManifest().parts().stream());
+  }
+
+  private static Map<Long, Manifest> indexManifests(Stream<ManifestSummary> summaries) {
+    return summaries
+        .map(ManifestSummary::getManifest)
+        .collect(Collectors.toMap(Manifest::id, manifest -> manifest));
   }
 }

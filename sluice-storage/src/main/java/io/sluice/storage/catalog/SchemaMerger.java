@@ -34,6 +34,9 @@ final class SchemaMerger {
   private final List<String> uncertainKeys = new ArrayList<>();
   private String previousLocation = "";
 
+  /** The last file that has added a schema or a partition key, and so fixed the columns' order. */
+  private String definingLocation = "";
+
   private record Partition(String name, Set<String> values) {}
 
   /** The {@code exactTypes} are those of {@link FileSchema#buildExactType}. */
@@ -59,7 +62,7 @@ final class SchemaMerger {
    * only NULLs in the files that store them.
    */
   List<String> getUncertainKeys() {
-    return uncertainKeys;
+    return List.copyOf(uncertainKeys);
   }
 
   void addSchema(FileSchema schema, long rowCount) {
@@ -69,7 +72,18 @@ final class SchemaMerger {
     rowCounts.merge(schema, rowCount, Long::sum);
   }
 
+  /**
+   * Adds {@code file} out of the order of locations. Returns false if the columns may then differ
+   * from those that the right order gives; the merger is then of no further use.
+   */
+  boolean tryInsertFile(TableFile file) {
+    addFile(file);
+    return file.object().location().compareTo(definingLocation) > 0;
+  }
+
+  /** Adds the next file in the order of locations. */
   void addFile(TableFile file) {
+    int definitionCount = schemas.size() + partitions.size();
     if (file instanceof TableFile.Parsed(CatalogFile summary, FileSchema schema)) {
       addSchema(schema, summary.rowCount());
     }
@@ -85,9 +99,13 @@ final class SchemaMerger {
                       ::add));
     }
     previousLocation = location;
+    if (schemas.size() + partitions.size() > definitionCount) {
+      definingLocation = location;
+    }
   }
 
   List<Column> buildColumns(String tenantColumn) {
+    uncertainKeys.clear();
     if (schemas.isEmpty()) {
       return List.of();
     }

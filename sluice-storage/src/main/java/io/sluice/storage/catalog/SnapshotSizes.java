@@ -5,18 +5,21 @@ import io.sluice.storage.source.Manifest;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Estimates what an outdated snapshot retains. Snapshots share whatever has not changed. */
 public final class SnapshotSizes {
   private static final int BYTES_PER_TABLE = 128;
 
-  /** A table's statistics of one column, or a manifest's. */
+  /** The statistics of one column in a table, a manifest or a branch of a {@link ManifestTree}. */
   private static final int BYTES_PER_SUMMARY = 512;
 
-  /** The bounds of one column of one manifest in a table's {@link ManifestTree}. */
+  /** The bounds of one column of one child of a branch. */
   private static final int BYTES_PER_TREE_BOUND = 48;
 
   /** A manifest without its parts and summaries, but with its row count for each bucket. */
@@ -33,7 +36,8 @@ public final class SnapshotSizes {
     private final Set<Object> counted = Collections.newSetFromMap(new IdentityHashMap<>());
 
     public SplitCounter(CatalogSnapshot latest) {
-      listManifests(latest.listTables())
+      latest.listTables().stream()
+          .flatMap(TableSnapshot::streamManifests)
           .forEach(summary -> counted.add(summary.getManifest().parts()));
     }
 
@@ -68,21 +72,27 @@ public final class SnapshotSizes {
     if (older == newer) {
       return 0;
     }
-    List<TableSnapshot> outdatedTables = subtractItems(older.listTables(), newer.listTables());
-    List<ManifestSummary> oldManifests = listManifests(outdatedTables);
-    List<ManifestSummary> newManifests =
-        listManifests(subtractItems(newer.listTables(), older.listTables()));
-    List<ManifestSummary> outdatedManifests = subtractItems(oldManifests, newManifests);
-    List<FilePart> oldParts = listParts(outdatedManifests);
-    List<FilePart> newParts = listParts(subtractItems(newManifests, oldManifests));
+    Map<String, TableSnapshot> newerTables =
+        newer.listTables().stream()
+            .collect(Collectors.toMap(TableSnapshot::getName, table -> table));
+    return older.listTables().stream()
+        .mapToLong(table ->
+            BYTES_PER_TABLE + estimateOutdatedBytes(table, newerTables.get(table.getName())))
+        .sum();
+  }
 
-    long bytes = (long) BYTES_PER_TABLE * older.listTables().size();
-    for (TableSnapshot table : outdatedTables) {
-      long columnBytes =
-          BYTES_PER_SUMMARY + (long) BYTES_PER_TREE_BOUND * table.getManifests().size();
-      bytes += columnBytes * table.getColumns().size();
+  private static long estimateOutdatedBytes(TableSnapshot older, @Nullable TableSnapshot newer) {
+    if (older == newer) {
+      return 0;
     }
-    for (ManifestSummary manifest : outdatedManifests) {
+    ManifestTree.Difference difference = TableSnapshot.compareManifests(older, newer);
+    List<FilePart> oldParts = listParts(difference.removed());
+    List<FilePart> newParts = listParts(difference.added());
+    long columnBytes =
+        BYTES_PER_SUMMARY * (1L + difference.removedBranchCount())
+            + (long) BYTES_PER_TREE_BOUND * difference.removedEntryCount();
+    long bytes = columnBytes * older.getColumns().size();
+    for (ManifestSummary manifest : difference.removed()) {
       int columnCount = manifest.getIndex().getLayout().columns().size();
       bytes += BYTES_PER_MANIFEST + (long) BYTES_PER_SUMMARY * columnCount;
     }
@@ -91,10 +101,6 @@ public final class SnapshotSizes {
         + subtractItems(oldParts, newParts).stream()
             .mapToLong(FilePart::estimateRetainedBytes)
             .sum();
-  }
-
-  private static List<ManifestSummary> listManifests(List<TableSnapshot> tables) {
-    return tables.stream().flatMap(table -> table.getManifests().stream()).toList();
   }
 
   private static List<FilePart> listParts(List<ManifestSummary> manifests) {

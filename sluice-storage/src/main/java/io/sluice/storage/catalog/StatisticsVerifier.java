@@ -103,8 +103,22 @@ final class StatisticsVerifier {
     if (binder.layout().tenantColumnIndex() < 0 && rangeColumns.isEmpty()) {
       clearFiles();
     } else {
-      scheduler.awaitReads(replaceFiles(new FileSet(binder, Set.copyOf(rangeColumns), files)));
+      scheduler.awaitReads(
+          replaceFiles(new FileSet(binder, Set.copyOf(rangeColumns), new ArrayList<>(files))));
     }
+  }
+
+  /** Adds {@code newFiles} to the table's files, and waits for the first of them. */
+  void verifyFurtherFiles(List<TableFile.Parsed> newFiles) {
+    scheduler.awaitReads(appendFiles(newFiles));
+  }
+
+  private synchronized List<Runnable> appendFiles(List<TableFile.Parsed> newFiles) {
+    if (fileSet == null) {
+      return List.of();
+    }
+    fileSet.files().addAll(newFiles);
+    return requestReads(fileSet, newFiles);
   }
 
   synchronized void clearFiles() {
@@ -137,10 +151,6 @@ final class StatisticsVerifier {
     return null;
   }
 
-  /**
-   * Returns the reads of those files that are new or have other ranges in use, as far as they fit
-   * in {@link #AWAITED_ROW_COUNT}.
-   */
   private synchronized List<Runnable> replaceFiles(FileSet next) {
     TableDefinition table = TableDefinition.defineFileTable(next.binder());
     if (rowOrderId != table.getRowOrderId()) {
@@ -148,13 +158,31 @@ final class StatisticsVerifier {
       progressByObject.clear();
     }
     fileSet = next;
+    List<Runnable> reads = requestReads(next, next.files());
+    if (progressByObject.size() > next.files().size()) {
+      IdentityHashMap<StoredObject, Progress> retained = new IdentityHashMap<>(next.files().size());
+      for (TableFile.Parsed file : next.files()) {
+        retained.put(file.object(), progressByObject.get(file.object()));
+      }
+      progressByObject = retained;
+    }
+    return reads;
+  }
+
+  /**
+   * Returns the reads of those {@code files} that are new or have other ranges in use, as far as
+   * they fit in {@link #AWAITED_ROW_COUNT}.
+   */
+  @GuardedBy("this")
+  private List<Runnable> requestReads(FileSet next, List<TableFile.Parsed> files) {
+    TableDefinition table = TableDefinition.defineFileTable(next.binder());
     Map<Integer, Long> columnIdsByIndex = new HashMap<>();
     for (int index : next.rangeColumns()) {
       columnIdsByIndex.put(index, table.computeColumnId(table.getLayout().getColumn(index)));
     }
     List<Runnable> reads = new ArrayList<>();
     long remainingRowCount = AWAITED_ROW_COUNT;
-    for (TableFile.Parsed file : next.files()) {
+    for (TableFile.Parsed file : files) {
       Progress progress = progressByObject.computeIfAbsent(file.object(), _ -> new Progress());
       Map<Long, FileDefect.ValueRange> usedRanges = selectRanges(file, columnIdsByIndex);
       if (!usedRanges.equals(progress.usedRanges)) {
@@ -165,13 +193,6 @@ final class StatisticsVerifier {
           reads.add(createRead(next, file, progress));
         }
       }
-    }
-    if (progressByObject.size() > next.files().size()) {
-      IdentityHashMap<StoredObject, Progress> retained = new IdentityHashMap<>(next.files().size());
-      for (TableFile.Parsed file : next.files()) {
-        retained.put(file.object(), progressByObject.get(file.object()));
-      }
-      progressByObject = retained;
     }
     return reads;
   }

@@ -1,5 +1,7 @@
 package io.sluice.storage.catalog;
 
+import static java.util.Objects.requireNonNull;
+
 import io.sluice.columnar.Column;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.storage.source.FieldIdentity;
@@ -10,7 +12,6 @@ import io.sluice.storage.source.RowGroupIndex;
 import io.sluice.storage.source.TableDefinition;
 import io.sluice.storage.source.TableLayout;
 import io.sluice.storage.store.ObjectStore;
-import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -44,17 +45,17 @@ final class TableAssembler {
     this.footers = footers;
   }
 
-  /** Chooses the layout of the table of {@code files}. */
+  /** Chooses the layout of a table with {@code rowCount} rows. */
   FileBinder createBinder(
       List<Column> columns,
       List<FieldIdentity> identities,
       List<Long> untrustedWriters,
-      List<CatalogFile> files) {
+      long rowCount) {
     int tenantColumnIndex = TableLayout.findTenantColumn(columns, tenantColumn);
     boolean isClustered =
         tenantColumnIndex >= 0
             && columns.get(tenantColumnIndex).type().hasBitwiseEquality()
-            && files.stream().mapToLong(CatalogFile::rowCount).sum() >= MIN_CLUSTERED_ROW_COUNT;
+            && rowCount >= MIN_CLUSTERED_ROW_COUNT;
     TableLayout layout =
         timeColumn.selectLayout(
             TableLayout.createLayout(columns, isClustered ? tenantColumnIndex : -1));
@@ -67,31 +68,53 @@ final class TableAssembler {
       List<CatalogFile> files,
       List<CatalogFile> upcomingFiles,
       FileReservation reservation) {
-    List<Column> columns = binder.layout().columns();
     TableDefinition table = TableDefinition.defineFileTable(binder);
     if (packer == null || !packer.tryChangeTable(table)) {
       packer = createPacker(table);
     }
-    List<ManifestSummary> byTime =
-        packer
-            .packFiles(files, count -> reservation.setSummaryCount((long) count * columns.size()))
-            .stream()
-            .sorted(Comparator.comparingLong(ManifestSummary::getMaxTime))
-            .toList();
+    return createSnapshot(
+        binder,
+        packer.packFiles(files, count -> reserveSummaries(binder, count, reservation)),
+        createPacker(table).packFiles(upcomingFiles, _ -> {}));
+  }
+
+  /**
+   * Builds the snapshot of the previous one's files and {@code newFiles}. The previous one had the
+   * same {@code binder} and no upcoming files. Blocks.
+   */
+  TableSnapshot appendFiles(
+      FileBinder binder, List<CatalogFile> newFiles, FileReservation reservation) {
+    return createSnapshot(
+        binder,
+        requireNonNull(packer)
+            .appendFiles(newFiles, count -> reserveSummaries(binder, count, reservation)),
+        new ManifestTree(binder.layout(), CatalogLimits.DEFAULT));
+  }
+
+  private static void reserveSummaries(
+      FileBinder binder, int manifestCount, FileReservation reservation) {
+    reservation.setSummaryCount((long) manifestCount * binder.layout().columns().size());
+  }
+
+  private TableSnapshot createSnapshot(
+      FileBinder binder, ManifestTree tree, ManifestTree upcomingTree) {
     return new TableSnapshot(
         name,
-        table.getLocationId(),
+        TableDefinition.computeLocationId(location),
         binder.layout(),
-        TableLayout.findTenantColumn(columns, tenantColumn),
-        byTime,
-        createPacker(table).packFiles(upcomingFiles, _ -> {}),
+        TableLayout.findTenantColumn(binder.layout().columns(), tenantColumn),
+        tree,
+        upcomingTree,
         timeColumn,
         null);
   }
 
   private ManifestPacker createPacker(TableDefinition table) {
     return new ManifestPacker(
-        table, this::readIndex, table.isRemote(footers) ? CONCURRENT_REMOTE_MANIFEST_READS : 1);
+        table,
+        this::readIndex,
+        table.isRemote(footers) ? CONCURRENT_REMOTE_MANIFEST_READS : 1,
+        CatalogLimits.DEFAULT);
   }
 
   /**
@@ -116,13 +139,15 @@ final class TableAssembler {
 
   /** Builds a snapshot whose scans fail with {@code failure}. */
   TableSnapshot assembleFailedTable(List<Column> columns, QueryException failure) {
+    TableLayout layout = TableLayout.createLayout(columns, -1);
+    ManifestTree emptyTree = new ManifestTree(layout, CatalogLimits.DEFAULT);
     return new TableSnapshot(
         name,
         TableDefinition.computeLocationId(location),
-        TableLayout.createLayout(columns, -1),
+        layout,
         TableLayout.findTenantColumn(columns, tenantColumn),
-        List.of(),
-        List.of(),
+        emptyTree,
+        emptyTree,
         timeColumn,
         failure);
   }

@@ -1,5 +1,7 @@
 package io.sluice.storage.catalog;
 
+import static java.util.Objects.requireNonNull;
+
 import io.sluice.columnar.Column;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Value;
@@ -10,14 +12,12 @@ import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.storage.iceberg.UnreadableCommitException;
 import io.sluice.storage.source.ColumnConstraint;
-import io.sluice.storage.source.ColumnSummary;
 import io.sluice.storage.source.Int64Range;
 import io.sluice.storage.source.Manifest;
 import io.sluice.storage.source.TableDefinition;
 import io.sluice.storage.source.TableLayout;
 import io.sluice.storage.source.TenantBuckets;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,11 +31,9 @@ public final class TableSnapshot implements TableMetadata {
   private final long locationId;
   private final TableLayout layout;
   private final int tenantColumnIndex;
-  private final List<ManifestSummary> summaries;
-  private final List<ManifestSummary> cachedSummaries;
   private final ManifestTree tree;
+  private final ManifestTree upcomingTree;
   private final TimeColumnSelector timeColumn;
-  private final long rowCount;
   private final long schemaHash;
   private final List<ColumnStatistics> statistics = new ArrayList<>();
   private final @Nullable QueryException failure;
@@ -44,7 +42,7 @@ public final class TableSnapshot implements TableMetadata {
    * Creates a snapshot. A table too small to cluster has a {@code tenantColumnIndex} although its
    * layout has none.
    *
-   * @param upcomingSummaries of files that no scan reads yet, but that workers should load
+   * @param upcomingTree of files that no scan reads yet, but that workers should load
    * @param failure the reason why the table cannot be scanned, such as a corrupt file
    */
   TableSnapshot(
@@ -52,8 +50,8 @@ public final class TableSnapshot implements TableMetadata {
       long locationId,
       TableLayout layout,
       int tenantColumnIndex,
-      List<ManifestSummary> summaries,
-      List<ManifestSummary> upcomingSummaries,
+      ManifestTree tree,
+      ManifestTree upcomingTree,
       TimeColumnSelector timeColumn,
       @Nullable QueryException failure) {
     this.timeColumn = timeColumn;
@@ -61,22 +59,36 @@ public final class TableSnapshot implements TableMetadata {
     this.locationId = locationId;
     this.layout = layout;
     this.tenantColumnIndex = tenantColumnIndex;
-    this.summaries = summaries;
-    this.cachedSummaries =
-        Stream.concat(summaries.stream(), upcomingSummaries.stream())
-            .sorted(Comparator.comparingLong(ManifestSummary::getMaxTime))
-            .toList();
-    this.tree = new ManifestTree(layout, summaries);
+    this.tree = tree;
+    this.upcomingTree = upcomingTree;
     this.failure = failure;
     this.schemaHash = VectorHasher.hashValue(Value.fromText(name + layout.columns()));
-    this.rowCount = summaries.stream().mapToLong(summary -> summary.getIndex().getRowCount()).sum();
     for (int index = 0; index < layout.columns().size(); index++) {
-      int column = index;
-      List<ColumnSummary> columnSummaries =
-          summaries.stream().map(summary -> summary.getIndex().getSummary(column)).toList();
-      statistics.add(
-          StatisticsEstimator.mergeSummaries(layout.getType(column), columnSummaries, rowCount));
+      statistics.add(tree.estimateStatistics(index));
     }
+  }
+
+  /**
+   * Returns how this snapshot's parts differ from those of {@code previous}: all are added if that
+   * is null. Any two snapshots can be compared. For two of one table and schema, the time is in
+   * proportion to the manifests that differ.
+   */
+  public PartChanges findChangesSince(@Nullable TableSnapshot previous) {
+    return PartChanges.compareParts(
+        ManifestTree.compareTrees(
+            previous == null ? List.of() : List.of(previous.tree), List.of(tree)));
+  }
+
+  /** Compares all manifests of two snapshots, including those of upcoming files. */
+  static ManifestTree.Difference compareManifests(
+      @Nullable TableSnapshot previous, @Nullable TableSnapshot next) {
+    return ManifestTree.compareTrees(
+        previous == null ? List.of() : previous.listTrees(),
+        next == null ? List.of() : next.listTrees());
+  }
+
+  private List<ManifestTree> listTrees() {
+    return List.of(tree, upcomingTree);
   }
 
   /** See {@link TableDefinition#getLocationId}. An unreadable table has one too. */
@@ -111,17 +123,17 @@ public final class TableSnapshot implements TableMetadata {
 
   /** Returns whether the table has files, and its definition has {@code tableId}. */
   public boolean hasDefinition(long tableId) {
-    return !summaries.isEmpty() && getDefinition().getId() == tableId;
+    return tree.findNewestManifest() != null && getDefinition().getId() == tableId;
   }
 
   /** Returns the definition of a table that has files. */
   public TableDefinition getDefinition() {
-    return summaries.getFirst().getManifest().table();
+    return requireNonNull(tree.findNewestManifest()).getManifest().table();
   }
 
   @Override
   public long getRowCount() {
-    return rowCount;
+    return tree.getRowCount();
   }
 
   /** Returns the reason why the table cannot be scanned, or null. */
@@ -178,23 +190,30 @@ public final class TableSnapshot implements TableMetadata {
       return 0;
     }
     tenants.appendValue(tenant);
-    return summaries.stream()
+    return tree.streamManifests()
         .mapToDouble(summary -> Math.max(0, summary.estimateTenantRows(tenants, 0, Int64Range.ALL)))
         .sum();
   }
 
   boolean isClusteredByTenant() {
-    return layout.tenantColumnIndex() >= 0 && !summaries.isEmpty();
-  }
-
-  /** Returns the manifests in the order of their times. */
-  public List<Manifest> listManifests() {
-    return getManifests().stream().map(ManifestSummary::getManifest).toList();
+    return layout.tenantColumnIndex() >= 0 && tree.findNewestManifest() != null;
   }
 
   /** Returns the manifests in the order of their times, including those of upcoming files. */
-  List<ManifestSummary> getManifests() {
-    return cachedSummaries;
+  public List<Manifest> listManifests() {
+    List<Manifest> newestFirst = new ArrayList<>();
+    iterateNewestManifests().forEach(summary -> newestFirst.add(summary.getManifest()));
+    return newestFirst.reversed();
+  }
+
+  /** Returns all manifests, including those of upcoming files, in no particular order. */
+  Stream<ManifestSummary> streamManifests() {
+    return Stream.concat(tree.streamManifests(), upcomingTree.streamManifests());
+  }
+
+  /** Returns the same from the newest on. */
+  Iterable<ManifestSummary> iterateNewestManifests() {
+    return () -> ManifestTree.iterateNewestFirst(listTrees());
   }
 
   /**

@@ -46,6 +46,11 @@ final class TableStateBuilder {
   private final Set<Long> untrustedWriters = new ConcurrentSkipListSet<>();
   private int builtUntrustedWriterCount;
 
+  /** The binder of the last state, and the rows of its readable files. */
+  private @Nullable FileBinder builtBinder;
+
+  private long builtRowCount;
+
   /**
    * The files of the last state that have a footer, but were denied while their defects were
    * sought.
@@ -134,13 +139,16 @@ final class TableStateBuilder {
             .map(file -> ((TableFile.Parsed) file).summary())
             .toList();
     List<CatalogFile> summaries = readableFiles.stream().map(TableFile.Parsed::summary).toList();
-    FileBinder binder = assembler.createBinder(columns, identities, writerHashes, summaries);
+    long rowCount = summaries.stream().mapToLong(CatalogFile::rowCount).sum();
+    FileBinder binder = assembler.createBinder(columns, identities, writerHashes, rowCount);
     verifier.verifyFiles(binder, rangeColumns, readableFiles);
     if (untrustedWriters.size() > writerHashes.size()) {
       return buildState(columns, identities, rangeColumns, files, upcomingFiles);
     }
     TableSnapshot snapshot = assembler.assembleTable(binder, summaries, upcoming, reservation);
     builtUntrustedWriterCount = writerHashes.size();
+    builtBinder = binder;
+    builtRowCount = rowCount;
     TableState state = new TableState(snapshot, tableDefects, 0);
     if (recentError != null) {
       return state.markPartial();
@@ -149,8 +157,44 @@ final class TableStateBuilder {
     return state;
   }
 
+  /**
+   * Returns what {@link #buildState} would for the same columns and further {@code newFiles}, in
+   * time that depends only on those. Blocks. After null or an exception, the next call must be that
+   * one.
+   *
+   * @param previous the last snapshot, whose state was not partial and had no upcoming files
+   * @return null if a new file has a defect, or changes how the others are read
+   */
+  @Nullable TableSnapshot tryAppendFiles(TableSnapshot previous, List<TableFile.Parsed> newFiles) {
+    DefectFinder finder = requireNonNull(defectFinder);
+    List<CatalogFile> summaries = newFiles.stream().map(TableFile.Parsed::summary).toList();
+    long rowCount = builtRowCount + summaries.stream().mapToLong(CatalogFile::rowCount).sum();
+    FileBinder binder =
+        assembler.createBinder(
+            previous.getColumns(),
+            finder.binder().identities(),
+            untrustedWriters.stream().toList(),
+            rowCount);
+    if (!binder.equals(builtBinder)) {
+      return null;
+    }
+    for (TableFile.Parsed file : newFiles) {
+      if (!finder.overriddenKeys().containsAll(file.summary().overriddenKeys())
+          || !defectsByFile.computeIfAbsent(file, _ -> findDefects(finder, file)).isEmpty()) {
+        return null;
+      }
+    }
+    verifier.verifyFurtherFiles(newFiles);
+    if (untrustedWriters.size() > builtUntrustedWriterCount) {
+      return null;
+    }
+    builtRowCount = rowCount;
+    return assembler.appendFiles(binder, summaries, reservation);
+  }
+
   /** Forgets all files. */
   void clearFiles() {
+    builtBinder = null;
     defectsByFile = new IdentityHashMap<>();
     publishedScopes = null;
     deniedFiles.clear();

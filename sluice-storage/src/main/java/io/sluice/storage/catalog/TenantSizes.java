@@ -29,7 +29,7 @@ public record TenantSizes(
             tables.stream().mapToLong(TableSnapshot::getRowCount).sum());
     long rowGroupCount =
         tables.stream()
-            .flatMap(table -> table.getManifests().stream())
+            .flatMap(table -> table.streamManifests())
             .mapToLong(summary -> summary.getIndex().getRowGroupCount())
             .sum();
     int stride = (int) (rowGroupCount / MAX_SAMPLED_ROW_GROUP_COUNT) + 1;
@@ -50,7 +50,7 @@ public record TenantSizes(
   private void addTable(TableSnapshot table, int stride, boolean hasShardKey) {
     double sampledRowBytes = stride * estimateRowBytes(table);
     double unattributedBytes = 0;
-    for (ManifestSummary summary : table.getManifests()) {
+    for (ManifestSummary summary : table.streamManifests().toList()) {
       RowGroupIndex index = summary.getIndex();
       for (int rowGroup = Math.floorMod(summary.getManifest().key(), stride);
           rowGroup < index.getRowGroupCount();
@@ -75,7 +75,8 @@ public record TenantSizes(
   /** In a small manifest, page headers would dominate the size. */
   private static double estimateRowBytes(TableSnapshot table) {
     RowGroupIndex largest =
-        table.getManifests().stream()
+        table
+            .streamManifests()
             .map(ManifestSummary::getIndex)
             .max(Comparator.comparingInt(RowGroupIndex::getRowCount))
             .orElseThrow();

@@ -1,9 +1,13 @@
 package io.sluice.storage.store;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
+import static java.util.Objects.requireNonNull;
+
+import java.util.LinkedHashMap;
+import java.util.Queue;
+import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -12,6 +16,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Gatherer;
 import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the concurrent reads of all refreshes in the process, so that neither their memory nor
@@ -37,7 +42,13 @@ public final class CatalogReads {
   /** Maps elements in their order, with up to {@code maxReadCount} reads on virtual threads. */
   public static <T, R> Gatherer<T, ?, R> mapReads(
       int maxReadCount, Function<? super T, ? extends R> reader) {
-    return createGatherer(maxReadCount, reader, false);
+    return createGatherer(maxReadCount, reader, false, true);
+  }
+
+  /** The same in the order in which the reads end, so that a slow one delays no other. */
+  public static <T, R> Gatherer<T, ?, R> mapUnorderedReads(
+      int maxReadCount, Function<? super T, ? extends R> reader) {
+    return createGatherer(maxReadCount, reader, false, false);
   }
 
   /**
@@ -47,14 +58,17 @@ public final class CatalogReads {
   public static <T, R> Gatherer<T, ?, R> mapNestedReads(
       int maxReadCount, Function<? super T, ? extends R> reader) {
     return IS_IN_READ.isBound()
-        ? createGatherer(maxReadCount, reader, true)
+        ? createGatherer(maxReadCount, reader, true, true)
         : Gatherers.mapConcurrent(maxReadCount, reader);
   }
 
   private static <T, R> Gatherer<T, ?, R> createGatherer(
-      int maxReadCount, Function<? super T, ? extends R> reader, boolean isNested) {
+      int maxReadCount,
+      Function<? super T, ? extends R> reader,
+      boolean isNested,
+      boolean isOrdered) {
     return Gatherer.<T, Window<R>, R>ofSequential(
-        () -> new Window<>(isNested),
+        () -> new Window<>(isNested, isOrdered),
         (window, element, downstream) -> {
           while (window.reads.size() >= maxReadCount
               || !window.tryStartRead(() -> reader.apply(element))) {
@@ -81,15 +95,19 @@ public final class CatalogReads {
     ENDED_COUNT.incrementAndGet();
   }
 
-  private record Read<R>(Thread thread, CompletableFuture<R> result) {}
-
   /** The reads of one stream whose results it has not passed on. */
   private static final class Window<R> {
-    final Deque<Read<R>> reads = new ArrayDeque<>();
+    final SequencedMap<Thread, CompletableFuture<R>> reads = new LinkedHashMap<>();
+
+    /** Null if results keep the order of their elements. */
+    private final @Nullable Queue<Thread> endedReads;
+
     private final AtomicInteger extraCount = new AtomicInteger();
+    private final Semaphore endSignals = new Semaphore(0);
     private final boolean isNested;
 
-    Window(boolean isNested) {
+    Window(boolean isNested, boolean isOrdered) {
+      this.endedReads = isOrdered ? null : new ConcurrentLinkedQueue<>();
       this.isNested = isNested;
     }
 
@@ -126,17 +144,29 @@ public final class CatalogReads {
             } finally {
               recordEnd();
               permitEnd.complete(true);
+              if (endedReads != null) {
+                endedReads.add(Thread.currentThread());
+                endSignals.release();
+              }
             }
           });
-      reads.add(new Read<>(thread, result));
+      reads.put(thread, result);
       return true;
     }
 
-    /** Passes on the oldest result. Unless the stream continues, no read outlives the call. */
+    /** Like {@link CompletableFuture#join}, this leaves an interrupt for the caller. */
+    private Thread takeEndedRead(Queue<Thread> ended) {
+      endSignals.acquireUninterruptibly();
+      return ended.remove();
+    }
+
+    /** Passes on the next result. Unless the stream continues, no read outlives the call. */
     boolean pushResult(Gatherer.Downstream<? super R> downstream) {
       boolean continues = false;
       try {
-        continues = downstream.push(reads.remove().result().join());
+        Thread thread =
+            endedReads == null ? reads.firstEntry().getKey() : takeEndedRead(endedReads);
+        continues = downstream.push(requireNonNull(reads.remove(thread)).join());
         return continues;
       } catch (CompletionException failure) {
         switch (failure.getCause()) {
@@ -146,8 +176,8 @@ public final class CatalogReads {
         }
       } finally {
         if (!continues) {
-          reads.forEach(read -> read.thread().interrupt());
-          reads.forEach(read -> read.result().handle((_, _) -> true).join());
+          reads.keySet().forEach(Thread::interrupt);
+          reads.values().forEach(result -> result.handle((_, _) -> true).join());
           reads.clear();
         }
       }

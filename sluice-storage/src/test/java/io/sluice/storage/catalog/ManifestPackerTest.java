@@ -37,14 +37,7 @@ class ManifestPackerTest {
           .getIndex();
 
   private int openedPartCount;
-  private final ManifestPacker packer =
-      new ManifestPacker(
-          TableDefinition.defineFileTable(new FileBinder(LAYOUT, "/data/t", List.of())),
-          (_, parts) -> {
-            openedPartCount += parts.size();
-            return INDEX;
-          },
-          1);
+  private final ManifestPacker packer = createPacker(CatalogLimits.DEFAULT);
 
   @Test
   void dividesLargeFileIntoManifestsOfOnePart() {
@@ -105,6 +98,37 @@ class ManifestPackerTest {
   }
 
   @Test
+  void appendsLikeItPacksAcrossAllLimits() {
+    Random random = new Random(2);
+    ManifestPacker appending = createPacker(CatalogLimits.MINIMAL);
+    ManifestPacker repacking = createPacker(CatalogLimits.MINIMAL);
+    List<CatalogFile> files = new ArrayList<>();
+    for (int round = 0, fileNumber = 0; round < 200; round++) {
+      List<CatalogFile> newFiles = new ArrayList<>();
+      for (int count = random.nextInt(8); count > 0; count--) {
+        int[] rowCounts = random.ints(random.nextInt(1, 4), 1, 2 << random.nextInt(12)).toArray();
+        newFiles.add(createFile(fileNumber++, rowCounts));
+      }
+      boolean hasRemoval = round % 10 == 9 && files.removeIf(_ -> random.nextInt(3) == 0);
+      files.addAll(newFiles);
+
+      ManifestTree tree =
+          hasRemoval
+              ? appending.packFiles(files, _ -> {})
+              : appending.appendFiles(newFiles, _ -> {});
+
+      List<Manifest> manifests = listManifests(tree);
+      assertThat(manifests.stream().map(Manifest::id).toList())
+          .isEqualTo(
+              listManifests(repacking.packFiles(files, _ -> {})).stream()
+                  .map(Manifest::id)
+                  .toList());
+      assertThat(listRowCounts(manifests).stream().mapToLong(Integer::longValue).sum())
+          .isEqualTo(files.stream().mapToLong(CatalogFile::rowCount).sum());
+    }
+  }
+
+  @Test
   void boundsTheFootersOfOneManifest() {
     List<CatalogFile> files =
         IntStream.range(0, 2000)
@@ -129,7 +153,22 @@ class ManifestPackerTest {
   }
 
   private List<Manifest> packFiles(List<CatalogFile> files) {
-    return packer.packFiles(files, _ -> {}).stream().map(ManifestSummary::getManifest).toList();
+    return listManifests(packer.packFiles(files, _ -> {}));
+  }
+
+  private ManifestPacker createPacker(CatalogLimits limits) {
+    return new ManifestPacker(
+        TableDefinition.defineFileTable(new FileBinder(LAYOUT, "/data/t", List.of())),
+        (_, parts) -> {
+          openedPartCount += parts.size();
+          return INDEX;
+        },
+        1,
+        limits);
+  }
+
+  private static List<Manifest> listManifests(ManifestTree tree) {
+    return tree.streamManifests().map(ManifestSummary::getManifest).toList();
   }
 
   private static List<Integer> listRowCounts(List<Manifest> manifests) {

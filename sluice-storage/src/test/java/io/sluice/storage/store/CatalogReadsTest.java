@@ -3,6 +3,7 @@ package io.sluice.storage.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -46,6 +47,23 @@ class CatalogReadsTest {
         stallEnd.complete(true);
       }
     }
+  }
+
+  @Test
+  void readsAllOtherFilesWhileTheFirstIsSlow() {
+    CompletableFuture<Boolean> othersEnd = new CompletableFuture<>();
+    List<Integer> results = new ArrayList<>();
+
+    FILES.stream()
+        .gather(CatalogReads.mapUnorderedReads(4, file -> file == 0 && othersEnd.join() ? 0 : file))
+        .forEach(file -> {
+          results.add(file);
+          if (results.size() == FILES.size() - 1) {
+            othersEnd.complete(true);
+          }
+        });
+
+    assertThat(results).containsExactlyInAnyOrderElementsOf(FILES).endsWith(0);
   }
 
   @Test
