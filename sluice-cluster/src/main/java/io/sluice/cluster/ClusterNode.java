@@ -106,6 +106,7 @@ public final class ClusterNode implements AutoCloseable {
             config.role().isCoordinator()
                 ? startThreads(Thread.ofPlatform().name("sluice-monitor").daemon().factory(), 1)
                 : backgroundExecutor,
+            startThreads(Thread.ofPlatform().name("sluice-maintenance").daemon().factory(), 1),
             new CoordinatorResolver(config.coordinatorAddresses(), backgroundExecutor)
                 ::getAddresses,
             this::measureProcess,
@@ -139,8 +140,7 @@ public final class ClusterNode implements AutoCloseable {
     node.restoreMap(
         mapFile.readMap(), map -> backgroundExecutor.execute(() -> mapFile.writeMap(map)));
     if (catalog != null) {
-      HintSender hintSender =
-          new HintSender(runtime, catalog, node::getClusterView, runtime.planningExecutor());
+      HintSender hintSender = new HintSender(runtime, catalog, node::getClusterView);
       closeActions.push(hintSender::close);
       hintSender.startSending();
     }

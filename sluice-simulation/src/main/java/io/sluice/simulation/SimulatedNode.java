@@ -1,6 +1,7 @@
 package io.sluice.simulation;
 
 import io.sluice.runtime.io.EventLoop;
+import io.sluice.runtime.io.HandlerBudget;
 import io.sluice.runtime.io.IoExecutor;
 import io.sluice.runtime.scheduler.Scheduler;
 import io.sluice.runtime.scheduler.SteppedScheduler;
@@ -9,7 +10,9 @@ import io.sluice.runtime.transport.Transport;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Timeout;
 
 /**
  * One process of a simulation. Its own {@link EventLoop} methods stop while it is paused or
@@ -54,7 +57,7 @@ public final class SimulatedNode implements EventLoop {
   /** Returns an executor that runs each operation after a random delay, in any order. */
   public IoExecutor getIoExecutor() {
     return (group, operation) ->
-        scheduleAction(ioDelayNanos + simulation.drawDelay(IO_NANOS), operation);
+        scheduleWork(ioDelayNanos + simulation.drawDelay(IO_NANOS), operation);
   }
 
   /** Adds {@code delay} to each later I/O operation, as a slow disk does. */
@@ -78,6 +81,15 @@ public final class SimulatedNode implements EventLoop {
 
   @Override
   public Timeout scheduleAction(long delayNanos, Runnable action) {
+    return scheduleWork(delayNanos, () -> HandlerBudget.runAction(action));
+  }
+
+  /** Returns an executor that stands for one thread beside the event loop. It keeps the order. */
+  public Executor getSerialExecutor() {
+    return action -> scheduleWork(0, action);
+  }
+
+  private Timeout scheduleWork(long delayNanos, Runnable action) {
     AtomicBoolean cancelled = new AtomicBoolean();
     Timeout timeout =
         simulation.scheduleAction(
@@ -140,7 +152,7 @@ public final class SimulatedNode implements EventLoop {
           enqueueAction.run();
           if (!turnScheduled) {
             turnScheduled = true;
-            execute(this::runTurn);
+            scheduleWork(0, this::runTurn);
           }
         });
   }
@@ -152,7 +164,7 @@ public final class SimulatedNode implements EventLoop {
             () -> simulation.getRandom().nextInt(yieldInterval) == 0, elapsedNanos);
     if (turnScheduled) {
       scheduler.recordRun(elapsedNanos, elapsedNanos / cpuSlowdown);
-      scheduleAction(elapsedNanos / scheduler.getThreadCount(), this::runTurn);
+      scheduleWork(elapsedNanos / scheduler.getThreadCount(), this::runTurn);
     }
   }
 }

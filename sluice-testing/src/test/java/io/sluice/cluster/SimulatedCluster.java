@@ -187,6 +187,7 @@ public final class SimulatedCluster {
             action -> host.getIoExecutor().execute(null, action),
             action -> host.getIoExecutor().execute(null, action),
             action -> host.getIoExecutor().execute(null, action),
+            host.getSerialExecutor(),
             () -> coordinatorAddresses,
             () -> new ProcessUsage((simulation.getNanos() - startNanos) / 1_000_000, 0, 0, 0, 0),
             simulation.getRandom().nextLong());

@@ -4,6 +4,8 @@ import io.sluice.cluster.config.NodeRuntime;
 import io.sluice.cluster.protocol.CacheHint;
 import io.sluice.cluster.protocol.CacheHintMessage;
 import io.sluice.cluster.protocol.HintLoadedMessage;
+import io.sluice.cluster.protocol.HintOfferMessage;
+import io.sluice.cluster.protocol.HintRequestMessage;
 import io.sluice.cluster.protocol.HotColumnsMessage;
 import io.sluice.cluster.protocol.PeerDirectory;
 import io.sluice.runtime.io.Timer;
@@ -26,19 +28,26 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 
-/** Applies the coordinators' hints to a worker's cache, and reports its hot columns to them. */
+/**
+ * Applies the coordinators' hints to a worker's cache, and reports its hot columns to them. All
+ * messages are handled on the maintenance thread.
+ */
 public final class CacheAgent {
   /** The time in which a starting worker gets the hints of all coordinators, after those of one. */
   private static final Duration REMOTE_ADVICE_TIMEOUT = Duration.ofSeconds(3);
 
-  /** The hints of one coordinator, whose messages are handled one at a time. */
+  /** The hints of one coordinator. */
   private static final class HintStream {
     final ManifestCodec codec = new ManifestCodec();
     long nextSequence;
 
-    /** The hot columns of each hinted manifest, by its key. Handlers of all streams read them. */
-    final Map<Long, List<HotColumnsMessage>> hotColumns = new ConcurrentHashMap<>();
+    /** Whether the complete hint lacked tables, so that the worker needs another one. */
+    boolean hasUnknownTables;
+
+    /** The hot columns of each hinted manifest, by its key. */
+    final Map<Long, List<HotColumnsMessage>> hotColumns = new HashMap<>();
 
     /** Completes when the arrivals of all its hints so far are loaded. */
     CompletableFuture<Void> arrivals = CompletableFuture.allOf();
@@ -74,11 +83,17 @@ public final class CacheAgent {
   }
 
   private final Transport transport;
+
+  /** Runs its actions on the maintenance thread. */
   private final Timer timer;
+
   private final NodeRuntime runtime;
   private final SegmentCache cache;
   private final ExtractService extracts;
   private final Map<NodeAddress, HintStream> streams = new ConcurrentHashMap<>();
+
+  /** The streams whose links have failed, and that a new session may resume. */
+  private final Map<NodeAddress, HintStream> suspendedStreams = new HashMap<>();
 
   /** The coordinators whose complete hint had no hot columns while this worker was loading. */
   private final Set<NodeAddress> coordinatorsWithoutHotColumns = ConcurrentHashMap.newKeySet();
@@ -87,7 +102,11 @@ public final class CacheAgent {
 
   public CacheAgent(NodeRuntime runtime, SegmentCache cache, ExtractService extracts) {
     this.runtime = runtime;
-    this.timer = runtime.eventLoop();
+    this.timer =
+        (nanos, action) ->
+            runtime
+                .eventLoop()
+                .scheduleAction(nanos, () -> runtime.maintenanceExecutor().execute(action));
     this.transport = runtime.transport();
     this.cache = cache;
     this.extracts = extracts;
@@ -95,15 +114,44 @@ public final class CacheAgent {
   }
 
   public void registerHandlers() {
-    transport.registerHandler(CacheHintMessage.TYPE, this::handleHint);
-    transport.addLinkListener((peer, _) -> streams.remove(peer));
+    Executor executor = runtime.maintenanceExecutor();
+    transport.registerHandler(
+        HintOfferMessage.TYPE,
+        (coordinator, _) -> executor.execute(() -> handleOffer(coordinator)));
+    transport.registerHandler(
+        CacheHintMessage.TYPE,
+        (coordinator, message) -> executor.execute(() -> handleHint(coordinator, message)));
+    transport.addLinkListener((peer, _) -> executor.execute(() -> suspendStream(peer)));
     cache.setHotColumnListener((table, columns) -> {
       HotColumnsMessage report = new HotColumnsMessage(table.getId(), columns);
       streams.keySet().forEach(coordinator -> transport.send(coordinator, report));
     });
   }
 
-  /** After a lost message the worker joins again, and gets the complete hint. */
+  private void suspendStream(NodeAddress peer) {
+    if (streams.remove(peer) instanceof HintStream stream) {
+      suspendedStreams.put(peer, stream);
+      timer.scheduleAction(HintLog.RETENTION_TIME.toNanos(), () -> suspendedStreams.remove(peer));
+    }
+  }
+
+  private void handleOffer(NodeAddress coordinator) {
+    if (suspendedStreams.remove(coordinator) instanceof HintStream suspended) {
+      streams.put(coordinator, suspended);
+      forwardHotColumns();
+    }
+    long nextSequence =
+        streams.get(coordinator) instanceof HintStream stream && !stream.hasUnknownTables
+            ? stream.nextSequence
+            : HintRequestMessage.NO_SEQUENCE;
+    boolean mayHoldRows =
+        cache.getReadBytes() > 0
+            || cache.countGroups() > 0
+            || cache.getEraser().mayHaveDictionaries();
+    transport.send(coordinator, new HintRequestMessage(nextSequence, mayHoldRows));
+  }
+
+  /** A lost message ends the session, and the next session repeats it. */
   private void handleHint(NodeAddress coordinator, CacheHintMessage message) {
     if (message.isComplete()) {
       streams.put(coordinator, new HintStream(message.sequence()));
@@ -117,18 +165,31 @@ public final class CacheAgent {
     stream.arrivals = CompletableFuture.allOf(stream.arrivals, applyHint(hint));
     stream.recordHotColumns(hint);
     if (message.isComplete()) {
+      stream.hasUnknownTables = hint.unknownTableIds().length > 0;
       forwardHotColumns();
       reportHintToWarmUp(coordinator, hint);
-      sweeper.scheduleSweep(coordinator, hint);
+      if (message.kind() == CacheHintMessage.Kind.STATE_AND_INVENTORY) {
+        sweeper.scheduleSweep(coordinator, hint);
+      }
     } else if (hint.partIds().length > 0) {
-      cache.deleteParts(partId -> CacheSweeper.containsId(hint.partIds(), partId));
-      cache.getEraser().requestPass();
+      deleteParts(hint.partIds());
+      if (!stream.arrivals.isDone()) {
+        // Resumed hints arrive together, so the loads of a part that has left may still be queued.
+        var _ =
+            stream.arrivals.thenRunAsync(
+                () -> deleteParts(hint.partIds()), runtime.maintenanceExecutor());
+      }
     }
     if (hint.hasArrivals()) {
       var _ =
           stream.arrivals.thenRun(
               () -> transport.send(coordinator, new HintLoadedMessage(message.sequence())));
     }
+  }
+
+  private void deleteParts(long[] sortedIds) {
+    cache.deleteParts(partId -> CacheSweeper.containsId(sortedIds, partId));
+    cache.getEraser().requestPass();
   }
 
   /**

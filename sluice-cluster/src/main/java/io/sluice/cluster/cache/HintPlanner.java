@@ -94,7 +94,10 @@ final class HintPlanner {
   }
 
   /** Returns the hint that brings a new worker to the state after the last changes. */
-  CacheHint describeState() {
+  CacheHint describeState(boolean includesInventory) {
+    if (!includesInventory) {
+      return new CacheHint(peers, NO_IDS, Map.of(), NO_IDS, NO_IDS, List.copyOf(targets.values()));
+    }
     return new CacheHint(
         peers,
         inventory.listLiveIds(),

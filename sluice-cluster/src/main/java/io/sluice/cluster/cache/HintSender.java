@@ -7,13 +7,17 @@ import io.sluice.cluster.membership.WorkerRing;
 import io.sluice.cluster.protocol.CacheHint;
 import io.sluice.cluster.protocol.CacheHintMessage;
 import io.sluice.cluster.protocol.HintLoadedMessage;
+import io.sluice.cluster.protocol.HintOfferMessage;
+import io.sluice.cluster.protocol.HintRequestMessage;
 import io.sluice.cluster.protocol.HotColumnsMessage;
 import io.sluice.runtime.scheduler.PriorityLevels;
+import io.sluice.runtime.transport.Message;
 import io.sluice.runtime.transport.NodeAddress;
 import io.sluice.storage.catalog.CatalogSnapshot;
 import io.sluice.storage.source.ManifestCodec;
 import java.time.Duration;
-import java.util.HashMap;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -22,7 +26,6 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -30,10 +33,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the workers' caches in step with a coordinator's catalog, and publishes each snapshot once
- * they have loaded its new files. A new member gets the whole hint, and the others its changes.
+ * they have loaded its new files. The worker of a new session says where its hints ended, and gets
+ * the changes since then or, if those are unknown, the complete hint.
  *
- * <p>Rounds run one at a time on the executor, and only they touch the fields that are not
- * thread-safe.
+ * <p>Rounds run one at a time on the maintenance thread, and only they touch the fields that are
+ * not thread-safe.
  */
 public final class HintSender implements AutoCloseable {
   /** Each tick also confirms that the published snapshot is current, which permits its delay. */
@@ -42,10 +46,13 @@ public final class HintSender implements AutoCloseable {
   /** Without any change, rounds only end the retention of removed files. */
   private static final long IDLE_ROUND_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** The log of changes takes at most this fraction of the pool. */
+  private static final int LOG_CAPACITY_DIVISOR = 256;
+
   private final NodeRuntime runtime;
   private final PublishedCatalog catalog;
   private final Supplier<ClusterView> viewSupplier;
-  private final Executor executor;
+  private final Map<NodeAddress, HintRequestMessage> requests = new ConcurrentHashMap<>();
   private final Queue<HotColumnsMessage> reports = new ConcurrentLinkedQueue<>();
 
   /** For each hinted worker, the last hint whose arrivals it has loaded or never got. */
@@ -56,34 +63,33 @@ public final class HintSender implements AutoCloseable {
 
   private final HintPlanner planner = new HintPlanner();
   private final ManifestCodec codec = new ManifestCodec();
-  private long sequence;
+  private final HintLog log;
   private long arrivalSequence;
   private long lastRoundNanos;
-  private Set<Member> hintedMembers = Set.of();
+  private Set<Member> offeredMembers = Set.of();
 
   /**
-   * The tables whose parts each member's complete hint lacked. It gets that hint again once one of
-   * them has recovered or left.
+   * The members that get each change, with the tables whose parts their complete hint lacked. One
+   * gets that hint again once one of them has recovered or left.
    */
-  private final Map<Member, Set<Long>> unsweptTableIds = new HashMap<>();
+  private final Map<Member, Set<Long>> unsweptTableIds = new LinkedHashMap<>();
 
   private @Nullable CatalogSnapshot hintedSnapshot;
   private @Nullable ClusterView hintedView;
   private volatile boolean isClosed;
 
   public HintSender(
-      NodeRuntime runtime,
-      PublishedCatalog catalog,
-      Supplier<ClusterView> viewSupplier,
-      Executor executor) {
+      NodeRuntime runtime, PublishedCatalog catalog, Supplier<ClusterView> viewSupplier) {
     this.runtime = runtime;
     this.catalog = catalog;
     this.viewSupplier = viewSupplier;
-    this.executor = executor;
+    this.log =
+        new HintLog(runtime.seed(), runtime.pool().getCapacityBytes() / LOG_CAPACITY_DIVISOR);
   }
 
   /** Registers the message handlers and starts the timer. */
   public void startSending() {
+    runtime.transport().registerHandler(HintRequestMessage.TYPE, requests::put);
     runtime.transport().registerHandler(HotColumnsMessage.TYPE, (_, report) -> reports.add(report));
     runtime
         .transport()
@@ -112,8 +118,9 @@ public final class HintSender implements AutoCloseable {
     if (catalog.observeLatest() != hintedSnapshot
         || viewSupplier.get() != hintedView
         || !reports.isEmpty()
+        || !requests.isEmpty()
         || runtime.clock().getNanos() - lastRoundNanos >= IDLE_ROUND_INTERVAL_NANOS) {
-      executor.execute(this::runRound);
+      runtime.maintenanceExecutor().execute(this::runRound);
     } else {
       scheduleTick();
     }
@@ -147,37 +154,72 @@ public final class HintSender implements AutoCloseable {
   }
 
   private void sendHints(CacheHint changes, List<Member> workers) {
+    Set<Member> members = Set.copyOf(workers);
+    unsweptTableIds.keySet().retainAll(members);
+    loadedSequences
+        .keySet()
+        .retainAll(
+            unsweptTableIds.keySet().stream().map(Member::getAddress).collect(Collectors.toSet()));
+    log.removeOldChanges(lastRoundNanos);
     if (!changes.isEmpty()) {
-      sendHint(
-          new CacheHintMessage(++sequence, false, changes.encode(codec)),
-          workers.stream().filter(hintedMembers::contains).toList());
-      arrivalSequence = changes.hasArrivals() ? sequence : arrivalSequence;
+      CacheHintMessage message = log.appendChange(changes.encode(codec), lastRoundNanos);
+      unsweptTableIds.keySet().forEach(worker -> sendMessage(worker, message));
+      arrivalSequence = changes.hasArrivals() ? message.sequence() : arrivalSequence;
     }
-    List<Member> newWorkers =
-        workers.stream()
-            .filter(worker ->
-                !hintedMembers.contains(worker)
-                    || !planner
-                        .getUnknownTableIds()
-                        .containsAll(unsweptTableIds.getOrDefault(worker, Set.of())))
-            .toList();
-    unsweptTableIds.keySet().retainAll(Set.copyOf(workers));
-    newWorkers.forEach(worker -> unsweptTableIds.put(worker, planner.getUnknownTableIds()));
-    if (!newWorkers.isEmpty()) {
-      loadedSequences
-          .keySet()
-          .retainAll(workers.stream().map(Member::getAddress).collect(Collectors.toSet()));
-      newWorkers.forEach(worker -> loadedSequences.put(worker.getAddress(), sequence));
-      sendHint(
-          new CacheHintMessage(sequence, true, planner.describeState().encode(new ManifestCodec())),
-          newWorkers);
+
+    Map<NodeAddress, HintRequestMessage> received = Map.copyOf(requests);
+    received.forEach(requests::remove);
+    List<Member> uninformedWorkers = new ArrayList<>();
+    List<Member> emptyWorkers = new ArrayList<>();
+    for (Member worker : workers) {
+      if (unsweptTableIds.get(worker) instanceof Set<Long> tableIds) {
+        if (!planner.getUnknownTableIds().containsAll(tableIds)) {
+          uninformedWorkers.add(worker);
+        }
+      } else if (!offeredMembers.contains(worker)) {
+        sendMessage(worker, new HintOfferMessage());
+      } else if (received.get(worker.getAddress()) instanceof HintRequestMessage request
+          && !tryResumeHints(worker, request.nextSequence())) {
+        (request.needsInventory() ? uninformedWorkers : emptyWorkers).add(worker);
+      }
     }
-    hintedMembers = Set.copyOf(workers);
+    offeredMembers = members;
+    sendState(emptyWorkers, false);
+    sendState(uninformedWorkers, true);
   }
 
-  private void sendHint(CacheHintMessage message, List<Member> workers) {
-    workers.forEach(
-        worker -> runtime.transport().send(worker.getAddress(), PriorityLevels.LOWEST, message));
+  private void sendState(List<Member> workers, boolean includesInventory) {
+    if (!workers.isEmpty()) {
+      CacheHintMessage message =
+          new CacheHintMessage(
+              log.getSequence(),
+              includesInventory
+                  ? CacheHintMessage.Kind.STATE_AND_INVENTORY
+                  : CacheHintMessage.Kind.STATE,
+              planner.describeState(includesInventory).encode(new ManifestCodec()));
+      for (Member worker : workers) {
+        addRecipient(worker, includesInventory ? planner.getUnknownTableIds() : Set.of());
+        sendMessage(worker, message);
+      }
+    }
+  }
+
+  private boolean tryResumeHints(Member worker, long nextSequence) {
+    List<CacheHintMessage> missedChanges = log.findChanges(nextSequence);
+    if (missedChanges != null) {
+      addRecipient(worker, Set.of());
+      missedChanges.forEach(message -> sendMessage(worker, message));
+    }
+    return missedChanges != null;
+  }
+
+  private void addRecipient(Member worker, Set<Long> unknownTableIds) {
+    unsweptTableIds.put(worker, unknownTableIds);
+    loadedSequences.put(worker.getAddress(), log.getSequence());
+  }
+
+  private void sendMessage(Member worker, Message message) {
+    runtime.transport().send(worker.getAddress(), PriorityLevels.LOWEST, message);
   }
 
   /** Only the workers that get queries are waited for. */

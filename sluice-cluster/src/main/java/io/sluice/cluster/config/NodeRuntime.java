@@ -17,6 +17,8 @@ import java.util.function.Supplier;
  * @param planningExecutor plans statements that miss the plan cache
  * @param longPlanningExecutor plans those that take long, at a low priority
  * @param monitoringExecutor builds and decodes the reports for system tables and the console
+ * @param maintenanceExecutor runs, one at a time and in order, the work of messages and timers that
+ *     grows with the tables or takes the cache's locks. No heartbeat or query waits for it
  * @param coordinatorAddresses returns the coordinators to join, without blocking
  * @param seed determines the node's incarnation and all ids; it differs at each start
  */
@@ -28,6 +30,7 @@ public record NodeRuntime(
     Executor planningExecutor,
     Executor longPlanningExecutor,
     Executor monitoringExecutor,
+    Executor maintenanceExecutor,
     Supplier<List<NodeAddress>> coordinatorAddresses,
     Supplier<ProcessUsage> processUsage,
     long seed) {}

@@ -1,5 +1,6 @@
 package io.sluice.cluster.membership;
 
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -32,6 +33,17 @@ final class FailureDetector {
   /** Each further tick without a long round trip cancels this many with one. */
   private static final int SILENCE_DECAY_TICKS = 5;
 
+  /** 1 s. However noisy the machines are, a query does not wait longer for its hedge. */
+  private static final int MAX_NOISE_SUSPICION_TICKS = 20;
+
+  /** The noise of a machine halves in a minute. */
+  private static final double NOISE_DECAY = Math.pow(0.5, 1.0 / 1200);
+
+  /** 10 s, in which a new process is slow for reasons that do not recur. */
+  private static final int START_TICKS = 200;
+
+  private static final int ROUND_TRIP_FACTOR = 3;
+
   private int ticksSinceProbe;
   private int ticksSinceSuspicion;
 
@@ -49,8 +61,18 @@ final class FailureDetector {
   private boolean isProbePending;
   private double peakRoundTripTicks;
 
+  /** The two slowest round trips of the last minutes. One alone may be an event, and not noise. */
+  private double slowestTicks;
+
+  private double secondSlowestTicks;
+  private double clusterNoiseTicks;
+  private long tickCount;
+
   void recordTick() {
     ticksSinceProbe++;
+    tickCount++;
+    slowestTicks *= NOISE_DECAY;
+    secondSlowestTicks *= NOISE_DECAY;
     if (!isProbePending) {
       addResponsiveTicks(1);
     } else if (ticksSinceProbe >= MIN_SUSPICION_TICKS) {
@@ -79,7 +101,22 @@ final class FailureDetector {
       }
       int sampleTicks = ticksSinceProbe > MAX_SAMPLE_TICKS ? 0 : ticksSinceProbe;
       peakRoundTripTicks = Math.max(sampleTicks, peakRoundTripTicks * PEAK_DECAY);
+      if (tickCount > START_TICKS) {
+        secondSlowestTicks = Math.max(secondSlowestTicks, Math.min(sampleTicks, slowestTicks));
+        slowestTicks = Math.max(slowestTicks, sampleTicks);
+      }
     }
+  }
+
+  /**
+   * Makes all {@code detectors} tolerate the pauses that most of their nodes keep having. Those
+   * come from the hosts, the network or this coordinator, and moving work would not avoid them.
+   */
+  static void shareNoise(List<FailureDetector> detectors) {
+    double[] noiseTicks =
+        detectors.stream().mapToDouble(detector -> detector.secondSlowestTicks).sorted().toArray();
+    double medianTicks = noiseTicks.length < 2 ? 0 : noiseTicks[(noiseTicks.length - 1) / 2];
+    detectors.forEach(detector -> detector.clusterNoiseTicks = medianTicks);
   }
 
   boolean isProbePending() {
@@ -95,8 +132,11 @@ final class FailureDetector {
   }
 
   boolean isSuspected() {
+    double commonTicks =
+        Math.clamp(
+            ROUND_TRIP_FACTOR * clusterNoiseTicks, MIN_SUSPICION_TICKS, MAX_NOISE_SUSPICION_TICKS);
     return isProbePending
-        && ticksSinceProbe >= Math.max(MIN_SUSPICION_TICKS, 3 * peakRoundTripTicks);
+        && ticksSinceProbe >= Math.max(commonTicks, ROUND_TRIP_FACTOR * peakRoundTripTicks);
   }
 
   /** Returns whether a series of pauses has added up to the silence that ends a session. */

@@ -226,6 +226,10 @@ public final class Membership {
     boolean hasExpiredLinks =
         ++tickCount % IDLE_PROBE_TICKS == 0
             && failedLinks.removeStaleLinks(runtime.clock().getNanos());
+    if (tickCount % IDLE_PROBE_TICKS == 0) {
+      FailureDetector.shareNoise(
+          view.listJoinedWorkers().stream().map(worker -> worker.detector).toList());
+    }
     rejudgedWorkers.addAll(outliers.recordTick(view.listJoinedWorkers()));
     if (ownership.tryActivateMap(view)
         || !rejudgedWorkers.isEmpty()

@@ -24,6 +24,8 @@ final class MessageCodes {
   static final int EXTRACT_REPLY = 43;
   static final int ADVICE_LOADED = 44;
   static final int DRAIN_BARRIER = 45;
+  static final int HINT_OFFER = 46;
+  static final int HINT_REQUEST = 47;
   static final int FRAGMENT_CREDIT = 56;
 
   private MessageCodes() {}

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,8 @@ final class CoordinatorSession {
   private final AtomicLong removedAttemptCount = new AtomicLong();
   private final AtomicLong queuedEndCount = new AtomicLong();
   private final AtomicLong acknowledgedEndCount = new AtomicLong();
+  private final AtomicReference<CacheMonitor.@Nullable State> answeredState =
+      new AtomicReference<>();
   private volatile boolean isDelayed;
   private volatile boolean isClosed;
 
@@ -149,6 +152,15 @@ final class CoordinatorSession {
 
   void setDelayed(boolean delayed) {
     isDelayed = delayed;
+  }
+
+  void setAnsweredState(CacheMonitor.State state) {
+    answeredState.set(state);
+  }
+
+  /** Returns, once, the state of the cache with which the latest probe was answered. */
+  CacheMonitor.@Nullable State takeAnsweredState() {
+    return answeredState.getAndSet(null);
   }
 
   void renewLease() {

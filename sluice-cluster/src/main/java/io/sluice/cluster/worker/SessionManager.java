@@ -18,7 +18,6 @@ import io.sluice.runtime.transport.NodeAddress;
 import io.sluice.runtime.transport.Transport;
 import io.sluice.storage.cache.SegmentCache;
 import io.sluice.storage.source.OwnedRows;
-import io.sluice.storage.source.PreloadState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,6 +39,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A session ends when its link fails or its lease expires, and the node then joins again. The
  * lease is counted in timer ticks, so a pause of this node does not expire it.
+ *
+ * <p>A probe is answered at once, with the {@linkplain CacheMonitor latest sample} of the cache. If
+ * the next sample differs, a second status follows.
  */
 public final class SessionManager {
   private static final Logger LOGGER = LoggerFactory.getLogger(SessionManager.class);
@@ -51,6 +53,7 @@ public final class SessionManager {
   private final NodeRuntime runtime;
   private final NodeDescription description;
   private final @Nullable SegmentCache segmentCache;
+  private final CacheMonitor cacheMonitor;
   private final Map<NodeAddress, CoordinatorSession> sessions = new ConcurrentHashMap<>();
   private final LongAdder liveInstanceCount = new LongAdder();
 
@@ -72,12 +75,14 @@ public final class SessionManager {
   public SessionManager(
       NodeRuntime runtime, NodeDescription description, @Nullable SegmentCache segmentCache) {
     this.segmentCache = segmentCache;
+    this.cacheMonitor = new CacheMonitor(segmentCache, runtime.maintenanceExecutor());
     this.runtime = runtime;
     this.description = description;
   }
 
   /** Registers the message handlers and starts to join. */
   public void startJoining() {
+    cacheMonitor.setSampleListener(this::correctStatuses);
     runtime.transport().registerHandler(ProbeMessage.TYPE, this::handleProbe);
     runtime.transport().registerHandler(DrainBarrierMessage.TYPE, this::handleDrainBarrier);
     runtime.transport().addLinkListener(this::handleLinkFailure);
@@ -115,7 +120,7 @@ public final class SessionManager {
 
   /** Returns whether the node has no worker, or one whose warm-up has ended. */
   public boolean hasWarmedUp() {
-    return segmentCache == null || segmentCache.getWarmUp().isReady();
+    return cacheMonitor.getSample().hasWarmedUp();
   }
 
   /**
@@ -139,7 +144,7 @@ public final class SessionManager {
         pool.getPeakBytes(),
         pool.getQueryBytes(),
         liveInstanceCount.sum(),
-        segmentCache == null ? 1 : segmentCache.getWarmUp().getFillShare(),
+        cacheMonitor.getSample().fillShare(),
         segmentCache == null ? 0 : segmentCache.getDiskReadBytes(),
         segmentCache == null ? 0 : segmentCache.getReadBytes(),
         runtime.processUsage().get(),
@@ -209,8 +214,8 @@ public final class SessionManager {
       offerMap(map);
       mapListener.accept(map);
     }
-    if (segmentCache != null && probe.ownedRows() != null) {
-      segmentCache.setOwnership(probe.ownedRows());
+    if (probe.ownedRows() instanceof OwnedRows rows) {
+      cacheMonitor.setOwnership(rows);
     }
     for (ProbeMessage.RemoteCpu remoteCpu : probe.remoteCpuTimes()) {
       WorkerAttempt attempt = session.findAttempt(remoteCpu.attemptId());
@@ -220,8 +225,19 @@ public final class SessionManager {
     }
     List<AttemptUsage> progress = new ArrayList<>();
     session.getAttempts().forEach(attempt -> attempt.reportProgress(progress));
-    sendStatus(session, probe.mapVersion(), progress);
+    session.setAnsweredState(sendStatus(session, probe.mapVersion(), progress));
+    cacheMonitor.requestUpdate();
     session.getAttempts().forEach(WorkerAttempt::resumeStallChecks);
+  }
+
+  /** Corrects each answer at most once, because any status shows that probes arrive. */
+  private void correctStatuses() {
+    for (CoordinatorSession session : sessions.values()) {
+      if (session.takeAnsweredState() instanceof CacheMonitor.State answered
+          && !answered.equals(cacheMonitor.getSample().state())) {
+        sendStatus(session, Long.MAX_VALUE, List.of());
+      }
+    }
   }
 
   /** Passes a change on at once, because all coordinators must move the tenants' slots together. */
@@ -253,25 +269,26 @@ public final class SessionManager {
     }
   }
 
-  private void sendStatus(
+  /** Returns the state of the cache that the status reports. */
+  private CacheMonitor.State sendStatus(
       CoordinatorSession session, long coordinatorMapVersion, List<AttemptUsage> progress) {
     PlacementMap map = Objects.requireNonNull(placementMap.get());
+    CacheMonitor.State cacheState = cacheMonitor.getSample().state();
     session.sendMessage(
         Transport.CONTROL_PRIORITY,
         new StatusMessage(
             session.getSessionId(),
             isDraining,
-            hasStalledDisk()
-                || lacksData
-                || (segmentCache != null && segmentCache.getWarmUp().isLoading()),
-            segmentCache != null && segmentCache.getWarmUp().isCompiling(),
+            hasStalledDisk() || lacksData || cacheState.isLoading(),
+            cacheState.isCompiling(),
             sessions.values().stream().anyMatch(CoordinatorSession::isDelayed),
-            segmentCache == null ? PreloadState.STORED : segmentCache.getPreloadState(),
-            segmentCache == null ? OwnedRows.Units.createEmpty() : segmentCache.listHeldUnits(),
+            cacheState.preloadState(),
+            cacheState.heldUnits(),
             map.getVersion(),
             map.getVersion() > coordinatorMapVersion ? map : null,
             measureUsage(),
             progress));
+    return cacheState;
   }
 
   private void handleLinkFailure(NodeAddress peer, String reason) {
@@ -301,6 +318,7 @@ public final class SessionManager {
     if (isDraining) {
       sessions.values().forEach(CoordinatorSession::sendDrainBarrier);
     }
+    cacheMonitor.requestUpdate();
     runtime.pool().getArbitrator().revokeIdleMemory();
     if (diskWatchdog instanceof DiskWatchdog watchdog) {
       watchdog.handleTick(sessions.values());

@@ -19,7 +19,7 @@ public interface EventLoop extends Executor, Timer {
       @Override
       public void execute(Runnable action) {
         try {
-          executor.execute(() -> BackgroundFailures.runAction(action));
+          executor.execute(() -> runAction(action));
         } catch (RejectedExecutionException rejection) {
           throwIfRunning(rejection);
         }
@@ -29,13 +29,16 @@ public interface EventLoop extends Executor, Timer {
       public Timeout scheduleAction(long delayNanos, Runnable action) {
         try {
           ScheduledFuture<?> future =
-              executor.schedule(
-                  () -> BackgroundFailures.runAction(action), delayNanos, TimeUnit.NANOSECONDS);
+              executor.schedule(() -> runAction(action), delayNanos, TimeUnit.NANOSECONDS);
           return () -> future.cancel(false);
         } catch (RejectedExecutionException rejection) {
           throwIfRunning(rejection);
           return () -> {};
         }
+      }
+
+      private static void runAction(Runnable action) {
+        BackgroundFailures.runAction(() -> HandlerBudget.runAction(action));
       }
 
       private void throwIfRunning(RejectedExecutionException rejection) {

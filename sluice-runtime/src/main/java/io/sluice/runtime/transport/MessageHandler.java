@@ -4,8 +4,9 @@ package io.sluice.runtime.transport;
 @FunctionalInterface
 public interface MessageHandler<M extends Message> {
   /**
-   * Handles {@code message} without blocking. Calls for different senders may be concurrent. A
-   * message from the node itself arrives on the sending thread, inside {@link Transport#send}.
+   * Handles {@code message} without blocking, and within the {@link
+   * io.sluice.runtime.io.HandlerBudget}. Calls for different senders may be concurrent. A message
+   * from the node itself arrives on the sending thread, inside {@link Transport#send}.
    */
   void handleMessage(NodeAddress sender, M message);
 }

@@ -2,6 +2,7 @@ package io.sluice.runtime.transport;
 
 import io.netty.buffer.ByteBuf;
 import io.sluice.runtime.error.BackgroundFailures;
+import io.sluice.runtime.io.HandlerBudget;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -43,14 +44,18 @@ public final class MessageRouter {
   public void deliverEncoded(NodeAddress sender, int code, ByteBuf body) {
     Route<?> route = routes.get(code);
     if (route != null) {
-      route.deliverMessage(sender, route.type().decoder().apply(body));
+      HandlerBudget.runHandler(
+          route.handler().getClass(),
+          body.readableBytes(),
+          () -> route.deliverMessage(sender, route.type().decoder().apply(body)));
     }
   }
 
   public void reportLinkFailure(NodeAddress peer, String reason) {
     for (LinkListener listener : linkListeners) {
       try {
-        listener.handleLinkFailure(peer, reason);
+        HandlerBudget.runHandler(
+            listener.getClass(), 0, () -> listener.handleLinkFailure(peer, reason));
       } catch (RuntimeException exception) {
         BackgroundFailures.recordFailure("A link listener threw for peer=" + peer, exception);
       }

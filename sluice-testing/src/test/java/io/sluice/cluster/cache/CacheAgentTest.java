@@ -65,6 +65,7 @@ class CacheAgentTest {
             host,
             host,
             host,
+            host.getSerialExecutor(),
             () -> List.of(firstCoordinator.getLocalAddress(), secondCoordinator.getLocalAddress()),
             () -> ProcessUsage.NONE,
             1);
@@ -219,7 +220,10 @@ class CacheAgentTest {
   }
 
   private void sendCompleteHint(Transport coordinator, CacheHint hint) {
-    coordinator.send(WORKER, new CacheHintMessage(0, true, hint.encode(new ManifestCodec())));
+    coordinator.send(
+        WORKER,
+        new CacheHintMessage(
+            0, CacheHintMessage.Kind.STATE_AND_INVENTORY, hint.encode(new ManifestCodec())));
     simulation.runFor(Duration.ofSeconds(1));
   }
 }

@@ -317,6 +317,7 @@ class CopySimulationTest {
             host,
             host,
             host,
+            host.getSerialExecutor(),
             List::of,
             () -> ProcessUsage.NONE,
             1);

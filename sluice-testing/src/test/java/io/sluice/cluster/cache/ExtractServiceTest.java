@@ -73,6 +73,7 @@ class ExtractServiceTest {
             host,
             host,
             host,
+            host.getSerialExecutor(),
             List::of,
             () -> ProcessUsage.NONE,
             1);

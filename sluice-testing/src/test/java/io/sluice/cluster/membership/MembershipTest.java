@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sluice.cluster.protocol.PlacementMap;
 import io.sluice.storage.source.TenantBuckets;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class MembershipTest {
@@ -102,6 +104,44 @@ class MembershipTest {
     assertThat(countTicksToSuspicion(detector, 100)).isEqualTo(30);
     assertThat(countTicksToSuspicion(detector, 100)).isLessThanOrEqualTo(30);
     assertThat(detector.hasFailed()).isFalse();
+  }
+
+  @Test
+  void toleratesOnlyThePausesThatMostWorkersHave() {
+    assertThat(countSuspicions(32, false)).isGreaterThan(200);
+    assertThat(countSuspicions(32, true)).isZero();
+    assertThat(countSuspicions(4, true)).isEqualTo(countSuspicions(4, false)).isPositive();
+  }
+
+  /**
+   * Counts the suspicions among 32 busy workers in minutes 3 to 10. The noisy ones answer one probe
+   * in 150, or about every 15 s, after up to 800 ms.
+   */
+  private static int countSuspicions(int noisyCount, boolean sharesNoise) {
+    Random random = new Random(1);
+    List<FailureDetector> detectors = Stream.generate(FailureDetector::new).limit(32).toList();
+    int[] answerTicks = new int[detectors.size()];
+    int suspicionCount = 0;
+    for (int tick = 0; tick < 12_000; tick++) {
+      for (int index = 0; index < detectors.size(); index++) {
+        FailureDetector detector = detectors.get(index);
+        boolean wasSuspected = detector.isSuspected();
+        detector.recordTick();
+        suspicionCount += tick >= 2_400 && detector.isSuspected() && !wasSuspected ? 1 : 0;
+        if (detector.isProbeDue(2)) {
+          detector.recordProbe();
+          answerTicks[index] =
+              tick + (index < noisyCount && random.nextInt(150) == 0 ? random.nextInt(4, 17) : 0);
+        }
+        if (tick == answerTicks[index]) {
+          detector.recordAnswer();
+        }
+      }
+      if (sharesNoise && tick % 20 == 0) {
+        FailureDetector.shareNoise(detectors);
+      }
+    }
+    return suspicionCount;
   }
 
   private static int countTicksToSuspicion(FailureDetector detector, int roundTripTicks) {

@@ -52,6 +52,7 @@ class SessionManagerTest {
             host,
             host,
             host,
+            host.getSerialExecutor(),
             () -> List.of(resolvedAddress),
             () -> ProcessUsage.NONE,
             1);

@@ -62,6 +62,9 @@ public final class DiskFill {
 
   private static final int MAX_RETRY_COUNT = 8;
 
+  /** The estimate visits all targets, so with more than this many, several starts share one. */
+  private static final int ESTIMATED_TARGETS_PER_START = 16;
+
   private static final class Target {
     volatile Manifest manifest;
     volatile BitSet hotColumns = new BitSet();
@@ -131,6 +134,9 @@ public final class DiskFill {
   @GuardedBy("this")
   private final Map<LoadPriority, Integer> runnerCounts = new EnumMap<>(LoadPriority.class);
 
+  @GuardedBy("this")
+  private int estimateCredit;
+
   public DiskFill(
       CachedTables tables,
       SegmentLoader loader,
@@ -197,12 +203,17 @@ public final class DiskFill {
    */
   void startFill(long manifestKey, BitSet newBuckets) {
     synchronized (this) {
-      // The hot columns alone would not show that loads into memory last, since they are few at
-      // first.
-      steps.setPrefersMemory(
-          !targets.isEmpty()
-              && estimateOwnedBytes(FillStage.FIRST_HOT) + estimateOwnedBytes(FillStage.FIRST_COLD)
-                  <= resources.queue().getCapacityBytes());
+      estimateCredit += ESTIMATED_TARGETS_PER_START;
+      if (estimateCredit >= targets.size()) {
+        estimateCredit = 0;
+        // The hot columns alone would not show that loads into memory last, since they are few at
+        // first.
+        steps.setPrefersMemory(
+            !targets.isEmpty()
+                && estimateOwnedBytes(FillStage.FIRST_HOT)
+                        + estimateOwnedBytes(FillStage.FIRST_COLD)
+                    <= resources.queue().getCapacityBytes());
+      }
       if (targets.get(manifestKey) instanceof Target target
           && !target.hotColumns.isEmpty()
           && resources.hasFreeDiskSpace()) {

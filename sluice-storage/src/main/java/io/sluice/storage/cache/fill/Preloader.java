@@ -148,8 +148,18 @@ public final class Preloader {
   /** Makes {@code manifests} targets, and loads {@code columns} of them in that order. */
   public void addTargets(List<Manifest> manifests, BitSet columns) {
     for (Manifest manifest : manifests) {
-      requestPass(updateTarget(manifest, columns, true));
+      if (!hasTarget(manifest, columns)) {
+        requestPass(updateTarget(manifest, columns, true));
+      }
     }
+  }
+
+  /** Each coordinator names the same targets, and does so again after its restart. */
+  private synchronized boolean hasTarget(Manifest manifest, BitSet columns) {
+    return targets.get(manifest.key()) instanceof Target target
+        && target.manifest.id() == manifest.id()
+        && target.passColumnCount == target.columns.cardinality()
+        && columns.stream().allMatch(target.columns::get);
   }
 
   /**
