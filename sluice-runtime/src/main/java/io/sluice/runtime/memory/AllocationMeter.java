@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Attributes one thread's allocations to the attempt whose task it runs, and calls the {@link
- * HeapGuard} for them. The static checks do nothing on a thread that runs no such task.
+ * HeapGuard} for them. On a thread that runs no such task, only {@link #growArray} checks the heap.
  */
 public final class AllocationMeter {
   /** A thread reads the heap's usage each time that it has allocated this much. */
@@ -20,6 +20,9 @@ public final class AllocationMeter {
   private static final ThreadLocal<AllocationMeter> CURRENT =
       ThreadLocal.withInitial(AllocationMeter::new);
 
+  /** The guard of the process's only pool, for the threads that run no attempt. */
+  private static volatile @Nullable HeapGuard processGuard;
+
   /** Null between runs, and for a pool without a guard. */
   private @Nullable QueryMemory query;
 
@@ -33,6 +36,10 @@ public final class AllocationMeter {
   private long nextCheckBytes;
 
   private AllocationMeter() {}
+
+  static void setProcessGuard(@Nullable HeapGuard guard) {
+    processGuard = guard;
+  }
 
   /** Attributes the caller's allocations to {@code query} until {@link #finishRun}. */
   public static AllocationMeter startRun(QueryMemory query) {
@@ -84,13 +91,16 @@ public final class AllocationMeter {
     }
   }
 
-  /** Like {@link Arrays#copyOf}, but throws 53200 in a run if the heap cannot hold the copy. */
+  /** Like {@link Arrays#copyOf}, but throws 53200 if the heap cannot hold the copy. */
   public static byte[] growArray(byte[] array, int length) {
     if (length < CHECK_INTERVAL_BYTES) {
       checkGrowth(length);
       return Arrays.copyOf(array, length);
     }
     AllocationMeter meter = CURRENT.get();
+    if (meter.query == null && processGuard instanceof HeapGuard onlyGuard) {
+      return onlyGuard.growUnattributedArray(array, length);
+    }
     if (!meter.canFail
         || !(meter.query instanceof QueryMemory query)
         || !(meter.guard instanceof HeapGuard guard)) {
@@ -104,6 +114,11 @@ public final class AllocationMeter {
     } finally {
       guard.finishAllocation(arrayBytes);
     }
+  }
+
+  /** Returns a new array, like {@link #growArray}. */
+  public static byte[] allocateArray(int length) {
+    return length < CHECK_INTERVAL_BYTES ? new byte[length] : growArray(new byte[0], length);
   }
 
   /** Calls {@link #checkRun} if the caller runs a task of {@code query}. */

@@ -4,6 +4,7 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
@@ -87,6 +88,47 @@ public final class HeapGuard {
     if (needsCollection(query, arrayBytes, otherBytes)) {
       pendingBytes.addAndGet(-arrayBytes);
       makeRoom(query, arrayBytes);
+    }
+  }
+
+  /**
+   * The same for a thread that runs no attempt, such as one that decodes a file. Its smaller arrays
+   * are reserved and fit in the margin, so only a larger one can cause a collection.
+   *
+   * @throws QueryException with SQLSTATE 53200 if the array does not fit
+   */
+  private void startUnattributedAllocation(long arrayBytes) {
+    long otherBytes = pendingBytes.getAndAdd(arrayBytes);
+    if (arrayBytes + otherBytes > marginBytes
+        && heap.measureUsage().computeMissingBytes(arrayBytes, marginBytes + otherBytes) > 0) {
+      pendingBytes.addAndGet(-arrayBytes);
+      makeUnattributedRoom(arrayBytes);
+    }
+  }
+
+  private synchronized void makeUnattributedRoom(long arrayBytes) {
+    awaitPendingArrays();
+    Heap.Usage usage = heap.measureUsage();
+    if (usage.computeMissingBytes(arrayBytes, marginBytes) > 0) {
+      usage = collectAndEvict(arrayBytes);
+    }
+    if (usage.computeMissingBytes(arrayBytes, marginBytes) > 0) {
+      throw new QueryException(
+          SqlState.OUT_OF_MEMORY,
+          "out of memory: requested_bytes=%d do not fit in the node's heap_bytes=%d: live_bytes=%d"
+              .formatted(arrayBytes, heap.getMaxBytes(), usage.retainedBytes()));
+    }
+    pendingBytes.addAndGet(arrayBytes);
+  }
+
+  /** Allocates an array of {@code length} bytes that starts with {@code array}, in no attempt. */
+  byte[] growUnattributedArray(byte[] array, int length) {
+    long arrayBytes = HeapRegions.measureArray(length);
+    startUnattributedAllocation(arrayBytes);
+    try {
+      return Arrays.copyOf(array, length);
+    } finally {
+      finishAllocation(arrayBytes);
     }
   }
 

@@ -140,6 +140,7 @@ public final class MemoryPool {
   public void startHeapGuard() {
     if (Boolean.getBoolean(HeapGuard.ENABLED_PROPERTY) && JvmHeap.findHeap() instanceof Heap heap) {
       startHeapGuard(heap);
+      AllocationMeter.setProcessGuard(heapGuard);
     }
   }
 

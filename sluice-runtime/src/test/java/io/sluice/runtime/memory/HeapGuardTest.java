@@ -153,6 +153,25 @@ class HeapGuardTest {
   }
 
   @Test
+  void evictsCachesForLargeArrayOfThreadWithoutAttempt() {
+    fillCache(190);
+    heap.liveBytes += 110 * MEBIBYTE;
+    assertThat(pool.findHeapGuard().growUnattributedArray(new byte[] {7}, 30 << 20))
+        .startsWith(7, 0);
+    assertThat(cache.getReservedBytes()).isLessThanOrEqualTo(140 * MEBIBYTE);
+  }
+
+  @Test
+  void refusesLargeArrayOfThreadWithoutAttempt() {
+    heap.liveBytes = 300 * MEBIBYTE;
+    assertOutOfMemory(() -> pool.findHeapGuard().growUnattributedArray(new byte[0], 30 << 20));
+    heap.liveBytes = 0;
+    heap.collectionCount = 0;
+    assertThat(pool.findHeapGuard().growUnattributedArray(new byte[0], 30 << 20)).hasSize(30 << 20);
+    assertThat(heap.collectionCount).isZero();
+  }
+
+  @Test
   void evictsCachesInsteadOfFailing() {
     fillCache(190);
     new TestAttempt().retainMebibytes(200);

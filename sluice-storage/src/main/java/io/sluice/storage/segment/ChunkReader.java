@@ -1,5 +1,6 @@
 package io.sluice.storage.segment;
 
+import io.sluice.columnar.ColumnPath;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.storage.parquet.ColumnCursor;
 import io.sluice.storage.source.RowGroupIndex;
@@ -182,8 +183,12 @@ public final class ChunkReader {
     return data.getIndex().getLayout().getColumnIndex(layout.getColumn(columnIndex));
   }
 
-  /** Returns a generous estimate of the chunk's uncompressed pages of a column. */
+  /** Returns a generous estimate of the chunk's uncompressed pages of a column, or 0 if unknown. */
   private long estimatePageBytes(int columnIndex) {
+    if (layout.getColumn(columnIndex).path() instanceof ColumnPath path && !path.keys().isEmpty()) {
+      // The pages are those of the whole documents.
+      return 0;
+    }
     RowGroupIndex index = data.getIndex();
     return (long)
         (1.25

@@ -195,8 +195,6 @@ final class ColumnConcatenation {
   }
 
   private void reserveEntries(long addedBytes) {
-    // Half as much again covers the old array while the entries grow.
-    growthBudget.reserveAtLeast(
-        (entries.getRetainedBytes() + addedBytes - initialEntryBytes) * 3 / 2);
+    growthBudget.reserveGrownVector(entries.getRetainedBytes() + addedBytes, initialEntryBytes);
   }
 }

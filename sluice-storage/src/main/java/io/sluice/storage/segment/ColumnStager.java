@@ -204,11 +204,7 @@ final class ColumnStager {
 
   /** Reserves the entries after a growth by {@code addedBytes}. */
   private void reserveEntries(long addedBytes) {
-    long byteCount = entries.getRetainedBytes() + addedBytes;
-    // Half as much again covers the old array while the entries grow.
-    if (byteCount > initialEntryBytes) {
-      entryBudget.reserveAtLeast(byteCount * 3 / 2 - initialEntryBytes);
-    }
+    entryBudget.reserveGrownVector(entries.getRetainedBytes() + addedBytes, initialEntryBytes);
   }
 
   private boolean tryCopyDictionary(Dictionary next) {

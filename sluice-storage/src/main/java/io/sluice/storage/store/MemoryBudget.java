@@ -5,6 +5,7 @@ import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.Layout;
 import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.memory.AllocationMeter;
 
 /** Accounts for the buffers of one read. Its owner releases everything when the read ends. */
 public interface MemoryBudget {
@@ -16,7 +17,7 @@ public interface MemoryBudget {
   /** Reserves and returns an array of at least {@code minLength} elements, with any content. */
   default byte[] allocateBytes(int minLength) {
     reserve(minLength);
-    return new byte[minLength];
+    return AllocationMeter.allocateArray(minLength);
   }
 
   /** See {@link #allocateBytes}. */

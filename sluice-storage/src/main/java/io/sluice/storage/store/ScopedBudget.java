@@ -31,6 +31,16 @@ public final class ScopedBudget implements MemoryBudget, AutoCloseable {
     }
   }
 
+  /**
+   * Reserves a vector that has grown to {@code byteCount} from {@code initialBytes}, which another
+   * budget has allocated and may keep for reuse. Half as much again covers the previous array.
+   */
+  public void reserveGrownVector(long byteCount, long initialBytes) {
+    if (byteCount > initialBytes) {
+      reserveAtLeast(Math.max(byteCount, byteCount * 3 / 2 - initialBytes));
+    }
+  }
+
   /** Releases every byte. The budget remains usable. */
   @Override
   public synchronized void close() {

@@ -1,5 +1,6 @@
 package io.sluice.storage.store;
 
+import io.sluice.runtime.memory.AllocationMeter;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 
@@ -10,7 +11,8 @@ import java.util.concurrent.ConcurrentLinkedQueue;
  */
 public final class ScratchBudget implements MemoryBudget, AutoCloseable {
   private static final int MIN_POOLED_BYTES = 16 * 1024;
-  private static final ArrayPool<byte[]> BYTE_ARRAYS = new ArrayPool<>(byte[]::new);
+  private static final ArrayPool<byte[]> BYTE_ARRAYS =
+      new ArrayPool<>(AllocationMeter::allocateArray);
   private static final ArrayPool<int[]> INT_ARRAYS = new ArrayPool<>(int[]::new);
   private static final ArrayPool<long[]> LONG_ARRAYS = new ArrayPool<>(long[]::new);
 
