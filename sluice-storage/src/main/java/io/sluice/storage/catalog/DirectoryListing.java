@@ -49,6 +49,10 @@ import org.slf4j.LoggerFactory;
  * that only happens to one that lives for less than a pass. To be exact then too, the first passes
  * of an update choose none, and two of them must find no change.
  *
+ * <p>A file that is replaced before any pass has seen it looks like a later arrival. A pass sees
+ * each name that exists at its start, so that start is an exact cutoff if the pass has found no
+ * later version. Once a new file has been replaced, only such a pass chooses one.
+ *
  * <p>In a large table, later passes skip known files where the store offers that, so that a short
  * pause of removals suffices. A last pass then only checks that none of them had been overwritten.
  */
@@ -294,7 +298,7 @@ final class DirectoryListing<S extends ReadOutcome> {
       cutoffNanos =
           needsNewCutoff || updatePassCount == 1 || isStrictPass(updatePassCount + 1)
               ? null
-              : chooseCutoff(pass, outcome);
+              : findCutoff(pass, outcome);
       return false;
     }
     confirmingPassCount++;
@@ -306,6 +310,16 @@ final class DirectoryListing<S extends ReadOutcome> {
             .allMatch(file -> file.state != null && !file.state.hasVanished())
         && (outcome.change() == Change.NONE_KNOWN || isConfirmedDespiteChanges())
         && (!pass.hasSkippedFile || verifySkippedFiles());
+  }
+
+  /** Returns null if a later pass may give an exact cutoff, and this one cannot. */
+  private @Nullable Long findCutoff(Pass pass, ListingPass outcome) {
+    if (outcome.startNanos() == ListingPass.UNKNOWN_TIME) {
+      return chooseCutoff(pass, outcome);
+    } else if (!pass.hasUntimedArrival && pass.maxListedNanos < outcome.startNanos()) {
+      return outcome.startNanos();
+    }
+    return files.replacesNewFiles() ? null : chooseCutoff(pass, outcome);
   }
 
   private long chooseCutoff(Pass pass, ListingPass outcome) {
@@ -505,6 +519,7 @@ final class DirectoryListing<S extends ReadOutcome> {
               ? file.fileId != 0
               : state.hasVanished() && !file.isUnfinished && !file.isDeferred)) {
         recordRemoval(file);
+        files.recordReplacement(file);
       }
       recordChange(file);
       file.object = listed;

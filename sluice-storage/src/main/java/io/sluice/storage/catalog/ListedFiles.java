@@ -38,6 +38,8 @@ final class ListedFiles<S extends ListedFiles.ReadOutcome> {
 
   private int previousLossUpdateNumber = Integer.MIN_VALUE;
 
+  private boolean replacesNewFiles;
+
   private long longLocationBytes;
   private boolean isSorted;
 
@@ -182,6 +184,15 @@ final class ListedFiles<S extends ListedFiles.ReadOutcome> {
   /** Returns whether new files have repeatedly been removed before the next update. */
   boolean losesNewFiles() {
     return previousLossUpdateNumber >= updateNumber - MAX_LOSS_AGE;
+  }
+
+  void recordReplacement(ListedFile<S> file) {
+    replacesNewFiles |= file.updateNumber >= updateNumber - 1;
+  }
+
+  /** Returns whether a file has ever been replaced in the update that added it, or the next. */
+  boolean replacesNewFiles() {
+    return replacesNewFiles;
   }
 
   boolean isPresent(ListedFile<S> file) {
