@@ -1,6 +1,9 @@
 package io.sluice.storage.catalog;
 
+import io.sluice.runtime.error.QueryException;
 import io.sluice.storage.iceberg.MetadataDirectory;
+import io.sluice.storage.iceberg.UnreadableCommitException;
+import io.sluice.storage.store.DirectoryPresence;
 import io.sluice.storage.store.ObjectStore;
 import java.util.HashSet;
 import java.util.Set;
@@ -10,18 +13,21 @@ import java.util.function.Supplier;
 final class DirectoryNamespace implements TableNamespace {
   private final ObjectStore store;
   private final String location;
+  private final DirectoryPresence presence;
   private final boolean guessesIcebergVersion;
 
   DirectoryNamespace(ObjectStore store, String location, boolean guessesIcebergVersion) {
     this.guessesIcebergVersion = guessesIcebergVersion;
     this.store = store;
     this.location = location;
+    this.presence = new DirectoryPresence(location);
   }
 
   /** Fails with 0A000 if the directory is itself a table, whose parts would appear as tables. */
   @Override
   public Set<String> listTableNames() {
     Set<String> names = new HashSet<>(store.listDirectories(location));
+    presence.recordDevice();
     names.forEach(name -> ForeignFormats.checkHiddenEntry(getTableLocation(name)));
     if (names.contains(MetadataDirectory.NAME)) {
       store.visitChildren(
@@ -39,6 +45,19 @@ final class DirectoryNamespace implements TableNamespace {
 
   @Override
   public Supplier<TableState> createReader(String name, TableContext context) {
+    Supplier<TableState> reader = createFormatReader(context);
+    return () -> {
+      try {
+        return reader.get();
+      } catch (QueryException failure) {
+        throw presence.isDeleted()
+            ? UnreadableCommitException.markFailure(failure, false)
+            : failure;
+      }
+    };
+  }
+
+  private Supplier<TableState> createFormatReader(TableContext context) {
     MetadataDirectory metadataDirectory =
         new MetadataDirectory(
             store,

@@ -1,5 +1,6 @@
 package io.sluice.storage.catalog;
 
+import io.sluice.storage.iceberg.ManifestListProbe;
 import io.sluice.storage.iceberg.RestCatalogClient;
 import java.util.HashMap;
 import java.util.Map;
@@ -27,9 +28,11 @@ record RestNamespace(String namePrefix, RestCatalogClient client) implements Tab
             name, context.footers().getParseMemory(), context.reservation()::setMetadataBytes);
     // It has one entry. The files that are known under another scope would keep that one.
     Map<String, IcebergTable> tablesByScope = new HashMap<>();
+    ManifestListProbe probe = new ManifestListProbe(context.footers().getStore(), context.clock());
     return () -> {
       TableMetadata metadata = loader.get();
       String scope = client.computeCredentialScope(metadata);
+      probe.checkSnapshot(metadata, scope);
       tablesByScope.keySet().retainAll(Set.of(scope));
       return tablesByScope
           .computeIfAbsent(scope, _ -> new IcebergTable(context, false, scope))

@@ -4,7 +4,8 @@ import io.sluice.runtime.error.QueryException;
 
 /**
  * The cause of a failure that is no outage: the store has answered that a metadata file, a manifest
- * list or a manifest is missing or denied, or its content is damaged. A writer may still repair it.
+ * list or a manifest is missing or denied, or its content is damaged, or that the directory of all
+ * tables is deleted. A writer may still repair it.
  */
 public final class UnreadableCommitException extends Exception {
   private static final long serialVersionUID = 1;
