@@ -1,0 +1,1 @@
+-- GeneratorMain writes this workload's data.
