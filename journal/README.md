@@ -12,6 +12,7 @@ Each file records one decision: its problem, the options with their figures, and
 - [A sixth schema: paged lists and money](storefront.md)
 - [A slow start with ample memory, found late](ample-memory-regression.md)
 - [Admission and cancellation](admission.md)
+- [Admission on the coordinator, by CPU time and memory](admission-queue.md)
 - [Admission and reads of ranges](range-reads.md)
 - [Aggregates of overlapping periods](rolling-aggregates.md)
 - [Aggregating over codes without group ids](fused-aggregation.md)

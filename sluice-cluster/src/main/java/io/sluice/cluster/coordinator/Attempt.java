@@ -1,5 +1,6 @@
 package io.sluice.cluster.coordinator;
 
+import io.sluice.cluster.admission.AttemptDemand;
 import io.sluice.cluster.membership.Member;
 import io.sluice.cluster.placement.Placement;
 import io.sluice.cluster.placement.PrunedQuery;
@@ -26,7 +27,9 @@ import org.jspecify.annotations.Nullable;
 final class Attempt {
   private enum State implements MachineState<State> {
     NEW,
-    /** It queues for its workers, and none of them runs it. */
+    /** It waits for its turn in the admission queue, and no worker knows of it. */
+    QUEUED,
+    /** It queues for its workers' memory, and none of them runs it. */
     RESERVING,
     RUNNING,
     /** Its whole result has arrived, so no failure affects it any more. */
@@ -38,7 +41,8 @@ final class Attempt {
     @Override
     public boolean hasTransitionTo(State next) {
       return switch (this) {
-        case NEW -> next == RESERVING || next == RUNNING || next == STOPPING;
+        case NEW -> next == QUEUED || QUEUED.hasTransitionTo(next);
+        case QUEUED -> next == RESERVING || next == RUNNING || next == STOPPING;
         case RESERVING -> next == RUNNING || next == STOPPING;
         case RUNNING -> next == COMPLETE || next == STOPPING;
         case COMPLETE -> next == STOPPING;
@@ -55,6 +59,7 @@ final class Attempt {
   private final long attemptId;
 
   private final ResultBuffer result;
+  private final AttemptCharge charge;
   private final StallTracker stalls = new StallTracker();
 
   /**
@@ -63,8 +68,7 @@ final class Attempt {
   private final @Nullable AttemptUsage[] usages;
 
   private State state = State.NEW;
-  private @Nullable ReservationSequence reservations;
-  private @Nullable Member awaitedGrantor;
+  private @Nullable MemoryReservations reservations;
   private @Nullable Runnable settlementAction;
   private int runningWorkerCount;
   private long cpuNanos;
@@ -92,6 +96,12 @@ final class Attempt {
     this.placement = placement;
 
     this.attemptId = context.allocateId();
+    this.charge =
+        new AttemptCharge(
+            context.admissionQueue(),
+            supervisor.getCostModel().getUsageHistory(),
+            supervisor.getTenant(),
+            placement);
     this.result =
         new ResultBuffer(context.runtime().pool(), supervisor.getResultMemory(), deliveredPrefix);
 
@@ -122,6 +132,10 @@ final class Attempt {
     return cpuNanos;
   }
 
+  AttemptCharge getCharge() {
+    return charge;
+  }
+
   StallTracker getStalls() {
     return stalls;
   }
@@ -131,7 +145,7 @@ final class Attempt {
   }
 
   boolean isQueued() {
-    return state == State.RESERVING;
+    return state == State.QUEUED || state == State.RESERVING;
   }
 
   /** Runs {@code action} in the query's mailbox. Any thread may call this. */
@@ -139,19 +153,46 @@ final class Attempt {
     supervisor.getMailbox().submitAction(action);
   }
 
-  /** Acquires {@code sequence}, if any, and then starts the workers. */
-  void beginAttempt(@Nullable ReservationSequence sequence) {
-    reservations = sequence;
-    context.attempts().put(attemptId, this);
-    if (sequence != null) {
-      state = state.transitionTo(State.RESERVING);
+  /** Returns whether the attempt may begin at once. Otherwise its supervisor learns of its turn. */
+  boolean requestTurn(AttemptDemand demand) {
+    if (charge.requestAdmission(demand, () -> submitAction(this::handleTurn))) {
+      return true;
     }
-    acquireNextReservation();
+    state = state.transitionTo(State.QUEUED);
+    context.attempts().put(attemptId, this);
+    // A worker may have failed between the placement and the registration.
+    submitAction(this::checkQueuedWorkers);
+    return false;
   }
 
-  void handleGrant() {
-    if (state == State.RESERVING) {
-      acquireNextReservation();
+  /** Acquires {@code newReservations}, if any, and then starts the workers. */
+  void beginAttempt(@Nullable MemoryReservations newReservations) {
+    reservations = newReservations;
+    context.attempts().put(attemptId, this);
+    if (newReservations == null) {
+      startWorkers();
+      return;
+    }
+    state = state.transitionTo(State.RESERVING);
+    charge.setRunnable(false);
+    newReservations.requestReservations();
+    placement.shares().forEach(share -> checkMember(share.worker()));
+  }
+
+  void handleGrant(NodeAddress worker) {
+    if (state != State.RESERVING || !Objects.requireNonNull(reservations).recordGrant(worker)) {
+      return;
+    }
+    if (hasDrainingWorker() && context.membership().getView().hasActiveWorker()) {
+      // The worker might exit after rows have left, when a retry is no longer always possible.
+      supervisor.handleFailure(
+          this,
+          new QueryException(
+              SqlState.CONNECTION_FAILURE, "a worker began to drain while the query was queued"),
+          true);
+    } else {
+      charge.setRunnable(true);
+      startWorkers();
     }
   }
 
@@ -171,11 +212,14 @@ final class Attempt {
   void handleSlowWorkers() {
     if (state == State.RESERVING || state == State.RUNNING) {
       supervisor.handleSlowWorkers();
+    } else {
+      checkQueuedWorkers();
     }
   }
 
   /** Tells the workers that still run the attempt that it delivers rows. */
   void reportDelivery(boolean isClientBlocked) {
+    charge.setClientBlocked(isClientBlocked);
     for (int index = 0; index < usages.length && state == State.RUNNING; index++) {
       if (usages[index] != null) {
         getWorker(index).sendMessage(new DeliveryMessage(attemptId, isClientBlocked));
@@ -211,6 +255,7 @@ final class Attempt {
       stalls.recordWork(lastProgressNanos);
       supervisor.handleActivity(getWorker(usage.workerIndex()), usage.activity());
       updateLoadLevel();
+      charge.recordProgress(usage, cpuNanos);
       if (usages.length > 1 && !placement.usesLocalPriority(cpuNanos)) {
         getWorker(usage.workerIndex()).reportRemoteCpu(attemptId, cpuNanos - usage.cpuNanos());
       }
@@ -242,6 +287,7 @@ final class Attempt {
               cpuNanos,
               message.usage().scannedRowCount());
     }
+    charge.recordEnd(message.usage());
     removeWorker(message.usage().workerIndex());
     if (isLive()) {
       supervisor.checkLimits(scannedRowCount, cpuNanos);
@@ -259,7 +305,8 @@ final class Attempt {
       supervisor.recordFault(describeFailure(member, reason));
     }
     int workerIndex = findRunningWorker(member);
-    if (workerIndex < 0 && member != awaitedGrantor) {
+    if (workerIndex < 0 && !(state == State.RESERVING && usesWorker(member))) {
+      checkQueuedWorkers();
       return;
     }
     if (member.getState() != Member.State.LEFT) {
@@ -290,11 +337,9 @@ final class Attempt {
 
   /** Returns whether the attempt cannot progress without a suspected worker. */
   boolean waitsForSuspect() {
-    if (awaitedGrantor != null) {
-      return awaitedGrantor.getState() == Member.State.SUSPECTED;
-    }
     for (int index = 0; index < usages.length; index++) {
-      if (usages[index] != null && getWorker(index).getState() == Member.State.SUSPECTED) {
+      if ((usages[index] != null || state == State.RESERVING)
+          && getWorker(index).getState() == Member.State.SUSPECTED) {
         return true;
       }
     }
@@ -314,9 +359,7 @@ final class Attempt {
   double estimateProgress(Member worker) {
     int index = findRunningWorker(worker);
     if (index < 0) {
-      return isQueued() && placement.shares().stream().anyMatch(share -> share.worker() == worker)
-          ? 0
-          : 1;
+      return isQueued() && usesWorker(worker) ? 0 : 1;
     }
     AttemptUsage usage = Objects.requireNonNull(usages[index]);
     return (double) (usage.scannedRowCount() + usage.reusedRowCount())
@@ -336,6 +379,7 @@ final class Attempt {
     State previous = state;
     state = state.transitionTo(State.STOPPING);
     result.releaseMemory();
+    charge.releaseAll();
     if (previous == State.RUNNING) {
       cancelWorkers();
     } else if (previous != State.COMPLETE) {
@@ -374,6 +418,7 @@ final class Attempt {
         }
         state = state.transitionTo(State.COMPLETE);
         removeInteractiveLoad();
+        charge.recordCompletion();
 
         cancelWorkers();
         supervisor.handleResultProgress(this);
@@ -381,22 +426,15 @@ final class Attempt {
     }
   }
 
-  private void acquireNextReservation() {
-    awaitedGrantor = reservations == null ? null : reservations.requestNextReservation();
-    if (awaitedGrantor != null) {
-      checkMember(awaitedGrantor);
-    } else if (reservations != null
-        && hasDrainingWorker()
-        && context.membership().getView().hasActiveWorker()) {
-      // The worker might exit after rows have left, when a retry is no longer always possible.
-      supervisor.handleFailure(
-          this,
-          new QueryException(
-              SqlState.CONNECTION_FAILURE, "a worker began to drain while the query was queued"),
-          true);
+  private void handleTurn() {
+    if (state == State.QUEUED) {
+      supervisor.handleTurn(this);
+    }
+  }
 
-    } else {
-      startWorkers();
+  private void checkQueuedWorkers() {
+    if (state == State.QUEUED) {
+      supervisor.checkQueuedAttempt(this);
     }
   }
 
@@ -416,7 +454,7 @@ final class Attempt {
       for (int index = 0; index < usages.length; index++) {
         Member worker = getWorker(index);
         worker.sendAssignment(
-            supervisor.createAssignment(definition, placement, index),
+            supervisor.createAssignment(definition, placement, index, charge.hasBacklog()),
             supervisor.getResultMemory());
         usages[index] = AttemptUsage.createEmpty(attemptId, index);
         runningWorkerCount++;
@@ -439,7 +477,6 @@ final class Attempt {
   }
 
   private void abandonUnstartedWorkers(int firstIndex) {
-    awaitedGrantor = null;
     if (reservations != null) {
       reservations.cancelReservations();
     }
@@ -488,7 +525,9 @@ final class Attempt {
         usage.cacheHitCount(),
         usage.cacheLoadCount(),
         0,
-        usage.activity());
+        usage.activity(),
+        usage.peakMemoryBytes(),
+        false);
   }
 
   private void removeWorker(int workerIndex) {
@@ -540,6 +579,7 @@ final class Attempt {
     if (state == State.STOPPING && runningWorkerCount == 0) {
       state = state.transitionTo(State.ENDED);
       context.attempts().remove(attemptId);
+      charge.recordFinalUsage(cpuNanos);
       // The placement map must not depend on which states are cached.
       long rowCount = scannedRowCount + reusedRowCount;
       context.placer().recordAttempt(supervisor.getPrunedQuery(), rowCount);
@@ -556,6 +596,10 @@ final class Attempt {
       }
     }
     return -1;
+  }
+
+  private boolean usesWorker(Member worker) {
+    return placement.shares().stream().anyMatch(share -> share.worker() == worker);
   }
 
   private boolean hasDrainingWorker() {

@@ -1,10 +1,15 @@
 package io.sluice.cluster.coordinator;
 
+import io.sluice.cluster.admission.AttemptDemand;
 import io.sluice.cluster.placement.CostModel;
 import io.sluice.cluster.placement.Placement;
+import io.sluice.cluster.placement.UsageHistory;
 import io.sluice.cluster.protocol.CostClass;
+import io.sluice.cluster.protocol.NodeDescription;
 import io.sluice.cluster.protocol.ResourceDemand;
 import io.sluice.runtime.scheduler.PriorityLevels;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +29,7 @@ final class AttemptAdmission {
   private final PreparedQuery query;
   private final CostModel costModel;
 
-  /** Whether a worker has refused an attempt, so that further ones queue before they start. */
+  /** Whether a worker has refused an attempt, so that further ones reserve their memory first. */
   private boolean mustQueue;
 
   /** The most CPU time that a preempted attempt had used. */
@@ -37,19 +42,39 @@ final class AttemptAdmission {
     this.costModel = query.pruned().statement().getCostModel();
   }
 
+  /** Predicts the usage of an attempt from the statement's earlier and running ones. */
+  AttemptDemand predictDemand(Placement placement) {
+    int workerCount = placement.shares().size();
+    List<NodeDescription> workers = new ArrayList<>(workerCount);
+    for (Placement.Share share : placement.shares()) {
+      workers.add(share.worker().getDescription());
+    }
+    long rowCount = placement.countRows() / workerCount;
+    UsageHistory history = costModel.getUsageHistory();
+    return new AttemptDemand(
+        query.tenant(),
+        execution.getRecord().getSequenceId(),
+        workers,
+        Math.max(
+            Math.max(costModel.predictTotalCpuNanos(placement), measuredCpuNanos) / workerCount,
+            history.getMinCpuNanos(query.tenant(), rowCount)),
+        Math.ceilDiv(placement.partitionCount(), workerCount),
+        history.predictMemoryBytes(rowCount));
+  }
+
   /**
    * Returns the reservations that {@code attempt} must queue for. Returns null, so that its start
    * messages ask for admission, unless a refusal is likely: other workers would set it up in vain.
    */
-  @Nullable ReservationSequence planReservations(Attempt attempt) {
+  @Nullable MemoryReservations planReservations(Attempt attempt) {
     Placement placement = attempt.getPlacement();
-    return mustQueue || context.backlogs().hasBacklog(getQueueKey(placement))
-        ? new ReservationSequence(
-            context.runtime().clock(),
+    return mustQueue || context.backlogs().hasBacklog(getMemoryKey(placement))
+        ? new MemoryReservations(
+            execution,
             attempt.getAttemptId(),
             query.tenant(),
             placement,
-            index -> computeDemand(placement, index))
+            index -> computeDemand(placement, index, false))
         : null;
   }
 
@@ -69,7 +94,7 @@ final class AttemptAdmission {
         && costModel.predictsLightAttempt(query.tenant(), placement);
   }
 
-  ResourceDemand computeDemand(Placement placement, int workerIndex) {
+  ResourceDemand computeDemand(Placement placement, int workerIndex, boolean isBacklogged) {
     CostClass costClass = predictCostClass(placement);
     long minimumBytes =
         placement.computeMinimumBytes(
@@ -78,15 +103,22 @@ final class AttemptAdmission {
     return new ResourceDemand(
         minimumBytes,
         costClass,
-        Math.ceilDiv(placement.partitionCount(), placement.shares().size()),
+        isBacklogged,
         minimumBytes > placement.computeMaxSharedMinimum(workerIndex)
             ? 0
             : computeLightMillis(placement, costClass),
         execution.getArrivalOrder());
   }
 
-  Backlogs.Key getQueueKey(Placement placement) {
-    return new Backlogs.Key(query.tenant(), predictCostClass(placement), placement.scansManyRows());
+  Backlogs.Key getCapacityKey(Placement placement) {
+    return new Backlogs.Key(
+        query.tenant(), Backlogs.Resource.CAPACITY, predictDemand(placement).computeLevel());
+  }
+
+  /** An attempt whose minimum includes operator state may wait longer than others of its class. */
+  Backlogs.Key getMemoryKey(Placement placement) {
+    int sizeClass = 2 * predictCostClass(placement).ordinal() + (placement.scansManyRows() ? 1 : 0);
+    return new Backlogs.Key(query.tenant(), Backlogs.Resource.MEMORY, sizeClass);
   }
 
   private short computeLightMillis(Placement placement, CostClass costClass) {

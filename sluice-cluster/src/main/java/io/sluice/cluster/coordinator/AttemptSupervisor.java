@@ -3,6 +3,7 @@ package io.sluice.cluster.coordinator;
 import io.sluice.cluster.api.ClientMemory;
 import io.sluice.cluster.membership.ClusterView;
 import io.sluice.cluster.membership.Member;
+import io.sluice.cluster.membership.WorkerRing;
 import io.sluice.cluster.placement.CostModel;
 import io.sluice.cluster.placement.Placement;
 import io.sluice.cluster.placement.PrunedQuery;
@@ -138,7 +139,7 @@ final class AttemptSupervisor {
       waitForViewChange(State.AWAITING_REJOIN, rejoinTimer, WorkerLosses.REJOIN_TIMEOUT_NANOS);
     } else {
       changeState(State.ATTEMPTING);
-      addAttempt(view);
+      queueAttempt(view);
     }
   }
 
@@ -195,7 +196,8 @@ final class AttemptSupervisor {
 
   private Assignment createShadowAssignment(Placement placement) {
     List<NodeAddress> workers = List.of(placement.shares().getFirst().worker().getAddress());
-    return createAssignment(defineAttempt(context.allocateId(), placement, workers), placement, 0);
+    return createAssignment(
+        defineAttempt(context.allocateId(), placement, workers), placement, 0, false);
   }
 
   private AttemptDefinition defineAttempt(
@@ -222,11 +224,12 @@ final class AttemptSupervisor {
     return (byte) Math.min(Duration.ofNanos(ageNanos).toSeconds(), Byte.MAX_VALUE);
   }
 
-  Assignment createAssignment(AttemptDefinition definition, Placement placement, int workerIndex) {
+  Assignment createAssignment(
+      AttemptDefinition definition, Placement placement, int workerIndex, boolean isBacklogged) {
     return new Assignment(
         definition,
         workerIndex,
-        admission.computeDemand(placement, workerIndex),
+        admission.computeDemand(placement, workerIndex, isBacklogged),
         placement.shares().get(workerIndex).splits(),
         workerIndex == 0
             ? new ResultDefinition(
@@ -269,10 +272,12 @@ final class AttemptSupervisor {
       record.recordRefusal();
     }
     admission.recordRefusal(attempt);
-    removeAttempt(attempt);
     if (!wasCommitted) {
-      addAttempt(attempt.getPlacement());
-    } else if (!delivery.canResume()) {
+      replaceRefusedAttempt(attempt);
+      return;
+    }
+    removeAttempt(attempt);
+    if (!delivery.canResume()) {
       execution.failQuery(
           new QueryException(
               SqlState.INSUFFICIENT_RESOURCES,
@@ -469,15 +474,78 @@ final class AttemptSupervisor {
             .reducePartitions(retryPolicy.getMemoryFailureCount());
   }
 
-  /** Begins an attempt on workers of {@code view}. */
+  /** Begins a hedge on workers of {@code view}. It does not queue, since a live attempt has. */
   void addAttempt(ClusterView view) {
-    addAttempt(placeAttempt(view));
+    beginAdmittedAttempt(createAdmittedAttempt(placeAttempt(view)));
   }
 
-  private void addAttempt(Placement placement) {
+  /** Starts {@code attempt}, whose turn has come, unless its placement or level is outdated. */
+  void handleTurn(Attempt attempt) {
+    if (hasOutdatedWorker(attempt)
+        || !attempt.getCharge().tryReviseDemand(admission.predictDemand(attempt.getPlacement()))) {
+      requeueAttempt(attempt);
+    } else {
+      admissionWait.endWait(true);
+      beginAdmittedAttempt(attempt);
+    }
+  }
+
+  /** Moves {@code attempt}, which waits for its turn, away from workers that get no attempts. */
+  void checkQueuedAttempt(Attempt attempt) {
+    if (hasOutdatedWorker(attempt)) {
+      requeueAttempt(attempt);
+    }
+  }
+
+  private boolean hasOutdatedWorker(Attempt attempt) {
+    WorkerRing workers = context.membership().getView().workers();
+    return !attempt.getPlacement().shares().stream()
+        .allMatch(share -> workers.containsWorker(share.worker()));
+  }
+
+  /** The query keeps its age, and so its position among those of its tenant. */
+  private void requeueAttempt(Attempt attempt) {
+    removeAttempt(attempt);
+    ClusterView view = context.membership().getView();
+    if (view.workers().getWorkerCount() == 0) {
+      resumeAttempts();
+    } else {
+      queueAttempt(view);
+    }
+  }
+
+  private void queueAttempt(ClusterView view) {
+    Placement placement = placeAttempt(view);
+    Attempt attempt = createAttempt(placement);
+    if (attempt.requestTurn(admission.predictDemand(placement))) {
+      admissionWait.endWait(true);
+      beginAdmittedAttempt(attempt);
+    } else {
+      admissionWait.beginWait(admission.getCapacityKey(placement));
+    }
+  }
+
+  /** The new attempt is charged first, so that no other takes the capacity of the refused one. */
+  private void replaceRefusedAttempt(Attempt refused) {
+    Attempt attempt = createAdmittedAttempt(refused.getPlacement());
+    removeAttempt(refused);
+    beginAdmittedAttempt(attempt);
+  }
+
+  private Attempt createAdmittedAttempt(Placement placement) {
+    Attempt attempt = createAttempt(placement);
+    attempt.getCharge().forceAdmission(admission.predictDemand(placement));
+    return attempt;
+  }
+
+  private Attempt createAttempt(Placement placement) {
     Attempt attempt = new Attempt(context, this, placement, delivery.getDeliveredTotals());
     liveAttempts.add(attempt);
-    ReservationSequence reservations = admission.planReservations(attempt);
+    return attempt;
+  }
+
+  private void beginAdmittedAttempt(Attempt attempt) {
+    MemoryReservations reservations = admission.planReservations(attempt);
     attempt.beginAttempt(reservations);
     if (reservations != null) {
       beginWaitIfAllQueued();
@@ -486,7 +554,7 @@ final class AttemptSupervisor {
 
   private void beginWaitIfAllQueued() {
     if (liveAttempts.stream().allMatch(Attempt::isQueued)) {
-      admissionWait.beginWait(admission.getQueueKey(liveAttempts.getLast().getPlacement()));
+      admissionWait.beginWait(admission.getMemoryKey(liveAttempts.getLast().getPlacement()));
     }
   }
 

@@ -1,6 +1,6 @@
 package io.sluice.cluster.coordinator;
 
-import io.sluice.cluster.protocol.CostClass;
+import io.sluice.cluster.admission.AdmissionQueue;
 import io.sluice.runtime.io.Clock;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -20,14 +20,21 @@ final class Backlogs {
   /** A prediction is at most this many times the age of the backlog that it is based on. */
   private static final int EXTRAPOLATION_FACTOR = 10;
 
+  /** What a query waits for. */
+  enum Resource {
+    TENANT_SLOT,
+    /** Its turn in the {@link AdmissionQueue}. */
+    CAPACITY,
+    /** Its minimum of memory on the workers. */
+    MEMORY
+  }
+
   /**
    * Identifies an admission queue.
    *
-   * @param costClass null for the queue of the tenant's concurrency slots
-   * @param scansManyRows whether the query's minimum includes operator state, so that it may wait
-   *     longer
+   * @param sizeClass is equal for the queries of a resource that wait about equally long
    */
-  record Key(String tenant, @Nullable CostClass costClass, boolean scansManyRows) {}
+  record Key(String tenant, Resource resource, int sizeClass) {}
 
   private record Backlog(
       int length, long startNanos, long lastAdmissionNanos, long intervalNanos, int sampleCount) {

@@ -1,5 +1,7 @@
 package io.sluice.cluster.coordinator;
 
+import io.sluice.cluster.admission.AdmissionQueue;
+import io.sluice.cluster.admission.PeerLoads;
 import io.sluice.cluster.api.AccessScope;
 import io.sluice.cluster.api.Backend;
 import io.sluice.cluster.api.ClusterReport;
@@ -39,6 +41,7 @@ import io.sluice.columnar.VectorHasher;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.runtime.memory.PinnedMemory;
+import io.sluice.runtime.transport.NodeAddress;
 import io.sluice.runtime.transport.Transport;
 import io.sluice.sql.OptimizedQuery;
 import io.sluice.sql.StatementPlanner;
@@ -74,6 +77,7 @@ public final class Coordinator implements QueryService {
   private final SignalRouter signals;
   private final LostNodes lostNodes;
   private final Balancer balancer;
+  private final PeerLoads peerLoads;
   private final ClusterInspector inspector;
   private final SystemTables systemTables;
 
@@ -112,6 +116,7 @@ public final class Coordinator implements QueryService {
             new RetryBudget(),
             new InterruptedResults(runtime.clock()),
             new TenantSlots(runtime.eventLoop(), settings.tenants()),
+            new AdmissionQueue(runtime.eventLoop(), settings.tenants()),
             new Backlogs(runtime.clock()),
             services.spoolSpace(),
             new CoordinatorContext.Counters(new LongAdder(), new LongAdder()),
@@ -120,6 +125,7 @@ public final class Coordinator implements QueryService {
             new ConcurrentHashMap<>(),
             localUsage,
             new AtomicLong(VectorHasher.hashLong(runtime.seed()) >>> 2 & ~1L));
+    peerLoads = new PeerLoads(runtime, context.admissionQueue(), context.membership()::getView);
     lostNodes = new LostNodes(context);
     balancer =
         new Balancer(
@@ -144,7 +150,7 @@ public final class Coordinator implements QueryService {
           context.shadows().cancelAttempt(chunk.attemptId());
           routeToAttempt(chunk.attemptId(), attempt -> attempt.handleChunk(chunk));
         });
-    transport.registerHandler(GrantMessage.TYPE, (_, grant) -> handleGrant(grant));
+    transport.registerHandler(GrantMessage.TYPE, this::handleGrant);
     transport.registerHandler(
         RevokeMessage.TYPE,
         (_, revoke) -> routeToAttempt(revoke.attemptId(), Attempt::handleRevocation));
@@ -152,10 +158,12 @@ public final class Coordinator implements QueryService {
     inspector.registerProcedures();
     context.membership().startProbing();
     balancer.startBalancing();
+    peerLoads.startReporting();
   }
 
   public void setTenantPolicy(TenantPolicy policy) {
     context.tenantSlots().setPolicy(policy);
+    context.admissionQueue().setTenantPolicy(policy);
   }
 
   /**
@@ -210,6 +218,7 @@ public final class Coordinator implements QueryService {
     context.queries().getExecutions().forEach(execution -> execution.cancelQuery(reason));
     context.membership().stopProbing();
     balancer.stopBalancing();
+    peerLoads.stopReporting();
   }
 
   public ClusterView getClusterView() {
@@ -257,6 +266,10 @@ public final class Coordinator implements QueryService {
             "sluice_unfinished_queries",
             "Queries that run or wait.",
             context.queries().getExecutions().size()),
+        new NodeMonitor.Metric(
+            "sluice_queued_attempts",
+            "Attempts that wait here for their workers' CPU time or memory.",
+            context.admissionQueue().getWaitingCount()),
         new NodeMonitor.Metric(
             "sluice_spooled_result_bytes",
             "Bytes of unread results on disk.",
@@ -383,11 +396,11 @@ public final class Coordinator implements QueryService {
     return query;
   }
 
-  private void handleGrant(GrantMessage grant) {
+  private void handleGrant(NodeAddress sender, GrantMessage grant) {
     if (TenantSlots.isSlotId(grant.reservationId())) {
       context.tenantSlots().handleGrant(grant.reservationId());
     } else {
-      routeToAttempt(grant.reservationId(), Attempt::handleGrant);
+      routeToAttempt(grant.reservationId(), attempt -> attempt.handleGrant(sender));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.sluice.cluster.coordinator;
 
+import io.sluice.cluster.admission.AdmissionQueue;
 import io.sluice.cluster.api.SessionState;
 import io.sluice.cluster.config.NodeRuntime;
 import io.sluice.cluster.config.NodeSettings;
@@ -37,6 +38,7 @@ record CoordinatorContext(
     RetryBudget retryBudget,
     InterruptedResults interruptedResults,
     TenantSlots tenantSlots,
+    AdmissionQueue admissionQueue,
     Backlogs backlogs,
     SpoolSpace spoolSpace,
     Counters counters,

@@ -535,7 +535,7 @@ final class QueryExecution implements QueryHandle {
       return;
     }
     changeState(State.AWAITING_TENANT_SLOT);
-    admissionWait.beginWait(new Backlogs.Key(query.tenant(), null, false));
+    admissionWait.beginWait(new Backlogs.Key(query.tenant(), Backlogs.Resource.TENANT_SLOT, 0));
     slotOwnerTimer.startTimer(AttemptSupervisor.NO_WORKER_TIMEOUT.toNanos());
     tenantSlot =
         context

@@ -125,6 +125,11 @@ public final class WorkerRing {
                     .toArray())[rank];
   }
 
+  public boolean containsWorker(Member worker) {
+    int index = findIndex(worker);
+    return index >= 0 && workers[index] == worker;
+  }
+
   /** Returns the index of {@code worker}, which is in the ring. */
   public int findIndex(Member worker) {
     return Arrays.binarySearch(hashes, worker.getPlacementHash());

@@ -52,12 +52,29 @@ public final class CostModel {
    */
   private final Map<String, Long> heavyRowCounts = new ConcurrentHashMap<>();
 
+  private final UsageHistory usageHistory = new UsageHistory();
+
+  public UsageHistory getUsageHistory() {
+    return usageHistory;
+  }
+
+  /** Returns the CPU time of an attempt, summed over its workers. */
+  public long predictTotalCpuNanos(Placement placement) {
+    if (placement.isInteractive()) {
+      return predictInteractiveCpuNanos(placement.countRows());
+    }
+    long predictedNanos = predictCpuNanos(placement);
+    return nanosPerRow == UNKNOWN
+        ? Math.max(predictedNanos, PriorityLevels.BACKGROUND_CPU_NANOS)
+        : predictedNanos;
+  }
+
   /** Records that an attempt has turned out to be heavy, long before it completes. */
   public void recordHeavyAttempt(String tenant, Placement placement) {
     if (heavyRowCounts.size() >= MAX_HEAVY_TENANT_COUNT) {
       heavyRowCounts.clear();
     }
-    heavyRowCounts.merge(tenant, countRows(placement) / 2, Math::min);
+    heavyRowCounts.merge(tenant, placement.countRows() / 2, Math::min);
   }
 
   /**
@@ -87,7 +104,7 @@ public final class CostModel {
             (2.0 * firstWorkerRowCount + 1)
                 / (placement.shares().getFirst().estimatedRowCount() + 1.0));
     long lightRowCount =
-        (long) (Math.min(2, lightShare) * scannedShare * (double) countRows(placement));
+        (long) (Math.min(2, lightShare) * scannedShare * (double) placement.countRows());
     lightRowCountLimit = Math.max(lightRowCountLimit, lightRowCount + 1);
     double firstRowCount = countSharedRows(placement, 0);
     double work =
@@ -97,7 +114,7 @@ public final class CostModel {
     double previousWork = workPerRow;
     double sampleSize =
         Math.max(
-            (double) countRows(placement),
+            (double) placement.countRows(),
             Math.max(
                 previousWork * firstRowCount,
                 (double) firstWorkerCpuNanos / ORDINARY_NANOS_PER_ROW));
@@ -105,7 +122,8 @@ public final class CostModel {
     workPerRow = previousWork + weight * (work - previousWork);
     if (!placement.isInteractive()) {
       double previous = nanosPerRow;
-      double sample = Math.max(1.0, (double) cpuNanos) / (double) Math.max(1, countRows(placement));
+      double sample =
+          Math.max(1.0, (double) cpuNanos) / (double) Math.max(1, placement.countRows());
       nanosPerRow = Math.min(sample, previous * MAX_GROWTH_FACTOR);
     }
   }
@@ -148,7 +166,7 @@ public final class CostModel {
 
   /** Returns whether an attempt is interactive, and predicted to take under a core-second. */
   public boolean predictsLightAttempt(String tenant, Placement placement) {
-    long rowCount = countRows(placement);
+    long rowCount = placement.countRows();
     return placement.isInteractive()
         && rowCount < lightRowCountLimit
         && !isKnownAsHeavy(tenant, placement)
@@ -156,7 +174,7 @@ public final class CostModel {
   }
 
   private boolean isKnownAsHeavy(String tenant, Placement placement) {
-    return countRows(placement) >= heavyRowCounts.getOrDefault(tenant, Long.MAX_VALUE);
+    return placement.countRows() >= heavyRowCounts.getOrDefault(tenant, Long.MAX_VALUE);
   }
 
   private boolean startsInForeground(Placement placement) {
@@ -166,7 +184,7 @@ public final class CostModel {
 
   /** Returns the CPU time that will count toward the priority of an interactive attempt. */
   private long predictPriorityCpuNanos(Placement placement) {
-    long totalNanos = predictInteractiveCpuNanos(countRows(placement));
+    long totalNanos = predictInteractiveCpuNanos(placement.countRows());
     return totalNanos / (placement.usesLocalPriority(totalNanos) ? placement.shares().size() : 1);
   }
 
@@ -178,21 +196,13 @@ public final class CostModel {
   private long predictCpuNanos(Placement placement) {
     double learned = nanosPerRow;
     double rate = placement.isInteractive() || learned == UNKNOWN ? MIN_NANOS_PER_ROW : learned;
-    return (long) (rate * (double) countRows(placement));
+    return (long) (rate * (double) placement.countRows());
   }
 
   /** Half of the work is taken to follow a worker's splits, and half to follow its partitions. */
   private static double countSharedRows(Placement placement, int workerIndex) {
-    double meanRowCount = (double) countRows(placement) / placement.shares().size();
+    double meanRowCount = (double) placement.countRows() / placement.shares().size();
     double ownRowCount = (double) placement.shares().get(workerIndex).estimatedRowCount();
     return TenantTraffic.ATTEMPT_COST_ROWS + (ownRowCount + meanRowCount) / 2;
-  }
-
-  private static long countRows(Placement placement) {
-    long rowCount = 0;
-    for (Placement.Share share : placement.shares()) {
-      rowCount += share.estimatedRowCount();
-    }
-    return rowCount;
   }
 }

@@ -68,6 +68,15 @@ public record Placement(
         : new Placement(variant, shares, scans, reducedCount, maxReaderCount, isInteractive);
   }
 
+  /** Returns the estimated rows of all shares. */
+  public long countRows() {
+    long rowCount = 0;
+    for (Share share : shares) {
+      rowCount += share.estimatedRowCount;
+    }
+    return rowCount;
+  }
+
   /** Returns whether the minimum on any worker includes operator state. */
   public boolean scansManyRows() {
     for (Share share : shares) {

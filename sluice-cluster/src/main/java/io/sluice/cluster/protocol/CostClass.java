@@ -1,9 +1,6 @@
 package io.sluice.cluster.protocol;
 
-/**
- * A range of CPU time, summed over the workers of an attempt. Each class has its own execution
- * slots on a worker, so an attempt waits for admission only behind attempts of similar cost.
- */
+/** A range of CPU time, summed over the workers of an attempt. It sets the priority for memory. */
 public enum CostClass {
   /** Below 0.54 s. */
   SHORT(1L << 29),
@@ -11,7 +8,6 @@ public enum CostClass {
   MEDIUM(1L << 31),
   /** Below 34 s. */
   LONG(1L << 35),
-  /** Needs no slot, because the wait for one would have no bound. Only memory limits this class. */
   UNBOUNDED(Long.MAX_VALUE);
 
   private static final CostClass[] VALUES = values();

@@ -27,6 +27,7 @@ final class MessageCodes {
   static final int HINT_OFFER = 46;
   static final int HINT_REQUEST = 47;
   static final int FRAGMENT_CREDIT = 56;
+  static final int LOAD = 70;
 
   private MessageCodes() {}
 }

@@ -6,13 +6,11 @@ import io.sluice.runtime.transport.Message;
 import io.sluice.runtime.transport.MessageType;
 
 /**
- * Queues an attempt for admission to a worker, which answers with a {@link GrantMessage}. The
- * attempt's start message takes the reservation over, and a cancel message releases it.
- *
- * @param waitedNanos the time for which the attempt has queued for other workers
+ * Queues an attempt for its minimum of memory on a worker, which answers with a {@link
+ * GrantMessage}. The attempt's start message takes the reservation over, and a cancel message
+ * releases it.
  */
-public record ReserveMessage(
-    long sessionId, long attemptId, String tenant, ResourceDemand demand, long waitedNanos)
+public record ReserveMessage(long sessionId, long attemptId, String tenant, ResourceDemand demand)
     implements Message {
   public static final MessageType<ReserveMessage> TYPE =
       new MessageType<>(MessageCodes.RESERVE, ReserveMessage::decode);
@@ -26,7 +24,6 @@ public record ReserveMessage(
   public void encode(ByteBuf output) {
     WirePrimitives.writeText(output.writeLong(sessionId).writeLong(attemptId), tenant);
     demand.encode(output);
-    output.writeLong(waitedNanos);
   }
 
   private static ReserveMessage decode(ByteBuf input) {
@@ -34,7 +31,6 @@ public record ReserveMessage(
         input.readLong(),
         input.readLong(),
         WirePrimitives.readText(input),
-        ResourceDemand.decode(input),
-        input.readLong());
+        ResourceDemand.decode(input));
   }
 }

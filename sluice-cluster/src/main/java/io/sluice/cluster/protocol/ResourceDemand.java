@@ -7,14 +7,14 @@ import java.util.concurrent.TimeUnit;
  * What a worker must grant before it starts its part of an attempt.
  *
  * @param minimumBytes the memory with which the attempt starts
- * @param partitionCount the partitions of each parallel stage on this worker
+ * @param isBacklogged whether the attempt is short, and one of very many of its tenant
  * @param lightMillis the time for which the attempt may still count as light
  * @param arrivalOrder lower for older queries; a preempted query keeps it
  */
 public record ResourceDemand(
     long minimumBytes,
     CostClass costClass,
-    int partitionCount,
+    boolean isBacklogged,
     short lightMillis,
     long arrivalOrder) {
   /** The {@code lightMillis} of an attempt that counts as light at any age. */
@@ -29,7 +29,7 @@ public record ResourceDemand(
     return new ResourceDemand(
         input.readLong(),
         CostClass.values()[input.readByte()],
-        input.readInt(),
+        input.readBoolean(),
         input.readShort(),
         input.readLong());
   }
@@ -38,7 +38,7 @@ public record ResourceDemand(
     output
         .writeLong(minimumBytes)
         .writeByte(costClass.ordinal())
-        .writeInt(partitionCount)
+        .writeBoolean(isBacklogged)
         .writeShort(lightMillis)
         .writeLong(arrivalOrder);
   }

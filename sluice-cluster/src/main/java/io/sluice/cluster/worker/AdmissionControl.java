@@ -9,7 +9,7 @@ import io.sluice.cluster.config.TenantPolicy;
 import io.sluice.cluster.protocol.ResourceDemand;
 import io.sluice.runtime.memory.MemoryQuota;
 
-/** Creates the claims of all coordinators on one worker's slots and memory. Thread-safe. */
+/** Creates the claims of all coordinators on one worker's memory and tenant slots. Thread-safe. */
 final class AdmissionControl {
   /** The minimums of a tenant's attempts leave most of its memory limit for their growth. */
   private static final int TENANT_LIMIT_DIVISOR = 4;
@@ -18,14 +18,13 @@ final class AdmissionControl {
   private final long queryLimitBytes;
   private final FairSemaphore tenantMinimums;
   private final FairSemaphore tenantSlots;
-  private final ExecutionSlots executionSlots;
   private volatile TenantPolicy tenants;
 
   /** The memory of a tenant's queries refers to its quota, and so keeps the entry. */
   private final Cache<String, MemoryQuota> quotas =
       Caffeine.newBuilder().executor(Runnable::run).weakValues().build();
 
-  AdmissionControl(NodeSettings settings, NodeRuntime runtime, int threadCount) {
+  AdmissionControl(NodeSettings settings, NodeRuntime runtime) {
     this.runtime = runtime;
     tenants = settings.tenants();
     queryLimitBytes = settings.limits().maxMemoryBytes();
@@ -33,9 +32,6 @@ final class AdmissionControl {
         new FairSemaphore(
             Long.MAX_VALUE, tenant -> tenants.getMemoryLimit(tenant) / TENANT_LIMIT_DIVISOR);
     tenantSlots = new FairSemaphore(Long.MAX_VALUE, tenant -> tenants.getConcurrencyLimit(tenant));
-    executionSlots =
-        new ExecutionSlots(
-            runtime.clock(), runtime.eventLoop(), threadCount, tenant -> tenants.getWeight(tenant));
   }
 
   /** Applies new limits to waiting and future requests. Granted ones are not revoked. */
@@ -47,21 +43,16 @@ final class AdmissionControl {
   }
 
   AttemptReservation createAttemptReservation(
-      String tenant,
-      ResourceDemand demand,
-      long waitedNanos,
-      AttemptReservation.Listener listener) {
+      String tenant, ResourceDemand demand, AttemptReservation.Listener listener) {
     long tenantLimitBytes = tenants.getMemoryLimit(tenant);
     MemoryQuota quota =
         tenantLimitBytes == QueryLimits.NO_LIMIT
             ? null
             : quotas.get(tenant, _ -> new MemoryQuota(tenantLimitBytes));
     return new AttemptReservation(
-        new AttemptReservation.Resources(
-            runtime, executionSlots, tenantMinimums, quota, queryLimitBytes),
+        new AttemptReservation.Resources(runtime, tenantMinimums, quota, queryLimitBytes),
         tenant,
         demand,
-        waitedNanos,
         listener);
   }
 
@@ -81,8 +72,7 @@ final class AdmissionControl {
   }
 
   int getWaitingCount() {
-    return executionSlots.getWaitingCount()
-        + tenantMinimums.getWaitingCount()
+    return tenantMinimums.getWaitingCount()
         + runtime.pool().getArbitrator().countWaitingAdmissions()
         + tenantSlots.getWaitingCount();
   }

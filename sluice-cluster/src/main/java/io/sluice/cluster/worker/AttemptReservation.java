@@ -15,14 +15,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * One attempt's claim on a worker, and its priority for memory. Thread-safe.
  *
- * <p>It acquires an execution slot, then room within its tenant's memory limit if there is one, and
- * then its minimum of memory. The backlog therefore holds no memory.
+ * <p>It acquires room within its tenant's memory limit if there is one, and then its minimum of
+ * memory.
  */
 final class AttemptReservation implements Reservation, MemoryOwner {
   /** What the claim draws on. */
   record Resources(
       NodeRuntime runtime,
-      ExecutionSlots slots,
       FairSemaphore tenantMinimums,
       @Nullable MemoryQuota quota,
       long queryLimitBytes) {}
@@ -40,7 +39,6 @@ final class AttemptReservation implements Reservation, MemoryOwner {
   private final Clock clock;
   private final long startNanos;
   private final long minimumBytes;
-  private final ExecutionSlots.Slot slot;
   private final FairSemaphore.@Nullable Request quotaRequest;
   private final QueryMemory memory;
 
@@ -53,17 +51,12 @@ final class AttemptReservation implements Reservation, MemoryOwner {
   /** Until then, the client counts as reading although the attempt is blocked. */
   private volatile long progressExpiryNanos = Long.MIN_VALUE;
 
-  AttemptReservation(
-      Resources resources,
-      String tenant,
-      ResourceDemand demand,
-      long waitedNanos,
-      Listener listener) {
+  AttemptReservation(Resources resources, String tenant, ResourceDemand demand, Listener listener) {
     this.tenant = tenant;
     this.demand = demand;
     this.listener = listener;
     this.clock = resources.runtime().clock();
-    this.startNanos = clock.getNanos() - waitedNanos;
+    this.startNanos = clock.getNanos();
     MemoryQuota quota = resources.quota();
     this.memory =
         resources.runtime().pool().createAttemptMemory(this, resources.queryLimitBytes(), quota);
@@ -78,21 +71,11 @@ final class AttemptReservation implements Reservation, MemoryOwner {
                 requestMemory();
               }
             };
-    this.slot =
-        resources.slots()
-        .new Slot(
-            tenant,
-            demand,
-            waitedNanos,
-            quotaRequest == null ? this::requestMemory : quotaRequest::enqueueRequest);
   }
 
   /** Acquires all resources if that needs no wait. Otherwise it holds nothing, for good. */
   boolean tryAcquire() {
-    if (slot.tryAcquire()
-        && (quotaRequest == null || quotaRequest.tryAcquire())
-        && memory.tryAdmit(minimumBytes)) {
-      slot.markAdmitted();
+    if ((quotaRequest == null || quotaRequest.tryAcquire()) && memory.tryAdmit(minimumBytes)) {
       return true;
     }
     releaseResources();
@@ -101,7 +84,11 @@ final class AttemptReservation implements Reservation, MemoryOwner {
 
   @Override
   public void enqueueRequest() {
-    slot.enqueueRequest();
+    if (quotaRequest == null) {
+      requestMemory();
+    } else {
+      quotaRequest.enqueueRequest();
+    }
   }
 
   @Override
@@ -110,7 +97,6 @@ final class AttemptReservation implements Reservation, MemoryOwner {
     if (quotaRequest != null) {
       quotaRequest.releaseResources();
     }
-    slot.releaseSlot();
     // Buffers and cache entries may refer to the memory, and so to its owner, after the attempt.
     attempt = null;
   }
@@ -119,16 +105,8 @@ final class AttemptReservation implements Reservation, MemoryOwner {
     return memory;
   }
 
-  boolean hasBacklog() {
-    return slot.hasBacklog();
-  }
-
   void setAttempt(WorkerAttempt attempt) {
     this.attempt = attempt;
-  }
-
-  void trackProgress(ExecutionSlots.Progress progress) {
-    slot.trackProgress(progress);
   }
 
   /** Applies a {@link DeliveryMessage}. */
@@ -206,12 +184,6 @@ final class AttemptReservation implements Reservation, MemoryOwner {
   }
 
   private void requestMemory() {
-    var _ =
-        memory
-            .requestAdmission(minimumBytes)
-            .thenRun(() -> {
-              slot.markAdmitted();
-              listener.handleGrant();
-            });
+    var _ = memory.requestAdmission(minimumBytes).thenRun(listener::handleGrant);
   }
 }

@@ -5,7 +5,7 @@ import io.sluice.runtime.io.Clock;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Limits the rate at which a backlog is admitted while other tenants use the worker. Thread-safe.
+ * Limits the rate at which a backlog starts while other tenants use the worker. Thread-safe.
  *
  * <p>The scheduler demotes a backlog's tasks, but network threads serve all queries at one
  * priority. A backlog of tiny queries would keep them busy on half of the cores
@@ -35,28 +35,28 @@ final class BacklogPacer {
   private long limitEndNanos;
 
   @GuardedBy("this")
-  private long nextReleaseNanos;
+  private long nextStartNanos;
 
   BacklogPacer(Clock clock, int threadCount) {
     this.clock = clock;
     this.intervalNanos = INTERVAL_NANOS_PER_THREAD / threadCount;
     this.limitEndNanos = clock.getNanos();
-    this.nextReleaseNanos = limitEndNanos;
+    this.nextStartNanos = limitEndNanos;
   }
 
-  /** Records the end of an attempt, and returns the time for which its slot must stay unused. */
-  synchronized long computeReleaseDelayNanos(String tenant, boolean hasBacklog) {
+  /** Records the arrival of a short attempt, and returns the time by which its start is delayed. */
+  synchronized long computeStartDelayNanos(String tenant, boolean hasBacklog) {
     long nowNanos = clock.getNanos();
-    long delayNanos = Math.max(nextReleaseNanos - nowNanos, -MAX_CREDITS * intervalNanos);
+    long delayNanos = Math.max(nextStartNanos - nowNanos, -MAX_CREDITS * intervalNanos);
     if (hasBacklog) {
       lastBackloggedTenant = tenant;
       if (nowNanos - limitEndNanos < 0) {
-        nextReleaseNanos = nowNanos + delayNanos + intervalNanos;
+        nextStartNanos = nowNanos + delayNanos + intervalNanos;
         return Math.max(0, delayNanos);
       }
     } else if (!tenant.equals(lastBackloggedTenant)) {
       limitEndNanos = nowNanos + ACTIVITY_NANOS;
-      nextReleaseNanos = nowNanos + delayNanos - CREDITS_PER_ATTEMPT * intervalNanos;
+      nextStartNanos = nowNanos + delayNanos - CREDITS_PER_ATTEMPT * intervalNanos;
     }
     return 0;
   }

@@ -1,11 +1,10 @@
 package io.sluice.cluster.worker;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
-import java.util.TreeSet;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -22,9 +21,6 @@ final class FairSemaphore {
     final String tenant;
     final long amount;
     private final FairSemaphore semaphore;
-
-    /** Positive once the request has been queued. */
-    private long sequence;
 
     private boolean isGranted;
     private boolean isReleased;
@@ -56,18 +52,9 @@ final class FairSemaphore {
       semaphore.releaseRequest(this);
     }
 
-    /** Orders a tenant's requests. Equal values keep the order in which they were queued. */
-    long getArrivalNanos() {
-      return 0;
-    }
-
     /** Reports the grant of a queued request. Called without locks. */
     abstract void handleGrant();
   }
-
-  private static final Comparator<Request> OLDEST_FIRST =
-      Comparator.comparingLong(Request::getArrivalNanos)
-          .thenComparingLong(request -> request.sequence);
 
   private final long capacity;
   private final ToLongFunction<String> tenantLimits;
@@ -77,7 +64,7 @@ final class FairSemaphore {
 
   /** The waiting requests of each tenant, with the tenants in the order of their turns. */
   @GuardedBy("this")
-  private final LinkedHashMap<String, TreeSet<Request>> queues = new LinkedHashMap<>();
+  private final LinkedHashMap<String, LinkedHashSet<Request>> queues = new LinkedHashMap<>();
 
   @GuardedBy("this")
   private long grantedAmount;
@@ -88,9 +75,6 @@ final class FairSemaphore {
 
   @GuardedBy("this")
   private int waitingCount;
-
-  @GuardedBy("this")
-  private long lastSequence;
 
   FairSemaphore(long capacity, ToLongFunction<String> tenantLimits) {
     this.capacity = capacity;
@@ -106,8 +90,7 @@ final class FairSemaphore {
       if (request.isReleased || request.isGranted) {
         return;
       }
-      request.sequence = ++lastSequence;
-      queues.computeIfAbsent(request.tenant, _ -> new TreeSet<>(OLDEST_FIRST)).add(request);
+      queues.computeIfAbsent(request.tenant, _ -> new LinkedHashSet<>()).add(request);
       waitingCount++;
     }
     grantWaitingRequests();
@@ -147,18 +130,13 @@ final class FairSemaphore {
         && fitsCapacity(amount);
   }
 
-  synchronized int countWaitingRequests(String tenant) {
-    TreeSet<Request> queue = queues.get(tenant);
-    return queue == null ? 0 : queue.size();
-  }
-
   synchronized int getWaitingCount() {
     return waitingCount;
   }
 
   private synchronized @Nullable Request grantNextRequest() {
     isExhausted = false;
-    for (TreeSet<Request> queue : queues.values()) {
+    for (LinkedHashSet<Request> queue : queues.values()) {
       Request request = queue.getFirst();
       if (!fitsTenantLimit(request.tenant, request.amount)) {
         continue;
@@ -178,7 +156,7 @@ final class FairSemaphore {
 
   @GuardedBy("this")
   private void removeWaitingRequest(Request request) {
-    TreeSet<Request> queue = queues.get(request.tenant);
+    LinkedHashSet<Request> queue = queues.get(request.tenant);
     if (queue != null && queue.remove(request)) {
       waitingCount--;
       if (queue.isEmpty()) {

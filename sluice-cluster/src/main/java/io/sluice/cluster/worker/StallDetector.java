@@ -8,7 +8,7 @@ import java.util.function.BooleanSupplier;
  * Detects that an attempt only waits for its client or for other nodes. One thread calls {@link
  * #checkStalled}, and any thread may read the result.
  */
-final class StallDetector implements ExecutionSlots.Progress {
+final class StallDetector {
   /** An attempt that uses less between two checks, such as that of a slow client, is stalled. */
   private static final long MAX_STALLED_CPU_NANOS = 200_000;
 
@@ -27,13 +27,8 @@ final class StallDetector implements ExecutionSlots.Progress {
     this.waitsOnlyForOtherNodes = waitsOnlyForOtherNodes;
   }
 
-  @Override
-  public long getTotalCpuNanos() {
-    return taskGroup.getTotalCpuNanos();
-  }
-
-  @Override
-  public boolean checkStalled() {
+  /** Returns whether, since the previous call, the attempt has only waited. */
+  boolean checkStalled() {
     if (isStalled()) {
       return true;
     }

@@ -8,10 +8,12 @@ import io.sluice.cluster.config.WorkerRuntime;
 import io.sluice.cluster.protocol.Assignment;
 import io.sluice.cluster.protocol.AttemptControlMessage;
 import io.sluice.cluster.protocol.AttemptUsage;
+import io.sluice.cluster.protocol.CostClass;
 import io.sluice.cluster.protocol.DeliveryMessage;
 import io.sluice.cluster.protocol.EndMessage;
 import io.sluice.cluster.protocol.GrantMessage;
 import io.sluice.cluster.protocol.ReserveMessage;
+import io.sluice.cluster.protocol.ResourceDemand;
 import io.sluice.cluster.protocol.RevokeMessage;
 import io.sluice.cluster.protocol.ServiceTimes;
 import io.sluice.cluster.protocol.StartMessage;
@@ -34,6 +36,8 @@ public final class Worker {
   private final WorkerRuntime services;
   private final SessionManager sessions;
   private final AdmissionControl admission;
+  private final BacklogPacer pacer;
+  private final StallMonitor stallMonitor;
   private final LongAdder startedInstanceCount = new LongAdder();
   private final LongAdder refusalCount = new LongAdder();
   private final LongAdder revocationCount = new LongAdder();
@@ -72,7 +76,9 @@ public final class Worker {
             services.scheduler().measureRunTimes(),
             services.segmentCache().getDiskReadNanos(),
             services.segmentCache().getDiskReadCount()));
-    this.admission = new AdmissionControl(settings, runtime, services.scheduler().getThreadCount());
+    this.admission = new AdmissionControl(settings, runtime);
+    this.pacer = new BacklogPacer(runtime.clock(), services.scheduler().getThreadCount());
+    this.stallMonitor = new StallMonitor(runtime.eventLoop());
     services.scheduler().setTenantWeights(settings.tenants().weights());
   }
 
@@ -116,7 +122,7 @@ public final class Worker {
             startedInstanceCount.doubleValue()),
         new NodeMonitor.Metric(
             "sluice_admission_refusals_total",
-            "Attempts that had to queue.",
+            "Attempts that had to queue for memory.",
             refusalCount.doubleValue()),
         new NodeMonitor.Metric(
             "sluice_admission_queue_length",
@@ -184,6 +190,10 @@ public final class Worker {
     return services;
   }
 
+  StallMonitor getStallMonitor() {
+    return stallMonitor;
+  }
+
   Clock getClock() {
     return runtime.clock();
   }
@@ -226,7 +236,16 @@ public final class Worker {
         new WorkerAttempt(this, session, assignment, message.getEncodedBytes(), reservation);
 
     session.addAttempt(attemptId, attempt);
-    attempt.startInstances();
+    ResourceDemand demand = assignment.demand();
+    long delayNanos =
+        demand.costClass() == CostClass.SHORT
+            ? pacer.computeStartDelayNanos(assignment.attempt().tenant(), demand.isBacklogged())
+            : 0;
+    if (delayNanos > 0) {
+      runtime.eventLoop().scheduleAction(delayNanos, attempt::startInstances);
+    } else {
+      attempt.startInstances();
+    }
   }
 
   private @Nullable AttemptReservation tryAdmitAttempt(
@@ -239,7 +258,6 @@ public final class Worker {
         admission.createAttemptReservation(
             assignment.attempt().tenant(),
             assignment.demand(),
-            0,
             new ReservationEvents(session, assignment.attempt().attemptId()));
     return reservation.tryAcquire() ? reservation : null;
   }
@@ -253,7 +271,6 @@ public final class Worker {
           admission.createAttemptReservation(
               message.tenant(),
               message.demand(),
-              message.waitedNanos(),
               new ReservationEvents(session, message.attemptId())));
     }
   }

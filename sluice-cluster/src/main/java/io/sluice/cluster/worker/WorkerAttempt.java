@@ -143,8 +143,8 @@ final class WorkerAttempt implements InstanceListener {
   /** Creates the instances: at once if there are few, and otherwise on a compute thread. */
   void startInstances() {
     reservation.setAttempt(this);
-    reservation.trackProgress(stallDetector);
-    if (reservation.hasBacklog()) {
+    worker.getStallMonitor().addDetector(stallDetector);
+    if (assignment.demand().isBacklogged()) {
       taskGroup.markBacklogged();
     }
     CompiledPlan plan = attempt.plan().findCompiledPlan();
@@ -269,7 +269,7 @@ final class WorkerAttempt implements InstanceListener {
   /** The checks stop while all attempts are stalled, and this one may have continued since. */
   void resumeStallChecks() {
     if (!stallDetector.isStalled()) {
-      reservation.trackProgress(stallDetector);
+      worker.getStallMonitor().resumeChecks();
     }
   }
 
@@ -342,6 +342,16 @@ final class WorkerAttempt implements InstanceListener {
     isWorking |= stepCount != reportedStepCount;
     reportedStepCount = stepCount;
     return isWorking;
+  }
+
+  private synchronized boolean isRunnable() {
+    return drivers.isEmpty()
+        || taskGroup.hasQueuedTasks()
+        || drivers.stream()
+            .filter(driver -> !driver.hasEnded())
+            .map(Driver::getWaitReason)
+            .anyMatch(reason ->
+                reason == null || reason == WaitReason.MEMORY || reason == WaitReason.SPILL);
   }
 
   private boolean mayWaitForExtracts() {
@@ -501,6 +511,7 @@ final class WorkerAttempt implements InstanceListener {
     }
     planMemory.releaseAll();
     reservation.releaseResources();
+    worker.getStallMonitor().removeDetector(stallDetector);
     // The end of a result must not overtake its chunks.
     int priority =
         finalOutcome instanceof EndMessage.Completed
@@ -526,7 +537,9 @@ final class WorkerAttempt implements InstanceListener {
         scanInputs.getCounters().getHitCount(),
         scanInputs.getCounters().getMissCount(),
         memoryBytes,
-        activity);
+        activity,
+        memory.getPeakBytes(),
+        activity == AttemptUsage.Activity.PROGRESSING && isRunnable());
   }
 
   private List<StageProfile> sumProfiles(List<Driver> endedDrivers) {

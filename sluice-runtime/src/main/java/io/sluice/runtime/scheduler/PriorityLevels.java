@@ -29,7 +29,12 @@ public final class PriorityLevels {
 
   /** Returns the level of a query that has used {@code cpuNanos}. */
   public static int computeLevel(long cpuNanos) {
+    return Math.min(LOWEST, computeUnclampedLevel(cpuNanos));
+  }
+
+  /** Like {@link #computeLevel}, but continues beyond {@link #LOWEST}. */
+  public static int computeUnclampedLevel(long cpuNanos) {
     int bitCount = Long.SIZE - Long.numberOfLeadingZeros(cpuNanos >>> FIRST_LEVEL_BITS);
-    return Math.min(LOWEST, (bitCount + 1) / 2);
+    return (bitCount + 1) / 2;
   }
 }

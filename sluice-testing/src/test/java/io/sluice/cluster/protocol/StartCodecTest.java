@@ -93,7 +93,7 @@ class StartCodecTest {
             new Assignment(
                 attempt,
                 1,
-                new ResourceDemand(4096, CostClass.SHORT, 1, (short) 5, 6),
+                new ResourceDemand(4096, CostClass.SHORT, true, (short) 5, 6),
                 List.of(splits),
                 null),
             false)

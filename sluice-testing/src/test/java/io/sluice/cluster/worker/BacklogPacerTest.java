@@ -34,11 +34,11 @@ class BacklogPacerTest {
     int backlogCount = 0;
     int endedOtherCount = 0;
     for (long elapsedNanos = 0; elapsedNanos < 1e9; backlogCount++) {
-      long nanos = pacer.computeReleaseDelayNanos("flood", true) + ATTEMPT_NANOS;
+      long nanos = pacer.computeStartDelayNanos("flood", true) + ATTEMPT_NANOS;
       simulation.runFor(Duration.ofNanos(nanos));
       elapsedNanos += nanos;
       for (; endedOtherCount < otherCount * (elapsedNanos / 1e9); endedOtherCount++) {
-        assertThat(pacer.computeReleaseDelayNanos(otherTenant, false)).isZero();
+        assertThat(pacer.computeStartDelayNanos(otherTenant, false)).isZero();
       }
     }
     return backlogCount;

@@ -8,26 +8,17 @@ import org.junit.jupiter.api.Test;
 
 class FairSemaphoreTest {
   private final List<String> grants = new ArrayList<>();
-  private final List<Long> grantedArrivals = new ArrayList<>();
   private final FairSemaphore semaphore =
       new FairSemaphore(10, tenant -> tenant.equals("limited") ? 2 : 10);
 
   private final class Request extends FairSemaphore.Request {
-    long arrivalNanos;
-
     Request(String tenant, long amount) {
       super(semaphore, tenant, amount);
     }
 
     @Override
-    long getArrivalNanos() {
-      return arrivalNanos;
-    }
-
-    @Override
     void handleGrant() {
       grants.add(tenant);
-      grantedArrivals.add(arrivalNanos);
     }
   }
 
@@ -39,18 +30,6 @@ class FairSemaphoreTest {
     }
     holder.releaseResources();
     assertThat(grants).containsExactly("a", "b", "c", "a", "b", "a");
-  }
-
-  @Test
-  void grantsATenantsOldestRequestFirst() {
-    Request holder = acquire("holder", 10);
-    for (long arrivalNanos : List.of(5L, 7L, 2L, 7L, 6L)) {
-      Request request = new Request("a", 1);
-      request.arrivalNanos = arrivalNanos;
-      request.enqueueRequest();
-    }
-    holder.releaseResources();
-    assertThat(grantedArrivals).containsExactly(2L, 5L, 6L, 7L, 7L);
   }
 
   @Test

@@ -1,0 +1,34 @@
+# Admission on the coordinator, by CPU time and memory
+
+## Problem
+
+With 400 clients of queries that take 0.36 core-seconds, four workers on 8 cores served 2.4 a second, and with 16 clients 19. A worker admitted up to 112 attempts of a class on a minimum of a few megabytes, and their state evicted the cache.
+On 32 machines, 256 clients got 117 queries a second where 40 got 200, with 45% of the cores idle. A refused attempt queued for its 31 workers one after the other, and kept each slot meanwhile.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Fewer slots on the workers | Not built. One count cannot suit queries of 0.3 ms and of 3 s, and wide attempts would still hold slots while they wait. |
+| A queue on one worker for each attempt, and overdrafts on the others | Not built. It sees all coordinators exactly, but each wait costs a refused start on every worker, and a queued query could not change its workers without a message. |
+| One limit that adapts to latency | Not built. Latency varies ten thousand times among queries, so its mean follows the mix rather than the load. |
+| A queue on each coordinator for each worker and fourfold range of CPU time | Chosen. [The manual](../docs/guarantees.md#admission) has the rules. |
+
+[An earlier entry](overload.md) rejected fourfold ranges, because in a closed loop the backlog gathers in the largest one. That is now the aim: small queries pass large ones.
+
+The limit of CPU time is the interval of the workers' reports. What is admitted without news can thus be finished before the next news, and a wide query's round trips leave no thread idle.
+
+## Attempts on many workers
+
+No moment may come at which all of 31 saturated workers have room, so the limits are soft.
+
+| In its turn at the most loaded worker, an attempt | Queries a second of two coordinators with 300 and 100 clients |
+|---|---|
+| Starts, unless another worker is at twice its limit | 27.7 and 10.0 |
+| Moves once if any other worker lacks room, and later only to one at twice its limit | 18.3 and 17.0 |
+
+Those are single runs of `OverloadTest`, with eight simulated workers, where four clients get 35. With the first rule, a backlog that waited at several workers was admitted by the fastest of them.
+
+## Wrong predictions
+
+An attempt that outlasts its range frees it. A backlog of heavy queries that were predicted to be light would therefore all start within seconds. So a running attempt raises the prediction for its tenant and statement, and a query checks its range again in its turn.
