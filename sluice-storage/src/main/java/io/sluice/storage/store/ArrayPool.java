@@ -12,7 +12,7 @@ import java.util.function.IntFunction;
  * Idle arrays of one primitive type. They are held weakly, so they count as garbage and need no
  * reservation. Thread-safe.
  */
-final class ArrayPool<T> {
+public final class ArrayPool<T> {
   private static final int MAX_ARRAY_COUNT = 512;
 
   private record IdleArray<T>(WeakReference<T> array, int length) {}
@@ -23,7 +23,7 @@ final class ArrayPool<T> {
   @GuardedBy("this")
   private final Deque<IdleArray<T>> idleArrays = new ArrayDeque<>();
 
-  ArrayPool(IntFunction<T> allocator) {
+  public ArrayPool(IntFunction<T> allocator) {
     this.allocator = allocator;
   }
 
@@ -34,7 +34,7 @@ final class ArrayPool<T> {
   }
 
   /** Returns an array of exactly {@code length} elements, with any content. */
-  T takeArray(int length) {
+  public T takeArray(int length) {
     synchronized (this) {
       for (Iterator<IdleArray<T>> remaining = idleArrays.iterator(); remaining.hasNext(); ) {
         IdleArray<T> idle = remaining.next();
@@ -50,7 +50,7 @@ final class ArrayPool<T> {
     return allocator.apply(length);
   }
 
-  synchronized void releaseArray(T array) {
+  public synchronized void releaseArray(T array) {
     idleArrays.addFirst(new IdleArray<>(new WeakReference<>(array), Array.getLength(array)));
     if (idleArrays.size() > MAX_ARRAY_COUNT) {
       idleArrays.removeLast();

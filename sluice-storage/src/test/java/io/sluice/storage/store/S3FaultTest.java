@@ -9,6 +9,9 @@ import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
+import io.sluice.storage.segmentstore.object.ObjectKey;
+import io.sluice.storage.segmentstore.object.S3SegmentStore;
+import io.sluice.storage.segmentstore.object.SegmentStore;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -163,6 +166,44 @@ class S3FaultTest {
         };
     assertState(() -> readByte("a", "1"), SqlState.IO_ERROR);
     assertThat(requestCount).hasValue(4);
+  }
+
+  @Test
+  void resumesBrokenReplyAtItsOffset() {
+    String content = "abcdefgh";
+    handler =
+        exchange -> {
+          String range = exchange.getRequestHeaders().getFirst("Range");
+          int start = Integer.parseInt(range.substring("bytes=".length(), range.indexOf('-')));
+          exchange.sendResponseHeaders(206, content.length() - start);
+          exchange.getResponseBody().write(content.charAt(start));
+          exchange.getResponseBody().flush();
+          exchange.close();
+        };
+    byte[] bytes = new byte[content.length()];
+    store.openObject(new StoredObject("s3://bucket/a", 8, "1")).readFully(0, bytes, 0, 8);
+    assertThat(bytes).asString().isEqualTo(content);
+  }
+
+  @Test
+  void recognizesOwnObjectAfterLostReply() {
+    AtomicInteger putCount = new AtomicInteger();
+    handler =
+        exchange -> {
+          exchange.getRequestBody().readAllBytes();
+          if (exchange.getRequestMethod().equals("GET")) {
+            sendReply(exchange, 200, "x");
+          } else if (putCount.incrementAndGet() == 1) {
+            exchange.close();
+          } else {
+            assertThat(exchange.getRequestHeaders().getFirst("If-None-Match")).isEqualTo("*");
+            sendReply(exchange, putCount.get() == 2 ? 409 : 412, "<Error></Error>");
+          }
+        };
+    SegmentStore segments = new S3SegmentStore(store, "s3://bucket/store");
+    assertThat(segments.putIfAbsent(new ObjectKey("a"), new byte[] {'x'})).isTrue();
+    assertThat(putCount).hasValue(3);
+    assertThat(segments.putIfAbsent(new ObjectKey("a"), new byte[] {'y'})).isFalse();
   }
 
   @Test

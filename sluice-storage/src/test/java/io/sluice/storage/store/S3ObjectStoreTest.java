@@ -12,6 +12,8 @@ import io.sluice.storage.TestWorker;
 import io.sluice.storage.catalog.Catalog;
 import io.sluice.storage.catalog.RefreshingCatalog;
 import io.sluice.storage.catalog.TableSnapshot;
+import io.sluice.storage.segmentstore.generation.StoreRoot;
+import io.sluice.storage.segmentstore.object.SegmentStoreContract;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
@@ -60,6 +62,15 @@ class S3ObjectStoreTest {
           worker.readTable(table),
           files.readRows("'" + directory + "/t/*/*.parquet'", table.getColumns()));
       assertThat(worker.getPool().getQueryBytes()).isZero();
+    }
+  }
+
+  @Test
+  void keepsContractOfSegmentStore() {
+    String location = "s3://" + SeaweedServer.BUCKET + "/segments";
+    try (RoutingObjectStore objects =
+        new RoutingObjectStore(location, server.createConfig("test-secret"))) {
+      SegmentStoreContract.checkEmptyStore(StoreRoot.openStore(location, objects).getStore());
     }
   }
 

@@ -6,32 +6,35 @@ import io.sluice.storage.segmentstore.object.SegmentStore;
 import java.util.HexFormat;
 import java.util.List;
 
-/** The objects of one log. Each name is a kind's letter and a version in hexadecimal. */
+/** The objects of one log. Each name is a kind's prefix and a version in hexadecimal. */
 record LogDirectory(SegmentStore store, String prefix) {
   private static final int VERSION_LENGTH = 2 * Long.BYTES;
 
   enum Kind {
-    /** An empty object. Deltas up to its version, and earlier checkpoints, may be deleted. */
-    BOUNDARY("b"),
+    /**
+     * An empty object. Deltas up to its version, and earlier checkpoints, may be deleted.
+     * Boundaries have a directory of their own, whose few entries every store lists atomically.
+     */
+    BOUNDARY("b/"),
     CHECKPOINT("c"),
     DELTA("d");
 
-    private final String letter;
+    private final String namePrefix;
 
-    Kind(String letter) {
-      this.letter = letter;
+    Kind(String namePrefix) {
+      this.namePrefix = namePrefix;
     }
   }
 
   record Entry(long version, ListedObject object) {}
 
   ObjectKey createKey(Kind kind, long version) {
-    return new ObjectKey(prefix + kind.letter + HexFormat.of().toHexDigits(version));
+    return new ObjectKey(prefix + kind.namePrefix + HexFormat.of().toHexDigits(version));
   }
 
   /** Returns the objects of {@code kind}, oldest first. */
   List<Entry> listEntries(Kind kind) {
-    String kindPrefix = prefix + kind.letter;
+    String kindPrefix = prefix + kind.namePrefix;
     return store.listObjects(kindPrefix).stream()
         .filter(object -> isVersion(object.key().path().substring(kindPrefix.length())))
         .map(object ->

@@ -123,20 +123,26 @@ public final class DirectorySegmentStore implements SegmentStore {
           new SimpleFileVisitor<>() {
             @Override
             public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
-              String path = root.relativize(file.normalize()).toString();
-              if (path.startsWith(prefix) && ObjectKey.isValidPath(path)) {
-                objects.add(new ListedObject(new ObjectKey(path), attributes.size()));
-              }
+              addFile(file, attributes.size());
               return FileVisitResult.CONTINUE;
             }
 
             @Override
             public FileVisitResult visitFileFailed(Path file, IOException failure)
                 throws IOException {
-              if (failure instanceof NoSuchFileException) {
-                return FileVisitResult.CONTINUE;
+              if (!(failure instanceof NoSuchFileException)) {
+                throw failure;
               }
-              throw failure;
+              // It existed when its directory was read, and what has replaced it may not have.
+              addFile(file, 0);
+              return FileVisitResult.CONTINUE;
+            }
+
+            private void addFile(Path file, long byteCount) {
+              String path = root.relativize(file.normalize()).toString();
+              if (path.startsWith(prefix) && ObjectKey.isValidPath(path)) {
+                objects.add(new ListedObject(new ObjectKey(path), byteCount));
+              }
             }
           });
     } catch (IOException failure) {

@@ -9,6 +9,7 @@ import io.sluice.storage.store.StoredObject;
 import java.nio.ByteBuffer;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,8 +43,11 @@ public final class S3SegmentStore implements SegmentStore {
   public boolean putIfAbsent(ObjectKey key, List<ByteBuffer> content) {
     ByteBuffer[] parts = content.toArray(ByteBuffer[]::new);
     int byteCount = Unpooled.wrappedBuffer(parts).readableBytes();
-    return objects.putIfAbsent(
-            resolveKey(key), byteCount, () -> new ByteBufInputStream(Unpooled.wrappedBuffer(parts)))
+    return runRequest(() ->
+        objects.putIfAbsent(
+            resolveKey(key),
+            byteCount,
+            () -> new ByteBufInputStream(Unpooled.wrappedBuffer(parts))))
         || (readObject(key) instanceof byte[] existing
             && Unpooled.wrappedBuffer(existing).equals(Unpooled.wrappedBuffer(parts)));
   }
@@ -55,19 +59,23 @@ public final class S3SegmentStore implements SegmentStore {
     } catch (QueryException failure) {
       throw failure.getSqlState() == SqlState.UNDEFINED_FILE
           ? createDamageError(key, "is missing, or too short for offset=" + offset)
-          : failure;
+          : describeFailure(failure);
     }
   }
 
   @Override
   public byte @Nullable [] readObject(ObjectKey key) {
-    return objects.readObject(resolveKey(key));
+    try {
+      return objects.readObject(resolveKey(key));
+    } catch (QueryException failure) {
+      throw describeFailure(failure);
+    }
   }
 
   @Override
   public List<ListedObject> listObjects(String prefix) {
     int pathStart = location.length() + 1;
-    return objects.listPrefix(location + "/" + prefix).stream()
+    return runRequest(() -> objects.listPrefix(location + "/" + prefix)).stream()
         .filter(object -> ObjectKey.isValidPath(object.location().substring(pathStart)))
         .map(object ->
             new ListedObject(new ObjectKey(object.location().substring(pathStart)), object.size()))
@@ -77,7 +85,24 @@ public final class S3SegmentStore implements SegmentStore {
 
   @Override
   public void deleteObject(ObjectKey key) {
-    objects.deleteObject(resolveKey(key));
+    try {
+      objects.deleteObject(resolveKey(key));
+    } catch (QueryException failure) {
+      throw describeFailure(failure);
+    }
+  }
+
+  private static <T> T runRequest(Supplier<T> request) {
+    try {
+      return request.get();
+    } catch (QueryException failure) {
+      throw describeFailure(failure);
+    }
+  }
+
+  private static QueryException describeFailure(QueryException failure) {
+    return new QueryException(
+        failure.getSqlState(), "the segment store has failed: " + failure.getMessage(), failure);
   }
 
   private String resolveKey(ObjectKey key) {
