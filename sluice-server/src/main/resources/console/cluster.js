@@ -1,11 +1,13 @@
 // Shows the cluster's health, nodes and tenants.
-import { describeFailures } from "./charts.js";
 import { CounterRates } from "./counter-rates.js";
-import { createElement, createProgressBar, formatBytes, formatCount, formatMillis, formatQuantity, formatTime, showText } from "./elements.js";
-import { createLink } from "./links.js";
+import { createElement, createProgressBar, formatBytes, formatCount, formatMillis, formatPercent, formatQuantity, formatTime, showText } from "./elements.js";
+import { getWorkerShare } from "./history.js";
+import { createLink, getParameter } from "./links.js";
 import { LiveTable } from "./live-table.js";
+import { describeFailures } from "./rates.js";
 
 const MAX_NAMED_NODE_COUNT = 4;
+const NODE_ID_COLLATOR = new Intl.Collator("en", { numeric: true });
 
 /** A lost node has no usage. */
 const renderUsage = (render) => (node) => (node.lost_time ? "" : render(node));
@@ -24,6 +26,7 @@ const nodeTable = new LiveTable(
     { title: "Node", render: (node) => Object.assign(createElement("span", "", node.node_id), { title: node.node_id }) },
     { title: "Role", width: 95, render: (node) => node.role },
     { title: "State", className: "status", width: 110, render: renderState },
+    { title: "Slowest 1%", className: "number", width: 90, render: (node) => (getWorkerShare(node.node_id) > 0 ? formatPercent(getWorkerShare(node.node_id)) : "") },
     { title: "Threads", className: "number", width: 68, render: renderUsage((node) => formatCount(node.thread_count)) },
     { title: "Memory", width: 135, render: renderUsage(renderMemory) },
     { title: "In queries", className: "number", width: 82, render: renderUsage((node) => formatBytes(node.query_memory_bytes)) },
@@ -53,8 +56,10 @@ const tenantTable = new LiveTable(
 
 /** @param {object} status the body of GET /v1/status */
 export function showCluster(status) {
-  const nodes = [...status.lost_nodes, ...nodeRates.addRates(status.nodes)].toSorted((left, right) => isActive(left) - isActive(right));
-  nodeTable.showItems(nodes);
+  const nodes = [...status.lost_nodes, ...nodeRates.addRates(status.nodes)].toSorted(compareNodes);
+  const filter = getParameter("node");
+  const namedNodes = nodes.filter((node) => node.node_id === filter);
+  nodeTable.showItems(namedNodes.length > 0 ? namedNodes : nodes.filter((node) => `${node.node_id} ${node.role} ${node.failure_domain}`.includes(filter)));
   tenantTable.showItems(status.tenants);
   showText("node-count", `${nodes.filter(isActive).length} of ${nodes.length} active`);
   // Only a tenant-bound user gets no totals. Its row has the usage to which the tenant's limits apply.
@@ -82,6 +87,11 @@ export function showHealth(text, hasProblem) {
   Object.assign(document.getElementById("health"), { className: hasProblem ? "status failed" : "status", title: text });
   showText("health", text);
   document.title = hasProblem ? "(!) Sluice" : "Sluice";
+}
+
+/** Nodes with a problem come first, and then the workers that slow queries wait for. */
+function compareNodes(left, right) {
+  return isActive(left) - isActive(right) || getWorkerShare(right.node_id) - getWorkerShare(left.node_id) || NODE_ID_COLLATOR.compare(left.node_id, right.node_id);
 }
 
 function isActive(node) {

@@ -19,7 +19,11 @@ export function updateNode(target, source) {
     target.parentNode.replaceChild(source, target);
   } else if (target instanceof Element) {
     for (const name of target.getAttributeNames()) if (!source.hasAttribute(name)) target.removeAttribute(name);
-    for (const { name, value } of source.attributes) target.setAttribute(name, value);
+    for (const { name, value } of source.attributes) {
+      // The content security policy refuses a style attribute, but not the object model.
+      if (name === "style") target.style.cssText = value;
+      else target.setAttribute(name, value);
+    }
     updateChildren(target, ...source.childNodes);
   } else if (!isSelected(target) || target.parentElement.closest(".status")) {
     target.nodeValue = source.nodeValue;
@@ -87,6 +91,11 @@ export function formatTime(time) {
 
 export function formatCount(count) {
   return Math.round(count).toLocaleString("en-US");
+}
+
+/** @type {(share: number) => string} */
+export function formatPercent(share) {
+  return `${Math.round(100 * share)}%`;
 }
 
 export function formatMillis(millis) {

@@ -3,6 +3,7 @@ import { fetchJson } from "./api.js";
 import { createElement, formatCount, formatMillis, formatTime, showText } from "./elements.js";
 import { createLink } from "./links.js";
 import { LiveTable } from "./live-table.js";
+import { createMainReason } from "./reasons.js";
 
 const MAX_STATEMENT_LENGTH = 300;
 const MAX_LOOKUP_COUNT = 3;
@@ -20,11 +21,11 @@ const table = new LiveTable(
     { title: "Query", className: "code", width: 136, render: (query) => createLink("query", query.query_id) },
     { title: "Start (UTC)", width: 92, render: (query) => formatTime(query.start_time) },
     { title: "Tenant", width: 170, render: (query) => Object.assign(createElement("span", "", query.tenant), { title: query.tenant }) },
-    { title: "Coordinator", className: "optional", width: 112, render: (query) => query.coordinator_id },
     { title: "State", className: "status", width: 175, render: (query) => createElement("span", query.state, describeState(query)) },
     { title: "Elapsed", className: "number", width: 78, render: (query) => formatMillis(query.elapsed_millis) },
     { title: "CPU", className: "number", width: 78, render: (query) => formatMillis(query.cpu_millis) },
-    { title: "Scanned rows", className: "number optional", width: 116, render: (query) => (query.scanned_row_count === null ? "" : formatCount(query.scanned_row_count)) },
+    { title: "Main reason", className: "optional", width: 150, render: (query) => createMainReason(query.wait_millis) },
+    { title: "Slowest worker", className: "optional", width: 130, render: (query) => query.slowest_worker_id ?? "" },
     { title: "Statement", className: "code", render: renderStatement },
     { title: "", width: 94, render: renderCancelButton },
   ],

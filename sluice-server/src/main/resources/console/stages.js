@@ -1,9 +1,10 @@
-// Shows the selected query's statement and its tree of stages.
+// Shows the selected query's statement, timeline and tree of stages.
 import { fetchJson } from "./api.js";
 import { createElement, formatBytes, formatCount, formatMillis, formatQuantity, formatTime, showText, updateChildren } from "./elements.js";
 import { getParameter } from "./links.js";
+import { showTimeline } from "./timeline.js";
 
-const NO_SELECTION = "select one in the list to see its statement and stages";
+const NO_SELECTION = "select one in the list to see its timeline, statement and stages";
 
 const [section, stageTree] = ["detail", "stages"].map((id) => document.getElementById(id));
 
@@ -30,7 +31,9 @@ function clearDetail(summary) {
   shownQuery = null;
   showText("detail-summary", summary);
   showText("detail-error", "");
+  showText("detail-labels", "");
   showText("detail-sql", "");
+  showTimeline(null);
   stageTree.replaceChildren();
 }
 
@@ -51,7 +54,10 @@ function showQuery(query) {
   ];
   updateChildren(document.getElementById("detail-summary"), `${query.query_id} · `, createElement("output", "status", query.state), ` · ${summary.join(" · ")}`);
   showText("detail-error", query.error_message ? `${query.sqlstate}: ${query.error_message}\n\n` : "");
+  const labels = ["application_name", "traceparent"].filter((name) => query[name]).map((name) => `${name}: ${query[name]}\n`);
+  showText("detail-labels", labels.join(""));
   showText("detail-sql", query.sql.trim());
+  showTimeline(query);
   updateChildren(stageTree, ...query.stages.slice(-1).map((stage) => createSubtree(stage, query)));
 }
 
@@ -63,7 +69,7 @@ function createSubtree(stage, query) {
     createElement("b", "", `Stage ${stage.stage_id} `),
     createElement("span", "muted", formatQuantity(stage.partition_count, "partition")),
     ...stage.operators.map((name, index) => createOperator(name, stage.operator_row_counts[index])),
-    ...(stage.operator_row_counts.length > 0 ? createFigures(stage) : [createFigure("muted", "Not measured")]),
+    ...(stage.operator_row_counts.length > 0 ? createFigures(stage) : [createFigure("muted", "Operators not profiled")]),
   );
   return createElement("div", "subtree", ...(inputs.length > 0 ? [createElement("div", "inputs", ...inputs)] : []), box);
 }

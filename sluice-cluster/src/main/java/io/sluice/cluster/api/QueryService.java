@@ -5,6 +5,7 @@ import io.sluice.runtime.error.QueryException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A coordinator's entry points. Network threads call them, so a slow step, such as planning on a
@@ -64,6 +65,13 @@ public interface QueryService {
 
   /** Collects the report of this coordinator and, unless {@code isLocal}, those of the others. */
   CompletableFuture<ClusterReport> inspectCluster(Inspection inspection, boolean isLocal);
+
+  /** Returns the cluster's sums by shape, over {@code tenant} or else all accessible tenants. */
+  CompletableFuture<PartialList<StatementSnapshot>> listShapes(
+      AccessScope requester, @Nullable String tenant);
+
+  /** Returns the intervals of the last hour from {@code minStartSeconds}, for an operator. */
+  CompletableFuture<PartialList<IntervalSnapshot>> listIntervals(long minStartSeconds);
 
   /** Returns the counters in which the protocols record their clients' queries. */
   QueryStatistics getStatistics();

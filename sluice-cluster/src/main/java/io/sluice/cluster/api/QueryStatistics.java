@@ -66,6 +66,12 @@ public final class QueryStatistics {
         * Math.pow(upper / lower, (double) (index % SUBDIVISION_COUNT) / SUBDIVISION_COUNT);
   }
 
+  /** Returns the index of the latency bucket that holds {@code elapsedNanos}. */
+  public static int findBucket(long elapsedNanos) {
+    int index = Arrays.binarySearch(BOUND_NANOS, elapsedNanos);
+    return index >= 0 ? index : -index - 1;
+  }
+
   /** Records one query. Only those without an error count toward the latency. */
   public void recordQuery(long elapsedNanos, long resultRowCount, @Nullable QueryException error) {
     rowCount.add(resultRowCount);
@@ -74,8 +80,7 @@ public final class QueryStatistics {
       (QueryTimeouts.isRequestedCancellation(error) ? canceledCount : failedCount).increment();
       return;
     }
-    int index = Arrays.binarySearch(BOUND_NANOS, elapsedNanos);
-    latencyCounts[index >= 0 ? index : -index - 1].increment();
+    latencyCounts[findBucket(elapsedNanos)].increment();
     latencyNanos.add(elapsedNanos);
     finishedCount.increment();
   }

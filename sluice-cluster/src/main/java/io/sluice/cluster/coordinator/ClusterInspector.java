@@ -5,11 +5,14 @@ import io.sluice.cluster.api.ClusterReport;
 import io.sluice.cluster.api.ConfigStatus;
 import io.sluice.cluster.api.CoordinatorReport;
 import io.sluice.cluster.api.Inspection;
+import io.sluice.cluster.api.IntervalSnapshot;
 import io.sluice.cluster.api.LostNode;
 import io.sluice.cluster.api.NodeSnapshot;
+import io.sluice.cluster.api.PartialList;
 import io.sluice.cluster.api.QueryFilter;
 import io.sluice.cluster.api.QuerySnapshot;
 import io.sluice.cluster.api.QueryStatistics;
+import io.sluice.cluster.api.StatementSnapshot;
 import io.sluice.cluster.api.TenantSnapshot;
 import io.sluice.cluster.membership.Member;
 import io.sluice.cluster.protocol.AttemptProfile;
@@ -17,6 +20,8 @@ import io.sluice.cluster.protocol.NodeDescription;
 import io.sluice.cluster.protocol.NodeUsage;
 import io.sluice.cluster.protocol.Procedure;
 import io.sluice.cluster.protocol.RemoteCalls;
+import io.sluice.cluster.statistics.IntervalHistory;
+import io.sluice.cluster.statistics.StatementRegistry;
 import io.sluice.execution.reuse.FragmentUsage;
 import io.sluice.runtime.scheduler.RunTimes;
 import java.time.Duration;
@@ -32,6 +37,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,6 +74,10 @@ final class ClusterInspector {
   void registerProcedures() {
     calls.registerProcedure(
         Procedure.INSPECT_COORDINATOR, executor, (_, inspection) -> createReport(inspection));
+    calls.registerProcedure(
+        Procedure.LIST_STATEMENTS, executor, (_, request) -> reportStatements(request));
+    calls.registerProcedure(
+        Procedure.LIST_INTERVALS, executor, (_, seconds) -> reportIntervals(seconds));
   }
 
   QueryStatistics getStatistics() {
@@ -108,30 +118,71 @@ final class ClusterInspector {
         inspection.queries() != null && !inspection.queries().equals(QueryFilter.ALL);
     return inspections.submitTask(
         new Requester(inspection.requester(), isLocal, isFiltered),
-        () -> collectReports(inspection, isLocal));
+        () ->
+            callCoordinators(Procedure.INSPECT_COORDINATOR, inspection, this::createReport, isLocal)
+                .thenApply(reports ->
+                    new ClusterReport(reports.rows(), reports.unreachableCoordinators())));
   }
 
-  private CompletableFuture<ClusterReport> collectReports(Inspection inspection, boolean isLocal) {
-    Map<String, CompletableFuture<Optional<CoordinatorReport>>> replies = new TreeMap<>();
+  CompletableFuture<PartialList<StatementSnapshot>> listStatements(
+      StatementRegistry.Request request) {
+    return inspections.submitTask(
+        new Requester(request.requester(), false, false),
+        () ->
+            callCoordinators(Procedure.LIST_STATEMENTS, request, this::reportStatements, false)
+                .thenApply(reports ->
+                    new PartialList<>(
+                        StatementRegistry.mergeReports(request, reports.rows()),
+                        reports.unreachableCoordinators())));
+  }
+
+  CompletableFuture<PartialList<IntervalSnapshot>> listIntervals(long minStartSeconds) {
+    return inspections.submitTask(
+        new Requester(AccessScope.UNRESTRICTED, false, false),
+        () ->
+            callCoordinators(
+                    Procedure.LIST_INTERVALS, minStartSeconds, this::reportIntervals, false)
+                .thenApply(reports ->
+                    new PartialList<>(
+                        IntervalHistory.mergeReports(reports.rows()),
+                        reports.unreachableCoordinators())));
+  }
+
+  private CompletableFuture<StatementRegistry.Row[]> reportStatements(
+      StatementRegistry.Request request) {
+    return CompletableFuture.completedFuture(
+        context.queries().getStatements().createReport(request));
+  }
+
+  private CompletableFuture<IntervalHistory.Interval[]> reportIntervals(long minStartSeconds) {
+    return CompletableFuture.completedFuture(
+        context.queries().getIntervals().createReport(minStartSeconds));
+  }
+
+  /** Returns the result of {@code localHandler} and, unless {@code isLocal}, those of the peers. */
+  private <A, R> CompletableFuture<PartialList<R>> callCoordinators(
+      Procedure<A, R> procedure,
+      A argument,
+      Function<A, CompletableFuture<R>> localHandler,
+      boolean isLocal) {
+    Map<String, CompletableFuture<Optional<R>>> replies = new TreeMap<>();
     if (!isLocal) {
       lostNodes
           .listCoordinatorIds()
           .forEach(
               nodeId -> replies.put(nodeId, CompletableFuture.completedFuture(Optional.empty())));
       for (Member peer : context.membership().getView().listPeerCoordinators()) {
-        replies.put(
-            peer.getNodeId(),
-            callMember(peer, Procedure.INSPECT_COORDINATOR, inspection, COORDINATOR_TIMEOUT));
+        replies.put(peer.getNodeId(), callMember(peer, procedure, argument, COORDINATOR_TIMEOUT));
       }
     }
     replies.put(
         context.settings().nodeId(),
-        CompletableFuture.completedFuture(inspection)
-            .thenComposeAsync(this::createReport, executor)
+        CompletableFuture.completedFuture(argument)
+            .thenComposeAsync(localHandler, executor)
             .thenApply(Optional::of));
     return RemoteCalls.awaitAll(List.copyOf(replies.values()))
         .thenApply(reports ->
-            new ClusterReport(
+            new PartialList<>(
                 reports.stream().flatMap(Optional::stream).toList(),
                 replies.entrySet().stream()
                     .filter(reply -> reply.getValue().join().isEmpty())

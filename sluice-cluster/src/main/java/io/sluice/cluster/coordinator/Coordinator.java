@@ -6,9 +6,11 @@ import io.sluice.cluster.api.AccessScope;
 import io.sluice.cluster.api.Backend;
 import io.sluice.cluster.api.ClusterReport;
 import io.sluice.cluster.api.Inspection;
+import io.sluice.cluster.api.IntervalSnapshot;
 import io.sluice.cluster.api.LostNode;
 import io.sluice.cluster.api.NodeMonitor;
 import io.sluice.cluster.api.NodeSnapshot;
+import io.sluice.cluster.api.PartialList;
 import io.sluice.cluster.api.QueryHandle;
 import io.sluice.cluster.api.QueryListener;
 import io.sluice.cluster.api.QueryRequest;
@@ -17,6 +19,7 @@ import io.sluice.cluster.api.QuerySnapshot;
 import io.sluice.cluster.api.QueryStatistics;
 import io.sluice.cluster.api.SessionState;
 import io.sluice.cluster.api.StatementDescription;
+import io.sluice.cluster.api.StatementSnapshot;
 import io.sluice.cluster.balance.Balancer;
 import io.sluice.cluster.balance.UpgradeHalves;
 import io.sluice.cluster.config.NodeRuntime;
@@ -36,6 +39,7 @@ import io.sluice.cluster.protocol.NodeUsage;
 import io.sluice.cluster.protocol.RemoteCalls;
 import io.sluice.cluster.protocol.RevokeMessage;
 import io.sluice.cluster.protocol.Signal;
+import io.sluice.cluster.statistics.StatementRegistry;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.VectorHasher;
 import io.sluice.runtime.error.QueryException;
@@ -62,6 +66,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The entry points of a coordinator, for clients and for the messages of workers. Thread-safe. */
 public final class Coordinator implements QueryService {
@@ -370,6 +375,17 @@ public final class Coordinator implements QueryService {
   }
 
   @Override
+  public CompletableFuture<PartialList<StatementSnapshot>> listShapes(
+      AccessScope requester, @Nullable String tenant) {
+    return inspector.listStatements(new StatementRegistry.Request(requester, tenant, false));
+  }
+
+  @Override
+  public CompletableFuture<PartialList<IntervalSnapshot>> listIntervals(long minStartSeconds) {
+    return inspector.listIntervals(minStartSeconds);
+  }
+
+  @Override
   public Map<String, String> getTableErrors() {
     return inspector.getTableErrors();
   }
@@ -378,6 +394,7 @@ public final class Coordinator implements QueryService {
   public QuerySnapshot recordRefusal(SessionState session, String sql, QueryException error) {
     QueryRecord record = new QueryRecord(context, session, sql);
     context.queries().finishQuery(record, error);
+    record.removeUsageSource();
     getStatistics().recordQuery(0, 0, error);
     return record.takeSnapshot();
   }

@@ -450,6 +450,7 @@ final class QueryExecution implements QueryHandle {
       Map<String, List<byte[]>> virtualRows) {
     SessionState session = request.session();
     CachedQuery plan = statement.plan();
+    record.recordTemplate(plan.resolveTemplate(request.sql()));
     PrunedQuery pruned =
         plan.pruneScans(
             planRequest.snapshot(),

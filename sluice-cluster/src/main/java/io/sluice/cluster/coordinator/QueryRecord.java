@@ -10,9 +10,11 @@ import io.sluice.cluster.protocol.AttemptProfile;
 import io.sluice.cluster.protocol.AttemptUsage;
 import io.sluice.cluster.protocol.EndMessage;
 import io.sluice.cluster.protocol.StageProfile;
+import io.sluice.cluster.statistics.EndedQuery;
 import io.sluice.execution.operator.TimeReason;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.io.Clock;
+import io.sluice.sql.cache.StatementTemplate;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
@@ -41,7 +43,7 @@ final class QueryRecord {
   private final SessionState session;
   private final Clock clock;
   private final String coordinatorId;
-  private final TenantRegistry tenants;
+  private final QueryRegistry registry;
   private final long startEpochMicros;
   private final long startNanos;
   private final String applicationName;
@@ -53,6 +55,7 @@ final class QueryRecord {
   private final AtomicInteger usageSourceCount = new AtomicInteger(1);
 
   private String sql;
+  private @Nullable StatementTemplate template;
   private String state = "queued";
   private @Nullable String tenant;
   private @Nullable TenantCounters tenantCounters;
@@ -87,7 +90,7 @@ final class QueryRecord {
   QueryRecord(CoordinatorContext context, SessionState session, String sql) {
     this.clock = context.runtime().clock();
     this.coordinatorId = context.settings().nodeId();
-    this.tenants = context.queries().getTenants();
+    this.registry = context.queries();
     this.startEpochMicros = clock.getEpochMicros();
     this.sequenceId = context.allocateId();
     // The record outlives the session, and must not retain its snapshot or settings.
@@ -154,6 +157,10 @@ final class QueryRecord {
     return profiles;
   }
 
+  synchronized void recordTemplate(StatementTemplate plannedTemplate) {
+    template = plannedTemplate;
+  }
+
   synchronized void recordPlan(String chargedTenant, long rowCount) {
     tenant = chargedTenant;
     estimatedRowCount = rowCount;
@@ -211,8 +218,28 @@ final class QueryRecord {
 
   void removeUsageSource() {
     if (usageSourceCount.decrementAndGet() == 0) {
+      registry.addToStatistics(summarizeQuery());
       finalUsage.complete(null);
     }
+  }
+
+  private synchronized EndedQuery summarizeQuery() {
+    CriticalPath path = timeline.tracePath(endNanos);
+    String slowestWorkerId = path.findSlowestWorkerId();
+    return new EndedQuery(
+        sequenceId,
+        template,
+        getReportedTenant(),
+        session.getScope(),
+        state.equals("finished"),
+        state.equals("failed"),
+        endNanos - startNanos,
+        cpuNanos,
+        scannedRowCount,
+        reusedRowCount,
+        path.getTimes(),
+        slowestWorkerId,
+        path.getWorkerNanos(slowestWorkerId));
   }
 
   CompletableFuture<Void> awaitFinalUsage() {
@@ -319,7 +346,7 @@ final class QueryRecord {
   /** The first call counts the query as active for its tenant. */
   private TenantCounters getTenantCounters() {
     if (tenantCounters == null) {
-      tenantCounters = tenants.startQuery(getReportedTenant());
+      tenantCounters = registry.getTenants().startQuery(getReportedTenant());
     }
     return tenantCounters;
   }

@@ -3,6 +3,9 @@ package io.sluice.cluster.coordinator;
 import io.sluice.cluster.api.AccessScope;
 import io.sluice.cluster.protocol.AttemptDefinition;
 import io.sluice.cluster.protocol.ResultDefinition;
+import io.sluice.cluster.statistics.EndedQuery;
+import io.sluice.cluster.statistics.IntervalHistory;
+import io.sluice.cluster.statistics.StatementRegistry;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.runtime.io.Clock;
@@ -44,6 +47,8 @@ final class QueryRegistry {
   private final Map<String, Long> tenantBytes = new ConcurrentHashMap<>();
   private final QueryHistory history;
   private final TenantRegistry tenants;
+  private final StatementRegistry statements;
+  private final IntervalHistory intervals;
   private final RetainedManifests manifests;
   private final RetainedPlans plans;
   private volatile boolean isDraining;
@@ -58,6 +63,10 @@ final class QueryRegistry {
     this.tenants =
         new TenantRegistry(
             Math.clamp(pool.getCapacityBytes() / POOL_BYTES_PER_TENANT, 1000, 10_000), clock);
+    this.statements =
+        new StatementRegistry(
+            Math.clamp(pool.getCapacityBytes() / POOL_BYTES_PER_RETAINED_QUERY, 256, 20_000));
+    this.intervals = new IntervalHistory(clock);
     this.memory = new QueueMemory(pool, budgetBytes);
     this.excessRowMemory = new QueueMemory(pool, budgetBytes);
     this.budgetBytes = budgetBytes;
@@ -123,6 +132,19 @@ final class QueryRegistry {
     manifests.releaseSplits(record.getSequenceId());
     plans.releasePlan(record.getSequenceId());
     executions.remove(record.getSequenceId());
+  }
+
+  void addToStatistics(EndedQuery query) {
+    statements.addQuery(query);
+    intervals.addQuery(query);
+  }
+
+  StatementRegistry getStatements() {
+    return statements;
+  }
+
+  IntervalHistory getIntervals() {
+    return intervals;
   }
 
   @Nullable QueryExecution findExecution(long sequenceId) {

@@ -10,6 +10,7 @@ import io.sluice.cluster.api.TenantSnapshot;
 import io.sluice.cluster.config.QueryLimits;
 import io.sluice.cluster.config.TenantPolicy;
 import io.sluice.cluster.protocol.ResultDefinition;
+import io.sluice.cluster.statistics.StatementRegistry;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.Values;
 import io.sluice.runtime.error.QueryException;
@@ -37,6 +38,8 @@ record SystemTables(CoordinatorContext context, ClusterInspector inspector) {
   private static final String TENANTS = "system.tenants";
   private static final String PARTIAL_RESULTS = "system.partial_results";
   private static final String CONFIGURATION = "system.configuration";
+  private static final String STATEMENTS = "system.statements";
+  private static final String SHAPES = "system.shapes";
   private static final String ACTIVITY = "pg_catalog.pg_stat_activity";
 
   /** The tables whose rows come from all coordinators. */
@@ -48,7 +51,7 @@ record SystemTables(CoordinatorContext context, ClusterInspector inspector) {
   /** Returns the encoded batches of each of {@code tableNames}, as {@code session} may see them. */
   CompletableFuture<Map<String, List<byte[]>>> encodeTables(
       List<String> tableNames, PlanRequest<CatalogSnapshot> request, SessionState session) {
-    for (String nodeTable : List.of(PARTIAL_RESULTS, CONFIGURATION)) {
+    for (String nodeTable : List.of(PARTIAL_RESULTS, CONFIGURATION, STATEMENTS, SHAPES)) {
       if (tableNames.contains(nodeTable)) {
         return encodeTables(
                 tableNames.stream().filter(name -> !name.equals(nodeTable)).toList(),
@@ -124,7 +127,9 @@ record SystemTables(CoordinatorContext context, ClusterInspector inspector) {
   /** Returns the rows of a table to which each node contributes its own. */
   private CompletableFuture<List<Map<String, Object>>> collectNodeRows(
       String tableName, SessionState session) {
-    if (session.tenant() != null) {
+    if (tableName.equals(STATEMENTS) || tableName.equals(SHAPES)) {
+      return collectStatementRows(tableName.equals(STATEMENTS), session);
+    } else if (session.tenant() != null) {
       return CompletableFuture.completedFuture(List.of());
     }
     return tableName.equals(CONFIGURATION)
@@ -134,6 +139,20 @@ record SystemTables(CoordinatorContext context, ClusterInspector inspector) {
         : inspector
             .listFragments()
             .thenApply(replies -> convertReplies(replies, "worker", session));
+  }
+
+  private CompletableFuture<List<Map<String, Object>>> collectStatementRows(
+      boolean isByTenant, SessionState session) {
+    return inspector
+        .listStatements(new StatementRegistry.Request(session.getScope(), null, isByTenant))
+        .thenApply(statements -> {
+          if (!statements.unreachableCoordinators().isEmpty()) {
+            session
+                .statement()
+                .reportWarning(describeMissingRows(statements.unreachableCoordinators()));
+          }
+          return statements.rows().stream().map(RecordRows::convertRecord).toList();
+        });
   }
 
   private static <R extends Record> List<Map<String, Object>> convertReplies(

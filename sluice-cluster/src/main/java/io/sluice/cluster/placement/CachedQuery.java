@@ -9,6 +9,7 @@ import io.sluice.execution.scan.ScanConstraints;
 import io.sluice.plan.PlanNode;
 import io.sluice.plan.QueryPlan;
 import io.sluice.sql.OptimizedQuery;
+import io.sluice.sql.cache.StatementTemplate;
 import io.sluice.sql.stage.Topology;
 import io.sluice.storage.catalog.CatalogSnapshot;
 import io.sluice.storage.catalog.Split;
@@ -41,6 +42,7 @@ public final class CachedQuery {
   private final List<TableScan> scans;
   private final List<String> virtualTableNames;
   private final double estimatedRowCount;
+  private volatile @Nullable StatementTemplate template;
 
   public CachedQuery(OptimizedQuery query) {
     IdentityHashMap<QueryPlan, PlanVariant> variantsByPlan = new IdentityHashMap<>();
@@ -73,6 +75,16 @@ public final class CachedQuery {
 
   PlanVariant selectVariant(Topology topology) {
     return topology.selectNearest(variants);
+  }
+
+  /** Returns the template of {@code sql}, which all texts that use this plan share. */
+  public StatementTemplate resolveTemplate(String sql) {
+    StatementTemplate resolved = template;
+    if (resolved == null) {
+      resolved = StatementTemplate.scanTemplate(sql);
+      template = resolved;
+    }
+    return resolved;
   }
 
   public RowCost getRowCost() {

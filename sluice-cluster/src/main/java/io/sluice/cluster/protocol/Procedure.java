@@ -6,6 +6,8 @@ import io.netty.buffer.Unpooled;
 import io.sluice.cluster.api.ConfigStatus;
 import io.sluice.cluster.api.CoordinatorReport;
 import io.sluice.cluster.api.Inspection;
+import io.sluice.cluster.statistics.IntervalHistory;
+import io.sluice.cluster.statistics.StatementRegistry;
 import io.sluice.execution.reuse.FragmentUsage;
 import io.sluice.storage.store.CredentialSet;
 import java.util.function.BiConsumer;
@@ -34,6 +36,20 @@ public record Procedure<A, R>(String name, Codec<A> argumentCodec, Codec<R> resu
           "inspect_coordinator",
           createJsonCodec(Inspection.class),
           createJsonCodec(CoordinatorReport.class));
+
+  public static final Procedure<StatementRegistry.Request, StatementRegistry.Row[]>
+      LIST_STATEMENTS =
+          new Procedure<>(
+              "list_statements",
+              createJsonCodec(StatementRegistry.Request.class),
+              createJsonCodec(StatementRegistry.Row[].class));
+
+  /** Returns a coordinator's intervals from a given second of the epoch. */
+  public static final Procedure<Long, IntervalHistory.Interval[]> LIST_INTERVALS =
+      new Procedure<>(
+          "list_intervals",
+          createJsonCodec(Long.class),
+          createJsonCodec(IntervalHistory.Interval[].class));
 
   /** Returns a worker's measurements of the calling coordinator's attempt with an id. */
   public static final Procedure<Long, AttemptProfile> PROFILE_ATTEMPT =

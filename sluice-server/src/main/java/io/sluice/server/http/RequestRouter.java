@@ -9,6 +9,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.sluice.cluster.api.ClusterReport;
 import io.sluice.cluster.api.Inspection;
 import io.sluice.cluster.api.NodeMonitor;
+import io.sluice.cluster.api.PartialList;
 import io.sluice.cluster.api.QueryFilter;
 import io.sluice.cluster.api.QueryService;
 import io.sluice.cluster.api.QuerySnapshot;
@@ -31,6 +32,8 @@ import org.jspecify.annotations.Nullable;
 final class RequestRouter {
   private static final String QUERY_PATH = "/v1/query";
   private static final String QUERY_ID_PREFIX = QUERY_PATH + "/";
+
+  private static final int MAX_SHAPE_COUNT = 50;
 
   private final HttpConnection connection;
   private final HttpContext context;
@@ -105,6 +108,10 @@ final class RequestRouter {
               getSessionState(user),
               StatusParameters.parseParameters(request.uri())),
           status -> JsonResponses.sendJson(response, HttpResponseStatus.OK, status));
+    } else if (path.equals("/v1/history")) {
+      sendHistory(user, request.uri(), response);
+    } else if (path.equals("/v1/shapes")) {
+      sendShapes(user, request.uri(), response);
     } else if (path.equals("/v1/waits")) {
       requireOperator(user, "the wait-for graph");
       JsonResponses.sendJson(response, HttpResponseStatus.OK, context.monitor().listWaits());
@@ -164,6 +171,30 @@ final class RequestRouter {
             () -> exporter.renderMetrics().getBytes(UTF_8), context.metricsExecutor()),
         metrics ->
             response.sendBody(HttpResponseStatus.OK, PrometheusExporter.CONTENT_TYPE, metrics));
+  }
+
+  private void sendHistory(User user, String uri, Response response) {
+    requireOperator(user, "the cluster's history");
+    String since =
+        StatusParameters.decodeValues(uri, Map.of("since", "\\d{1,15}")).getOrDefault("since", "0");
+    connection.awaitValue(
+        getService().listIntervals(Long.parseLong(since)),
+        intervals -> JsonResponses.sendJson(response, HttpResponseStatus.OK, intervals));
+  }
+
+  private void sendShapes(User user, String uri, Response response) {
+    String tenant =
+        StatusParameters.decodeValues(uri, Map.of("tenant", StatusParameters.ANY_TEXT))
+            .get("tenant");
+    connection.awaitValue(
+        getService().listShapes(getSessionState(user).getScope(), tenant),
+        shapes ->
+            JsonResponses.sendJson(
+                response,
+                HttpResponseStatus.OK,
+                new PartialList<>(
+                    shapes.rows().stream().limit(MAX_SHAPE_COUNT).toList(),
+                    shapes.unreachableCoordinators())));
   }
 
   private void cancelQuery(User user, String queryId, Response response) {

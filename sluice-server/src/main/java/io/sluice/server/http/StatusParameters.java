@@ -13,7 +13,7 @@ import java.util.TreeSet;
  * @param isLocal whether only the answering coordinator is inspected
  */
 record StatusParameters(QueryFilter filter, boolean isLocal) {
-  private static final String ANY_TEXT = "(?s).{1,256}";
+  static final String ANY_TEXT = "(?s).{1,256}";
   private static final Map<String, String> PATTERNS =
       Map.of(
           "search", ANY_TEXT,
@@ -25,16 +25,7 @@ record StatusParameters(QueryFilter filter, boolean isLocal) {
           "scope", "cluster|local");
 
   static StatusParameters parseParameters(String uri) {
-    Map<String, String> values = new HashMap<>();
-    try {
-      new QueryStringDecoder(uri)
-          .parameters()
-          .forEach((name, list) -> values.put(name, list.getLast()));
-    } catch (IllegalArgumentException _) {
-      throw HttpException.createBadRequest("the query string has an invalid percent-encoding");
-    }
-    values.values().removeIf(String::isEmpty);
-    values.forEach(StatusParameters::checkParameter);
+    Map<String, String> values = decodeValues(uri, PATTERNS);
     return new StatusParameters(
         new QueryFilter(
             "",
@@ -48,11 +39,28 @@ record StatusParameters(QueryFilter filter, boolean isLocal) {
         "local".equals(values.get("scope")));
   }
 
-  private static void checkParameter(String name, String value) {
-    String pattern = PATTERNS.get(name);
+  /**
+   * Returns the parameters that are not empty, which must match their entries in {@code patterns}.
+   */
+  static Map<String, String> decodeValues(String uri, Map<String, String> patterns) {
+    Map<String, String> values = new HashMap<>();
+    try {
+      new QueryStringDecoder(uri)
+          .parameters()
+          .forEach((name, list) -> values.put(name, list.getLast()));
+    } catch (IllegalArgumentException _) {
+      throw HttpException.createBadRequest("the query string has an invalid percent-encoding");
+    }
+    values.values().removeIf(String::isEmpty);
+    values.forEach((name, value) -> checkParameter(name, value, patterns));
+    return values;
+  }
+
+  private static void checkParameter(String name, String value, Map<String, String> patterns) {
+    String pattern = patterns.get(name);
     if (pattern == null) {
       throw HttpException.createBadRequest(
-          "parameter \"%s\" is not one of %s".formatted(name, new TreeSet<>(PATTERNS.keySet())));
+          "parameter \"%s\" is not one of %s".formatted(name, new TreeSet<>(patterns.keySet())));
     } else if (!value.matches(pattern)) {
       throw HttpException.createBadRequest(
           "parameter %s=%s does not match %s".formatted(name, value, pattern));

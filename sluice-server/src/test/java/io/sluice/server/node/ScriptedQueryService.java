@@ -1,14 +1,17 @@
 package io.sluice.server.node;
 
+import io.sluice.cluster.api.AccessScope;
 import io.sluice.cluster.api.Backend;
 import io.sluice.cluster.api.ClusterReport;
 import io.sluice.cluster.api.CoordinatorReport;
 import io.sluice.cluster.api.Inspection;
 import io.sluice.cluster.api.InstanceWait;
+import io.sluice.cluster.api.IntervalSnapshot;
 import io.sluice.cluster.api.LostNode;
 import io.sluice.cluster.api.NodeMonitor;
 import io.sluice.cluster.api.NodeMonitor.Metric;
 import io.sluice.cluster.api.NodeSnapshot;
+import io.sluice.cluster.api.PartialList;
 import io.sluice.cluster.api.QueryHandle;
 import io.sluice.cluster.api.QueryListener;
 import io.sluice.cluster.api.QueryRequest;
@@ -17,6 +20,7 @@ import io.sluice.cluster.api.QuerySnapshot;
 import io.sluice.cluster.api.QueryStatistics;
 import io.sluice.cluster.api.SessionState;
 import io.sluice.cluster.api.StatementDescription;
+import io.sluice.cluster.api.StatementSnapshot;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.BatchBuilder;
 import io.sluice.columnar.Column;
@@ -238,6 +242,17 @@ public final class ScriptedQueryService implements QueryService, NodeMonitor {
           null,
           List.of());
     }
+  }
+
+  @Override
+  public CompletableFuture<PartialList<StatementSnapshot>> listShapes(
+      AccessScope requester, String tenant) {
+    return CompletableFuture.completedFuture(new PartialList<>(List.of(), List.of()));
+  }
+
+  @Override
+  public CompletableFuture<PartialList<IntervalSnapshot>> listIntervals(long minStartSeconds) {
+    return CompletableFuture.completedFuture(new PartialList<>(List.of(), List.of()));
   }
 
   @Override

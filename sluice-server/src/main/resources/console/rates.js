@@ -1,7 +1,6 @@
-// Plots the cluster's throughput and latency from the differences between each coordinator's counters.
+// Labels the cluster's current throughput and latency, from the differences between each coordinator's counters.
 import { formatCount, formatMillis } from "./elements.js";
 
-const WINDOW_MILLIS = 60_000;
 const MIN_SAMPLE_MILLIS = 800;
 
 /** The header reports failures once the last 5 s have at least this count and this share of them. */
@@ -9,12 +8,10 @@ const FAILURE_WINDOW_MILLIS = 5000;
 const MIN_REPORTED_FAILURE_COUNT = 5;
 const MIN_REPORTED_FAILURE_SHARE = 0.1;
 
-const MARGIN = { left: 52, right: 8, top: 16, bottom: 18 };
-
 const samples = [];
 let previous = null;
 
-export function updateCharts(totals, latencyBounds, activeCount) {
+export function showRates(totals, latencyBounds, activeCount) {
   const time = performance.now();
   if (previous && time - previous.time < MIN_SAMPLE_MILLIS) return;
   if (previous) {
@@ -33,7 +30,7 @@ export function updateCharts(totals, latencyBounds, activeCount) {
     });
   }
   previous = { time, totals };
-  while (samples.length > 0 && samples[0].time < time - WINDOW_MILLIS) samples.shift();
+  while (samples.length > 0 && samples[0].time < time - FAILURE_WINDOW_MILLIS) samples.shift();
 
   const latest = samples.at(-1);
   if (latest) {
@@ -51,8 +48,6 @@ export function updateCharts(totals, latencyBounds, activeCount) {
             ? `none ended${activity}`
             : "idle";
   }
-  drawChart(document.getElementById("throughput-chart"), ["finished", "failed"], formatCount, time);
-  drawChart(document.getElementById("latency-chart"), ["p50", "p99"], formatMillis, time);
 }
 
 /** Returns the header's text about frequent failures in the latest samples, if there are any. @type {() => string[]} */
@@ -86,39 +81,4 @@ function estimateQuantile(counts, bounds, quantile) {
     rank -= count;
   }
   return null;
-}
-
-function createShape(tagName, attributes, text = "") {
-  const shape = document.createElementNS("http://www.w3.org/2000/svg", tagName);
-  for (const [name, value] of Object.entries(attributes)) shape.setAttribute(name, value);
-  shape.textContent = text;
-  return shape;
-}
-
-function drawChart(svg, seriesNames, formatValue, now) {
-  const right = svg.clientWidth - MARGIN.right;
-  const bottom = svg.clientHeight - MARGIN.bottom;
-  const peak = Math.max(2, ...samples.flatMap((sample) => seriesNames.map((name) => sample[name] ?? 0)));
-  const magnitude = 10 ** Math.floor(Math.log10(peak));
-  const maximum = magnitude * [2, 4, 6, 10].find((factor) => factor * magnitude >= peak);
-  const getX = (time) => right - ((now - time) / WINDOW_MILLIS) * (right - MARGIN.left);
-  const getY = (value) => bottom - (value / maximum) * (bottom - MARGIN.top);
-
-  const grid = [0, maximum / 2, maximum].flatMap((value) => [
-    createShape("line", { x1: MARGIN.left, x2: right, y1: getY(value), y2: getY(value) }),
-    createShape("text", { x: MARGIN.left - 6, y: getY(value) + 4, "text-anchor": "end" }, formatValue(value)),
-  ]);
-  const series = seriesNames.flatMap((name, index) => {
-    const points = samples.filter((sample) => sample[name] !== null).map((sample) => `${getX(sample.time)},${getY(sample[name])}`);
-    return [
-      createShape("polyline", { class: `series-${index}`, points: points.join(" ") }),
-      createShape("text", { class: `series-${index}`, x: MARGIN.left + 60 * index, y: 10 }, name),
-    ];
-  });
-  svg.replaceChildren(
-    ...grid,
-    ...series,
-    createShape("text", { x: MARGIN.left, y: bottom + 14 }, `${WINDOW_MILLIS / 1000} s ago`),
-    createShape("text", { x: right, y: bottom + 14, "text-anchor": "end" }, "now"),
-  );
 }
