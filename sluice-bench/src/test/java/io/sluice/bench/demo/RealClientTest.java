@@ -147,7 +147,8 @@ class RealClientTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"node-postgres.js", "typeorm.js", "drizzle.js", "cube.js"})
+  @ValueSource(
+      strings = {"node-postgres.js", "typeorm.js", "sequelize.js", "drizzle.js", "cube.js"})
   void servesNodeClient(String script) throws Exception {
     requireNodeModules();
     runClient(cluster, "node", script);
@@ -180,6 +181,11 @@ class RealClientTest {
   @Test
   void showsFailuresAndLargeResultsInConsole() throws Exception {
     runBrowserScript(cluster, "console-display.js", Stream.of(cluster.getHttpUrl()));
+  }
+
+  @Test
+  void explainsSlowQueriesInConsole() throws Exception {
+    runBrowserScript(cluster, "console-diagnosis.js", Stream.of(cluster.getHttpUrl()));
   }
 
   @Test

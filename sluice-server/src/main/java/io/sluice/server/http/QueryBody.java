@@ -24,7 +24,11 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** The body of {@code POST /v1/query}. */
 record QueryBody(
-    String sql, List<JsonNode> parameters, Map<String, String> settings, ResultFormat format) {
+    String sql,
+    List<JsonNode> parameters,
+    Map<String, String> settings,
+    ResultFormat format,
+    boolean isCompressed) {
   /** The reader retains thousands of the keys that it has read. No valid one is this long. */
   private static final int MAX_KEY_LENGTH = 256;
 
@@ -63,29 +67,43 @@ record QueryBody(
         value.forEach(parameters::add);
       } else if (name.equals("settings") && (value.isObject() || value.isNull())) {
         value.forEachEntry((key, setting) -> settings.put(key, formatSetting(key, setting)));
-      } else if (!name.equals("sql") && !name.equals("format")) {
+      } else if (!List.of("sql", "format", "compression").contains(name)) {
         throw createBadRequest(
             "field \""
                 + name
-                + "\" is not \"sql\", \"format\", an array \"parameters\" or an object \"settings\"");
+                + "\" is not \"sql\", \"format\", \"compression\", an array \"parameters\" or an object \"settings\"");
       }
     }
     String sql = root.path("sql").asString();
     if (sql.indexOf('\0') >= 0) {
       throw createBadRequest("\"sql\" contains the character U+0000");
     }
-    return new QueryBody(sql, parameters, settings, parseFormat(root.path("format")));
+    return new QueryBody(
+        sql,
+        parameters,
+        settings,
+        parseFormat(root.path("format")),
+        parseCompression(root.path("compression")));
+  }
+
+  private static boolean parseCompression(JsonNode name) {
+    return switch (name.isMissingNode() || name.isNull() ? "none" : name.asString("")) {
+      case "none" -> false;
+      case "gzip" -> true;
+      default -> throw createBadRequest("\"compression\" is not \"none\" or \"gzip\"");
+    };
   }
 
   private static ResultFormat parseFormat(JsonNode name) {
     return switch (name.isMissingNode() || name.isNull() ? "json" : name.asString("")) {
       case "json" -> ResultFormat.JSON;
+      case "csv" -> ResultFormat.POSTGRES_TEXT;
       case "arrow" -> ResultFormat.fromProtocol(ResultFormat.Protocol.ARROW);
       case "arrow_file" -> ResultFormat.fromProtocol(ResultFormat.Protocol.ARROW_FILE);
       case "parquet" -> ResultFormat.fromProtocol(ResultFormat.Protocol.PARQUET);
       default ->
           throw createBadRequest(
-              "\"format\" is not \"json\", \"arrow\", \"arrow_file\" or \"parquet\"");
+              "\"format\" is not \"json\", \"csv\", \"arrow\", \"arrow_file\" or \"parquet\"");
     };
   }
 

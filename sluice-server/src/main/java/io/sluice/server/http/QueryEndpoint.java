@@ -52,7 +52,7 @@ final class QueryEndpoint {
   }
 
   private void splitStatements(User user, QueryBody body, Response response) {
-    response.setFormat(body.format());
+    response.setFormat(body.format(), body.isCompressed());
     SessionSettings settings;
     try {
       requestBytes += RequestSizes.estimateStatementBytes(body.sql());

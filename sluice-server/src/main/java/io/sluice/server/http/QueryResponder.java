@@ -7,7 +7,7 @@ import io.sluice.sql.ast.Statement.QueryText;
 import org.jspecify.annotations.Nullable;
 
 /** Streams one result under backpressure. A subclass frames it. */
-abstract sealed class QueryResponder permits JsonResponder, FileResponder {
+abstract sealed class QueryResponder permits JsonResponder, CsvResponder, FileResponder {
   final ResultStream stream;
   final Response response;
   private final @Nullable QueryText source;
@@ -24,9 +24,11 @@ abstract sealed class QueryResponder permits JsonResponder, FileResponder {
   /** Creates a responder; error positions are converted through {@code source}. */
   static QueryResponder create(
       ResultStream stream, Response response, @Nullable QueryText source, RequestContext context) {
-    return response.getFormat().protocol().isFile()
-        ? new FileResponder(stream, response, source, context)
-        : new JsonResponder(stream, response, source, context);
+    return switch (response.getFormat().protocol()) {
+      case JSON -> new JsonResponder(stream, response, source, context);
+      case POSTGRES -> new CsvResponder(stream, response, source, context);
+      case ARROW, ARROW_FILE, PARQUET -> new FileResponder(stream, response, source, context);
+    };
   }
 
   /**

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -13,6 +14,7 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.sluice.execution.result.ResultFormat;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.server.net.SocketWriter;
+import java.net.URLEncoder;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -36,10 +38,14 @@ final class Response {
       """
       HTTP/1.1 204 No Content\r
       Access-Control-Allow-Methods: GET, POST, DELETE\r
-      Access-Control-Allow-Headers: Authorization, Content-Type\r
+      Access-Control-Allow-Headers: Authorization, Content-Type, traceparent\r
       Access-Control-Max-Age: 7200\r
       """;
   private static final int CHUNK_SIZE_DIGIT_COUNT = 8;
+
+  /** Compressing a larger piece would delay the other connections of the network thread. */
+  private static final int MAX_COMPRESSED_PIECE_BYTES = 256 << 10;
+
   private static final int CRLF = '\r' << 8 | '\n';
 
   private final SocketWriter socket;
@@ -49,7 +55,9 @@ final class Response {
   private final boolean hasToken;
   private final String originHeaders;
   private ResultFormat format = ResultFormat.JSON;
+  private @Nullable GzipFramer gzip;
   private @Nullable String queryId;
+  private @Nullable String warning;
   private boolean isKeepAlive;
   private boolean isStreaming;
   private boolean isFinished;
@@ -77,8 +85,19 @@ final class Response {
     return format;
   }
 
-  void setFormat(ResultFormat format) {
+  /** Sets how a stream is encoded. DataRow messages become CSV. */
+  void setFormat(ResultFormat format, boolean isCompressed) {
     this.format = format;
+    this.gzip = isCompressed ? new GzipFramer() : null;
+  }
+
+  /** Sets the warning that the headers of a file without an end marker have. */
+  void setWarning(@Nullable String warning) {
+    this.warning = warning;
+  }
+
+  private boolean isFile() {
+    return format.protocol() != ResultFormat.Protocol.JSON;
   }
 
   /** Sets the id that the headers of a file name. */
@@ -118,7 +137,7 @@ final class Response {
 
   /** Ends the response with the failure of its statement, which in JSON Lines is no HTTP error. */
   void sendQueryError(QueryException error) {
-    if (format.protocol().isFile()) {
+    if (isFile()) {
       sendError(
           new HttpException(
               error.getSqlState().isRetryable()
@@ -137,7 +156,7 @@ final class Response {
    */
   void sendError(HttpException refusal) {
     byte[] line = JsonLines.formatError(refusal.getError()).getBytes(UTF_8);
-    if (isStreaming && format.protocol().isFile()) {
+    if (isStreaming && isFile()) {
       disableKeepAlive();
       finishResponse();
     } else if (isStreaming) {
@@ -160,14 +179,18 @@ final class Response {
   private String formatFileHeaders() {
     String mediaType =
         switch (format.protocol()) {
-          case ARROW -> "arrow.stream";
-          case ARROW_FILE -> "arrow.file";
-          default -> "parquet";
+          case ARROW -> "application/vnd.apache.arrow.stream";
+          case ARROW_FILE -> "application/vnd.apache.arrow.file";
+          case PARQUET -> "application/vnd.apache.parquet";
+          default -> "text/csv; charset=utf-8";
         };
-    return "HTTP/1.1 200 OK\r\nContent-Type: application/vnd.apache.%s\r\n".formatted(mediaType)
+    return "HTTP/1.1 200 OK\r\nContent-Type: %s\r\n".formatted(mediaType)
+        + (warning == null
+            ? ""
+            : "Sluice-Warning: %s\r\n".formatted(URLEncoder.encode(warning, UTF_8)))
         + (queryId == null
             ? ""
-            : "Sluice-Query-Id: %s\r\nAccess-Control-Expose-Headers: Sluice-Query-Id\r\n"
+            : "Sluice-Query-Id: %s\r\nAccess-Control-Expose-Headers: Sluice-Query-Id, Sluice-Warning\r\n"
                 .formatted(queryId));
   }
 
@@ -189,15 +212,50 @@ final class Response {
   /** Appends what {@code producer} writes, which must not be empty, to a stream with status 200. */
   void appendLines(Consumer<ByteBuf> producer) {
     int start = beginChunk();
-    producer.accept(socket.getBuffer());
+    if (gzip == null) {
+      producer.accept(socket.getBuffer());
+    } else {
+      ByteBuf piece = Unpooled.buffer();
+      producer.accept(piece);
+      gzip.writeCompressed(piece, socket.getBuffer());
+    }
     endChunk(start, 0);
   }
 
   /** Appends a line of {@code rows}, which the socket releases, between two ASCII texts. */
   void appendRows(String prefix, ByteBuf rows, String suffix) {
+    if (gzip == null) {
+      appendUncompressed(output -> ByteBufUtil.writeAscii(output, prefix), rows, suffix);
+      return;
+    }
+    try {
+      if (rows.readableBytes() <= MAX_COMPRESSED_PIECE_BYTES) {
+        appendLines(output -> {
+          ByteBufUtil.writeAscii(output, prefix);
+          ByteBufUtil.writeAscii(output.writeBytes(rows), suffix);
+        });
+      } else {
+        appendLines(output -> ByteBufUtil.writeAscii(output, prefix));
+        appendStoredBlocks(gzip, rows);
+        appendLines(output -> ByteBufUtil.writeAscii(output, suffix));
+      }
+    } finally {
+      rows.release();
+    }
+  }
+
+  private void appendStoredBlocks(GzipFramer framer, ByteBuf rows) {
+    while (rows.isReadable()) {
+      ByteBuf block =
+          rows.readRetainedSlice(Math.min(rows.readableBytes(), GzipFramer.MAX_STORED_BLOCK_BYTES));
+      appendUncompressed(output -> framer.writeStoredHeader(block, output), block, "");
+    }
+  }
+
+  private void appendUncompressed(Consumer<ByteBuf> prefixProducer, ByteBuf rows, String suffix) {
     int start = beginChunk();
     int rowBytes = rows.readableBytes();
-    ByteBufUtil.writeAscii(socket.getBuffer(), prefix);
+    prefixProducer.accept(socket.getBuffer());
     int prefixEnd = socket.getBuffer().writerIndex();
     socket.appendRetained(rows);
     int copiedBytes = socket.getBuffer().writerIndex() - prefixEnd;
@@ -210,12 +268,15 @@ final class Response {
     ByteBuf output = socket.getBuffer();
     if (!isStreaming) {
       isStreaming = true;
-      if (format.protocol().isFile()) {
+      if (isFile()) {
         ByteBufUtil.writeAscii(output, formatFileHeaders());
       } else {
         output.writeBytes(STREAM_HEADERS);
       }
       ByteBufUtil.writeAscii(output, formatCommonHeaders());
+      if (gzip != null) {
+        ByteBufUtil.writeAscii(output, "Content-Encoding: gzip\r\n");
+      }
       if (isChunked) {
         output.writeBytes(CHUNKED_HEADER);
       } else {
@@ -243,6 +304,11 @@ final class Response {
   }
 
   void finishStream() {
+    if (gzip instanceof GzipFramer framer) {
+      int start = beginChunk();
+      framer.writeTrailer(socket.getBuffer());
+      endChunk(start, 0);
+    }
     if (isChunked) {
       socket.getBuffer().writeBytes(LAST_CHUNK);
     }

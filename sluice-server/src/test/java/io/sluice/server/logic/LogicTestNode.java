@@ -75,6 +75,10 @@ final class LogicTestNode implements AutoCloseable {
             .formatted(node.getPorts().getPgPort(), queryMode));
   }
 
+  int getHttpPort() {
+    return node.getPorts().getHttpPort();
+  }
+
   @Override
   public void close() {
     node.close();

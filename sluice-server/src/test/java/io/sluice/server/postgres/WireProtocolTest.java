@@ -347,10 +347,18 @@ class WireProtocolTest {
         List.of(
             "COMMIT AND CHAIN",
             "ROLLBACK WORK AND CHAIN",
-            "SET TIME ZONE INTERVAL '+05:30' HOUR TO MINUTE")) {
+            "SET TIME ZONE INTERVAL '+05:30' MINUTE TO SECOND")) {
       assertThat(client.runQuery(sql).getFirst()).as(sql).startsWith("E 0A000");
     }
     assertThat(client.runQuery("BEGIN; COMMIT AND NO CHAIN")).endsWith("C COMMIT", "Z I");
+  }
+
+  @Test
+  void setsTimeZoneToInterval() throws IOException {
+    for (String offset : List.of("+05:20", "-00:30")) {
+      client.runQuery("SET TIME ZONE INTERVAL '%s' HOUR TO MINUTE".formatted(offset));
+      assertThat(String.join(" ", client.runQuery("SHOW timezone"))).contains("<" + offset + ">");
+    }
   }
 
   @Test

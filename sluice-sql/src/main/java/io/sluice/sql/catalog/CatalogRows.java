@@ -62,7 +62,7 @@ public final class CatalogRows {
                       session.user())));
       case "pg_class", "tables" ->
           catalog.assignOids().forEach((oid, table) -> rows.accept(describeTable(oid, table)));
-      case "pg_tables", "pg_stat_user_tables", "table_privileges" ->
+      case "pg_tables", "pg_stat_user_tables", "pg_statio_all_tables", "table_privileges" ->
           catalog
               .assignOids()
               .forEach((oid, table) -> {

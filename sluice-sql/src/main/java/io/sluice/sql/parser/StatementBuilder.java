@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts the parse tree of a session statement, and the options of EXPLAIN. */
 final class StatementBuilder extends SqlBaseVisitor<Statement> {
+  private static final Pattern UTC_OFFSET = Pattern.compile("([+-]?)(\\d{1,2}):([0-5]\\d)");
+
   private static final Pattern TRANSACTION_MODE =
       Pattern.compile(
           "\\G(?:isolation level (serializable|repeatable read|read committed|read uncommitted)"
@@ -75,7 +77,19 @@ final class StatementBuilder extends SqlBaseVisitor<Statement> {
 
   @Override
   public Statement visitSetTimeZoneInterval(SetTimeZoneIntervalContext context) {
-    throw QueryException.createUnsupported("SET TIME ZONE INTERVAL");
+    Matcher offset = UTC_OFFSET.matcher(context.STRING().getText());
+    List<String> fields = context.label().stream().map(ParserRuleContext::getText).toList();
+    if (!offset.matches()
+        || !(fields.isEmpty() || String.join(" ", fields).equalsIgnoreCase("hour to minute"))) {
+      throw QueryException.createUnsupported(
+          "SET TIME ZONE INTERVAL other than '+HH:MM' HOUR TO MINUTE");
+    }
+    // As a setting's value, a number counts hours east of UTC, and is rounded to minutes.
+    double hours = Integer.parseInt(offset.group(2)) + Integer.parseInt(offset.group(3)) / 60.0;
+    return new Statement.SetSetting(
+        "timezone",
+        offset.group(1) + String.format(Locale.ROOT, "%.2f", hours),
+        context.LOCAL() != null);
   }
 
   @Override
