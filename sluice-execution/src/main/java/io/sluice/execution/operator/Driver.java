@@ -254,7 +254,7 @@ public final class Driver implements Task, OperatorContext {
 
   private void finishTimedRun(Quantum quantum) {
     if (timer != null) {
-      timer.finishRun(quantum.takeDescheduledNanos());
+      timer.finishRun(quantum);
     }
   }
 

@@ -1,6 +1,7 @@
 package io.sluice.execution.operator;
 
 import io.sluice.runtime.io.Clock;
+import io.sluice.runtime.scheduler.Quantum;
 import io.sluice.runtime.scheduler.WaitReason;
 import org.jspecify.annotations.Nullable;
 
@@ -44,8 +45,10 @@ final class InstanceTimer {
     isRunning = true;
   }
 
-  void finishRun(long descheduledNanos) {
+  void finishRun(Quantum quantum) {
+    // The kernel often preempts a thread as it reads its CPU clock, which is no computing time.
     long nowNanos = clock.getNanos();
+    long descheduledNanos = quantum.takeDescheduledNanos();
     long runNanos = nowNanos - lastNanos;
     long cpuNanos = Math.max(0, runNanos - descheduledNanos);
     TimeReason.COMPUTING.addNanos(nanosByReason, cpuNanos);
