@@ -1,5 +1,7 @@
 package io.sluice.storage.segment;
 
+import static java.util.Objects.requireNonNull;
+
 import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Dictionary;
@@ -75,11 +77,12 @@ final class ColumnEncoder {
 
     this.codes = budget.allocateInts(maxRowCount);
     this.usedEntries = budget.allocateInts(maxUsedCount);
-    this.codesByPosition = budget.allocateInts(maxUsedCount);
+    this.codesByPosition = budget.allocateInts(staged.hasDistinctEntries() ? 0 : maxUsedCount);
     this.positionsByEntry = budget.allocateInts(sharedCount);
     Arrays.fill(positionsByEntry, 0, sharedCount, 0);
 
-    int valueCount = Math.min(maxUsedCount, 2 * MAX_INITIAL_DISTINCT_COUNT);
+    int valueCount =
+        staged.hasDistinctEntries() ? 1 : Math.min(maxUsedCount, 2 * MAX_INITIAL_DISTINCT_COUNT);
     int dataBytes = (valueCount - 1) * EncodedColumn.getMeanValueBytes(staged.entries());
     this.interner =
         new ValueInterner(budget.allocateVector(type.getLayout(), valueCount, dataBytes), budget);
@@ -149,7 +152,7 @@ final class ColumnEncoder {
         : encodeEntries(entryIndexes, start, end, isKey, compressesStrings);
   }
 
-  private EncodedColumn encodeNumbers(Int64Vector numbers, int start, int end) {
+  EncodedColumn encodeNumbers(Int64Vector numbers, int start, int end) {
     NumberPacker packer = new NumberPacker(numbers, start, end, codes);
     PackedColumn packed = type.isFloatingPoint() ? packer.packDoubles() : packer.packIntegers();
     if (packed != null) {
@@ -165,20 +168,28 @@ final class ColumnEncoder {
     if (packDecimals(entryIndexes, start, rowCount) instanceof PackedColumn packed) {
       return packed;
     }
-    double maxShare =
-        isKey ? 1 : rowCount < MAX_SMALL_ROW_COUNT ? MAX_DISTINCT_SMALL_SHARE : MAX_DISTINCT_SHARE;
+    double maxShare = isKey ? 1 : getMaxDistinctShare(rowCount);
     int usedCount =
-        isKey || hasPreviousRepeated || mayRepeat(entryIndexes, start, rowCount, maxShare)
+        isKey || staged.hasDistinctEntries() || mayRepeat(start, rowCount)
             ? listUsedEntries(entryIndexes, start, rowCount)
             : 0;
-    int distinctCount = usedCount == 0 ? rowCount : internUsedEntries(usedCount);
+    int distinctCount =
+        usedCount == 0
+            ? rowCount
+            : staged.hasDistinctEntries() ? usedCount : internUsedEntries(usedCount);
     hasPreviousRepeated = distinctCount < MAX_DISTINCT_SMALL_SHARE * rowCount;
-    if (distinctCount > Math.max(1, maxShare * rowCount)
-        || (!isKey && hasDistinctLongValues(entryIndexes, start, end))) {
+    if (distinctCount > Math.max(1, maxShare * rowCount)) {
       return encodeDistinctValues(entryIndexes, start, rowCount, compressesStrings);
     }
     FlatVector entries = type.createVector();
-    entries.appendRange(interner.getValues(), 0, interner.getValues().getRowCount());
+    if (staged.hasDistinctEntries()) {
+      entries.appendRows(staged.entries(), usedEntries, 0, usedCount);
+    } else {
+      entries.appendRange(interner.getValues(), 0, distinctCount);
+    }
+    if (!isKey && hasDistinctLongValues(entries, entryIndexes, start, end)) {
+      return encodeDistinctValues(entryIndexes, start, rowCount, compressesStrings);
+    }
     if (entries.getRowCount() < usedCount) {
       CodeArray.translateCodes(codes, rowCount, codesByPosition);
     }
@@ -188,11 +199,10 @@ final class ColumnEncoder {
   }
 
   /**
-   * Returns whether the interned values are too long for a shared dictionary, and too few of the
-   * rows that are not NULL repeat them for one of the segment's own.
+   * Returns whether the distinct {@code values} are too long for a shared dictionary, and too few
+   * of the rows that are not NULL repeat them for one of the segment's own.
    */
-  private boolean hasDistinctLongValues(int[] entryIndexes, int start, int end) {
-    FlatVector values = interner.getValues();
+  private boolean hasDistinctLongValues(FlatVector values, int[] entryIndexes, int start, int end) {
     if (EncodedColumn.getMeanValueBytes(values) <= DictionaryDomain.MAX_MEAN_VALUE_BYTES) {
       return false;
     }
@@ -273,13 +283,16 @@ final class ColumnEncoder {
   }
 
   /**
-   * Returns false if a sample shows that far more than {@code maxShare} of the rows are distinct.
-   * If a share s of the rows repeats another, the sample has at least about s * SAMPLE_FACTOR^2
-   * repeats.
+   * Returns false if a sample shows that far too many of the rows are distinct. If a share s of the
+   * rows repeats another, the sample has at least about s * SAMPLE_FACTOR^2 repeats.
    */
-  private boolean mayRepeat(int[] entryIndexes, int start, int rowCount, double maxShare) {
+  boolean mayRepeat(int start, int rowCount) {
+    int[] entryIndexes = requireNonNull(staged.entryIndexes());
+    double maxShare = getMaxDistinctShare(rowCount);
     int stride = (int) Math.sqrt(rowCount) / SAMPLE_FACTOR;
-    if (stride <= 1 || staged.entries().getRowCount() < maxShare * rowCount) {
+    if (hasPreviousRepeated
+        || stride <= 1
+        || staged.entries().getRowCount() < maxShare * rowCount) {
       return true;
     }
     // Geometric gaps give every pair of rows the same chance, whether repeats are adjacent or
@@ -293,6 +306,10 @@ final class ColumnEncoder {
     interner.internRows(staged.entries(), codes, 0, sampleCount, codes);
     return sampleCount - interner.getValues().getRowCount()
         >= (1 - maxShare) * SAMPLE_FACTOR * SAMPLE_FACTOR / 4;
+  }
+
+  private static double getMaxDistinctShare(int rowCount) {
+    return rowCount < MAX_SMALL_ROW_COUNT ? MAX_DISTINCT_SMALL_SHARE : MAX_DISTINCT_SHARE;
   }
 
   /** Sets the code of each used entry, and returns the number of distinct values. */

@@ -1,22 +1,24 @@
 package io.sluice.storage.segment;
 
-import static java.util.Objects.requireNonNull;
-
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.Layout;
 import io.sluice.storage.store.MemoryBudget;
+import io.sluice.storage.store.ScratchBudget;
 import org.jspecify.annotations.Nullable;
 
-/** Encodes runs of reordered {@link ColumnRows}, each in the encoding that its own values need. */
+/** Encodes runs of {@link ColumnRows}, each in the encoding that its own values need. */
 public final class RunEncoder {
   private final DataType type;
   private final StagedColumn staged;
-  private final int[] entryIndexes;
   private final int maxRunLength;
   private final MemoryBudget budget;
-  private @Nullable ColumnEncoder entryEncoder;
-  private @Nullable NumberEncoder numberEncoder;
+  private final ColumnEncoder encoder;
+
+  /** For a column of words, the indexes of one run's rows and their encoder as entries. */
+  private int[] runIndexes = {};
+
+  private @Nullable ColumnEncoder wordEntryEncoder;
 
   /** When a run gets a dictionary. Floating-point numbers, times and booleans never do. */
   public enum DictionaryUse {
@@ -27,21 +29,29 @@ public final class RunEncoder {
     ALWAYS
   }
 
-  /** Encodes one run at a time from a buffer that is reused. */
-  private record NumberEncoder(Int64Vector buffer, ColumnEncoder encoder) {}
-
   RunEncoder(DataType type, StagedColumn staged, int maxRunLength, MemoryBudget budget) {
     this.type = type;
     this.staged = staged;
-    this.entryIndexes = requireNonNull(staged.entryIndexes());
     this.maxRunLength = maxRunLength;
     this.budget = budget;
+    this.encoder = new ColumnEncoder(type, staged, maxRunLength, budget);
   }
 
-  /** Encodes the first {@code count} of {@code words} as a bigint column, and may change them. */
-  public static EncodedColumn encodeWords(long[] words, int count, MemoryBudget budget) {
+  /** Creates an encoder of runs of {@code words}, as bigints. */
+  public static RunEncoder createForWords(long[] words, int maxRunLength, MemoryBudget budget) {
     StagedColumn numbers = new StagedColumn(new Int64Vector(words), null, false);
-    return new ColumnEncoder(DataType.BIGINT, numbers, count, budget).encodeForExtract(0, count);
+    return new RunEncoder(DataType.BIGINT, numbers, maxRunLength, budget);
+  }
+
+  /** Encodes the non-empty run {@code [start, end)} of 64-bit values without a dictionary. */
+  public EncodedColumn encodeNumbers(int start, int end) {
+    int[] entryIndexes = staged.entryIndexes();
+    if (entryIndexes == null) {
+      return encoder.encodeForExtract(start, end);
+    }
+    try (ScratchBudget scratch = new ScratchBudget(budget)) {
+      return encoder.encodeNumbers(gatherWords(entryIndexes, start, end, scratch), 0, end - start);
+    }
   }
 
   /**
@@ -54,28 +64,37 @@ public final class RunEncoder {
       int start, int end, DictionaryUse use, boolean isIdentifier, boolean compressesStrings) {
     if (type.getLayout() == Layout.INT64
         && !(type.isInteger()
-            && (use == DictionaryUse.ALWAYS
-                || exceedsRange(start, end, ColumnEncoder.getMinDictionaryRange(isIdentifier))))) {
+            && (use == DictionaryUse.ALWAYS || isWide(start, end, isIdentifier)))) {
       return encodeNumbers(start, end);
     }
-    if (entryEncoder == null) {
-      entryEncoder = new ColumnEncoder(type, staged, maxRunLength, budget);
+    boolean isKey = use != DictionaryUse.IF_REPEATED;
+    if (staged.entryIndexes() != null) {
+      return encoder.encodeRows(start, end, isKey, compressesStrings);
     }
-    return entryEncoder.encodeRows(start, end, use != DictionaryUse.IF_REPEATED, compressesStrings);
+    if (wordEntryEncoder == null) {
+      runIndexes = budget.allocateInts(maxRunLength);
+      StagedColumn entries = new StagedColumn(staged.entries(), runIndexes, false);
+      wordEntryEncoder = new ColumnEncoder(type, entries, maxRunLength, budget);
+    }
+    RowPlacement.fillAscending(runIndexes, 0, start, end - start);
+    return isKey || wordEntryEncoder.mayRepeat(0, end - start)
+        ? wordEntryEncoder.encodeRows(0, end - start, isKey, compressesStrings)
+        : encodeNumbers(start, end);
   }
 
-  private boolean exceedsRange(int start, int end, long range) {
-    Int64Vector entries = (Int64Vector) staged.entries();
-    long[] words = entries.getValues();
+  /**
+   * Returns whether the integers in rows {@code [start, end)} differ by more than {@code range}.
+   */
+  static boolean exceedsRange(Int64Vector integers, int start, int end, long range) {
+    long[] words = integers.getValues();
     long min = Long.MAX_VALUE;
     long max = Long.MIN_VALUE;
-    for (int first = start; first < end; first += EncodedColumn.BLOCK_ROW_COUNT) {
-      for (int row = first, last = Math.min(end, first + EncodedColumn.BLOCK_ROW_COUNT);
-          row < last;
-          row++) {
-        if (!entries.isNull(entryIndexes[row])) {
-          min = Math.min(min, words[entryIndexes[row]]);
-          max = Math.max(max, words[entryIndexes[row]]);
+    for (int first = start, last; first < end; first = last) {
+      last = Math.min(end, first + EncodedColumn.BLOCK_ROW_COUNT);
+      for (int row = first; row < last; row++) {
+        if (!integers.isNull(row)) {
+          min = Math.min(min, words[row]);
+          max = Math.max(max, words[row]);
         }
       }
       if ((double) max - (double) min > (double) range) {
@@ -85,17 +104,26 @@ public final class RunEncoder {
     return false;
   }
 
-  private EncodedColumn encodeNumbers(int start, int end) {
-    if (numberEncoder == null) {
-      budget.reserve(maxRunLength);
-      Int64Vector buffer = (Int64Vector) budget.allocateVector(Layout.INT64, maxRunLength, 0);
-      numberEncoder =
-          new NumberEncoder(
-              buffer,
-              new ColumnEncoder(type, new StagedColumn(buffer, null, false), maxRunLength, budget));
+  private boolean isWide(int start, int end, boolean isIdentifier) {
+    long range = ColumnEncoder.getMinDictionaryRange(isIdentifier);
+    int[] entryIndexes = staged.entryIndexes();
+    if (entryIndexes == null) {
+      return exceedsRange((Int64Vector) staged.entries(), start, end, range);
     }
-    numberEncoder.buffer().clear();
-    numberEncoder.buffer().appendRows(staged.entries(), entryIndexes, start, end - start);
-    return numberEncoder.encoder().encodeForExtract(0, end - start);
+    // The first block nearly always decides.
+    return exceedsRange(entryIndexes, start, ColumnBody.getBlockEnd(start, end), range)
+        || exceedsRange(entryIndexes, start, end, range);
+  }
+
+  private boolean exceedsRange(int[] entryIndexes, int start, int end, long range) {
+    try (ScratchBudget scratch = new ScratchBudget(budget)) {
+      return exceedsRange(gatherWords(entryIndexes, start, end, scratch), 0, end - start, range);
+    }
+  }
+
+  private Int64Vector gatherWords(int[] entryIndexes, int start, int end, MemoryBudget scratch) {
+    Int64Vector words = (Int64Vector) scratch.allocateVector(Layout.INT64, end - start, 0);
+    words.appendRows(staged.entries(), entryIndexes, start, end - start);
+    return words;
   }
 }

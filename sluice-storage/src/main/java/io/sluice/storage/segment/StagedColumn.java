@@ -13,9 +13,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param entries the values by row if there are no {@code entryIndexes}
  * @param hasDictionaryEntries whether several rows may share an entry
+ * @param hasDistinctEntries whether no two entries are equal, so that none need be hashed
  */
 record StagedColumn(
-    FlatVector entries, int @Nullable [] entryIndexes, boolean hasDictionaryEntries) {
+    FlatVector entries,
+    int @Nullable [] entryIndexes,
+    boolean hasDictionaryEntries,
+    boolean hasDistinctEntries) {
+  StagedColumn(FlatVector entries, int @Nullable [] entryIndexes, boolean hasDictionaryEntries) {
+    this(entries, entryIndexes, hasDictionaryEntries, false);
+  }
+
   /**
    * Stages the rows of {@code values} that {@code order} lists.
    *

@@ -1,5 +1,7 @@
 package io.sluice.storage.segmentstore.format;
 
+import static java.util.Objects.requireNonNull;
+
 import io.sluice.columnar.DataType;
 import io.sluice.storage.segment.ColumnHead;
 import io.sluice.storage.segment.DictionaryDomain;
@@ -13,6 +15,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.LongFunction;
 import java.util.stream.Gatherers;
@@ -40,8 +43,8 @@ public final class LoadedSection {
   }
 
   /**
-   * Reads {@code sections}, adjacent ones in one request, and returns them in the order of their
-   * lowest row ids. Blocks.
+   * Reads {@code sections}, adjacent ones in one request, and returns them in the same order.
+   * Blocks.
    *
    * @param budget thread-safe
    */
@@ -54,10 +57,9 @@ public final class LoadedSection {
                 Gatherers.mapConcurrent(
                     MAX_CONCURRENT_REQUESTS, request -> readAdjacent(store, request, budget)))
             : requests.map(request -> readAdjacent(store, request, budget));
-    return replies
-        .flatMap(List::stream)
-        .sorted(Comparator.comparingLong(loaded -> loaded.section.rowIds().low()))
-        .toList();
+    IdentityHashMap<Section, LoadedSection> loadedSections = new IdentityHashMap<>();
+    replies.flatMap(List::stream).forEach(loaded -> loadedSections.put(loaded.section, loaded));
+    return sections.stream().map(section -> requireNonNull(loadedSections.get(section))).toList();
   }
 
   public Section getSection() {

@@ -1,6 +1,7 @@
 package io.sluice.storage.segmentstore.index;
 
 import io.sluice.columnar.Value;
+import io.sluice.columnar.VectorHasher;
 import io.sluice.storage.segmentstore.format.LoadedSection;
 import io.sluice.storage.segmentstore.format.ObjectWriter;
 import io.sluice.storage.segmentstore.format.PartitionId;
@@ -117,7 +118,7 @@ public final class Compactor {
     try (ScratchBudget inputBudget = new ScratchBudget(budget)) {
       RowInput input =
           new SectionInput(
-              LoadedSection.readSections(store, inputs, inputBudget),
+              LoadedSection.readSections(store, sortByTenant(inputs), inputBudget),
               task.columns(),
               removedRows,
               dictionaries::getDomain);
@@ -133,6 +134,15 @@ public final class Compactor {
         return sections;
       }
     }
+  }
+
+  /** The rows of inputs that do not overlap in time then need not be moved. */
+  private static List<Section> sortByTenant(List<Section> inputs) {
+    return inputs.stream()
+        .sorted(
+            Comparator.comparingLong((Section section) ->
+                section.tenant() instanceof Value tenant ? VectorHasher.hashValue(tenant) : 0))
+        .toList();
   }
 
   private static RowLayout.Route routeTenant(

@@ -34,15 +34,15 @@ import java.util.stream.IntStream;
  * <p>A piece is as large as the memory allows, since a partition gets a section from each.
  */
 public final class Indexer {
-  /** A column's decoded strings, the distinct ones among them, and their encoded form. */
-  static final int COPIES_PER_DECODED_STRING = 3;
+  /** A column of strings is decoded and encoded in arrays that grow, and then copied. */
+  static final int COPIES_PER_DECODED_STRING = 5;
 
   private static final int MAX_PIECE_ROW_COUNT = 1 << 23;
 
   /** A compaction takes whole sections, so this bounds the least memory that it needs. */
   private static final int MAX_SECTION_ROW_COUNT = 1 << 19;
 
-  private static final int ENCODED_BYTES_PER_VALUE = 3;
+  private static final int ENCODED_BYTES_PER_VALUE = 2;
 
   private final SegmentStore store;
   private final FooterCache footers;
@@ -211,7 +211,8 @@ public final class Indexer {
       // Footers understate strings that are decoded from prefixes or nested values.
       long stringMemoryBytes =
           Math.max(maxMemoryBytes / 2, maxMemoryBytes - fixedRowBytes * (end - start));
-      RowInput input = reader.selectPiece(start, end, stringMemoryBytes / 2);
+      RowInput input =
+          reader.selectPiece(start, end, stringMemoryBytes / (COPIES_PER_DECODED_STRING - 1));
       PartitionId tablePartition =
           tablePartitions.get(
               Math.floorMod(VectorHasher.hashWords(firstPartId, start), tablePartitions.size()));

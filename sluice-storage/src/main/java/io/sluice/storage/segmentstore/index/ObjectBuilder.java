@@ -2,6 +2,7 @@ package io.sluice.storage.segmentstore.index;
 
 import io.sluice.columnar.Value;
 import io.sluice.storage.segment.ColumnRows;
+import io.sluice.storage.segment.RowOrder;
 import io.sluice.storage.segment.RunEncoder;
 import io.sluice.storage.segmentstore.format.Extent;
 import io.sluice.storage.segmentstore.format.ObjectWriter;
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 /** Divides rows into sections, sorts each by time, and encodes them as one data object. */
 final class ObjectBuilder implements AutoCloseable {
   /** The most scratch memory that a row needs, apart from its strings and its encoded form. */
-  static final int SCRATCH_BYTES_PER_ROW = 56;
+  static final int SCRATCH_BYTES_PER_ROW = 48;
 
   private final RowInput input;
   private final ColumnPolicy policy;
@@ -41,6 +42,7 @@ final class ObjectBuilder implements AutoCloseable {
   /** The columns that have been read for the layout, until they are encoded. */
   private final Map<StoredColumn, DecodedColumn> decodedColumns = new LinkedHashMap<>();
 
+  private final List<Int64Range> timeRanges = new ArrayList<>();
   private final boolean hasTenants;
 
   /** Chooses the encoding of each section's column. */
@@ -90,19 +92,12 @@ final class ObjectBuilder implements AutoCloseable {
       return List.of();
     }
     ColumnRows times = findRows(column -> column.role() == StoredColumn.Role.TIME);
-    RowLayout layout = whole.limitRuns(maxSectionRowCount);
-    if (times != null) {
-      whole.runs().forEach(run -> times.sortRows(whole.order(), run.start(), run.end(), budget));
-    }
-    List<Int64Range> timeRanges = new ArrayList<>();
-    List<SectionWriter> writers = new ArrayList<>();
-    for (Run run : layout.runs()) {
-      timeRanges.add(
-          times == null
-              ? Int64Range.ALL
-              : times.measureSortedRows(layout.order(), run.start(), run.end()));
-      writers.add(new SectionWriter(run.getRowCount(), outputBudget));
-    }
+    RowLayout layout =
+        (times == null ? whole : whole.sortRuns(times, outputBudget)).limitRuns(maxSectionRowCount);
+    List<SectionWriter> writers =
+        layout.runs().stream()
+            .map(run -> new SectionWriter(run.getRowCount(), outputBudget))
+            .toList();
     encodeColumns(layout, writers);
     List<Int64Range> rowIdRanges = encodeRowIds(layout, writers);
 
@@ -115,7 +110,7 @@ final class ObjectBuilder implements AutoCloseable {
               run.partition(),
               run.tenant(),
               run.getRowCount(),
-              timeRanges.get(index),
+              times == null ? Int64Range.ALL : timeRanges.get(index),
               rowIdRanges.get(index),
               directory,
               Math.toIntExact(object.getByteCount() - directory.offset())));
@@ -142,7 +137,10 @@ final class ObjectBuilder implements AutoCloseable {
     if (decoded == null) {
       ScratchBudget scratch = new ScratchBudget(budget);
       try {
-        decoded = new DecodedColumn(input.readColumn(column, scratch), scratch);
+        decoded =
+            new DecodedColumn(
+                input.readColumn(column, RowOrder.keepOrder(input.getRowCount()), scratch),
+                scratch);
       } catch (RuntimeException failure) {
         scratch.close();
         throw failure;
@@ -174,12 +172,16 @@ final class ObjectBuilder implements AutoCloseable {
     }
     boolean isIdentifier = hasTenants && TableLayout.isIdentifierName(column.name());
     try (ScratchBudget scratch = new ScratchBudget(budget)) {
-      RunEncoder encoder =
-          getRows(column)
-              .createEncoder(
-                  layout.order(), layout.countRows(), layout.findMaxRunLength(), scratch);
+      ColumnRows rows =
+          decodedColumns.get(column) instanceof DecodedColumn decoded
+              ? decoded.rows().reorderRows(layout.order(), scratch)
+              : input.readColumn(column, layout.order(), scratch);
+      RunEncoder encoder = rows.createEncoder(layout.findMaxRunLength(), scratch);
       for (int index = 0; index < writers.size(); index++) {
         Run run = layout.runs().get(index);
+        if (column.role() == StoredColumn.Role.TIME) {
+          timeRanges.add(rows.measureSortedRows(run.start(), run.end()));
+        }
         if (!isTenant || run.tenant() == null) {
           policy.addColumn(column, isIdentifier, run, encoder, writers.get(index));
         }
@@ -191,35 +193,30 @@ final class ObjectBuilder implements AutoCloseable {
   private List<Int64Range> encodeRowIds(RowLayout layout, List<SectionWriter> writers) {
     List<Int64Range> ranges = new ArrayList<>();
     try (ScratchBudget scratch = new ScratchBudget(budget)) {
-      long[] rowIds = input.readRowIds(scratch);
-      long[] distances = scratch.allocateLongs(layout.findMaxRunLength());
+      long[] rowIds = input.readRowIds(layout.order(), scratch);
+      RunEncoder encoder = RunEncoder.createForWords(rowIds, layout.findMaxRunLength(), scratch);
       for (int index = 0; index < writers.size(); index++) {
         Run run = layout.runs().get(index);
-        ranges.add(gatherDistances(rowIds, layout.order(), run, distances));
-        try (ScratchBudget runScratch = new ScratchBudget(budget)) {
-          writers
-              .get(index)
-              .addColumn(
-                  SectionDirectory.ROW_ID_COLUMN,
-                  RunEncoder.encodeWords(distances, run.getRowCount(), runScratch));
-        }
+        ranges.add(subtractLowestId(rowIds, run.start(), run.end()));
+        writers
+            .get(index)
+            .addColumn(
+                SectionDirectory.ROW_ID_COLUMN, encoder.encodeNumbers(run.start(), run.end()));
       }
     }
     return ranges;
   }
 
-  /** Writes the distance of each id in {@code run} from the lowest, and returns their bounds. */
-  private static Int64Range gatherDistances(long[] rowIds, int[] order, Run run, long[] target) {
+  /** Replaces {@code rowIds[start, end)} with their distances, and returns their former bounds. */
+  private static Int64Range subtractLowestId(long[] rowIds, int start, int end) {
     long min = Long.MAX_VALUE;
     long max = Long.MIN_VALUE;
-    int count = run.getRowCount();
-    for (int position = 0; position < count; position++) {
-      target[position] = rowIds[order[run.start() + position]];
-      min = Math.min(min, target[position]);
-      max = Math.max(max, target[position]);
+    for (int row = start; row < end; row++) {
+      min = Math.min(min, rowIds[row]);
+      max = Math.max(max, rowIds[row]);
     }
-    for (int position = 0; position < count; position++) {
-      target[position] -= min;
+    for (int row = start; row < end; row++) {
+      rowIds[row] -= min;
     }
     return new Int64Range(min, max);
   }

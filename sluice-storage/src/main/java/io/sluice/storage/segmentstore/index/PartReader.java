@@ -6,6 +6,7 @@ import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.storage.parquet.ColumnCursor;
 import io.sluice.storage.segment.ColumnRows;
+import io.sluice.storage.segment.RowOrder;
 import io.sluice.storage.segmentstore.manifest.ColumnSet;
 import io.sluice.storage.segmentstore.manifest.IndexedPart;
 import io.sluice.storage.segmentstore.manifest.IndexedTable;
@@ -140,26 +141,23 @@ final class PartReader implements AutoCloseable {
       }
 
       @Override
-      public ColumnRows readColumn(StoredColumn column, MemoryBudget columnBudget) {
+      public ColumnRows readColumn(StoredColumn column, RowOrder order, MemoryBudget columnBudget) {
         int columnIndex = columns.indexOf(column);
         long stringBytes = (long) (estimateStringBytes(columnIndex) * (end - start));
         ColumnRows rows =
             new ColumnRows(
-                column.type(),
-                end - start,
-                Math.min(stringBytes, remainingStringBytes),
-                columnBudget);
+                column.type(), order, Math.min(stringBytes, remainingStringBytes), columnBudget);
         readRows(columnIndex, start, end, remainingStringBytes, rows);
-        // Once encoded, they are kept once instead of up to three times.
+        // Once encoded, they are kept once instead of several times.
         remainingStringBytes -= rows.countStringBytes() / Indexer.COPIES_PER_DECODED_STRING;
         return rows;
       }
 
       @Override
-      public long[] readRowIds(MemoryBudget idBudget) {
-        long[] rowIds = idBudget.allocateLongs(end - start);
+      public long[] readRowIds(RowOrder order, MemoryBudget idBudget) {
+        long[] rowIds = idBudget.allocateLongs(order.outputCount() + 1);
         for (int row = start; row < end; row++) {
-          rowIds[row - start] = row;
+          rowIds[order.getDestination(row - start)] = row;
         }
         return rowIds;
       }
@@ -230,6 +228,8 @@ final class PartReader implements AutoCloseable {
     SqlState state = failure.getSqlState();
     return state == SqlState.DATA_CORRUPTED
         || state == SqlState.FEATURE_NOT_SUPPORTED
+        || state == SqlState.DATATYPE_MISMATCH
+        || state == SqlState.PROGRAM_LIMIT_EXCEEDED
         || state.getCode().startsWith("22");
   }
 

@@ -1,6 +1,7 @@
 package io.sluice.storage.segmentstore.index;
 
 import io.sluice.storage.segment.ColumnRows;
+import io.sluice.storage.segment.RowOrder;
 import io.sluice.storage.segmentstore.manifest.StoredColumn;
 import io.sluice.storage.store.MemoryBudget;
 import java.util.BitSet;
@@ -13,10 +14,10 @@ interface RowInput {
   List<StoredColumn> listColumns();
 
   /** Decodes a column into the arrays of {@code budget}. Called once for each column. */
-  ColumnRows readColumn(StoredColumn column, MemoryBudget budget);
+  ColumnRows readColumn(StoredColumn column, RowOrder order, MemoryBudget budget);
 
-  /** Returns the id of each row, in an array of {@code budget}. */
-  long[] readRowIds(MemoryBudget budget);
+  /** Returns the ids of the rows in {@code order}, in an array of {@code budget}. */
+  long[] readRowIds(RowOrder order, MemoryBudget budget);
 
   /** Returns the rows that the object does not get. */
   BitSet findOmittedRows(MemoryBudget budget);

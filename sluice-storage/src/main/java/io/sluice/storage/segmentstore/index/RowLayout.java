@@ -3,6 +3,7 @@ package io.sluice.storage.segmentstore.index;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.Values;
 import io.sluice.storage.segment.ColumnRows;
+import io.sluice.storage.segment.RowOrder;
 import io.sluice.storage.segmentstore.format.PartitionId;
 import io.sluice.storage.segmentstore.manifest.PartitionMap;
 import io.sluice.storage.source.Shard;
@@ -22,11 +23,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * The division of some rows into sections. The sections of a partition are adjacent.
  *
- * @param order the input rows of one section after another
+ * @param order places the rows of one section after another
  */
-record RowLayout(List<Run> runs, int[] order) {
+record RowLayout(List<Run> runs, RowOrder order) {
   /** Below this size, the fixed cost of a section exceeds that of its rows. */
-  private static final int MIN_TENANT_ROW_COUNT = 256;
+  private static final int MIN_TENANT_ROW_COUNT = 2048;
 
   /** The tenants below that size share a section for each bucket if there are more than this. */
   private static final int MAX_SMALL_TENANT_COUNT = 256;
@@ -37,7 +38,7 @@ record RowLayout(List<Run> runs, int[] order) {
   private static final Shard.KeyRange FINEST_RANGE =
       new Shard.KeyRange(Values.NULL, 0, PartitionMap.MAX_RANGE_COUNT);
 
-  /** The rows {@code order[start, end)} of one section. */
+  /** The positions {@code [start, end)} of one section. */
   record Run(PartitionId partition, @Nullable Value tenant, int start, int end) {
     int getRowCount() {
       return end - start;
@@ -122,8 +123,30 @@ record RowLayout(List<Run> runs, int[] order) {
     }
   }
 
-  int countRows() {
-    return runs.isEmpty() ? 0 : runs.getLast().end();
+  /** Returns this layout with each run sorted by {@code times}, and may reuse its arrays. */
+  RowLayout sortRuns(ColumnRows times, MemoryBudget budget) {
+    try (ScratchBudget scratch = new ScratchBudget(budget)) {
+      ColumnRows placedTimes = times.reorderRows(order, scratch);
+      List<Run> unsortedRuns =
+          runs.stream().filter(run -> !placedTimes.isAscending(run.start(), run.end())).toList();
+      if (unsortedRuns.isEmpty()) {
+        return this;
+      }
+      int[] inputRows = scratch.allocateInts(order.outputCount() + 1);
+      for (int row = 0; row < order.inputCount(); row++) {
+        inputRows[order.getDestination(row)] = row;
+      }
+      unsortedRuns.forEach(run -> placedTimes.sortByValues(inputRows, run.start(), run.end()));
+      int[] destinations =
+          order.destinations() instanceof int[] reused
+              ? reused
+              : budget.allocateInts(order.inputCount());
+      for (int position = 0; position < order.outputCount(); position++) {
+        destinations[inputRows[position]] = position;
+      }
+      return new RowLayout(
+          runs, new RowOrder(order.inputCount(), order.outputCount(), destinations));
+    }
   }
 
   int findMaxRunLength() {
@@ -180,17 +203,23 @@ record RowLayout(List<Run> runs, int[] order) {
       offsets[slot] = start;
       start = runs.getLast().end();
     }
-    int[] order = budget.allocateInts(start);
-    scatterRows(slots, rowCount, offsets, order);
-    return new RowLayout(runs, order);
+    int[] destinations = budget.allocateInts(rowCount);
+    boolean keepsOrder = assignPositions(slots, rowCount, offsets, start, destinations);
+    return new RowLayout(
+        runs, new RowOrder(rowCount, start, keepsOrder && start == rowCount ? null : destinations));
   }
 
-  private static void scatterRows(int[] slots, int rowCount, int[] offsets, int[] order) {
+  /**
+   * Gives each row the next offset of its slot, and returns whether every row keeps its position.
+   */
+  private static boolean assignPositions(
+      int[] slots, int rowCount, int[] offsets, int outputCount, int[] destinations) {
+    int differences = 0;
     for (int row = 0; row < rowCount; row++) {
-      if (slots[row] != OMITTED) {
-        order[offsets[slots[row]]++] = row;
-      }
+      destinations[row] = slots[row] == OMITTED ? outputCount : offsets[slots[row]]++;
+      differences |= destinations[row] ^ row;
     }
+    return differences == 0;
   }
 
   /** Counts by runs, since the increments of one counter wait for each other. */

@@ -8,6 +8,7 @@ import io.sluice.columnar.Values;
 import io.sluice.storage.segment.ColumnRows;
 import io.sluice.storage.segment.DictionaryDomain;
 import io.sluice.storage.segment.EncodedColumn;
+import io.sluice.storage.segment.RowOrder;
 import io.sluice.storage.segmentstore.format.LoadedSection;
 import io.sluice.storage.segmentstore.format.Section;
 import io.sluice.storage.segmentstore.format.SectionDirectory;
@@ -61,7 +62,7 @@ final class SectionInput implements RowInput {
   }
 
   @Override
-  public ColumnRows readColumn(StoredColumn column, MemoryBudget budget) {
+  public ColumnRows readColumn(StoredColumn column, RowOrder order, MemoryBudget budget) {
     List<@Nullable EncodedColumn> inputs = new ArrayList<>();
     long stringBytes = 0;
     for (LoadedSection loaded : sections) {
@@ -71,7 +72,7 @@ final class SectionInput implements RowInput {
         stringBytes += ColumnRows.estimateStringBytes(input, loaded.getSection().rowCount());
       }
     }
-    ColumnRows rows = new ColumnRows(column.type(), rowCount, stringBytes, budget);
+    ColumnRows rows = new ColumnRows(column.type(), order, stringBytes, budget);
     for (int index = 0; index < sections.size(); index++) {
       Section section = sections.get(index).getSection();
       if (inputs.get(index) instanceof EncodedColumn input) {
@@ -88,24 +89,24 @@ final class SectionInput implements RowInput {
   }
 
   @Override
-  public long[] readRowIds(MemoryBudget budget) {
-    long[] rowIds = budget.allocateLongs(rowCount);
-    try (ScratchBudget scratch = new ScratchBudget(budget)) {
-      ColumnRows distances = new ColumnRows(DataType.BIGINT, rowCount, 0, scratch);
-      for (LoadedSection loaded : sections) {
+  public long[] readRowIds(RowOrder order, MemoryBudget budget) {
+    long[] rowIds = budget.allocateLongs(order.outputCount() + 1);
+    int firstRow = 0;
+    for (LoadedSection loaded : sections) {
+      int count = loaded.getSection().rowCount();
+      long lowestId = loaded.getSection().rowIds().low();
+      try (ScratchBudget scratch = new ScratchBudget(budget)) {
+        ColumnRows distances =
+            new ColumnRows(DataType.BIGINT, RowOrder.keepOrder(count), 0, scratch);
         distances.appendColumn(
             requireNonNull(
                 loaded.findColumn(SectionDirectory.ROW_ID_COLUMN, DataType.BIGINT, domainsById)),
-            loaded.getSection().rowCount());
+            count);
+        for (int row = 0; row < count; row++) {
+          rowIds[order.getDestination(firstRow + row)] = lowestId + distances.getWord(row);
+        }
       }
-      distances.copyWords(rowIds);
-    }
-    int row = 0;
-    for (LoadedSection loaded : sections) {
-      long lowestId = loaded.getSection().rowIds().low();
-      for (int end = row + loaded.getSection().rowCount(); row < end; row++) {
-        rowIds[row] += lowestId;
-      }
+      firstRow += count;
     }
     return rowIds;
   }
@@ -116,7 +117,7 @@ final class SectionInput implements RowInput {
     if (sections.stream()
         .anyMatch(loaded -> removedRows.overlapsRange(loaded.getSection().rowIds()))) {
       try (ScratchBudget scratch = new ScratchBudget(budget)) {
-        long[] rowIds = readRowIds(scratch);
+        long[] rowIds = readRowIds(RowOrder.keepOrder(rowCount), scratch);
         for (int row = 0; row < rowCount; row++) {
           if (removedRows.containsRowId(rowIds[row])) {
             omitted.set(row);

@@ -1,0 +1,174 @@
+package io.sluice.storage.segmentstore.index;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.sluice.columnar.Value;
+import io.sluice.storage.catalog.CatalogSnapshot;
+import io.sluice.storage.segmentstore.format.PartitionId;
+import io.sluice.storage.segmentstore.format.Section;
+import io.sluice.storage.segmentstore.manifest.IndexedPart;
+import io.sluice.storage.segmentstore.manifest.IndexedTable;
+import io.sluice.storage.segmentstore.manifest.PartitionManifest;
+import io.sluice.storage.segmentstore.manifest.PartitionMap;
+import io.sluice.storage.segmentstore.manifest.StoredDictionary;
+import io.sluice.storage.segmentstore.manifest.TableDelta;
+import io.sluice.storage.segmentstore.object.SegmentStore;
+import io.sluice.storage.source.FilePart;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CompactorTest extends IndexFixture {
+  private static final String EVENTS =
+      """
+      SELECT 1 AS tenant_id, TIMESTAMP '2026-01-01' + to_seconds(i) AS at,
+        (hash(i %% 3000) >> 2)::BIGINT AS user_id, (hash(i // 8, 1) >> 2)::BIGINT AS session_id,
+        (hash(i, 2) >> 2)::BIGINT AS event_id
+      FROM range(%d, %d) t(i)
+      """;
+
+  private final PartitionId partition = map.listTenantPartitions(Value.fromLong(1)).getFirst();
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void sharesADictionaryBetweenTablesInEitherOrder(boolean startsWithUsers) throws Exception {
+    files.writeFile("events/a.parquet", EVENTS.formatted(0, 100_000));
+    files.writeFile(
+        "users/a.parquet",
+        "SELECT 1 AS tenant_id, (hash(i) >> 2)::BIGINT AS user_id FROM range(70000) t(i)");
+    CatalogSnapshot catalog = openCatalog().getSnapshot();
+
+    for (String name : startsWithUsers ? List.of("users", "events") : List.of("events", "users")) {
+      indexParts(describeTable(catalog, name), listParts(catalog, name));
+      compactTable(describeTable(catalog, name));
+    }
+
+    PartitionManifest manifest = getManifest(partition);
+    assertThat(manifest.dictionaries().values())
+        .extracting(StoredDictionary::columnName)
+        .containsExactlyInAnyOrder("user_id", "session_id");
+    StoredDictionary users = listDictionaries("user_id").getFirst();
+    assertThat(users.countEntries()).isEqualTo(70_000);
+    assertThat(manifest.tables().values())
+        .hasSize(2)
+        .allMatch(table -> table.segments().getFirst().dictionaryIds().contains(users.id()));
+    assertStoredRows(describeTable(catalog, "users"), "users/*");
+    assertStoredRows(describeTable(catalog, "events"), "events/*");
+  }
+
+  @Test
+  void startsAnotherDictionaryWhenOneIsFullAndKeepsSegmentsDisjointInTime() throws Exception {
+    files.writeFile("t/a.parquet", EVENTS.formatted(0, 200_000), "ROW_GROUP_SIZE 4096");
+    CatalogSnapshot catalog = openCatalog().getSnapshot();
+    IndexedTable table = describeTable(catalog, "t");
+    maxMemoryBytes = 400 << 10;
+
+    indexParts(table, listParts(catalog, "t"));
+    compactTable(table);
+
+    assertThat(listDictionaries("session_id")).hasSize(2);
+    assertThat(listDictionaries("user_id")).hasSize(1);
+    List<Section> sections = listSections(table, partition);
+    for (int index = 1; index < sections.size(); index++) {
+      assertThat(sections.get(index).times().low())
+          .isGreaterThan(sections.get(index - 1).times().high());
+    }
+    assertStoredRows(table, "t/*");
+  }
+
+  @Test
+  void keepsFewSegmentsAndChunksWhileSmallFilesArrive() throws Exception {
+    for (int file = 0; file < 40; file++) {
+      files.writeFile(
+          "t/%02d.parquet".formatted(file), EVENTS.formatted(5000 * file, 5000 * (file + 1)));
+    }
+    CatalogSnapshot catalog = openCatalog().getSnapshot();
+    IndexedTable table = describeTable(catalog, "t");
+
+    for (FilePart part : listParts(catalog, "t")) {
+      indexParts(table, List.of(part));
+      compactPartition(table, partition);
+    }
+
+    assertThat(listSections(table, partition)).hasSizeLessThanOrEqualTo(4);
+    assertThat(listDictionaries("session_id").getFirst().chunks()).hasSizeLessThanOrEqualTo(5);
+    assertStoredRows(table, "t/*");
+  }
+
+  @Test
+  void purgesRemovedPartsFromSegmentsAndLevel0() throws Exception {
+    for (int file = 0; file < 4; file++) {
+      files.writeFile(
+          "t/" + file + ".parquet", EVENTS.formatted(10_000 * file, 10_001 * file + 9000));
+    }
+    CatalogSnapshot catalog = openCatalog().getSnapshot();
+    IndexedTable table = describeTable(catalog, "t");
+    List<FilePart> parts = listParts(catalog, "t");
+    indexParts(table, parts.stream().filter(part -> part.rowCount() < 9002).toList());
+    compactTable(table);
+    indexParts(table, parts.stream().filter(part -> part.rowCount() >= 9002).toList());
+    List<IndexedPart> removed =
+        getManifest(table).parts().streamParts().filter(part -> part.rowCount() % 2 == 1).toList();
+
+    commitDelta(table, new TableDelta(removed, List.of(), 0, 0));
+    compactTable(table);
+
+    assertStoredRows(table, "t/[02].parquet");
+    assertThat(getManifest(partition).getTable(table.computeTableId()).cleanVersion())
+        .isEqualTo(getManifest(table).version());
+  }
+
+  @Test
+  void dropsTheSecondCopyOfAPartThatWasIndexedTwice() throws Exception {
+    files.writeFile("t/a.parquet", EVENTS.formatted(0, 9000));
+    CatalogSnapshot catalog = openCatalog().getSnapshot();
+    IndexedTable table = describeTable(catalog, "t");
+
+    indexParts(table, listParts(catalog, "t"));
+    indexParts(table, listParts(catalog, "t"));
+    compactTable(table);
+
+    assertStoredRows(table, "t/*");
+  }
+
+  @Test
+  void dividesLevel0OfAnEarlierMap() throws Exception {
+    files.writeFile("t/a.parquet", IndexerTest.ROWS.formatted(0, 20_000));
+    CatalogSnapshot catalog = openCatalog().getSnapshot();
+    IndexedTable table = new IndexedTable(describeTable(catalog, "t").definition(), 2);
+    map = new PartitionMap(Map.of(Value.fromLong(1), 2), Map.of());
+    indexParts(table, listParts(catalog, "t"));
+
+    map =
+        new PartitionMap(
+            Map.of(Value.fromLong(1), 8, Value.fromLong(2), 2, Value.fromLong(400), 2), Map.of());
+    compactTable(table);
+
+    assertStoredRows(table, "t/*");
+  }
+
+  @Test
+  void refusesDamageAnywhereInItsInput() throws Exception {
+    files.writeFile("t/a.parquet", EVENTS.formatted(0, 9000));
+    CatalogSnapshot catalog = openCatalog().getSnapshot();
+    IndexedTable table = describeTable(catalog, "t");
+    indexParts(table, listParts(catalog, "t"));
+    byte[] object = store.objects.values().iterator().next();
+
+    for (int position = 0; position < object.length; position += 1 + position / 8) {
+      object[position] ^= 1;
+      assertThatThrownBy(() -> compactTable(table)).matches(SegmentStore::isDamage);
+      assertThat(budget.reservedBytes).isZero();
+      object[position] ^= 1;
+    }
+  }
+
+  private List<StoredDictionary> listDictionaries(String columnName) {
+    return getManifest(partition).dictionaries().values().stream()
+        .filter(dictionary -> dictionary.columnName().equals(columnName))
+        .toList();
+  }
+}
