@@ -31,3 +31,27 @@ and before its end message: that worker is then named, for at most the time that
 
 Reading a thread's CPU clock takes 760 ns in a virtual machine, and `System.nanoTime` 27 ns. Two readings for each run would be 15% of a run of 10 µs.
 `RunMeter` reads it once for each 200 µs of run time, which bounds the cost at 0.4% of a compute thread. A preemption makes its run long, and so causes the reading that deducts it.
+
+## Measurements
+
+One coordinator, three workers of one thread and the load generator shared three cores. The load was the dashboard workload on 20 million rows with 12 clients,
+at 1,875 queries a second. Each figure is from one run.
+
+| What | Result |
+|---|---|
+| CPU time charged in 15 s, and that of the workers' compute and I/O threads in `/proc` | 12.8 s and 14.2 s. The threads also schedule, which no query is charged for. |
+| Timers, their messages and the tracing of paths | 112 of 13,112 samples of Java code in all nodes (Flight Recorder, 2 ms): 0.9%. The samples omit the kernel, and so the readings of the CPU clock. |
+| The [sums by shape and interval](statement-statistics.md) | 153 samples: 1.2% |
+| The query log with all its fields, which is off by default | 420 samples: 3.2% |
+
+No alternating comparison of rates was made: a difference of 1% is below the variation between such runs.
+
+Two slowdowns were injected under a load of 180 queries a second with a p99 of 10 ms:
+
+| Slowdown | p99 | The slowest 1%, as the console shows them |
+|---|---|---|
+| One worker stopped for 120 ms of each second | 72 ms | `network` 95%, that worker 100% |
+| One tenant added 40 clients | 764 ms | `run_queue` 74%, that tenant 100% |
+
+A first version read the CPU clock before the time at the end of a run. One query on busy cores then had 388 ms of `computing` and 316 ms of CPU time.
+The likely cause is that the kernel preempts a thread at that system call, so the order is now reversed. The effect of that was not measured.
