@@ -29,7 +29,7 @@ public final class CompactionPolicy {
   /** Segments below this share of a full one are always merged, which costs less than a request. */
   private static final double MIN_TIER_SIZE = 1.0 / 64;
 
-  /** A larger segment is not merged. A worker with little memory writes none much larger. */
+  /** A larger segment is not merged. */
   private static final double MAX_MERGED_SIZE = 1.0 / TIER_FACTOR;
 
   /** A task stops taking inputs at this many full segments. */
@@ -102,11 +102,11 @@ public final class CompactionPolicy {
     boolean isClean = !removedRows.overlapsRange(new Int64Range(consumedRowId, Long.MAX_VALUE));
     List<Segment> purged =
         current.segments().stream()
-            .filter(segment -> overlapsRows(segment.sections(), removedRows))
+            .filter(segment -> removedRows.overlapsSections(segment.sections()))
             .toList();
     if (purged.isEmpty()
         && isClean
-        && !overlapsRows(level0, removedRows)
+        && !removedRows.overlapsSections(level0)
         && (level0.isEmpty() || !(isDue || isFull(level0)))) {
       return null;
     }
@@ -151,9 +151,5 @@ public final class CompactionPolicy {
       }
     }
     return candidates.subList(0, selectedCount);
-  }
-
-  private static boolean overlapsRows(List<Section> sections, RowIdSet rows) {
-    return sections.stream().anyMatch(section -> rows.overlapsRange(section.rowIds()));
   }
 }

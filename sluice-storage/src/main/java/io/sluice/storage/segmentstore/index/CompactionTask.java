@@ -13,7 +13,7 @@ import java.util.List;
  * The inputs of one commit of a partition's manifest.
  *
  * @param manifest the version that the commit must follow
- * @param segments those that are replaced
+ * @param segments those that are rewritten, unless they neither lose rows nor can grow
  * @param removedRowIds the rows that are dropped from the inputs
  * @param watermarks those of the table after the commit, without segments
  */

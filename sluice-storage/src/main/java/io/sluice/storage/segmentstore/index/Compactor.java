@@ -28,6 +28,9 @@ public final class Compactor {
   /** A row's stored bytes are held as input and as output, and one of its columns is decoded. */
   private static final double COPIES_PER_STORED_BYTE = 2.5;
 
+  /** A segment above this share of what the memory allows would not grow much by a merge. */
+  private static final double MAX_MERGED_SHARE = 0.4;
+
   private final SegmentStore store;
   private final LongSupplier objectIds;
 
@@ -46,17 +49,24 @@ public final class Compactor {
   public PartitionDelta compactPartition(
       CompactionTask task, long maxMemoryBytes, MemoryBudget budget) {
     RowIdSet removedRows = new RowIdSet(task.removedRowIds().stream());
+    long maxDictionaryBytes =
+        Math.min(MAX_DICTIONARY_BYTES, maxMemoryBytes / DICTIONARY_MEMORY_DIVISOR);
+    long rowMemoryBytes = maxMemoryBytes - maxDictionaryBytes / 2;
+    List<Segment> replaced =
+        task.segments().stream()
+            .filter(segment ->
+                removedRows.overlapsSections(segment.sections())
+                    || measureInputs(segment.sections(), rowMemoryBytes) < MAX_MERGED_SHARE)
+            .toList();
     List<Section> inputs = new ArrayList<>(task.level0());
-    task.segments().forEach(segment -> inputs.addAll(segment.sections()));
+    replaced.forEach(segment -> inputs.addAll(segment.sections()));
     inputs.removeIf(section ->
         removedRows.containsRange(section.rowIds())
             || !section.overlapsPartition(task.partition()));
-    long maxDictionaryBytes =
-        Math.min(MAX_DICTIONARY_BYTES, maxMemoryBytes / DICTIONARY_MEMORY_DIVISOR);
     try (PartitionDictionaries dictionaries =
         new PartitionDictionaries(store, task.manifest(), objectIds, maxDictionaryBytes, budget)) {
       List<Segment> segments = new ArrayList<>();
-      for (List<Section> group : groupByTime(inputs, maxMemoryBytes - maxDictionaryBytes / 2)) {
+      for (List<Section> group : groupByTime(inputs, rowMemoryBytes)) {
         List<Section> sections = writeSegment(task, group, removedRows, dictionaries, budget);
         if (!sections.isEmpty()) {
           segments.add(new Segment(sections, dictionaries.takeUsedIds()));
@@ -65,7 +75,7 @@ public final class Compactor {
       TableSegments watermarks = task.watermarks();
       return new PartitionDelta(
           task.tableId(),
-          task.segments().stream().map(Segment::getObjectId).toList(),
+          replaced.stream().map(Segment::getObjectId).toList(),
           new TableSegments(
               watermarks.consumedRowId(),
               watermarks.purgedVersion(),
@@ -81,13 +91,12 @@ public final class Compactor {
     sorted.sort(
         Comparator.comparingLong(
             section -> section.times().low() / 2 + section.times().high() / 2));
-    double totalSize =
-        sorted.stream().mapToDouble(input -> measureInput(input, maxMemoryBytes)).sum();
+    double totalSize = measureInputs(sorted, maxMemoryBytes);
     double targetSize = totalSize / Math.ceil(totalSize);
     List<List<Section>> groups = new ArrayList<>();
     double size = 0;
     for (Section section : sorted) {
-      double sectionSize = measureInput(section, maxMemoryBytes);
+      double sectionSize = measureInputs(List.of(section), maxMemoryBytes);
       if (groups.isEmpty() || size >= targetSize || size + sectionSize > 1) {
         groups.add(new ArrayList<>());
         size = 0;
@@ -98,13 +107,16 @@ public final class Compactor {
     return groups;
   }
 
-  /** Returns the share of one segment that {@code section} takes. */
-  private static double measureInput(Section section, long maxMemoryBytes) {
-    double memoryBytes =
-        (double) ObjectBuilder.SCRATCH_BYTES_PER_ROW * section.rowCount()
-            + COPIES_PER_STORED_BYTE * section.byteCount();
+  /** Returns the share of one segment that {@code sections} take. */
+  private static double measureInputs(List<Section> sections, long maxMemoryBytes) {
+    double memoryBytes = 0;
+    for (Section section : sections) {
+      memoryBytes +=
+          (double) ObjectBuilder.SCRATCH_BYTES_PER_ROW * section.rowCount()
+              + COPIES_PER_STORED_BYTE * section.byteCount();
+    }
     return Math.max(
-        CompactionPolicy.measureSections(List.of(section)), memoryBytes / (double) maxMemoryBytes);
+        CompactionPolicy.measureSections(sections), memoryBytes / (double) maxMemoryBytes);
   }
 
   private List<Section> writeSegment(

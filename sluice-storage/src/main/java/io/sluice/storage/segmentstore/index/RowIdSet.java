@@ -1,5 +1,6 @@
 package io.sluice.storage.segmentstore.index;
 
+import io.sluice.storage.segmentstore.format.Section;
 import io.sluice.storage.source.Int64Range;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -41,6 +42,10 @@ final class RowIdSet {
   boolean overlapsRange(Int64Range range) {
     int index = findRange(range.high());
     return index >= 0 && highs[index] >= range.low();
+  }
+
+  boolean overlapsSections(List<Section> sections) {
+    return sections.stream().anyMatch(section -> overlapsRange(section.rowIds()));
   }
 
   /** Returns the last range that starts at or below {@code rowId}, or -1. */

@@ -99,6 +99,24 @@ class CompactorTest extends IndexFixture {
   }
 
   @Test
+  void keepsSegmentsThatItsMemoryCannotEnlarge() throws Exception {
+    files.writeFile("t/a.parquet", EVENTS.formatted(0, 20_000));
+    files.writeFile("t/b.parquet", EVENTS.formatted(20_000, 40_000));
+    CatalogSnapshot catalog = openCatalog().getSnapshot();
+    IndexedTable table = describeTable(catalog, "t");
+    maxMemoryBytes = 1 << 20;
+    indexParts(table, listParts(catalog, "t").subList(0, 1));
+    compactTable(table);
+    List<Section> sections = listSections(table, partition);
+
+    indexParts(table, listParts(catalog, "t").subList(1, 2));
+    compactTable(table);
+
+    assertThat(listSections(table, partition)).containsAll(sections);
+    assertStoredRows(table, "t/*");
+  }
+
+  @Test
   void purgesRemovedPartsFromSegmentsAndLevel0() throws Exception {
     for (int file = 0; file < 4; file++) {
       files.writeFile(
