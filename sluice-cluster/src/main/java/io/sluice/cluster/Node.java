@@ -44,6 +44,7 @@ public final class Node implements NodeMonitor {
   private final @Nullable Coordinator coordinator;
   private final @Nullable Worker worker;
   private volatile Supplier<List<ConfigStatus>> configStatuses = List::of;
+  private volatile Supplier<List<Metric>> storeMetrics = List::of;
   private volatile boolean isStopping;
 
   /**
@@ -110,6 +111,15 @@ public final class Node implements NodeMonitor {
   /** Returns the members that a node which is a coordinator knows. */
   ClusterView getClusterView() {
     return Objects.requireNonNull(coordinator, "the node is not a coordinator").getClusterView();
+  }
+
+  RemoteCalls getRemoteCalls() {
+    return calls;
+  }
+
+  /** Sets the source of the segment store's metrics. It must not block. */
+  void reportStoreMetrics(Supplier<List<Metric>> source) {
+    storeMetrics = source;
   }
 
   /** Shares the vended credentials of {@code registry} with the other nodes. */
@@ -257,6 +267,7 @@ public final class Node implements NodeMonitor {
     if (worker != null) {
       metrics.addAll(worker.collectMetrics());
     }
+    metrics.addAll(storeMetrics.get());
     return metrics;
   }
 }

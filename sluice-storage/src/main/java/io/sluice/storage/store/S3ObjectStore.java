@@ -235,6 +235,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     return new ReadableObject() {
       @Override
       public void readFully(long position, byte[] target, int offset, int length) {
+        totalReadBytes.add(length);
         readRange(object, position, List.of(ByteBuffer.wrap(target, offset, length)));
       }
 
@@ -325,7 +326,6 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
             .key(address.key())
             .ifMatch(object.isImmutable() ? null : object.version());
     S3RangeRead read = new S3RangeRead(object, position, targets, firstByteNanos);
-    totalReadBytes.add(read.getByteCount());
     runningReads.add(read);
     try {
       read.runRead(

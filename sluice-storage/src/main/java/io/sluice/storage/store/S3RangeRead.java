@@ -38,10 +38,6 @@ final class S3RangeRead {
     this.watch = new RequestWatch(usualNanos, byteCount);
   }
 
-  long getByteCount() {
-    return byteCount;
-  }
-
   /** Returns when the read started, or last received a byte. Any thread may call this. */
   long getLastProgressNanos() {
     return watch.getLastProgressNanos();

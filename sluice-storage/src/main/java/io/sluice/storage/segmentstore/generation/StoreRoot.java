@@ -9,6 +9,7 @@ import io.sluice.storage.segmentstore.generation.BufferManifestType.Codec;
 import io.sluice.storage.segmentstore.log.ManifestLog;
 import io.sluice.storage.segmentstore.log.ManifestType;
 import io.sluice.storage.segmentstore.object.DirectorySegmentStore;
+import io.sluice.storage.segmentstore.object.MeteredStore;
 import io.sluice.storage.segmentstore.object.ObjectKey;
 import io.sluice.storage.segmentstore.object.S3SegmentStore;
 import io.sluice.storage.segmentstore.object.SegmentStore;
@@ -50,7 +51,7 @@ public final class StoreRoot {
           new Root(NO_GENERATION, 0, new StoreDescriptor(Map.of(), "")),
           new Codec<>(Root::encode, Root::decode));
 
-  private final SegmentStore store;
+  private final MeteredStore store;
   private final LongSupplier randomIds;
   private final LoadingCache<Long, StoreGeneration> generations;
   private volatile @Nullable StoreGeneration current;
@@ -59,13 +60,13 @@ public final class StoreRoot {
    * @param randomIds a thread-safe source of random numbers
    */
   public StoreRoot(SegmentStore store, LongSupplier randomIds) {
-    this.store = store;
+    this.store = new MeteredStore(store);
     this.randomIds = randomIds;
     this.generations =
         Caffeine.newBuilder()
             .executor(Runnable::run)
             .expireAfterAccess(Duration.ofHours(1))
-            .build(id -> new StoreGeneration(store, id, randomIds));
+            .build(id -> new StoreGeneration(this.store, id, randomIds));
   }
 
   /**
@@ -79,7 +80,7 @@ public final class StoreRoot {
         new SecureRandom()::nextLong);
   }
 
-  public SegmentStore getStore() {
+  public MeteredStore getStore() {
     return store;
   }
 

@@ -12,7 +12,7 @@ import java.util.List;
 /** Prepares the inputs of an {@link Indexer}. */
 public final class IndexPlanner {
   private static final int MAX_TASK_ROW_COUNT = 1 << 23;
-  private static final int MAX_TASK_PART_COUNT = 256;
+  public static final int MAX_TASK_PART_COUNT = 256;
 
   private IndexPlanner() {}
 

@@ -62,8 +62,10 @@ public interface SegmentStore {
         "object \"%s\" of segment store \"%s\" %s".formatted(key, getLocation(), problem));
   }
 
+  /** A file whose statistics are wrong causes the same SQLSTATE. */
   static boolean isDamage(Throwable failure) {
     return failure instanceof QueryException error
-        && error.getSqlState() == SqlState.INDEX_CORRUPTED;
+        && error.getSqlState() == SqlState.INDEX_CORRUPTED
+        && error.getMessage().contains("segment store");
   }
 }

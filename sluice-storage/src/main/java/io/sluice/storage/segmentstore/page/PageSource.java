@@ -28,7 +28,6 @@ final class PageSource {
 
   final LongAdder diskReadBytes = new LongAdder();
   final LongAdder storeReadBytes = new LongAdder();
-  final LongAdder storeRequestCount = new LongAdder();
 
   PageSource(SegmentStore store, @Nullable DiskPageTier disk) {
     this.store = store;
@@ -92,7 +91,6 @@ final class PageSource {
               ? run.get(index + 1).offset() - key.getEndOffset()
               : Long.MAX_VALUE;
       if (gapBytes > maxGapBytes) {
-        storeRequestCount.increment();
         storeReadBytes.add(key.getEndOffset() - run.get(start).offset());
         store.readRange(key.object(), run.get(start).offset(), parts);
         parts = new ArrayList<>();

@@ -10,7 +10,6 @@ import io.sluice.runtime.scheduler.TaskGroup;
 import io.sluice.storage.segmentstore.object.ObjectKey;
 import io.sluice.storage.segmentstore.object.SegmentStore;
 import io.sluice.storage.segmentstore.page.PendingRead.Slot;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -36,12 +35,9 @@ public final class TieredPageCache implements PageCache {
 
   /** What the cache has read so far, and what it holds. */
   public record Statistics(
-      long memoryBytes,
-      long diskBytes,
-      long diskReadBytes,
-      long storeReadBytes,
-      long storeRequestCount) {}
+      long memoryBytes, long diskBytes, long diskReadBytes, long storeReadBytes) {}
 
+  private final SegmentStore store;
   private final MemoryTier memory;
   private final @Nullable DiskPageTier disk;
   private final PageSource source;
@@ -82,6 +78,7 @@ public final class TieredPageCache implements PageCache {
       Clock clock,
       IoExecutor executor,
       IoExecutor remoteExecutor) {
+    this.store = store;
     this.memory = new MemoryTier(pool, clock);
     this.disk = disk;
     this.source = new PageSource(store, disk);
@@ -150,11 +147,9 @@ public final class TieredPageCache implements PageCache {
                 .toArray(CompletableFuture<?>[]::new));
   }
 
-  /** Keeps a copy of an object that this node has just written, and will read. Blocks. */
-  public void retainObject(ObjectKey key, List<ByteBuffer> content) {
-    if (disk != null) {
-      disk.writeRange(key, 0, content);
-    }
+  /** Returns the store for objects that this node writes and will read. */
+  public SegmentStore getWriteThroughStore() {
+    return disk == null ? store : new WriteThroughStore(store, disk);
   }
 
   /** Returns the objects that have pages on the disk. */
@@ -186,8 +181,7 @@ public final class TieredPageCache implements PageCache {
         memory.getReservedBytes(),
         disk == null ? 0 : disk.getUsedBytes(),
         source.diskReadBytes.sum(),
-        source.storeReadBytes.sum(),
-        source.storeRequestCount.sum());
+        source.storeReadBytes.sum());
   }
 
   private void startLoads(PendingRead read, List<Slot> slots, boolean triesDisk) {
