@@ -10,9 +10,9 @@ listen_address=${FLEET_LISTEN_ADDRESS:-0.0.0.0}
 bucket_url=http://127.0.0.1:$port/data
 mkdir -p "$FLEET_STATE" "$FLEET_OUTPUT"
 
-# run_program CLASS HEAP_SIZE ARGUMENT...
+# run_program CLASS HEAP_SIZE ARGUMENT... replaces the calling shell, so that $! is the program.
 run_program() {
-  "$JAVA_HOME/bin/java" --enable-native-access=ALL-UNNAMED -XX:+UseSerialGC "-Xmx$2" -cp "$FLEET_RELEASE/bench/*" "io.sluice.bench.fleet.$1" "${@:3}"
+  exec "$JAVA_HOME/bin/java" --enable-native-access=ALL-UNNAMED -XX:+UseSerialGC "-Xmx$2" -cp "$FLEET_RELEASE/bench/*" "io.sluice.bench.fleet.$1" "${@:3}"
 }
 
 run_generator() { run_program GeneratorMain 256m "$script_directory/tables.sql" "127.0.0.1:$port" "$FLEET_SEED" "$FLEET_ROW_COUNT" "$@"; }
@@ -41,6 +41,7 @@ case $1 in
   gateway)
     read -ra servers <<<"$FLEET_STORES"
     run_program StoreMain 1g 127.0.0.1 "$port" gateway "${FLEET_STORE_DELAY_MILLIS:-20}" "${servers[@]}" >>"$FLEET_OUTPUT/gateway.log" 2>&1 &
+    echo $! >"$FLEET_STATE/gateway.pid"
     curl --silent --fail --output /dev/null --retry 60 --retry-delay 1 --retry-all-errors "$bucket_url?max-keys=1"
     ;;
   generate) run_generator share "${@:2}" ;;
