@@ -41,6 +41,9 @@ import io.sluice.storage.Storage;
 import io.sluice.storage.cache.SegmentCache;
 import io.sluice.storage.catalog.Catalog;
 import io.sluice.storage.catalog.RefreshingCatalog;
+import io.sluice.storage.segmentstore.generation.StoreRoot;
+import io.sluice.storage.segmentstore.page.TieredPageCache;
+import io.sluice.storage.segmentstore.read.IndexedCatalog;
 import io.sluice.storage.store.CredentialRegistry;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -111,10 +114,7 @@ public final class ClusterNode implements AutoCloseable {
                 ::getAddresses,
             this::measureProcess,
             new SecureRandom().nextLong());
-    PublishedCatalog catalog =
-        config.role().isCoordinator()
-            ? new PublishedCatalog(openCatalog(storage, eventLoop), Clock.SYSTEM)
-            : null;
+    Catalog catalog = config.role().isCoordinator() ? openCatalog(storage, eventLoop) : null;
 
     DiskTemporaryStorage spillStorage =
         new DiskTemporaryStorage(config.stateDirectory().resolve("spill"));
@@ -122,7 +122,7 @@ public final class ClusterNode implements AutoCloseable {
     SpillSpace spillSpace = new SpillSpace(spillStorage, ioExecutor, config.spillLimitBytes());
     WorkerRuntime workerRuntime =
         config.role().isWorker() ? startWorkerRuntime(storage, spillSpace, eventLoop) : null;
-    if (workerRuntime != null) {
+    if (workerRuntime != null && storage.findStoreRoot() == null) {
       startCacheAgent(runtime, storage.getSegmentCache(), workerRuntime.precomputer());
     }
     node =
@@ -139,8 +139,8 @@ public final class ClusterNode implements AutoCloseable {
         new PlacementMapFile(config.stateDirectory().resolve("placement-map"));
     node.restoreMap(
         mapFile.readMap(), map -> backgroundExecutor.execute(() -> mapFile.writeMap(map)));
-    if (catalog != null) {
-      HintSender hintSender = new HintSender(runtime, catalog, node::getClusterView);
+    if (catalog instanceof PublishedCatalog published) {
+      HintSender hintSender = new HintSender(runtime, published, node::getClusterView);
       closeActions.push(hintSender::close);
       hintSender.startSending();
     }
@@ -304,7 +304,17 @@ public final class ClusterNode implements AutoCloseable {
     RefreshingCatalog catalog = storage.openCatalog(config.tenantColumn(), config.design());
     closeActions.push(catalog::close);
     catalog.startRefreshing(config.refreshSchedule(), timer);
-    return catalog;
+    StoreRoot root = storage.findStoreRoot();
+    if (root == null) {
+      return new PublishedCatalog(catalog, Clock.SYSTEM);
+    }
+
+    var _ = root.openGeneration(storage.describeStore(config.tenantColumn()));
+    IndexedCatalog indexed = new IndexedCatalog(catalog, root);
+    closeActions.push(indexed::close);
+    indexed.startFollowing(
+        timer, startThreads(Thread.ofPlatform().name("sluice-log-follower").daemon().factory(), 1));
+    return indexed;
   }
 
   private void startCacheAgent(NodeRuntime runtime, SegmentCache cache, Precomputer precomputer) {
@@ -355,7 +365,9 @@ public final class ClusterNode implements AutoCloseable {
     StateCache states =
         new StateCache(
             pool,
-            storage.getSegmentCache()::sampleMarginalReadRate,
+            storage.findPageCache() instanceof TieredPageCache pages
+                ? pages::getMarginalReadRate
+                : storage.getSegmentCache()::sampleMarginalReadRate,
             Clock.SYSTEM,
             timer,
             config.threadCount(),

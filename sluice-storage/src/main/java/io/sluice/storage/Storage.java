@@ -12,6 +12,12 @@ import io.sluice.storage.disk.DiskTier;
 import io.sluice.storage.iceberg.RestCatalogClient;
 import io.sluice.storage.scan.CacheReader;
 import io.sluice.storage.scan.TableReader;
+import io.sluice.storage.segmentstore.generation.StoreDescriptor;
+import io.sluice.storage.segmentstore.generation.StoreRoot;
+import io.sluice.storage.segmentstore.object.SegmentStore;
+import io.sluice.storage.segmentstore.page.DiskPageTier;
+import io.sluice.storage.segmentstore.page.TieredPageCache;
+import io.sluice.storage.segmentstore.read.SegmentReader;
 import io.sluice.storage.source.FooterCache;
 import io.sluice.storage.store.CredentialRegistry;
 import io.sluice.storage.store.RoutingObjectStore;
@@ -19,6 +25,8 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A node's access to its data locations: its catalog if it coordinates, its cache if it scans. */
@@ -34,6 +42,11 @@ public final class Storage implements AutoCloseable {
   private final @Nullable DiskTier diskTier;
   private final @Nullable DiskTier stateTier;
   private final SegmentCache segmentCache;
+  private final TableReader tableReader;
+
+  // Null without a segment store.
+  private final @Nullable StoreRoot storeRoot;
+  private final @Nullable TieredPageCache pageCache;
 
   /** Creates the storage. This lists the disk tier, and reads nothing from the data location. */
   public Storage(
@@ -45,13 +58,43 @@ public final class Storage implements AutoCloseable {
     this.guessesIcebergVersion = config.guessesIcebergVersion();
     this.pool = pool;
     this.clock = clock;
-    this.store = new RoutingObjectStore(locations.values(), config.s3());
+    String storeLocation =
+        config.segmentStoreLocation() instanceof String location
+            ? normalizeLocation(location)
+            : null;
+    this.store =
+        new RoutingObjectStore(
+            Stream.concat(locations.values().stream(), Stream.ofNullable(storeLocation)).toList(),
+            config.s3());
     this.footers = new FooterCache(store, pool);
-    long stateBytes = config.diskCacheBytes() / StateStore.SHARE_DIVISOR;
-    this.diskTier = openTier(config, "", config.diskCacheBytes() - stateBytes, pool);
+    long privateBytes = storeLocation == null ? config.diskCacheBytes() : 0;
+    long stateBytes = privateBytes / StateStore.SHARE_DIVISOR;
+    this.diskTier = openTier(config, "", privateBytes - stateBytes, pool);
     this.stateTier = openTier(config, "states", stateBytes, pool);
     this.segmentCache =
         new SegmentCache(footers, diskTier, stateTier, pool, clock, ioExecutor, timer);
+
+    if (storeLocation == null) {
+      this.storeRoot = null;
+      this.pageCache = null;
+      this.tableReader = new CacheReader(segmentCache);
+    } else {
+      this.storeRoot = StoreRoot.openStore(storeLocation, store);
+      this.pageCache =
+          new TieredPageCache(
+              storeRoot.getStore(),
+              openPageTier(config, storeRoot.getStore()),
+              pool,
+              clock,
+              ioExecutor);
+      Executor logExecutor =
+          storeRoot.getStore().isRemote()
+              ? Thread::startVirtualThread
+              : read -> ioExecutor.executeDiskRead(null, read);
+      this.tableReader =
+          new SegmentReader(
+              storeRoot, pageCache, footers, pool.getCapacityBytes(), clock, timer, logExecutor);
+    }
   }
 
   /** Lists all tables and reads their footers. Blocks. */
@@ -74,7 +117,24 @@ public final class Storage implements AutoCloseable {
   }
 
   public TableReader getTableReader() {
-    return new CacheReader(segmentCache);
+    return tableReader;
+  }
+
+  public @Nullable StoreRoot findStoreRoot() {
+    return storeRoot;
+  }
+
+  public @Nullable TieredPageCache findPageCache() {
+    return pageCache;
+  }
+
+  public FooterCache getFooters() {
+    return footers;
+  }
+
+  /** Returns what a segment store of these tables must have been built for. */
+  public StoreDescriptor describeStore(String tenantColumn) {
+    return new StoreDescriptor(locations, tenantColumn);
   }
 
   public SegmentCache getSegmentCache() {
@@ -90,6 +150,15 @@ public final class Storage implements AutoCloseable {
     if (stateTier != null) {
       stateTier.close();
     }
+  }
+
+  /** A local store needs no copy. */
+  private static @Nullable DiskPageTier openPageTier(StorageConfig config, SegmentStore segments) {
+    return segments.isRemote()
+            && config.diskCacheBytes() > 0
+            && config.diskCacheDirectory() instanceof Path directory
+        ? new DiskPageTier(directory.resolve("pages"), config.diskCacheBytes())
+        : null;
   }
 
   private static @Nullable DiskTier openTier(

@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param diskCacheDirectory null for no disk tier
  * @param guessesIcebergVersion whether the highest version of an Iceberg table without a catalog or
  *     a version hint counts as committed
+ * @param segmentStoreLocation a directory or {@code s3://bucket/prefix}; null for a private cache
+ *     on each worker
  */
 public record StorageConfig(
     String dataLocation,
@@ -21,7 +23,8 @@ public record StorageConfig(
     @Nullable Path diskCacheDirectory,
     long diskCacheBytes,
     boolean readsDiskCacheDirectly,
-    boolean guessesIcebergVersion) {
+    boolean guessesIcebergVersion,
+    @Nullable String segmentStoreLocation) {
 
   /** Creates the configuration of a single location. */
   public StorageConfig(
@@ -38,7 +41,21 @@ public record StorageConfig(
         diskCacheDirectory,
         diskCacheBytes,
         readsDiskCacheDirectly,
-        guessesIcebergVersion);
+        guessesIcebergVersion,
+        null);
+  }
+
+  /** Returns this configuration with the segment store at {@code location}. */
+  public StorageConfig withSegmentStore(String location) {
+    return new StorageConfig(
+        dataLocation,
+        schemaLocations,
+        s3,
+        diskCacheDirectory,
+        diskCacheBytes,
+        readsDiskCacheDirectly,
+        guessesIcebergVersion,
+        location);
   }
 
   /** Returns the configuration of a local directory that is cached only in memory. */

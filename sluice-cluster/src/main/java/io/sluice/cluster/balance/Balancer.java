@@ -7,12 +7,14 @@ import io.sluice.cluster.membership.FailureDomains;
 import io.sluice.cluster.membership.Member;
 import io.sluice.cluster.membership.Membership;
 import io.sluice.cluster.protocol.PlacementMap;
+import io.sluice.columnar.Value;
 import io.sluice.storage.catalog.Catalog;
 import io.sluice.storage.catalog.CatalogSnapshot;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -62,6 +64,7 @@ public final class Balancer {
 
   private List<Long> plannedDomainIds = List.of();
   private @Nullable CatalogSnapshot plannedSnapshot;
+  private @Nullable Map<Value, Integer> plannedRangeCounts;
 
   private long planningNanos;
   private long decayNanos;
@@ -123,13 +126,16 @@ public final class Balancer {
         latest.isInitial() && latest.getVersion() == ownVersion && !traffic.hasScannedRows();
     // A unit that moves to an absent worker would lose an owner.
     boolean mayRebalance = workers.size() == workerHashes.size() && !halves.isHalved(latest);
+    Map<Value, Integer> rangeCounts = catalog.findRangeCounts();
     boolean isDue =
-        (pacer.checkDue(view.workers().getMap() != latest, nanos) && mayRebalance)
+        !Objects.equals(rangeCounts, plannedRangeCounts)
+            || (pacer.checkDue(view.workers().getMap() != latest, nanos) && mayRebalance)
             || !workerHashes.equals(latest.getWorkerHashes())
             || !domainIds.equals(plannedDomainIds)
             || (snapshot != plannedSnapshot
                 && (isInitial || !snapshot.collectShardKeys().equals(latest.getShardKeys())));
     plannedSnapshot = snapshot;
+    plannedRangeCounts = rangeCounts;
     plannedDomainIds = domainIds;
     if (!isDue || workers.isEmpty() || !isLeader(view)) {
       scheduleTick();
@@ -209,7 +215,8 @@ public final class Balancer {
             workerHashes.size(),
             poolBytes,
             MIN_SHARD_PARTITIONS * settings.rowsPerPartition(),
-            previous);
+            previous,
+            catalog.findRangeCounts());
     return new PlacementMap(
         (latest.getVersion() / VERSION_STEP + 1) * VERSION_STEP
             + Math.floorMod(runtime.seed(), VERSION_STEP),

@@ -9,6 +9,7 @@ import io.sluice.storage.source.TenantBuckets;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -45,12 +46,19 @@ final class BucketDivider {
    */
   private static final double MIN_TENANT_SHARE = 1.0 / 16;
 
+  /** The assumed share of a worker for a partition of the store whose size is not known yet. */
+  private static final double PARTITION_SHARE = 0.125;
+
   /** A unit with its weight, and the share of its bucket's rows that it holds. */
   record WeightedUnit(PlacementUnit unit, Weight weight, float bucketShare) {}
 
   private final Demand demand;
   private final int workerCount;
   private final PlacementMap previous;
+
+  /** The key ranges of the segment store, which are then the units. Null without a store. */
+  private final @Nullable Map<Value, Integer> storedCounts;
+
   private final Map<Value, Integer> previousCounts = new HashMap<>();
 
   // In multiples of a worker's mean bytes.
@@ -63,7 +71,9 @@ final class BucketDivider {
       int workerCount,
       long poolBytes,
       long minShardRowCount,
-      PlacementMap previous) {
+      PlacementMap previous,
+      @Nullable Map<Value, Integer> storedCounts) {
+    this.storedCounts = storedCounts;
     this.demand = demand;
     this.workerCount = workerCount;
     this.previous = previous;
@@ -82,8 +92,14 @@ final class BucketDivider {
 
   /** Returns units that together hold each row once. */
   List<WeightedUnit> divideBuckets() {
+    Map<Value, Weight> tenants = new LinkedHashMap<>(demand.tenants());
+    if (storedCounts != null) {
+      storedCounts.forEach((tenant, count) ->
+          tenants.putIfAbsent(
+              tenant, new Weight(count * PARTITION_SHARE, count * PARTITION_SHARE)));
+    }
     Map<Integer, List<Map.Entry<Value, Weight>>> tenantsByBucket =
-        demand.tenants().entrySet().stream()
+        tenants.entrySet().stream()
             .sorted(Comparator.comparingDouble(tenant -> -tenant.getValue().bytes()))
             .collect(Collectors.groupingBy(tenant -> TenantBuckets.getBucket(tenant.getKey())));
     return IntStream.range(0, TenantBuckets.COUNT)
@@ -104,14 +120,17 @@ final class BucketDivider {
     for (Map.Entry<Value, Weight> entry : tenants) {
       Value tenant = entry.getKey();
       Weight weight = entry.getValue();
-      int shardCount = chooseShardCount(tenant, weight);
+      int shardCount =
+          storedCounts == null
+              ? chooseShardCount(tenant, weight)
+              : storedCounts.getOrDefault(tenant, 0);
       boolean isBucketTooLarge =
           previousCounts.containsKey(tenant)
               ? total.bytes() > MIN_COUNT_FACTOR * maxUnitBytes
               : remaining.bytes()
                       > maxUnitBytes * (previous.getEntries().isEmpty() ? 1 : MAX_COUNT_FACTOR)
                   && weight.bytes() > MIN_TENANT_SHARE * maxUnitBytes;
-      if (shardCount > 1 || isBucketTooLarge) {
+      if (storedCounts == null ? shardCount > 1 || isBucketTooLarge : shardCount > 0) {
         for (int index = 0; index < shardCount; index++) {
           units.add(
               createUnit(

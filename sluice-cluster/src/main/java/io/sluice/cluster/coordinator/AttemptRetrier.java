@@ -5,6 +5,7 @@ import io.sluice.cluster.placement.Placement;
 import io.sluice.cluster.placement.PrunedQuery;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
+import io.sluice.storage.segmentstore.read.StoreErrors;
 import io.sluice.storage.source.StatisticsContradiction;
 import org.jspecify.annotations.Nullable;
 
@@ -61,7 +62,10 @@ final class AttemptRetrier {
    */
   long handleFailure(Placement placement, QueryException error, boolean isPlanned) {
     if (!delivery.hasDeliveredRows()) {
-      if (RetryPolicy.needsNewSnapshot(error)) {
+      if (StoreErrors.concernsStore(error) && query.readsStore() && policy.tryChargeAttempt()) {
+        execution.retryAfterStoreError(error);
+        return RetryPolicy.NO_RETRY;
+      } else if (RetryPolicy.needsNewSnapshot(error)) {
         policy.recordChangedFile(placement);
         execution.retryOnNewSnapshot(query.statement(), error);
         return RetryPolicy.NO_RETRY;

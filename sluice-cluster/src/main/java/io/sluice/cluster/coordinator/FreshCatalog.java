@@ -3,6 +3,7 @@ package io.sluice.cluster.coordinator;
 import io.sluice.storage.catalog.Catalog;
 import io.sluice.storage.catalog.CatalogSnapshot;
 import io.sluice.storage.catalog.Split;
+import io.sluice.storage.catalog.SplitSelector;
 import io.sluice.storage.catalog.TableStatus;
 import io.sluice.storage.source.StatisticsContradiction;
 import java.util.Collection;
@@ -31,6 +32,14 @@ final class FreshCatalog {
   /** Returns the latest snapshot, which no statement may read: it may be from before a pause. */
   CatalogSnapshot peekSnapshot() {
     return source.getSnapshot();
+  }
+
+  /**
+   * Returns what selects the splits of a snapshot: without the segment store, if {@code
+   * readsOnlyFiles}.
+   */
+  SplitSelector getSplitSelector(boolean readsOnlyFiles) {
+    return readsOnlyFiles ? SplitSelector.FILES : source::selectSplits;
   }
 
   /** See {@link Catalog#refreshTables}. */

@@ -31,6 +31,7 @@ import io.sluice.storage.catalog.CatalogSnapshot;
 import io.sluice.storage.catalog.PartInventory;
 import io.sluice.storage.catalog.SkipWarning;
 import io.sluice.storage.catalog.Split;
+import io.sluice.storage.segmentstore.read.StoreErrors;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -114,6 +115,8 @@ final class QueryExecution implements QueryHandle {
   private @Nullable SignalTargets signalTargets;
 
   private volatile boolean avoidsShards;
+  private volatile boolean avoidsStore;
+  private boolean hasRetriedStore;
 
   QueryExecution(
       CoordinatorContext context,
@@ -314,6 +317,16 @@ final class QueryExecution implements QueryHandle {
   }
 
   /**
+   * Plans the query again after an {@code error} of the segment store: on its files alone, unless a
+   * later version of a log avoids the error. No row may have been delivered.
+   */
+  void retryAfterStoreError(QueryException error) {
+    avoidsStore = hasRetriedStore || !StoreErrors.isOutdated(error);
+    hasRetriedStore = true;
+    planAgain();
+  }
+
+  /**
    * Plans the query again if a subquery that no row needs may have caused {@code error}, and
    * returns whether it did. No row may have been delivered.
    */
@@ -453,6 +466,7 @@ final class QueryExecution implements QueryHandle {
     record.recordTemplate(plan.resolveTemplate(request.sql()));
     PrunedQuery pruned =
         plan.pruneScans(
+            context.catalog().getSplitSelector(avoidsStore),
             planRequest.snapshot(),
             avoidsShards ? PlacementMap.EMPTY : context.membership().getView().workers().getMap(),
             statement.parameters(),

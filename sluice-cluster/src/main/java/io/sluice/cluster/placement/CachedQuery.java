@@ -13,6 +13,7 @@ import io.sluice.sql.cache.StatementTemplate;
 import io.sluice.sql.stage.Topology;
 import io.sluice.storage.catalog.CatalogSnapshot;
 import io.sluice.storage.catalog.Split;
+import io.sluice.storage.catalog.SplitSelector;
 import io.sluice.storage.catalog.TableSnapshot;
 import io.sluice.storage.source.ColumnConstraint;
 import java.util.ArrayList;
@@ -114,6 +115,7 @@ public final class CachedQuery {
 
   /** Selects the splits of {@code snapshot} that one execution reads. */
   public PrunedQuery pruneScans(
+      SplitSelector selector,
       CatalogSnapshot snapshot,
       PlacementMap map,
       List<Value> parameters,
@@ -133,7 +135,7 @@ public final class CachedQuery {
       }
       List<Split> splits =
           map.divideSplits(
-              snapshot.selectSplits(scan.tableName, scan.columns, constraints),
+              selector.selectSplits(snapshot, scan.tableName, scan.columns, constraints),
               snapshot.getShardKeyIndex(scan.tableName));
       keyedScanIds.set(splitsByScan.size(), snapshot.getShardKeyIndex(scan.tableName) >= 0);
       splitsByScan.add(splits);

@@ -29,6 +29,11 @@ public record PrunedQuery(
     return splitCount;
   }
 
+  /** Returns whether some scan reads the segment store. */
+  public boolean readsStore() {
+    return splits.stream().flatMap(List::stream).anyMatch(split -> split.indexed() != null);
+  }
+
   /** Returns whether some scan reads a shard key, which the query itself may not use. */
   public boolean readsShardKeys() {
     return splits.stream()

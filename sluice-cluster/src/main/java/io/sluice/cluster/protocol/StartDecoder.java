@@ -7,9 +7,11 @@ import io.sluice.columnar.text.FormatSettings;
 import io.sluice.columnar.wire.WirePrimitives;
 import io.sluice.execution.exchange.ScanPlacement;
 import io.sluice.runtime.transport.NodeAddress;
+import io.sluice.storage.catalog.IndexedSnapshot;
 import io.sluice.storage.catalog.Split;
 import io.sluice.storage.source.Manifest;
 import io.sluice.storage.source.ManifestCodec;
+import io.sluice.storage.source.ShardFilter;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -81,9 +83,16 @@ public final class StartDecoder {
               tenant.isNull() ? null : tenant,
               input.readShort(),
               input.readLong(),
-              input.readLong()));
+              input.readLong(),
+              input.readBoolean() ? readIndexedRows(input) : null));
     }
     return splits;
+  }
+
+  private Split.Indexed readIndexedRows(ByteBuf input) {
+    IndexedSnapshot snapshot = readEntry(input, IndexedSnapshot.class, IndexedSnapshot::decode);
+    return new Split.Indexed(
+        snapshot, snapshot.getTable().selectShard(ShardFilter.decode(input)), input.readInt());
   }
 
   private <T> T readEntry(ByteBuf input, Class<T> entryClass, Function<ByteBuf, T> reader) {

@@ -6,24 +6,28 @@ import io.netty.buffer.Unpooled;
 import io.sluice.columnar.Values;
 import io.sluice.columnar.wire.WirePrimitives;
 import io.sluice.runtime.transport.NodeAddress;
+import io.sluice.storage.catalog.IndexedSnapshot;
 import io.sluice.storage.catalog.Split;
 import io.sluice.storage.source.Manifest;
 import io.sluice.storage.source.ManifestCodec;
+import io.sluice.storage.source.ShardFilter;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
 /**
- * Encodes the start messages of one session. Plans, addresses and time zones are sent once, and
- * then by their index in a dictionary that the {@link StartDecoder} mirrors. Manifests are sent as
- * differences. When the dictionary exceeds its limit, both sides clear it. The caller serializes
- * calls, and sends the messages in the same order.
+ * Encodes the start messages of one session. Plans, addresses, time zones and indexed snapshots are
+ * sent once, and then by their index in a dictionary that the {@link StartDecoder} mirrors.
+ * Manifests are sent as differences. When the dictionary exceeds its limit, both sides clear it.
+ * The caller serializes calls, and sends the messages in the same order.
  */
 public final class StartEncoder {
   static final int NEW_ENTRY = -1;
 
   private static final int ENTRY_OVERHEAD_BYTES = 64;
+
+  private record SnapshotKey(long id) {}
 
   private final long sessionId;
   private final long limitBytes;
@@ -139,7 +143,17 @@ public final class StartEncoder {
       output
           .writeShort(split.bucket())
           .writeLong(split.estimatedRowCount())
-          .writeLong(split.placementKey());
+          .writeLong(split.placementKey())
+          .writeBoolean(split.indexed() != null);
+      if (split.indexed() instanceof Split.Indexed indexed) {
+        IndexedSnapshot snapshot = indexed.snapshot();
+        if (writeReference(
+            output, new SnapshotKey(snapshot.getId()), snapshot.estimateRetainedBytes())) {
+          snapshot.encode(output);
+        }
+        ShardFilter.encode(output, indexed.table().getLayout().shardFilter());
+        output.writeInt(indexed.tablePartition());
+      }
     }
   }
 

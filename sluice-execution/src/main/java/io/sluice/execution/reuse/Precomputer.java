@@ -114,6 +114,9 @@ public final class Precomputer {
 
   /** Records that {@code query} has reused small, storable states of {@code rowCount} rows. */
   void recordReuse(Fragment fragment, FragmentKey key, QueryContext query, long rowCount) {
+    if (!(query.getService(ScanInputs.class).getReader() instanceof CacheReader)) {
+      return;
+    }
     List<Split> splits = fragment.getFactSplits(query);
     for (Split split : splits) {
       if (split.tenant() instanceof Value tenant) {

@@ -1,6 +1,7 @@
 package io.sluice.execution.reuse;
 
 import io.sluice.columnar.VectorHasher;
+import io.sluice.storage.cache.group.Segment;
 import io.sluice.storage.scan.RowRun;
 import io.sluice.storage.source.PartIds;
 import java.util.List;
@@ -71,7 +72,8 @@ final class StateKey {
 
   private static boolean hasSegmentParts(Object identity, Predicate<PartIds> test) {
     return switch (identity) {
-      case RowRun.Identity run -> test.test(run.segment().parts());
+      case RowRun.Identity run ->
+          run.segment() instanceof Segment.Identity segment && test.test(segment.parts());
       case StateKey base -> base.hasSegmentParts(test);
       case List<?> components ->
           components.stream().anyMatch(component -> hasSegmentParts(component, test));

@@ -62,6 +62,17 @@ public final class StorageOptions {
           "Reads the highest version of an Iceberg table without a catalog or a version hint, even if its commit failed.")
   boolean guessesIcebergVersion;
 
+  /**
+   * Indexes each row once for the whole cluster, so that a new worker decodes nothing. It is off by
+   * default until erasure and derived columns work on it; turn it on for clusters of more than a
+   * few machines (journal/segment-store-reads.md).
+   */
+  @Option(
+      names = "--segment-store",
+      paramLabel = "LOCATION",
+      description = "A directory or s3://bucket/prefix that all nodes share, for the indexed rows.")
+  @Nullable String segmentStoreLocation;
+
   @Option(
       names = "--disk-cache-size",
       paramLabel = "SIZE",
@@ -100,7 +111,8 @@ public final class StorageOptions {
         node.role.isWorker() ? directory : null,
         diskCacheBytes,
         readsDiskCacheDirectly,
-        guessesIcebergVersion);
+        guessesIcebergVersion,
+        segmentStoreLocation);
   }
 
   /** Throws if {@code node} could not use its remote data locations with this environment. */

@@ -1,11 +1,15 @@
 package io.sluice.storage.catalog;
 
+import io.sluice.columnar.Column;
+import io.sluice.columnar.Value;
+import io.sluice.storage.source.ColumnConstraint;
 import io.sluice.storage.source.StatisticsContradiction;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The tables of a data location. The default methods suit tables that never change. Thread-safe.
@@ -29,6 +33,23 @@ public interface Catalog {
    */
   default CompletableFuture<CatalogSnapshot> refreshTables(Collection<String> tableNames) {
     return CompletableFuture.completedFuture(getSnapshot());
+  }
+
+  /** Returns the splits of a scan of {@code snapshot}; see {@link CatalogSnapshot#selectSplits}. */
+  default List<Split> selectSplits(
+      CatalogSnapshot snapshot,
+      String tableName,
+      List<Column> columns,
+      List<ColumnConstraint> constraints) {
+    return snapshot.selectSplits(tableName, columns, constraints);
+  }
+
+  /**
+   * Returns the key ranges of each tenant that a segment store has divided, or null without a
+   * store.
+   */
+  default @Nullable Map<Value, Integer> findRangeCounts() {
+    return null;
   }
 
   /** Makes later refreshes give files versions that a worker with this data origin can verify. */

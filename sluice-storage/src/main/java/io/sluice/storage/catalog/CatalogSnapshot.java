@@ -94,10 +94,21 @@ public final class CatalogSnapshot implements CatalogMetadata {
    */
   public List<Split> selectSplits(
       String tableName, List<Column> columns, List<ColumnConstraint> constraints) {
+    return selectSplits(tableName, columns, constraints, null);
+  }
+
+  /** The same, and reads from the segment store what {@code coverage}, if any, finds there. */
+  public List<Split> selectSplits(
+      String tableName,
+      List<Column> columns,
+      List<ColumnConstraint> constraints,
+      @Nullable IndexCoverage coverage) {
     List<ColumnConstraint> prunable = new ArrayList<>(constraints);
     prunable.removeIf(constraint -> constraint.getColumn().selectsPart());
     defectsByTable.getOrDefault(tableName, TableDefects.NONE).checkScan(columns, prunable);
-    return requireNonNull(tablesByName.get(tableName), tableName).selectSplits(prunable);
+    return coverage != null
+        ? coverage.selectSplits(prunable)
+        : requireNonNull(tablesByName.get(tableName), tableName).selectSplits(prunable);
   }
 
   /** Returns whether a scan of the table may fail with 72000 that its next refresh would serve. */

@@ -5,10 +5,12 @@ import io.sluice.plan.catalog.ColumnStatistics;
 import io.sluice.storage.source.ColumnConstraint;
 import io.sluice.storage.source.ColumnSummary;
 import io.sluice.storage.source.TableLayout;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
@@ -30,6 +32,8 @@ import org.jspecify.annotations.Nullable;
  * manifests of tenant ranges by tenant.
  */
 final class ManifestTree {
+  private static final int MAX_ESTIMATED_BRANCH_COUNT = 32;
+
   private static final Comparator<ManifestSummary> TIME_ORDER =
       Comparator.comparingLong(ManifestSummary::getMaxTime)
           .thenComparingLong(ManifestSummary::getOrdinal);
@@ -128,6 +132,53 @@ final class ManifestTree {
       top = child;
     }
     return new ManifestTree(layout, maxChildCount, top);
+  }
+
+  ManifestTree createEmptyTree() {
+    return new ManifestTree(layout, maxChildCount, null);
+  }
+
+  /**
+   * Estimates the share of the rows that match {@code bounds}, apart from its tenants. It is 0 only
+   * if none does. This visits a bounded number of nodes.
+   */
+  double estimateMatchingShare(ScanBounds bounds) {
+    if (root == null) {
+      return 0;
+    }
+    List<ColumnConstraint> constraints = new ArrayList<>(bounds.constraints().size());
+    int[] columnIndexes = new int[bounds.columnIndexes().length];
+    for (int index = 0; index < columnIndexes.length; index++) {
+      if (bounds.columnIndexes()[index] != layout.tenantColumnIndex()) {
+        columnIndexes[constraints.size()] = bounds.columnIndexes()[index];
+        constraints.add(bounds.constraints().get(index));
+      }
+    }
+    columnIndexes = Arrays.copyOf(columnIndexes, constraints.size());
+
+    double rowCount = 0;
+    int timeColumn = layout.timeColumnIndex();
+    Deque<Branch> branches = new ArrayDeque<>(List.of(root));
+    for (int branchCount = 1; !branches.isEmpty(); ) {
+      Branch branch = branches.remove();
+      for (int child = 0; child < branch.children.size(); child++) {
+        if (!mayMatchChild(branch, child, constraints, columnIndexes)) {
+          continue;
+        }
+        Node node = branch.children.get(child);
+        double share =
+            timeColumn < 0
+                ? 1
+                : bounds.timeRange().estimateFraction(branch.summaries[timeColumn].bounds(), child);
+        if (share < 1 && branchCount < MAX_ESTIMATED_BRANCH_COUNT && node instanceof Branch lower) {
+          branches.add(lower);
+          branchCount++;
+        } else {
+          rowCount += Math.max(1, share * (double) node.getRowCount());
+        }
+      }
+    }
+    return rowCount / (double) root.rowCount;
   }
 
   /** Returns null if the tree is empty. */

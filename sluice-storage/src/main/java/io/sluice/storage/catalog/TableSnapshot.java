@@ -19,6 +19,7 @@ import io.sluice.storage.source.TableLayout;
 import io.sluice.storage.source.TenantBuckets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,15 @@ import org.jspecify.annotations.Nullable;
 public final class TableSnapshot implements TableMetadata {
   /** A longer list of tenants is scanned by bucket. */
   private static final int MAX_TENANT_SPLITS = 256;
+
+  /** The parts of a manifest that a scan reads from their files. */
+  private record Selection(ManifestSummary summary, Manifest manifest) {
+    double computeRowShare() {
+      return manifest == summary.getManifest()
+          ? 1
+          : (double) manifest.countRows() / summary.getIndex().getRowCount();
+    }
+  }
 
   private final String name;
   private final long locationId;
@@ -154,6 +164,15 @@ public final class TableSnapshot implements TableMetadata {
    * @throws QueryException if one of the table's files is unreadable
    */
   public List<Split> selectSplits(List<ColumnConstraint> constraints) {
+    return selectSplits(analyzeConstraints(constraints), tree, ManifestSummary::getManifest);
+  }
+
+  ManifestTree getTree() {
+    return tree;
+  }
+
+  /** Throws if one of the table's files is unreadable. */
+  ScanBounds analyzeConstraints(List<ColumnConstraint> constraints) {
     checkReadable();
     int[] columnIndexes = new int[constraints.size()];
     Int64Range timeRange = Int64Range.ALL;
@@ -174,13 +193,23 @@ public final class TableSnapshot implements TableMetadata {
         tenants = constraint.getOperands();
       }
     }
-    List<ManifestSummary> selected = tree.selectManifests(constraints, columnIndexes);
-    if (selected.isEmpty() || layout.tenantColumnIndex() < 0) {
-      return splitByManifest(selected, tenants);
+    return new ScanBounds(constraints, columnIndexes, timeRange, tenants);
+  }
+
+  /** Returns the splits of the parts that {@code partSelector} takes from {@code manifests}. */
+  List<Split> selectSplits(
+      ScanBounds bounds, ManifestTree manifests, Function<ManifestSummary, Manifest> partSelector) {
+    List<Selection> selected = new ArrayList<>();
+    for (ManifestSummary summary :
+        manifests.selectManifests(bounds.constraints(), bounds.columnIndexes())) {
+      selected.add(new Selection(summary, partSelector.apply(summary)));
     }
-    return tenants == null
-        ? splitByBucket(selected, timeRange)
-        : splitByTenant(selected, tenants, timeRange, constraints, columnIndexes);
+    if (selected.isEmpty() || layout.tenantColumnIndex() < 0) {
+      return splitByManifest(selected, bounds);
+    }
+    return bounds.tenants() instanceof FlatVector tenants
+        ? splitByTenant(selected, tenants, bounds)
+        : splitByBucket(selected, bounds.timeRange());
   }
 
   /** Estimates the rows of {@code tenant}, which may have another table's type of tenant. */
@@ -236,33 +265,45 @@ public final class TableSnapshot implements TableMetadata {
     }
   }
 
-  /** A query for one tenant reads a small table on that tenant's worker. */
-  private List<Split> splitByManifest(
-      List<ManifestSummary> selected, @Nullable FlatVector tenants) {
+  private List<Split> splitByManifest(List<Selection> selected, ScanBounds bounds) {
     List<Split> splits = new ArrayList<>(selected.size());
-    for (ManifestSummary summary : selected) {
-      long key = summary.getManifest().key();
-      long manifestRowCount = summary.getIndex().getRowCount();
-      if (tenants != null && tenants.getRowCount() == 1) {
-        key = TenantBuckets.getPlacementKey(TenantBuckets.getBucket(tenants.getValue(0)));
-        manifestRowCount /= getStatistics(tenantColumnIndex).distinctCount();
-      }
+    for (Selection each : selected) {
+      long rowCount = Math.round(each.computeRowShare() * each.summary().getIndex().getRowCount());
       splits.add(
-          new Split(
-              List.of(summary.getManifest()), null, Split.ALL_BUCKETS, manifestRowCount, key));
+          createUnclusteredSplit(
+              List.of(each.manifest()), bounds, rowCount, each.manifest().key(), null));
     }
     return splits;
+  }
+
+  /** A query for one tenant reads a small table on that tenant's worker. */
+  Split createUnclusteredSplit(
+      List<Manifest> manifests,
+      ScanBounds bounds,
+      long rowCount,
+      long placementKey,
+      Split.@Nullable Indexed indexed) {
+    if (bounds.tenants() instanceof FlatVector tenants && tenants.getRowCount() == 1) {
+      return new Split(
+          manifests,
+          null,
+          Split.ALL_BUCKETS,
+          (long) ((double) rowCount / getStatistics(tenantColumnIndex).distinctCount()),
+          TenantBuckets.getPlacementKey(TenantBuckets.getBucket(tenants.getValue(0))),
+          indexed);
+    }
+    return new Split(manifests, null, Split.ALL_BUCKETS, rowCount, placementKey, indexed);
   }
 
   /**
    * A tenant that another constraint excludes gets no split, so that the placement of a restricted
    * session's query reveals nothing about the tenants that it names.
    */
-  private boolean isExcludedTenant(
-      FlatVector tenants, int row, List<ColumnConstraint> constraints, int[] columnIndexes) {
+  boolean isExcludedTenant(FlatVector tenants, int row, ScanBounds bounds) {
+    int[] columnIndexes = bounds.columnIndexes();
     for (int index = 0; index < columnIndexes.length; index++) {
       if (columnIndexes[index] == tenantColumnIndex
-          && !constraints.get(index).matchesRow(tenants, row)) {
+          && !bounds.constraints().get(index).matchesRow(tenants, row)) {
         return true;
       }
     }
@@ -270,23 +311,20 @@ public final class TableSnapshot implements TableMetadata {
   }
 
   private List<Split> splitByTenant(
-      List<ManifestSummary> selected,
-      FlatVector tenants,
-      Int64Range timeRange,
-      List<ColumnConstraint> constraints,
-      int[] columnIndexes) {
+      List<Selection> selected, FlatVector tenants, ScanBounds bounds) {
     List<Split> splits = new ArrayList<>(tenants.getRowCount());
     for (int row = 0; row < tenants.getRowCount(); row++) {
-      if (isExcludedTenant(tenants, row, constraints, columnIndexes)) {
+      if (isExcludedTenant(tenants, row, bounds)) {
         continue;
       }
       List<Manifest> tenantManifests = new ArrayList<>(selected.size());
       double tenantRowCount = 0;
-      for (ManifestSummary summary : selected) {
-        double manifestRowCount = summary.estimateTenantRows(tenants, row, timeRange);
+      for (Selection each : selected) {
+        double manifestRowCount =
+            each.summary().estimateTenantRows(tenants, row, bounds.timeRange());
         if (manifestRowCount >= 0) {
-          tenantManifests.add(summary.getManifest());
-          tenantRowCount += manifestRowCount;
+          tenantManifests.add(each.manifest());
+          tenantRowCount += each.computeRowShare() * manifestRowCount;
         }
       }
       if (!tenantManifests.isEmpty()) {
@@ -299,12 +337,13 @@ public final class TableSnapshot implements TableMetadata {
     return splits;
   }
 
-  private static List<Split> splitByBucket(List<ManifestSummary> selected, Int64Range timeRange) {
+  private static List<Split> splitByBucket(List<Selection> selected, Int64Range timeRange) {
     List<Manifest> manifests = new ArrayList<>(selected.size());
     double[] rowCounts = new double[TenantBuckets.COUNT];
-    for (ManifestSummary summary : selected) {
-      manifests.add(summary.getManifest());
-      double fraction = summary.estimateTimeFraction(timeRange);
+    for (Selection each : selected) {
+      ManifestSummary summary = each.summary();
+      manifests.add(each.manifest());
+      double fraction = each.computeRowShare() * summary.estimateTimeFraction(timeRange);
       for (int bucket = 0; bucket < rowCounts.length; bucket++) {
         rowCounts[bucket] += fraction * summary.getBucketRowCount(bucket);
       }

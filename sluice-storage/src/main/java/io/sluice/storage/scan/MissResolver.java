@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.sluice.columnar.Value;
 import io.sluice.runtime.error.QueryException;
-import io.sluice.runtime.error.SqlState;
 import io.sluice.storage.cache.SegmentCache;
 import io.sluice.storage.cache.group.CachePolicy;
 import io.sluice.storage.cache.group.CachedColumn;
@@ -25,7 +24,6 @@ import io.sluice.storage.source.FilePart;
 import io.sluice.storage.source.RowGroupIndex;
 import io.sluice.storage.source.Shard;
 import io.sluice.storage.source.TableDefinition;
-import io.sluice.storage.store.ObjectStore;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -69,18 +67,6 @@ final class MissResolver {
   private static final int REMOTE_ROW_GROUPS_PER_BATCH = 16;
 
   private static final int CONCURRENT_FOOTER_READS = 16;
-
-  /**
-   * Failures that concern only some files or values. A stream reads no row group that it does not
-   * need.
-   */
-  private static final Set<SqlState> BAD_DATA_STATES =
-      Set.of(
-          SqlState.UNDEFINED_FILE,
-          SqlState.DATA_CORRUPTED,
-          SqlState.DATATYPE_MISMATCH,
-          SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
-          SqlState.FEATURE_NOT_SUPPORTED);
 
   private final ColdReads reads;
   private final ScanContext context;
@@ -492,7 +478,7 @@ final class MissResolver {
   }
 
   static boolean concernsOnlySomeFiles(QueryException failure) {
-    return BAD_DATA_STATES.contains(failure.getSqlState()) || ObjectStore.isDenial(failure);
+    return FileStreams.concernsOnlySomeFiles(failure);
   }
 
   private BitSet findRowGroups(GroupMiss miss, RowGroupIndex index) {
@@ -540,7 +526,14 @@ final class MissResolver {
         stream.reserveBytes(files.data().estimateRetainedBytes() / taskCount);
       }
       tasks.add(
-          new StreamTask(stream, queue, budget, leaseRelease, reads.getStreamGate(), context));
+          new StreamTask(
+              stream,
+              queue,
+              budget,
+              leaseRelease,
+              reads.getStreamGate(),
+              context.memory(),
+              cache::createDelay));
     }
     return tasks;
   }

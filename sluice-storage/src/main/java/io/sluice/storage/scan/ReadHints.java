@@ -39,7 +39,7 @@ public final class ReadHints {
     return positions == null || positions.get(position);
   }
 
-  synchronized @Nullable Int64Range findSortedRange(int position) {
+  public synchronized @Nullable Int64Range findSortedRange(int position) {
     return sortedRanges[position];
   }
 }

@@ -3,13 +3,13 @@ package io.sluice.storage.scan;
 import io.sluice.columnar.Dictionary;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.VectorHasher;
-import io.sluice.storage.cache.group.Segment;
 import io.sluice.storage.cache.group.StateRecords;
 import io.sluice.storage.cache.resource.StateStore;
 import io.sluice.storage.segment.DictionaryDomain;
 import io.sluice.storage.segment.EncodedColumn;
 import io.sluice.storage.segment.Interval;
 import io.sluice.storage.segment.RowMask;
+import io.sluice.storage.segment.SegmentIdentity;
 import io.sluice.storage.segment.SegmentKey;
 import io.sluice.storage.source.ColumnConstraint;
 import org.jspecify.annotations.Nullable;
@@ -27,16 +27,16 @@ public final class RowRun {
    * @param segment null if the rows are streamed
    * @param timePosition the scan column by which the segment's rows are ordered, or -1
    */
-  record Rows(
+  public record Rows(
       EncodedColumn[] columns,
       @Nullable RowMask mask,
       @Nullable ColumnConstraint tenantConstraint,
-      Segment.@Nullable Identity segment,
+      @Nullable SegmentIdentity segment,
       StateRecords.@Nullable Source source,
       int timePosition) {}
 
   /** See {@link #getIdentity}. */
-  public record Identity(Segment.Identity segment, long maskHash, @Nullable Value tenant) {}
+  public record Identity(SegmentIdentity segment, long maskHash, @Nullable Value tenant) {}
 
   /** Where the {@link RunSource} finds the rows of a run whose columns have only their heads. */
   public interface Location {
@@ -77,6 +77,20 @@ public final class RowRun {
     shareCount[0]++;
   }
 
+  /** Creates a run of {@code interval}, out of {@code rowCount} rows. */
+  public static RowRun createRun(
+      Rows rows, int rowCount, Interval interval, Runnable releaseAction) {
+    RowRun run = new RowRun(rows, rowCount, releaseAction);
+    run.startRow = interval.start();
+    run.endRow = interval.end();
+    return run;
+  }
+
+  /** Marks a run whose columns have only their heads, before it is taken. */
+  public void setLocation(Location location) {
+    this.location = location;
+  }
+
   /** Returns one encoded column for each column of the scan. */
   public EncodedColumn[] getColumns() {
     return rows.columns();
@@ -87,7 +101,7 @@ public final class RowRun {
    * the same of them are masked. Returns null if the rows are streamed.
    */
   public @Nullable Identity getIdentity() {
-    Segment.Identity segment = rows.segment();
+    SegmentIdentity segment = rows.segment();
     RowMask mask = rows.mask();
     ColumnConstraint tenant = rows.tenantConstraint();
     return segment == null
@@ -122,7 +136,7 @@ public final class RowRun {
 
   /** Returns the key of the segment, or null if the rows are streamed. */
   @Nullable SegmentKey findKey() {
-    Segment.Identity segment = rows.segment();
+    SegmentIdentity segment = rows.segment();
     return segment == null ? null : segment.key();
   }
 
@@ -199,7 +213,8 @@ public final class RowRun {
         };
   }
 
-  void release() {
+  /** The caller holds the scan's lock. */
+  public void release() {
     if (--shareCount[0] == 0) {
       releaseAction.run();
     }

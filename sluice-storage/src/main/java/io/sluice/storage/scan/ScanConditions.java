@@ -89,8 +89,20 @@ public final class ScanConditions {
   }
 
   /** Returns the range to which the scan column at {@code position} is restricted, if any. */
-  @Nullable Int64Range findRange(int position) {
+  public @Nullable Int64Range findRange(int position) {
     return ranges[position];
+  }
+
+  /** Returns false only if the block bounds of {@code encoded} rule out all {@code rows}. */
+  public boolean mayMatchBounds(EncodedColumn[] encoded, Interval rows) {
+    for (int position = 0; position < ranges.length; position++) {
+      if (ranges[position] instanceof Int64Range range
+          && (encoded[position].getUpperBound(rows.start(), rows.end() - 1) < range.low()
+              || encoded[position].getLowerBound(rows.start(), rows.end() - 1) > range.high())) {
+        return false;
+      }
+    }
+    return true;
   }
 
   boolean hasOnlyRange(int position) {
@@ -103,7 +115,7 @@ public final class ScanConditions {
     return constraints.stream().filter(ColumnConstraint::isEnumeration).toList();
   }
 
-  List<Column> getColumns() {
+  public List<Column> getColumns() {
     return columns;
   }
 

@@ -17,7 +17,7 @@ public final class ScanCounters {
     return missCount.get();
   }
 
-  void addRequests(long addedHitCount, long addedMissCount) {
+  public void addRequests(long addedHitCount, long addedMissCount) {
     hitCount.addAndGet(addedHitCount);
     missCount.addAndGet(addedMissCount);
   }

@@ -2,12 +2,14 @@ package io.sluice.storage.scan;
 
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.memory.MemoryGrant;
+import io.sluice.runtime.memory.QueryMemory;
 import io.sluice.storage.segment.RowGroupStream;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +23,8 @@ final class StreamTask implements ColdTask {
   private final Queue<BitSet> rowGroups;
   private final StreamBudget budget;
   private final StreamGate gate;
-  private final ScanContext context;
+  private final QueryMemory memory;
+  private final Function<Duration, CompletableFuture<Void>> delayFactory;
   private @Nullable Runnable leaseRelease;
   private boolean isOpen;
   private boolean hasBuffers;
@@ -38,8 +41,10 @@ final class StreamTask implements ColdTask {
       StreamBudget budget,
       @Nullable Runnable leaseRelease,
       StreamGate gate,
-      ScanContext context) {
-    this.context = context;
+      QueryMemory memory,
+      Function<Duration, CompletableFuture<Void>> delayFactory) {
+    this.memory = memory;
+    this.delayFactory = delayFactory;
     this.stream = stream;
     this.rowGroups = rowGroups;
     this.budget = budget;
@@ -64,7 +69,7 @@ final class StreamTask implements ColdTask {
       if (!budget.isRefused()) {
         throw failure;
       }
-      if (budget.getPeakBytes() > context.memory().getMaxBytes()) {
+      if (budget.getPeakBytes() > memory.getMaxBytes()) {
         throw failure;
       }
       gate.recordRefusal();
@@ -137,7 +142,7 @@ final class StreamTask implements ColdTask {
     if (!isOpen) {
       CompletableFuture<Void> retry =
           gate.checkSpillMargin(bytes) != null
-              ? context.cache().createDelay(SPILL_POLL_INTERVAL)
+              ? delayFactory.apply(SPILL_POLL_INTERVAL)
               : gate.tryOpenStream();
       if (retry != null) {
         output.addTaskAfter(retry, this);

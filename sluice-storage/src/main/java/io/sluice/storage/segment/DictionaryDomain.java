@@ -4,6 +4,7 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.Dictionary;
 import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.Layout;
 import io.sluice.storage.store.MemoryBudget;
 import java.util.Arrays;
 import java.util.stream.IntStream;
@@ -18,6 +19,10 @@ import org.jspecify.annotations.Nullable;
 public final class DictionaryDomain {
   /** A column has at most this many values, and a domain takes none once it has as many. */
   public static final int MAX_ENTRY_COUNT = EntryIndex.MAX_ENTRY_COUNT / 2;
+
+  /** Stands in for the domain of a cached head, until {@link #bindColumn} supplies that. */
+  public static final DictionaryDomain UNBOUND =
+      new DictionaryDomain(Layout.INT64.createVector(), Dictionary.Owner.NONE);
 
   static final int MAX_MEAN_VALUE_BYTES = 128;
 
@@ -108,6 +113,13 @@ public final class DictionaryDomain {
     return entries.getRetainedBytes()
         + (index == null ? 0 : index.getRetainedBytes())
         + (recentIndex == null ? 0 : recentIndex.getRetainedBytes());
+  }
+
+  /** Returns a column that was decoded with {@link #UNBOUND}, and has codes of this domain. */
+  public EncodedColumn bindColumn(EncodedColumn column) {
+    DictionaryColumn unbound = (DictionaryColumn) column;
+    return new DictionaryColumn(
+        unbound.getCodes(), unbound.getFirstCode(), this, unbound.getMeanValueBytes());
   }
 
   /** Frees the hash tables. */

@@ -2,6 +2,7 @@ package io.sluice.storage.segment;
 
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.ColumnVector;
+import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Layout;
 import io.sluice.storage.source.ColumnConstraint;
@@ -19,6 +20,11 @@ public abstract sealed class EncodedColumn
 
   /** The size of the objects and array headers around a column's data. */
   static final int OVERHEAD_BYTES = 176;
+
+  /** Returns a column of the non-empty {@code values} for one scan, without encoding them. */
+  public static EncodedColumn wrapValues(DataType type, FlatVector values) {
+    return new PlainColumn(type, values);
+  }
 
   /**
    * Decodes the non-empty {@code selection}. The result is valid until {@code buffer} is used

@@ -31,7 +31,20 @@ public final class RowMask implements RowFilter {
       }
       nextRow[0] += length;
     });
-    return maskedRows.isEmpty() ? null : new RowMask((BitSet) maskedRows.clone());
+    return maskRows(maskedRows);
+  }
+
+  /** Returns the mask of {@code rows}, or null if there are none. */
+  public static @Nullable RowMask maskRows(BitSet rows) {
+    return rows.isEmpty() ? null : new RowMask((BitSet) rows.clone());
+  }
+
+  public int countRows() {
+    return maskedRows.cardinality();
+  }
+
+  public long getRetainedBytes() {
+    return maskedRows.size() / Byte.SIZE;
   }
 
   /** Returns a hash of the masked rows. */

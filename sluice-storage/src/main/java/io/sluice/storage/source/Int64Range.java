@@ -1,6 +1,9 @@
 package io.sluice.storage.source;
 
 import io.sluice.columnar.Int64Vector;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** An inclusive range of signed 64-bit values, which is empty if {@code low > high}. */
@@ -25,6 +28,21 @@ public record Int64Range(long low, long high) {
       case GREATER_OR_EQUAL -> new Int64Range(operand, Long.MAX_VALUE);
       case NOT_EQUAL, IS_NULL, IS_NOT_NULL -> null;
     };
+  }
+
+  /** Returns the union of the non-empty {@code ranges} in ascending order. No two are adjacent. */
+  public static List<Int64Range> uniteRanges(List<Int64Range> ranges) {
+    List<Int64Range> united = new ArrayList<>();
+    for (Int64Range range :
+        ranges.stream().sorted(Comparator.comparingLong(Int64Range::low)).toList()) {
+      if (united.isEmpty() || range.low() - 1 > united.getLast().high()) {
+        united.add(range);
+      } else {
+        Int64Range last = united.removeLast();
+        united.add(new Int64Range(last.low(), Math.max(last.high(), range.high())));
+      }
+    }
+    return united;
   }
 
   public boolean containsValue(long value) {

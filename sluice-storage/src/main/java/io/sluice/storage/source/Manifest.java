@@ -24,6 +24,17 @@ public record Manifest(
     return parts.stream().mapToLong(FilePart::estimateRetainedBytes).sum();
   }
 
+  public long countRows() {
+    return parts.stream().mapToLong(FilePart::rowCount).sum();
+  }
+
+  /** Returns the version of this manifest that has only {@code selected} of its parts. */
+  public Manifest selectParts(List<FilePart> selected) {
+    return selected.size() == parts.size()
+        ? this
+        : createManifest(key, table, List.copyOf(selected), isClustered, largestTenantRowCount);
+  }
+
   /**
    * Returns this version's manifest in a {@linkplain TableDefinition#selectShard shard}, or in the
    * whole table if {@code filter} is null. Each has an id and a key of its own.

@@ -10,7 +10,7 @@ public record ShardFilter(Shard shard, int keyColumnIndex) {
     return shard instanceof Shard.KeyRange range && range.count() > 1 ? range : null;
   }
 
-  static void encode(ByteBuf output, @Nullable ShardFilter filter) {
+  public static void encode(ByteBuf output, @Nullable ShardFilter filter) {
     output.writeBoolean(filter != null);
     if (filter != null) {
       filter.shard.encode(output);
@@ -18,7 +18,7 @@ public record ShardFilter(Shard shard, int keyColumnIndex) {
     }
   }
 
-  static @Nullable ShardFilter decode(ByteBuf input) {
+  public static @Nullable ShardFilter decode(ByteBuf input) {
     return input.readBoolean() ? new ShardFilter(Shard.decode(input), input.readInt()) : null;
   }
 }

@@ -118,7 +118,7 @@ public final class TableDefinition {
   /** Returns a hash that is equal for columns with the same values, given the same row order. */
   public long computeColumnId(Column column) {
     int baseIndex = layout.getColumnIndex(column.findBaseColumn());
-    long baseId = binder == null ? baseIndex : binder.hashColumn(baseIndex);
+    long baseId = binder == null ? baseIndex + 1 : binder.hashColumn(baseIndex);
     return column.path() == null
         ? baseId
         : VectorHasher.hashWords(

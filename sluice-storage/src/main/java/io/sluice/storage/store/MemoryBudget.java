@@ -9,6 +9,16 @@ import io.sluice.runtime.memory.AllocationMeter;
 
 /** Accounts for the buffers of one read. Its owner releases everything when the read ends. */
 public interface MemoryBudget {
+  /** For a short computation of a bounded size, whose caller reserves the result. */
+  MemoryBudget UNLIMITED =
+      new MemoryBudget() {
+        @Override
+        public void reserve(long bytes) {}
+
+        @Override
+        public void release(long bytes) {}
+      };
+
   /** Reserves {@code bytes}, or throws a {@link QueryException} with SQLSTATE 53200. */
   void reserve(long bytes);
 

@@ -92,6 +92,11 @@ public final class ReadProgress {
     }
   }
 
+  /** Records that a read has ended on any thread. */
+  public void recordProgress() {
+    recordProgress(0);
+  }
+
   /** Loads may have waited for each other at different times, so the waiters can form a cycle. */
   private void recordProgress(int depth) {
     hasProgress = true;

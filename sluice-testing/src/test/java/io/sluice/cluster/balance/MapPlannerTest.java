@@ -155,7 +155,8 @@ class MapPlannerTest {
             .toList();
     Demand demand = Demand.weighTenants(sizes, traffic, hashes.size());
     units =
-        new BucketDivider(demand, hashes.size(), (long) demand.bytesPerWorker() / 3, 1, previous)
+        new BucketDivider(
+                demand, hashes.size(), (long) demand.bytesPerWorker() / 3, 1, previous, null)
             .divideBuckets();
     return new PlacementMap(
         previous.getVersion() + 1,

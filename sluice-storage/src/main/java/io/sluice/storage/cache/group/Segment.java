@@ -12,6 +12,7 @@ import io.sluice.storage.cache.resource.LoadBudget;
 import io.sluice.storage.segment.DictionaryDomain;
 import io.sluice.storage.segment.EncodedColumn;
 import io.sluice.storage.segment.RowMask;
+import io.sluice.storage.segment.SegmentIdentity;
 import io.sluice.storage.segment.SegmentKey;
 import io.sluice.storage.segment.SourceRows;
 import io.sluice.storage.segment.Translation;
@@ -29,7 +30,8 @@ public final class Segment extends CacheItem implements DictionaryHolder {
   private static final int OVERHEAD_BYTES = 384;
 
   /** Equal exactly as long as the schema, the rows and their order are, on any worker. */
-  public record Identity(long groupId, SegmentKey key, long membershipHash, PartIds parts) {}
+  public record Identity(long groupId, SegmentKey key, long membershipHash, PartIds parts)
+      implements SegmentIdentity {}
 
   /** The mask for one {@link GroupView#getMaskId}. */
   private record KnownMask(long maskId, @Nullable RowMask mask) {}

@@ -5,6 +5,7 @@ import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.storage.segmentstore.object.Checksums;
 import io.sluice.storage.segmentstore.object.ObjectKey;
+import io.sluice.storage.segmentstore.page.PageKey;
 import java.nio.ByteBuffer;
 
 /** A range of a data object, and the {@linkplain Checksums checksum} of its bytes. */
@@ -26,6 +27,10 @@ public record Extent(long objectId, long offset, int length, long checksum) {
           "object \"%s\" of the segment store has a wrong checksum: offset=%d, length=%d"
               .formatted(createObjectKey(), offset, length));
     }
+  }
+
+  public PageKey toPageKey() {
+    return new PageKey(createObjectKey(), offset, length, checksum);
   }
 
   public void encode(ByteBuf output) {

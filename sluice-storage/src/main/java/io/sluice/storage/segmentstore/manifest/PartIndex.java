@@ -2,6 +2,7 @@ package io.sluice.storage.segmentstore.manifest;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,16 @@ public final class PartIndex {
     IndexedPart[] bucket = buckets[getBucket(partId)];
     int position = searchBucket(bucket, partId);
     return position < 0 ? null : bucket[position];
+  }
+
+  /** Returns the parts that {@code other} lacks. It skips the buckets that both versions share. */
+  public List<IndexedPart> listPartsAbsentFrom(PartIndex other) {
+    return IntStream.range(0, BUCKET_COUNT)
+        .filter(index -> buckets[index] != other.buckets[index])
+        .mapToObj(index -> buckets[index])
+        .flatMap(Arrays::stream)
+        .filter(part -> !part.equals(other.findPart(part.partId())))
+        .toList();
   }
 
   public Stream<IndexedPart> streamParts() {

@@ -1,0 +1,139 @@
+package io.sluice.storage.segmentstore.read;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import io.sluice.columnar.Column;
+import io.sluice.runtime.io.Clock;
+import io.sluice.runtime.io.Timer;
+import io.sluice.storage.catalog.IndexedSnapshot;
+import io.sluice.storage.catalog.Split;
+import io.sluice.storage.scan.FileStreams;
+import io.sluice.storage.scan.ReadHints;
+import io.sluice.storage.scan.RunSink;
+import io.sluice.storage.scan.RunSource;
+import io.sluice.storage.scan.ScanRequest;
+import io.sluice.storage.scan.TableReader;
+import io.sluice.storage.segmentstore.generation.StoreRoot;
+import io.sluice.storage.segmentstore.manifest.TableManifest;
+import io.sluice.storage.segmentstore.page.PageCache;
+import io.sluice.storage.source.FooterCache;
+import io.sluice.storage.source.ShardFilter;
+import io.sluice.storage.source.TableDefinition;
+import java.util.List;
+import java.util.concurrent.Executor;
+
+/** A worker's access to tables through the segment store. Thread-safe. */
+public final class SegmentReader implements TableReader {
+  private static final int MAX_CACHED_MASK_COUNT = 256;
+  private static final int MAX_CACHED_COLUMN_LIST_COUNT = 4096;
+
+  /** Coordinators may use two generations while the store is built again. */
+  private static final int MAX_GENERATION_COUNT = 2;
+
+  private record ColumnsKey(long tableId, int keyColumnIndex, List<Column> columns) {}
+
+  /** A mask omits the removals that its version of the log has retired. */
+  private record MaskKey(long snapshotId, long retiredVersion) {}
+
+  private final PageCache pages;
+  private final FooterCache footers;
+  private final long poolBytes;
+  private final Timer timer;
+  private final DeleteCache deletes;
+  private final TailCache tail;
+  private final LoadingCache<Long, PartitionViews> viewsByGeneration;
+  private final Cache<MaskKey, SnapshotMask> masksBySnapshot =
+      createCache(MAX_CACHED_MASK_COUNT).build();
+  private final Cache<ColumnsKey, ScanColumns> scanColumns =
+      createCache(MAX_CACHED_COLUMN_LIST_COUNT).build();
+
+  /** {@code logExecutor} runs the reads of logs, which block without using a core. */
+  public SegmentReader(
+      StoreRoot root,
+      PageCache pages,
+      FooterCache footers,
+      long poolBytes,
+      Clock clock,
+      Timer timer,
+      Executor logExecutor) {
+    this.pages = pages;
+    this.footers = footers;
+    this.poolBytes = poolBytes;
+    this.timer = timer;
+    this.deletes = new DeleteCache(footers, poolBytes);
+    this.tail = new TailCache(footers, deletes, poolBytes);
+    this.viewsByGeneration =
+        createCache(MAX_GENERATION_COUNT)
+            .build(id -> new PartitionViews(root.getGeneration(id), pages, clock, logExecutor));
+  }
+
+  @Override
+  public RunSource openSource(ScanRequest request, ReadHints hints, RunSink sink) {
+    request.splits().getFirst().getTable().checkTrustedWriters(footers);
+    return new SegmentRunSource(this, request, hints, sink);
+  }
+
+  @Override
+  public boolean canLocateRuns() {
+    return true;
+  }
+
+  @Override
+  public long countReadBytes() {
+    return footers.getStore().getReadBytes();
+  }
+
+  ScanColumns resolveColumns(Split split, List<Column> columns) {
+    TableDefinition table;
+    int keyColumnIndex;
+    if (split.indexed() instanceof Split.Indexed indexed) {
+      table = indexed.snapshot().getTable();
+      keyColumnIndex = indexed.snapshot().getKeyColumnIndex();
+    } else {
+      table = split.getTable().selectShard(null);
+      keyColumnIndex =
+          split.getTable().getLayout().shardFilter() instanceof ShardFilter filter
+              ? filter.keyColumnIndex()
+              : -1;
+    }
+    return scanColumns.get(
+        new ColumnsKey(table.getId(), keyColumnIndex, columns),
+        _ -> new ScanColumns(table, keyColumnIndex, columns));
+  }
+
+  /** {@code table} is the snapshot's version of its log, or a later one. */
+  SnapshotMask getMask(IndexedSnapshot snapshot, TableManifest table) {
+    return masksBySnapshot.get(
+        new MaskKey(snapshot.getId(), table.retiredVersion()),
+        _ -> new SnapshotMask(snapshot, table));
+  }
+
+  PartitionViews getViews(long generationId) {
+    return viewsByGeneration.get(generationId);
+  }
+
+  FileStreams openStreams(ScanRequest request, RunSink sink) {
+    return new FileStreams(request, sink, footers, poolBytes, timer);
+  }
+
+  PageCache getPages() {
+    return pages;
+  }
+
+  DeleteCache getDeletes() {
+    return deletes;
+  }
+
+  TailCache getTail() {
+    return tail;
+  }
+
+  long getPoolBytes() {
+    return poolBytes;
+  }
+
+  private static Caffeine<Object, Object> createCache(int maxEntryCount) {
+    return Caffeine.newBuilder().executor(Runnable::run).maximumSize(maxEntryCount);
+  }
+}
