@@ -44,6 +44,7 @@ import io.sluice.storage.catalog.RefreshingCatalog;
 import io.sluice.storage.segmentstore.generation.StoreRoot;
 import io.sluice.storage.segmentstore.page.TieredPageCache;
 import io.sluice.storage.segmentstore.read.IndexedCatalog;
+import io.sluice.storage.segmentstore.read.SegmentReader;
 import io.sluice.storage.store.CredentialRegistry;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -124,6 +125,10 @@ public final class ClusterNode implements AutoCloseable {
         config.role().isWorker() ? startWorkerRuntime(storage, spillSpace, eventLoop) : null;
     if (workerRuntime != null && storage.findStoreRoot() == null) {
       startCacheAgent(runtime, storage.getSegmentCache(), workerRuntime.precomputer());
+    }
+    if (workerRuntime != null && storage.getTableReader() instanceof SegmentReader reader) {
+      closeActions.push(reader.getPrefetcher()::close);
+      reader.getPrefetcher().startRounds(eventLoop, startBackgroundThreads("sluice-prefetch-", 1));
     }
     node =
         new Node(

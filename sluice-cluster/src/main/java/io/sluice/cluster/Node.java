@@ -75,7 +75,7 @@ public final class Node implements NodeMonitor {
                 threadCount,
                 runtime.pool().getCapacityBytes(),
                 workerRuntime == null ? "" : workerRuntime.segmentCache().getDataOrigin()),
-            workerRuntime == null ? null : workerRuntime.segmentCache());
+            workerRuntime == null ? null : workerRuntime.tableReader());
     this.calls = new RemoteCalls(runtime);
     this.coordinator =
         coordinatorRuntime == null

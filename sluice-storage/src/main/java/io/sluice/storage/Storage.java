@@ -80,20 +80,22 @@ public final class Storage implements AutoCloseable {
       this.tableReader = new CacheReader(segmentCache);
     } else {
       this.storeRoot = StoreRoot.openStore(storeLocation, store);
-      this.pageCache =
-          new TieredPageCache(
-              storeRoot.getStore(),
-              openPageTier(config, storeRoot.getStore()),
-              pool,
-              clock,
-              ioExecutor);
+      DiskPageTier pageTier = openPageTier(config, storeRoot.getStore());
+      this.pageCache = new TieredPageCache(storeRoot.getStore(), pageTier, pool, clock, ioExecutor);
       Executor logExecutor =
           storeRoot.getStore().isRemote()
               ? Thread::startVirtualThread
               : read -> ioExecutor.executeDiskRead(null, read);
       this.tableReader =
           new SegmentReader(
-              storeRoot, pageCache, footers, pool.getCapacityBytes(), clock, timer, logExecutor);
+              storeRoot,
+              pageCache,
+              pageTier == null ? 0 : pageTier.getCapacityBytes(),
+              footers,
+              pool.getCapacityBytes(),
+              clock,
+              timer,
+              logExecutor);
     }
   }
 

@@ -1,7 +1,7 @@
 package io.sluice.cluster.worker;
 
-import io.sluice.storage.cache.SegmentCache;
-import io.sluice.storage.cache.fill.WarmUp;
+import io.sluice.storage.scan.CacheStatus;
+import io.sluice.storage.scan.TableReader;
 import io.sluice.storage.source.OwnedRows;
 import io.sluice.storage.source.PreloadState;
 import java.util.concurrent.Executor;
@@ -24,7 +24,7 @@ final class CacheMonitor {
 
   record Sample(State state, boolean hasWarmedUp, double fillShare) {}
 
-  private final @Nullable SegmentCache cache;
+  private final @Nullable TableReader cache;
   private final Executor executor;
   private final AtomicReference<@Nullable OwnedRows> pendingRows = new AtomicReference<>();
   private final AtomicBoolean isUpdateQueued = new AtomicBoolean();
@@ -32,7 +32,7 @@ final class CacheMonitor {
   private volatile Sample sample;
 
   /** {@code cache} is null on a node without a worker. */
-  CacheMonitor(@Nullable SegmentCache cache, Executor executor) {
+  CacheMonitor(@Nullable TableReader cache, Executor executor) {
     this.cache = cache;
     this.executor = executor;
     this.sample =
@@ -60,12 +60,12 @@ final class CacheMonitor {
 
   /** Queues an update unless one is waiting, so that a slow one builds up no backlog. */
   void requestUpdate() {
-    if (cache instanceof SegmentCache target && isUpdateQueued.compareAndSet(false, true)) {
+    if (cache instanceof TableReader target && isUpdateQueued.compareAndSet(false, true)) {
       executor.execute(() -> runUpdate(target));
     }
   }
 
-  private void runUpdate(SegmentCache target) {
+  private void runUpdate(TableReader target) {
     isUpdateQueued.set(false);
     if (pendingRows.getAndSet(null) instanceof OwnedRows rows) {
       target.setOwnership(rows);
@@ -74,15 +74,12 @@ final class CacheMonitor {
     sampleListener.run();
   }
 
-  private static Sample takeSample(SegmentCache cache) {
-    WarmUp warmUp = cache.getWarmUp();
+  private static Sample takeSample(TableReader cache) {
+    CacheStatus status = cache.sampleStatus();
     return new Sample(
         new State(
-            warmUp.isLoading(),
-            warmUp.isCompiling(),
-            cache.getPreloadState(),
-            cache.listHeldUnits()),
-        warmUp.isReady(),
-        warmUp.getFillShare());
+            status.isLoading(), status.isCompiling(), status.preloadState(), status.heldUnits()),
+        status.hasWarmedUp(),
+        status.fillShare());
   }
 }

@@ -16,7 +16,7 @@ import io.sluice.runtime.io.DiskProbe;
 import io.sluice.runtime.memory.MemoryPool;
 import io.sluice.runtime.transport.NodeAddress;
 import io.sluice.runtime.transport.Transport;
-import io.sluice.storage.cache.SegmentCache;
+import io.sluice.storage.scan.TableReader;
 import io.sluice.storage.source.OwnedRows;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -52,7 +52,7 @@ public final class SessionManager {
 
   private final NodeRuntime runtime;
   private final NodeDescription description;
-  private final @Nullable SegmentCache segmentCache;
+  private final @Nullable TableReader tableReader;
   private final CacheMonitor cacheMonitor;
   private final Map<NodeAddress, CoordinatorSession> sessions = new ConcurrentHashMap<>();
   private final LongAdder liveInstanceCount = new LongAdder();
@@ -70,12 +70,12 @@ public final class SessionManager {
   private volatile boolean isClosed;
 
   /**
-   * Creates a manager that tells {@code segmentCache}, if there is one, which tenants to preload.
+   * Creates a manager that tells {@code tableReader}, if there is one, which tenants to preload.
    */
   public SessionManager(
-      NodeRuntime runtime, NodeDescription description, @Nullable SegmentCache segmentCache) {
-    this.segmentCache = segmentCache;
-    this.cacheMonitor = new CacheMonitor(segmentCache, runtime.maintenanceExecutor());
+      NodeRuntime runtime, NodeDescription description, @Nullable TableReader tableReader) {
+    this.tableReader = tableReader;
+    this.cacheMonitor = new CacheMonitor(tableReader, runtime.maintenanceExecutor());
     this.runtime = runtime;
     this.description = description;
   }
@@ -145,8 +145,8 @@ public final class SessionManager {
         pool.getQueryBytes(),
         liveInstanceCount.sum(),
         cacheMonitor.getSample().fillShare(),
-        segmentCache == null ? 0 : segmentCache.getDiskReadBytes(),
-        segmentCache == null ? 0 : segmentCache.getReadBytes(),
+        tableReader == null ? 0 : tableReader.getStoredReadBytes(),
+        tableReader == null ? 0 : tableReader.getFileReadBytes(),
         runtime.processUsage().get(),
         serviceTimes.get());
   }

@@ -39,6 +39,7 @@ import io.sluice.runtime.scheduler.TaskStatus;
 import io.sluice.runtime.scheduler.WaitReason;
 import io.sluice.runtime.transport.NodeAddress;
 import io.sluice.runtime.transport.Transport;
+import io.sluice.storage.scan.TableReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -326,7 +327,8 @@ final class WorkerAttempt implements InstanceListener {
   /** Returns whether the worker has read any file or disk record since the last call. */
   private synchronized boolean pollWorkerReads() {
     long previousBytes = reportedReadBytes;
-    reportedReadBytes = worker.getServices().tableReader().countReadBytes();
+    TableReader reader = worker.getServices().tableReader();
+    reportedReadBytes = reader.getFileReadBytes() + reader.getStoredReadBytes();
     return reportedReadBytes != previousBytes;
   }
 

@@ -2,6 +2,7 @@ package io.sluice.storage.source;
 
 import io.netty.buffer.ByteBuf;
 import io.sluice.columnar.wire.WirePrimitives;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -76,6 +77,18 @@ public record OwnedRows(Units first, Units second, ShardKeys shardKeys) {
       remaining.buckets.andNot(excluded);
       remaining.shards.removeIf(shard -> excluded.get(shard.getBucket()));
       return remaining;
+    }
+
+    /** Returns each unit by itself. */
+    public List<Units> separateUnits() {
+      List<Units> separate = new ArrayList<>();
+      buckets.stream()
+          .forEach(bucket -> {
+            separate.add(createEmpty());
+            separate.getLast().buckets.set(bucket);
+          });
+      shards.forEach(shard -> separate.add(new Units(new BitSet(), Set.of(shard))));
+      return separate;
     }
 
     private Units copyUnits() {

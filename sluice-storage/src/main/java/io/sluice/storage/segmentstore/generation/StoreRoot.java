@@ -89,6 +89,15 @@ public final class StoreRoot {
     return current;
   }
 
+  /** Reads the current generation, and returns null if the store is empty. It writes nothing. */
+  public @Nullable StoreGeneration readCurrent() {
+    Root root =
+        new ManifestLog<>(store, DESCRIPTOR_PREFIX, ROOT_TYPE, randomIds).readLatest().state();
+    return root.generationId() == NO_GENERATION || root.formatVersion() != FORMAT_VERSION
+        ? null
+        : getGeneration(root.generationId());
+  }
+
   /** Returns the generation that another node has named. Does not block. */
   public StoreGeneration getGeneration(long id) {
     return current instanceof StoreGeneration known && known.getId() == id

@@ -45,11 +45,11 @@ final class PartitionView {
 
   private record DictionaryName(Value tenant, String columnName, DataType type) {}
 
-  private final PartitionId partition;
   private final long tableVersion;
   private final long manifestVersion;
   private final TableSegments segments;
-  private final boolean hasLevel0;
+  private final List<Section> level0;
+  private final boolean isOutdated;
 
   /** Each list ascends by time. */
   private final Map<Value, List<Entry>> entriesByTenant = new LinkedHashMap<>();
@@ -66,7 +66,7 @@ final class PartitionView {
       TableManifest table,
       PartitionManifest manifest,
       Function<StoredDictionary, SharedDictionary.Version> dictionaryFinder) {
-    this.partition = partition;
+
     this.tableVersion = table.version();
     this.manifestVersion = manifest.version();
     this.segments = manifest.getTable(tableId);
@@ -76,13 +76,13 @@ final class PartitionView {
           .filter(section -> section.overlapsPartition(partition))
           .forEach(section -> addEntry(new Entry(section, true)));
     }
-    List<Section> level0 =
+    this.level0 =
         table.level0().stream()
             .filter(batch -> batch.firstRowId() >= segments.consumedRowId())
             .flatMap(batch -> batch.listSections(partition).stream())
             .toList();
     level0.forEach(section -> addEntry(new Entry(section, false)));
-    this.hasLevel0 = !level0.isEmpty();
+    this.isOutdated = segments.consumedRowId() < table.getRequiredRowId(partition);
 
     Comparator<Entry> order = Comparator.comparingLong(entry -> entry.section.times().high());
     entriesByTenant.values().forEach(entries -> entries.sort(order));
@@ -96,10 +96,6 @@ final class PartitionView {
     }
   }
 
-  PartitionId getPartition() {
-    return partition;
-  }
-
   boolean isBuiltFrom(TableManifest table, PartitionManifest manifest) {
     return tableVersion == table.version() && manifestVersion == manifest.version();
   }
@@ -108,8 +104,13 @@ final class PartitionView {
     return segments.purgedVersion();
   }
 
-  boolean hasLevel0() {
-    return hasLevel0;
+  List<Section> getLevel0() {
+    return level0;
+  }
+
+  /** Returns whether the table's log has retired sections that the segments lack. */
+  boolean isOutdated() {
+    return isOutdated;
   }
 
   Set<Value> getTenants() {

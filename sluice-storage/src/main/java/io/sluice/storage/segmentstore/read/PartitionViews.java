@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import io.sluice.runtime.io.Clock;
 import io.sluice.storage.catalog.IndexedSnapshot.LogVersion;
 import io.sluice.storage.segmentstore.format.PartitionId;
+import io.sluice.storage.segmentstore.format.Section;
 import io.sluice.storage.segmentstore.generation.StoreGeneration;
 import io.sluice.storage.segmentstore.log.ManifestLog;
 import io.sluice.storage.segmentstore.log.Versioned;
@@ -23,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,8 +88,37 @@ final class PartitionViews {
     this.executor = executor;
   }
 
-  long getGenerationId() {
-    return generation.getId();
+  /** Returns the partitions, or null until they are planned. It blocks unless they are known. */
+  @Nullable PartitionMap readMap() {
+    Versioned<PartitionMap> map = generation.getMapLog().getCached();
+    map = map.version() > 0 ? map : generation.getMapLog().readLatest();
+    return map.version() > 0 ? map.state() : null;
+  }
+
+  /** Returns a recent manifest of a partition, or adds its read to {@code reads}. */
+  @Nullable PartitionManifest findManifest(PartitionId id, List<CompletableFuture<?>> reads) {
+    Partition partition = partitions.get(id, Partition::new);
+    Refresh refresh = partition.refresh;
+    if (refresh == null) {
+      reads.add(refreshPartition(partition));
+      return null;
+    } else if (clock.getNanos() - refresh.nanos() > refresh.intervalNanos()) {
+      var _ = refreshPartition(partition);
+    }
+    return partition.log.getCached().state();
+  }
+
+  /**
+   * Returns the level-0 sections that {@code manifest} lacks, in the logs that splits have named.
+   */
+  Stream<Section> streamLevel0(PartitionId id, PartitionManifest manifest) {
+    return tableIds.stream()
+        .flatMap(tableId -> {
+          TableManifest table = generation.getTableLog(tableId).getCached().state();
+          return findOrCreateView(partitions.get(id, Partition::new), id, tableId, table, manifest)
+              .getLevel0()
+              .stream();
+        });
   }
 
   /** Returns a map that covers {@code version}, or adds its read to {@code reads}. */
@@ -112,8 +143,6 @@ final class PartitionViews {
     long ageNanos = refresh == null ? Long.MAX_VALUE : clock.getNanos() - refresh.nanos();
     PartitionManifest manifest = partition.log.getCached().state();
     TableSegments segments = manifest.getTable(tableId);
-    PartitionView view = partition.viewsByTable.get(tableId);
-    boolean isCurrent = view != null && view.isBuiltFrom(table, manifest);
 
     if (refresh == null
         || ageNanos > MAX_AGE_NANOS
@@ -121,7 +150,9 @@ final class PartitionViews {
             && refresh.retiredVersions().getOrDefault(tableId, 0L) < table.retiredVersion())) {
       reads.add(refreshPartition(partition));
       return null;
-    } else if (!isCurrent && segments.consumedRowId() < table.getRequiredRowId(id)) {
+    }
+    PartitionView view = findOrCreateView(partition, id, tableId, table, manifest);
+    if (view.isOutdated()) {
       reads.add(
           startRead(
               List.of(partition, manifest.version()),
@@ -138,13 +169,22 @@ final class PartitionViews {
       }
       return null;
     }
+    if (ageNanos > (view.getLevel0().isEmpty() ? MAX_AGE_NANOS / 4 : refresh.intervalNanos())) {
+      var _ = refreshPartition(partition);
+    }
+    return view;
+  }
 
-    if (view == null || !isCurrent) {
+  private PartitionView findOrCreateView(
+      Partition partition,
+      PartitionId id,
+      long tableId,
+      TableManifest table,
+      PartitionManifest manifest) {
+    PartitionView view = partition.viewsByTable.get(tableId);
+    if (view == null || !view.isBuiltFrom(table, manifest)) {
       view = new PartitionView(id, tableId, table, manifest, this::selectDictionary);
       partition.viewsByTable.put(tableId, view);
-    }
-    if (ageNanos > (view.hasLevel0() ? refresh.intervalNanos() : MAX_AGE_NANOS / 4)) {
-      var _ = refreshPartition(partition);
     }
     return view;
   }

@@ -4,11 +4,13 @@ import io.sluice.columnar.Column;
 import io.sluice.columnar.ColumnPath;
 import io.sluice.storage.source.TableDefinition;
 import io.sluice.storage.source.TableLayout;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The columns of one scan, as the store identifies them. Immutable. */
+/** The columns of one scan, as the store identifies them. Thread-safe. */
 final class ScanColumns {
   /** A column of the table, and its id in sections. */
   record Source(Column column, long id) {
@@ -32,6 +34,7 @@ final class ScanColumns {
   final int timePosition;
   final @Nullable Source tenant;
   final @Nullable Source key;
+  private volatile boolean isRecorded;
 
   /** {@code table} has no shard filter. */
   ScanColumns(TableDefinition table, int keyColumnIndex, List<Column> columns) {
@@ -47,6 +50,14 @@ final class ScanColumns {
     this.timePosition = findPosition(layout, layout.timeColumnIndex(), columns);
     this.tenant = Source.findSource(table, layout.tenantColumnIndex());
     this.key = tenant == null ? null : Source.findSource(table, keyColumnIndex);
+  }
+
+  /** Adds the ids to {@code usedIds}, the first time. */
+  void recordUse(Set<Long> usedIds) {
+    if (!isRecorded) {
+      isRecorded = true;
+      Arrays.stream(ids).forEach(usedIds::add);
+    }
   }
 
   /** A column under another name has the values of its base column. */

@@ -8,20 +8,27 @@ import io.sluice.runtime.io.Clock;
 import io.sluice.runtime.io.Timer;
 import io.sluice.storage.catalog.IndexedSnapshot;
 import io.sluice.storage.catalog.Split;
+import io.sluice.storage.scan.CacheStatus;
 import io.sluice.storage.scan.FileStreams;
 import io.sluice.storage.scan.ReadHints;
 import io.sluice.storage.scan.RunSink;
 import io.sluice.storage.scan.RunSource;
 import io.sluice.storage.scan.ScanRequest;
 import io.sluice.storage.scan.TableReader;
+import io.sluice.storage.segmentstore.generation.StoreGeneration;
 import io.sluice.storage.segmentstore.generation.StoreRoot;
 import io.sluice.storage.segmentstore.manifest.TableManifest;
 import io.sluice.storage.segmentstore.page.PageCache;
+import io.sluice.storage.segmentstore.page.TieredPageCache;
 import io.sluice.storage.source.FooterCache;
+import io.sluice.storage.source.OwnedRows;
 import io.sluice.storage.source.ShardFilter;
 import io.sluice.storage.source.TableDefinition;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /** A worker's access to tables through the segment store. Thread-safe. */
 public final class SegmentReader implements TableReader {
@@ -36,7 +43,14 @@ public final class SegmentReader implements TableReader {
   /** A mask omits the removals that its version of the log has retired. */
   private record MaskKey(long snapshotId, long retiredVersion) {}
 
-  private final PageCache pages;
+  private final StoreRoot root;
+  private final TieredPageCache pages;
+  private final Prefetcher prefetcher;
+  private final Set<Long> hotColumnIds = ConcurrentHashMap.newKeySet();
+
+  /** The generation that a split has last named, or 0. */
+  private volatile long generationId;
+
   private final FooterCache footers;
   private final long poolBytes;
   private final Timer timer;
@@ -48,16 +62,24 @@ public final class SegmentReader implements TableReader {
   private final Cache<ColumnsKey, ScanColumns> scanColumns =
       createCache(MAX_CACHED_COLUMN_LIST_COUNT).build();
 
-  /** {@code logExecutor} runs the reads of logs, which block without using a core. */
+  /**
+   * Creates a reader.
+   *
+   * @param diskBytes the capacity of the disk tier of {@code pages}, or 0
+   * @param logExecutor runs the reads of logs, which block without using a core
+   */
   public SegmentReader(
       StoreRoot root,
-      PageCache pages,
+      TieredPageCache pages,
+      long diskBytes,
       FooterCache footers,
       long poolBytes,
       Clock clock,
       Timer timer,
       Executor logExecutor) {
+    this.root = root;
     this.pages = pages;
+    this.prefetcher = new Prefetcher(this, root, diskBytes);
     this.footers = footers;
     this.poolBytes = poolBytes;
     this.timer = timer;
@@ -70,7 +92,15 @@ public final class SegmentReader implements TableReader {
 
   @Override
   public RunSource openSource(ScanRequest request, ReadHints hints, RunSink sink) {
-    request.splits().getFirst().getTable().checkTrustedWriters(footers);
+    Split first = request.splits().getFirst();
+    first.getTable().checkTrustedWriters(footers);
+    if (first.indexed() instanceof Split.Indexed indexed
+        && indexed.snapshot().getLog().generationId() != generationId) {
+      generationId = indexed.snapshot().getLog().generationId();
+    }
+    if (first.tenant() != null) {
+      resolveColumns(first, request.conditions().getColumns()).recordUse(hotColumnIds);
+    }
     return new SegmentRunSource(this, request, hints, sink);
   }
 
@@ -80,8 +110,37 @@ public final class SegmentReader implements TableReader {
   }
 
   @Override
-  public long countReadBytes() {
+  public long getFileReadBytes() {
     return footers.getStore().getReadBytes();
+  }
+
+  @Override
+  public long getStoredReadBytes() {
+    TieredPageCache.Statistics statistics = pages.getStatistics();
+    return statistics.diskReadBytes() + statistics.storeReadBytes();
+  }
+
+  @Override
+  public void setOwnership(OwnedRows rows) {
+    prefetcher.setOwnership(rows);
+  }
+
+  @Override
+  public CacheStatus sampleStatus() {
+    return prefetcher.getStatus();
+  }
+
+  public Prefetcher getPrefetcher() {
+    return prefetcher;
+  }
+
+  /** Returns the columns that scans of listed tenants have read. */
+  Set<Long> getHotColumnIds() {
+    return hotColumnIds;
+  }
+
+  @Nullable StoreGeneration findGeneration() {
+    return generationId == 0 ? null : root.getGeneration(generationId);
   }
 
   ScanColumns resolveColumns(Split split, List<Column> columns) {
@@ -109,8 +168,8 @@ public final class SegmentReader implements TableReader {
         _ -> new SnapshotMask(snapshot, table));
   }
 
-  PartitionViews getViews(long generationId) {
-    return viewsByGeneration.get(generationId);
+  PartitionViews getViews(long id) {
+    return viewsByGeneration.get(id);
   }
 
   FileStreams openStreams(ScanRequest request, RunSink sink) {
