@@ -19,6 +19,7 @@ import io.sluice.cluster.config.WorkerRuntime;
 import io.sluice.cluster.coordinator.CoordinatorRuntime;
 import io.sluice.cluster.coordinator.PlanningScheduler;
 import io.sluice.cluster.coordinator.SpoolSpace;
+import io.sluice.cluster.indexing.NodeIndexing;
 import io.sluice.execution.exchange.ExchangeService;
 import io.sluice.execution.reuse.Precomputer;
 import io.sluice.execution.reuse.StateCache;
@@ -58,6 +59,7 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A {@link Node} with its threads, sockets and directories. All threads start with it. */
 public final class ClusterNode implements AutoCloseable {
@@ -148,6 +150,9 @@ public final class ClusterNode implements AutoCloseable {
       HintSender hintSender = new HintSender(runtime, published, node::getClusterView);
       closeActions.push(hintSender::close);
       hintSender.startSending();
+    }
+    if (storage.findStoreRoot() != null) {
+      startIndexing(runtime, storage, catalog);
     }
 
     transport.acceptConnections();
@@ -320,6 +325,21 @@ public final class ClusterNode implements AutoCloseable {
     indexed.startFollowing(
         timer, startThreads(Thread.ofPlatform().name("sluice-log-follower").daemon().factory(), 1));
     return indexed;
+  }
+
+  private void startIndexing(NodeRuntime runtime, Storage storage, @Nullable Catalog catalog) {
+    NodeIndexing indexing =
+        new NodeIndexing(
+            runtime, node.getRemoteCalls(), storage, factory -> startThreads(factory, 1));
+    closeActions.push(indexing::close);
+    node.reportStoreMetrics(indexing::collectMetrics);
+    if (config.role().isWorker()) {
+      indexing.startWorker(config.threadCount());
+    }
+    if (catalog != null) {
+      indexing.startCoordinator(
+          config.settings().nodeId(), config.tenantColumn(), catalog, node::getClusterView);
+    }
   }
 
   private void startCacheAgent(NodeRuntime runtime, SegmentCache cache, Precomputer precomputer) {

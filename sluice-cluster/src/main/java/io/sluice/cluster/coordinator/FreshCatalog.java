@@ -2,6 +2,7 @@ package io.sluice.cluster.coordinator;
 
 import io.sluice.storage.catalog.Catalog;
 import io.sluice.storage.catalog.CatalogSnapshot;
+import io.sluice.storage.catalog.IndexLag;
 import io.sluice.storage.catalog.Split;
 import io.sluice.storage.catalog.SplitSelector;
 import io.sluice.storage.catalog.TableStatus;
@@ -45,6 +46,11 @@ final class FreshCatalog {
   /** See {@link Catalog#refreshTables}. */
   CompletableFuture<CatalogSnapshot> refreshTables(Collection<String> tableNames) {
     return source.refreshTables(tableNames);
+  }
+
+  /** See {@link Catalog#measureIndexLags}. */
+  Map<String, IndexLag> measureIndexLags() {
+    return source.measureIndexLags();
   }
 
   /** See {@link Catalog#addReaderOrigin}. */

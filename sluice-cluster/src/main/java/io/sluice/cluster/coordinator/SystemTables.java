@@ -18,6 +18,7 @@ import io.sluice.sql.PlanRequest;
 import io.sluice.sql.catalog.VirtualRowWriter;
 import io.sluice.sql.catalog.VirtualTables;
 import io.sluice.storage.catalog.CatalogSnapshot;
+import io.sluice.storage.catalog.IndexLag;
 import io.sluice.storage.catalog.TableSnapshot;
 import io.sluice.storage.catalog.TableStatus;
 import java.util.ArrayList;
@@ -190,10 +191,12 @@ record SystemTables(CoordinatorContext context, ClusterInspector inspector) {
               : inspector.listLostNodes().stream().map(RecordRows::convertRecord);
       case "system.tables" -> {
         Map<String, TableStatus> statuses = context.catalog().getTableStatuses();
+        Map<String, IndexLag> lags = context.catalog().measureIndexLags();
         yield session.tenant() != null
             ? Stream.empty()
             : request.snapshot().listTables().stream()
-                .map(table -> describeTable(table, statuses.get(table.getName())));
+                .map(table ->
+                    describeTable(table, statuses.get(table.getName()), lags.get(table.getName())));
       }
       case QUERIES ->
           Stream.concat(
@@ -237,10 +240,13 @@ record SystemTables(CoordinatorContext context, ClusterInspector inspector) {
   }
 
   private static Map<String, Object> describeTable(
-      TableSnapshot table, @Nullable TableStatus status) {
+      TableSnapshot table, @Nullable TableStatus status, @Nullable IndexLag lag) {
     Map<String, Object> row = status == null ? new HashMap<>() : RecordRows.convertRecord(status);
     if (status != null) {
       row.put("snapshot_age_millis", status.snapshotAge().toMillis());
+    }
+    if (lag != null) {
+      row.putAll(RecordRows.convertRecord(lag));
     }
     row.put("table_name", table.getName());
     row.put("tenant_column", getColumnName(table, table.getTenantColumnIndex()));

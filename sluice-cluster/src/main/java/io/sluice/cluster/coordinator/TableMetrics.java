@@ -44,6 +44,21 @@ final class TableMetrics {
                   status.skippedFileCount(),
                   labels));
         });
+    catalog
+        .measureIndexLags()
+        .forEach((name, lag) ->
+            Collections.addAll(
+                metrics,
+                new Metric(
+                    "sluice_table_unindexed_rows",
+                    "Rows that the segment store lacks, which queries read from their files.",
+                    (double) lag.unindexedRowCount(),
+                    Map.of("table", name)),
+                new Metric(
+                    "sluice_table_uncompacted_rows",
+                    "Rows in the segment store's level 0.",
+                    (double) lag.uncompactedRowCount(),
+                    Map.of("table", name))));
     return metrics;
   }
 }

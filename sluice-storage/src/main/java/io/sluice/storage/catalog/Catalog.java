@@ -64,6 +64,11 @@ public interface Catalog {
   /** Forgets the values of {@code partIds}, which have left their tables. */
   default void removeParts(LongPredicate partIds) {}
 
+  /** Returns the lag of each table by name, or nothing without a segment store. */
+  default Map<String, IndexLag> measureIndexLags() {
+    return Map.of();
+  }
+
   /** Returns the status of each table that is refreshed, by name. */
   default Map<String, TableStatus> getTableStatuses() {
     return Map.of();

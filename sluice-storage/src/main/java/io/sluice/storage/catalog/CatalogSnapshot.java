@@ -87,6 +87,13 @@ public final class CatalogSnapshot implements CatalogMetadata {
     return incompleteSchemas.contains(schema);
   }
 
+  /** Returns whether any table may be absent or unreadable only because of an outage. */
+  public boolean hasOutage() {
+    return !listingErrorsBySchema.isEmpty()
+        || !incompleteSchemas.isEmpty()
+        || tables.stream().anyMatch(TableSnapshot::mayRecover);
+  }
+
   /**
    * Returns the splits for a scan of {@code columns} of an existing table.
    *

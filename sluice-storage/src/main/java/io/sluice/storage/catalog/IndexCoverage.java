@@ -105,6 +105,14 @@ public final class IndexCoverage {
     return table;
   }
 
+  public IndexLag measureLag() {
+    return new IndexLag(
+        Math.max(0, table.getRowCount() - indexedRowCount),
+        log.manifest().level0().stream()
+            .mapToLong(batch -> batch.endRowId() - batch.firstRowId())
+            .sum());
+  }
+
   public Log getLog() {
     return log;
   }

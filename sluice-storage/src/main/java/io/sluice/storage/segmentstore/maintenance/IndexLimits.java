@@ -16,6 +16,7 @@ import java.time.Duration;
  * @param gracePeriod how long an object stays after it was last referred to, or first seen
  * @param retryDelay after the first failure. It doubles with each further one
  * @param minRangeRowCount see {@link PartitionPlanner}
+ * @param collectorConcurrency the requests that the garbage collector runs at once
  */
 public record IndexLimits(
     Duration arrivalPause,
@@ -27,7 +28,8 @@ public record IndexLimits(
     Duration purgeDelay,
     Duration gracePeriod,
     Duration retryDelay,
-    long minRangeRowCount) {
+    long minRangeRowCount,
+    int collectorConcurrency) {
   public static final IndexLimits DEFAULT =
       new IndexLimits(
           Duration.ofSeconds(2),
@@ -39,7 +41,8 @@ public record IndexLimits(
           Duration.ofMinutes(10),
           Duration.ofMinutes(15),
           Duration.ofSeconds(1),
-          PartitionPlanner.DEFAULT_MIN_RANGE_ROW_COUNT);
+          PartitionPlanner.DEFAULT_MIN_RANGE_ROW_COUNT,
+          16);
 
   /** Returns these limits for a table that is known not to change. */
   public IndexLimits withoutPauses() {
@@ -53,7 +56,8 @@ public record IndexLimits(
         purgeDelay,
         gracePeriod,
         retryDelay,
-        minRangeRowCount);
+        minRangeRowCount,
+        collectorConcurrency);
   }
 
   long computeRetryNanos(int failureCount) {

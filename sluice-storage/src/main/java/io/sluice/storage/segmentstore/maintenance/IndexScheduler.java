@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,7 +52,12 @@ public final class IndexScheduler {
   private final IndexLimits limits;
   private final Runnable onCompletion;
 
-  private final Map<Long, TableIndexing> tables = new LinkedHashMap<>();
+  private final Map<Long, TableIndexing> activeTables = new LinkedHashMap<>();
+
+  /** For each table with a log that the catalog lacks, when it last had it or may have. */
+  private final Map<Long, Long> presenceNanos = new HashMap<>();
+
+  private final List<Long> runningStartNanos = new ArrayList<>();
   private final Map<Worker, Integer> runningCounts = new HashMap<>();
   private final Set<PartitionId> compactingPartitions = new HashSet<>();
   private final Queue<Completion> completions = new ConcurrentLinkedQueue<>();
@@ -97,12 +103,10 @@ public final class IndexScheduler {
       finishTask(completion);
     }
     followCatalog(catalog);
-    if (tables.isEmpty()) {
-      return;
-    }
-    long mapVersion = planMap(catalog, workers.listWorkers().size());
+    emptyAbsentTables(catalog.hasOutage());
+    long mapVersion = liveTableIds.isEmpty() ? 0 : planMap(catalog, workers.listWorkers().size());
     startTasks(workers, mapVersion);
-    for (TableIndexing table : tables.values()) {
+    for (TableIndexing table : activeTables.values()) {
       table.commitChanges(!runningCounts.isEmpty(), clock.getNanos());
     }
     startTasks(workers, mapVersion);
@@ -111,11 +115,31 @@ public final class IndexScheduler {
   /** Returns whether all is compacted that has not failed {@code maxFailureCount} times. */
   public boolean isSettled(int maxFailureCount) {
     return runningCounts.isEmpty()
-        && tables.values().stream()
+        && activeTables.values().stream()
             .allMatch(table ->
                 table.parts.getMinFailureCount() >= maxFailureCount
                     && (table.isSettled()
                         || table.compactions.getMaxFailureCount() >= maxFailureCount));
+  }
+
+  /** Notes tables that have logs. The rows of those that stay out of the catalog are removed. */
+  public void addStoredTables(Set<Long> tableIds) {
+    tableIds.stream()
+        .filter(tableId -> !liveTableIds.contains(tableId))
+        .forEach(tableId -> presenceNanos.putIfAbsent(tableId, clock.getNanos()));
+  }
+
+  /** Returns the start of the oldest task that has not committed, or else the present. */
+  public long getOldestStartNanos() {
+    long nanos = clock.getNanos();
+    return nanos
+        - LongStream.concat(
+                runningStartNanos.stream().mapToLong(Long::longValue),
+                activeTables.values().stream()
+                    .flatMapToLong(TableIndexing::streamUncommittedStarts))
+            .map(startNanos -> nanos - startNanos)
+            .max()
+            .orElse(0);
   }
 
   /** Returns why the latest failed task has failed, or null if none has. */
@@ -143,12 +167,27 @@ public final class IndexScheduler {
         }
       }
     }
+    Set<Long> previousIds = liveTableIds;
     liveTableIds = tableIds;
+    presenceNanos.keySet().removeAll(tableIds);
+    addStoredTables(previousIds);
     followedCatalog = catalog;
   }
 
+  /** A table's rows outlast a short absence, such as the replacement of its directory. */
+  private void emptyAbsentTables(boolean hasOutage) {
+    long nanos = clock.getNanos();
+    for (Map.Entry<Long, Long> entry : presenceNanos.entrySet()) {
+      if (hasOutage) {
+        entry.setValue(nanos);
+      } else if (nanos - entry.getValue() >= limits.purgeDelay().toNanos()) {
+        getTable(entry.getKey()).followTable(null, null, nanos);
+      }
+    }
+  }
+
   private TableIndexing getTable(long tableId) {
-    return tables.computeIfAbsent(
+    return activeTables.computeIfAbsent(
         tableId,
         _ -> new TableIndexing(tableId, generation.getTableLog(tableId), limits, clock.getNanos()));
   }
@@ -175,7 +214,7 @@ public final class IndexScheduler {
   }
 
   private void startTasks(IndexWorkers workers, long mapVersion) {
-    for (TableIndexing table : tables.values()) {
+    for (TableIndexing table : activeTables.values()) {
       table.updateQueues(clock.getNanos());
       for (PartitionId partition : table.compactions.listDuePartitions(clock.getNanos())) {
         Worker owner = workers.findOwner(partition);
@@ -193,7 +232,7 @@ public final class IndexScheduler {
       }
     }
     // A small backlog goes first, so that arrivals do not wait for another table's backfill.
-    List<TableIndexing> ordered = new ArrayList<>(tables.values());
+    List<TableIndexing> ordered = new ArrayList<>(activeTables.values());
     ordered.removeIf(table -> !liveTableIds.contains(table.tableId));
     ordered.sort(Comparator.comparingLong(table -> table.parts.getWaitingRowCount()));
     ordered.forEach(table -> startIndexing(table, workers.listWorkers(), mapVersion));
@@ -225,6 +264,7 @@ public final class IndexScheduler {
 
   private void startTask(Worker worker, TableIndexing table, IndexTask task) {
     long startNanos = clock.getNanos();
+    runningStartNanos.add(startNanos);
     runningCounts.merge(worker, 1, Integer::sum);
     worker
         .startTask(task)
@@ -238,6 +278,7 @@ public final class IndexScheduler {
   private void finishTask(Completion completion) {
     runningCounts.compute(
         completion.worker(), (_, count) -> count == null || count == 1 ? null : count - 1);
+    runningStartNanos.remove(Long.valueOf(completion.startNanos()));
     TableIndexing table = completion.table();
     TaskResult result = completion.result();
     long nanos = clock.getNanos();

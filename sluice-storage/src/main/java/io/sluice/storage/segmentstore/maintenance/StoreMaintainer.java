@@ -6,20 +6,27 @@ import io.sluice.runtime.io.Clock;
 import io.sluice.runtime.memory.MemoryPool;
 import io.sluice.storage.catalog.CatalogSnapshot;
 import io.sluice.storage.catalog.TableSnapshot;
+import io.sluice.storage.segmentstore.gc.GarbageCollector;
 import io.sluice.storage.segmentstore.generation.StoreDescriptor;
 import io.sluice.storage.segmentstore.generation.StoreGeneration;
 import io.sluice.storage.segmentstore.generation.StoreRoot;
+import io.sluice.storage.segmentstore.object.ObjectKey;
 import io.sluice.storage.segmentstore.object.SegmentStore;
 import io.sluice.storage.source.FooterCache;
+import io.sluice.storage.store.SharedBackoff;
 import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * A coordinator's part in keeping the store current. It follows the generation, replaces one that
- * is damaged, and runs the scheduler while the coordinator leads. One thread at a time may call it,
- * several times a second; calls block for the store, and throw nothing.
+ * is damaged, and runs the scheduler and the garbage collector while the coordinator leads. One
+ * thread at a time may call it, several times a second; calls block for the store, and throw
+ * nothing.
  */
 public final class StoreMaintainer {
   private static final Logger LOGGER = LoggerFactory.getLogger(StoreMaintainer.class);
@@ -31,6 +38,7 @@ public final class StoreMaintainer {
 
   private static final long ROWS_PER_SECOND_OF_WAIT = 64 << 20;
   private static final int MAX_RETRY_EXPONENT = 5;
+  private static final int COLLECTIONS_PER_GRACE_PERIOD = 3;
 
   private final StoreRoot root;
   private final StoreDescriptor descriptor;
@@ -40,7 +48,12 @@ public final class StoreMaintainer {
   private final IndexLimits limits;
   private final Runnable onCompletion;
 
+  private final Executor collectorExecutor;
+
   private @Nullable IndexScheduler scheduler;
+  private @Nullable GarbageCollector collector;
+  private @Nullable CompletableFuture<GarbageCollector.Report> collection;
+  private long collectionNanos;
   private @Nullable String damage;
   private long damagedId;
   private long generationNanos;
@@ -52,6 +65,7 @@ public final class StoreMaintainer {
   private volatile @Nullable String lastError;
 
   /**
+   * @param collectorExecutor runs the passes of the garbage collector, which block
    * @param onCompletion runs on any thread when {@link #leadStore} has new work
    */
   public StoreMaintainer(
@@ -61,6 +75,7 @@ public final class StoreMaintainer {
       MemoryPool pool,
       Clock clock,
       IndexLimits limits,
+      Executor collectorExecutor,
       Runnable onCompletion) {
     this.root = root;
     this.descriptor = descriptor;
@@ -68,6 +83,7 @@ public final class StoreMaintainer {
     this.pool = pool;
     this.clock = clock;
     this.limits = limits;
+    this.collectorExecutor = collectorExecutor;
     this.onCompletion = onCompletion;
     this.generationNanos = clock.getNanos();
   }
@@ -141,11 +157,58 @@ public final class StoreMaintainer {
     boolean isOutdated = clock.getNanos() - passNanos > limits.gracePeriod().toNanos() / 2;
     if (scheduler == null || scheduler.getGeneration() != generation || isOutdated) {
       scheduler = new IndexScheduler(generation, footers, pool, clock, limits, onCompletion);
+      collector = null;
+      collection = null;
+      collectionNanos = clock.getNanos();
     }
     passNanos = clock.getNanos();
     scheduler.runPass(catalog, workers);
     damage = scheduler.findDamage();
     damagedId = generation.getId();
+    collectGarbage(scheduler);
+  }
+
+  private void collectGarbage(IndexScheduler running) {
+    if (collection instanceof CompletableFuture<GarbageCollector.Report> pass) {
+      if (pass.isDone()) {
+        collection = null;
+        takeReport(pass, running);
+      }
+    } else if (clock.getNanos() - collectionNanos
+        >= limits.gracePeriod().toNanos() / COLLECTIONS_PER_GRACE_PERIOD) {
+      long generationId = running.getGeneration().getId();
+      GarbageCollector current =
+          Objects.requireNonNullElseGet(
+              collector,
+              () ->
+                  new GarbageCollector(
+                      running.getGeneration(),
+                      clock,
+                      limits.gracePeriod(),
+                      limits.collectorConcurrency(),
+                      () -> root.openGeneration(descriptor).getId() == generationId));
+      long taskStartNanos = running.getOldestStartNanos();
+      collector = current;
+      collectionNanos = clock.getNanos();
+      collection =
+          CompletableFuture.supplyAsync(
+              () -> SharedBackoff.runInBackground(() -> current.collectGarbage(taskStartNanos)),
+              collectorExecutor);
+    }
+  }
+
+  private void takeReport(CompletableFuture<GarbageCollector.Report> pass, IndexScheduler running) {
+    if (pass.isCompletedExceptionally()) {
+      QueryException error = QueryException.wrapFailure(pass.exceptionNow());
+      LOGGER.warn("The segment store's garbage is collected later: {}", error.getMessage());
+      damage = SegmentStore.isDamage(error) ? error.getMessage() : damage;
+    } else {
+      GarbageCollector.Report report = pass.resultNow();
+      running.addStoredTables(report.tableIds());
+      if (report.missingObject() instanceof ObjectKey key) {
+        damage = root.getStore().createDamageError(key, "is missing").getMessage();
+      }
+    }
   }
 
   private boolean awaitsWorkers(CatalogSnapshot catalog, int currentCount) {

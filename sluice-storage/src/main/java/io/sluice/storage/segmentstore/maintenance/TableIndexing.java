@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,9 +81,12 @@ final class TableIndexing {
             : IntStream.range(0, latest.getColumns().size())
                 .mapToObj(index -> described.describeColumn(index).id())
                 .collect(Collectors.toSet());
-    if (latest == null || base == null || !latestIds.equals(columnIds)) {
-      base = latest == snapshot ? base : null;
-    } else if (latest != snapshot) {
+    if (latest == snapshot) {
+      table = described;
+      return;
+    } else if (latest == null || base == null || !latestIds.equals(columnIds)) {
+      base = null;
+    } else {
       applyChanges(latest.findChangesSince(snapshot), nanos);
     }
     snapshot = latest;
@@ -144,6 +148,11 @@ final class TableIndexing {
       finishBatches();
       changeNanos = delta.batches().isEmpty() ? changeNanos : nanos;
     }
+  }
+
+  /** Returns the starts of the tasks whose results are yet to be committed. */
+  LongStream streamUncommittedStarts() {
+    return finishedBatches.stream().mapToLong(FinishedBatch::startNanos);
   }
 
   /** Returns whether nothing remains to do, apart from parts that have failed and from purges. */

@@ -154,6 +154,10 @@ final class MemoryTier {
     return true;
   }
 
+  Iterable<Object> getKeys() {
+    return pages.keySet();
+  }
+
   long getReservedBytes() {
     return memory.getReservedBytes();
   }

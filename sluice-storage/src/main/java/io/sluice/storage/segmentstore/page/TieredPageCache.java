@@ -11,8 +11,10 @@ import io.sluice.storage.segmentstore.object.ObjectKey;
 import io.sluice.storage.segmentstore.object.SegmentStore;
 import io.sluice.storage.segmentstore.page.PendingRead.Slot;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
@@ -152,9 +154,15 @@ public final class TieredPageCache implements PageCache {
     return disk == null ? store : new WriteThroughStore(store, disk);
   }
 
-  /** Returns the objects that have pages on the disk. */
-  public List<ObjectKey> listDiskObjects() {
-    return disk == null ? List.of() : disk.listObjects();
+  /** Returns the objects that have pages in memory or on the disk. */
+  public Set<ObjectKey> listObjects() {
+    Set<ObjectKey> objects = new HashSet<>(disk == null ? List.of() : disk.listObjects());
+    for (Object key : memory.getKeys()) {
+      if (key instanceof PageKey page) {
+        objects.add(page.object());
+      }
+    }
+    return objects;
   }
 
   /** Deletes the disk's copy of {@code key}. Blocks. */

@@ -9,6 +9,7 @@ import io.sluice.runtime.io.Timer;
 import io.sluice.storage.catalog.Catalog;
 import io.sluice.storage.catalog.CatalogSnapshot;
 import io.sluice.storage.catalog.IndexCoverage;
+import io.sluice.storage.catalog.IndexLag;
 import io.sluice.storage.catalog.Split;
 import io.sluice.storage.catalog.TableSnapshot;
 import io.sluice.storage.catalog.TableStatus;
@@ -171,6 +172,20 @@ public final class IndexedCatalog implements Catalog, AutoCloseable {
   @Override
   public Map<String, TableStatus> getTableStatuses() {
     return source.getTableStatuses();
+  }
+
+  @Override
+  public Map<String, IndexLag> measureIndexLags() {
+    Map<String, IndexLag> lags = new LinkedHashMap<>();
+    for (TableSnapshot table : source.getSnapshot().listTables()) {
+      lags.put(
+          table.getName(),
+          followersByTable.get(table.getName()) instanceof TableFollower follower
+                  && follower.measureLag() instanceof IndexLag lag
+              ? lag
+              : new IndexLag(table.getRowCount(), 0));
+    }
+    return lags;
   }
 
   @Override

@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.sluice.columnar.Column;
 import io.sluice.storage.catalog.IndexCoverage;
+import io.sluice.storage.catalog.IndexLag;
 import io.sluice.storage.catalog.IndexedSnapshot.LogVersion;
 import io.sluice.storage.catalog.TableSnapshot;
 import io.sluice.storage.segmentstore.generation.StoreGeneration;
@@ -71,6 +72,10 @@ final class TableFollower {
         && tableKeyIndex == keyColumnIndex
         && table.getDefinition().getRowOrderId() == rowOrderId
         && computeTableId(table.getDefinition()) == tableId;
+  }
+
+  @Nullable IndexLag measureLag() {
+    return state instanceof State current ? current.coverage().measureLag() : null;
   }
 
   boolean isComplete() {

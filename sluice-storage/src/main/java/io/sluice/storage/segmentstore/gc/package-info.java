@@ -1,0 +1,4 @@
+/**
+ * Deletes what no manifest of a segment store refers to any more, and the workers' copies of it.
+ */
+package io.sluice.storage.segmentstore.gc;
