@@ -102,6 +102,7 @@ Each file records one decision: its problem, the options with their figures, and
 - [Slices: decoding files in arrival order once for all workers](slices.md)
 - [Slow query shapes on untuned schemas](query-shapes.md)
 - [Slow workers](slow-workers.md)
+- [Work follows speed](work-follows-speed.md)
 - [Sort and top-N](sort.md)
 - [Source sets, refresh, S3, Iceberg and the disk tier](table-sources.md)
 - [Spill](spill.md)

@@ -30,10 +30,14 @@ public final class SimulatedNode implements EventLoop {
   private final List<Runnable> pausedActions = new ArrayList<>();
 
   /** A task yields at one check in this many, on average. */
-  private final int yieldInterval;
+  private int yieldInterval;
 
   private long ioDelayNanos;
   private int cpuSlowdown = 1;
+
+  /** The CPU time of each turn, or 0 if it is random. */
+  private long stepNanos;
+
   private boolean turnScheduled;
   private boolean paused;
   private boolean crashed;
@@ -68,6 +72,12 @@ public final class SimulatedNode implements EventLoop {
   /** Leaves the node one part in {@code factor} of its cores' time, as a busy machine does. */
   public void setCpuSlowdown(int factor) {
     cpuSlowdown = factor;
+  }
+
+  /** Gives the node's cores a steady speed: each turn is one step of {@code cpuTime}. */
+  public void setStepTime(Duration cpuTime) {
+    stepNanos = cpuTime.toNanos();
+    yieldInterval = 1;
   }
 
   public SimulatedDisk getDisk() {
@@ -158,7 +168,8 @@ public final class SimulatedNode implements EventLoop {
   }
 
   private void runTurn() {
-    long elapsedNanos = cpuSlowdown * simulation.drawDelay(TURN_NANOS);
+    long elapsedNanos =
+        cpuSlowdown * (stepNanos > 0 ? stepNanos : simulation.drawDelay(TURN_NANOS));
     turnScheduled =
         scheduler.runNextTask(
             () -> simulation.getRandom().nextInt(yieldInterval) == 0, elapsedNanos);

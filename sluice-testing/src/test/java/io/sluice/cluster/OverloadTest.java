@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 @Tag("slow")
 class OverloadTest {
   private static final int WORKER_COUNT = 8;
+  private static final Duration STEP_TIME = Duration.ofNanos(250_000);
   private static final long POOL_BYTES = 256 << 20;
   private static final String WIDE_QUERY =
       "SELECT count(*) FROM (SELECT user_id FROM events GROUP BY user_id) AS users";
@@ -30,7 +31,10 @@ class OverloadTest {
   void keepsTheRateOfWideQueriesAndTheLatencyOfSmallOnes() {
     for (int index = 0; index < WORKER_COUNT; index++) {
       simulation.getNetwork().setDelay(SimulatedCluster.getAddress("w" + index), 1_000_000);
-      cluster.getProcess("w" + index).host().setCpuSlowdown(index == 0 ? 2 : 1);
+      cluster
+          .getProcess("w" + index)
+          .host()
+          .setStepTime(STEP_TIME.multipliedBy(index == 0 ? 2 : 1));
     }
     ClosedLoop small = new ClosedLoop(cluster, SMALL_QUERY, "1000").addClients(1, "c0");
     measureLoops(small);

@@ -4,6 +4,7 @@ import io.sluice.cluster.admission.AttemptDemand;
 import io.sluice.cluster.membership.Member;
 import io.sluice.cluster.placement.Placement;
 import io.sluice.cluster.placement.PrunedQuery;
+import io.sluice.cluster.placement.SpeedComparison;
 import io.sluice.cluster.protocol.AttemptControlMessage;
 import io.sluice.cluster.protocol.AttemptDefinition;
 import io.sluice.cluster.protocol.AttemptUsage;
@@ -13,7 +14,6 @@ import io.sluice.cluster.protocol.EndMessage;
 import io.sluice.cluster.protocol.ResultTotals;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
-import io.sluice.runtime.scheduler.PriorityLevels;
 import io.sluice.runtime.transport.NodeAddress;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -60,6 +60,11 @@ final class Attempt {
 
   private final ResultBuffer result;
   private final AttemptCharge charge;
+  private final AttemptLoad load;
+
+  /** The workers' last reports, if there are enough to compare. */
+  private final List<AttemptUsage> finalUsages = new ArrayList<>(0);
+
   private final StallTracker stalls = new StallTracker();
 
   /**
@@ -75,12 +80,7 @@ final class Attempt {
   private long scannedRowCount;
   private long reusedRowCount;
   private boolean isProfiled;
-
-  /** What the attempt adds to the interactive load of each worker, or null if nothing. */
-  private long @Nullable [] interactiveWork;
-
-  /** The priority level of that load: the predicted one, until the attempt passes it. */
-  private int loadLevel;
+  private boolean hasCompleted;
 
   private long startNanos;
   private long lastProgressNanos;
@@ -106,14 +106,7 @@ final class Attempt {
         new ResultBuffer(context.runtime().pool(), supervisor.getResultMemory(), deliveredPrefix);
 
     this.usages = new AttemptUsage[placement.shares().size()];
-    this.interactiveWork =
-        placement.isInteractive() ? supervisor.getCostModel().predictWork(placement) : null;
-    this.loadLevel =
-        supervisor.getCostModel().predictLevel(supervisor.getPrunedQuery().estimatedRowCount());
-    // A queued attempt counts too, so that placement spreads a backlog.
-    for (int index = 0; index < usages.length; index++) {
-      addLoad(index, 1);
-    }
+    this.load = new AttemptLoad(placement, supervisor.getCostModel());
   }
 
   long getAttemptId() {
@@ -254,10 +247,11 @@ final class Attempt {
       lastProgressNanos = context.runtime().clock().getNanos();
       stalls.recordWork(lastProgressNanos);
       supervisor.handleActivity(getWorker(usage.workerIndex()), usage.activity());
-      updateLoadLevel();
+      load.recordProgress(usage.workerIndex(), usage.isRunnable(), cpuNanos);
       charge.recordProgress(usage, cpuNanos);
       if (usages.length > 1 && !placement.usesLocalPriority(cpuNanos)) {
-        getWorker(usage.workerIndex()).reportRemoteCpu(attemptId, cpuNanos - usage.cpuNanos());
+        getWorker(usage.workerIndex())
+            .reportRemoteCpu(attemptId, placement.scaleCpuNanos(cpuNanos) - usage.cpuNanos());
       }
       supervisor.checkLimits(scannedRowCount, cpuNanos);
     }
@@ -288,6 +282,9 @@ final class Attempt {
               message.usage().scannedRowCount());
     }
     charge.recordEnd(message.usage());
+    if (usages.length >= SpeedComparison.MIN_WORKER_COUNT) {
+      finalUsages.add(message.usage());
+    }
     removeWorker(message.usage().workerIndex());
     if (isLive()) {
       supervisor.checkLimits(scannedRowCount, cpuNanos);
@@ -417,8 +414,9 @@ final class Attempt {
           return;
         }
         state = state.transitionTo(State.COMPLETE);
-        removeInteractiveLoad();
-        charge.recordCompletion();
+        load.recordCompletion();
+        charge.releaseAll();
+        hasCompleted = true;
 
         cancelWorkers();
         supervisor.handleResultProgress(this);
@@ -481,7 +479,7 @@ final class Attempt {
       reservations.cancelReservations();
     }
     for (int index = firstIndex; index < usages.length; index++) {
-      addLoad(index, -1);
+      load.removeWorker(index);
     }
   }
 
@@ -534,52 +532,20 @@ final class Attempt {
     usages[workerIndex] = null;
     record.recordWorkerEnd(attemptId, workerIndex);
     runningWorkerCount--;
-    addLoad(workerIndex, -1);
+    load.removeWorker(workerIndex);
     record.removeUsageSource();
-  }
-
-  private void addLoad(int workerIndex, int sign) {
-    getWorker(workerIndex).addAttempts(sign);
-    addInteractiveLoad(workerIndex, sign);
-  }
-
-  private void addInteractiveLoad(int workerIndex, int sign) {
-    if (interactiveWork != null) {
-      getWorker(workerIndex)
-          .addInteractiveLoad(loadLevel, sign, sign * interactiveWork[workerIndex]);
-    }
-  }
-
-  /**
-   * The client's next query must find the threads free, although some ends are still unreported.
-   */
-  private void removeInteractiveLoad() {
-    addInteractiveLoadOfRunningWorkers(-1);
-    interactiveWork = null;
-  }
-
-  private void updateLoadLevel() {
-    int level = PriorityLevels.computeLevel(cpuNanos);
-    if (level > loadLevel) {
-      addInteractiveLoadOfRunningWorkers(-1);
-      loadLevel = level;
-      addInteractiveLoadOfRunningWorkers(1);
-    }
-  }
-
-  private void addInteractiveLoadOfRunningWorkers(int sign) {
-    for (int index = 0; index < usages.length; index++) {
-      if (usages[index] != null) {
-        addInteractiveLoad(index, sign);
-      }
-    }
   }
 
   private void settleIfEnded() {
     if (state == State.STOPPING && runningWorkerCount == 0) {
       state = state.transitionTo(State.ENDED);
       context.attempts().remove(attemptId);
-      charge.recordFinalUsage(cpuNanos);
+      if (hasCompleted) {
+        charge.recordFinalUsage(cpuNanos);
+        if (!finalUsages.isEmpty()) {
+          SpeedComparison.compareWorkers(placement, finalUsages);
+        }
+      }
       // The placement map must not depend on which states are cached.
       long rowCount = scannedRowCount + reusedRowCount;
       context.placer().recordAttempt(supervisor.getPrunedQuery(), rowCount);

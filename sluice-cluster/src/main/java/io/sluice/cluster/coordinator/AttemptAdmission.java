@@ -82,7 +82,8 @@ final class AttemptAdmission {
   void recordRefusal(Attempt attempt) {
     mustQueue = true;
     measuredCpuNanos = Math.max(measuredCpuNanos, attempt.getCpuNanos());
-    if (CostClass.MEDIUM.raiseToCover(measuredCpuNanos) != CostClass.MEDIUM) {
+    if (CostClass.MEDIUM.raiseToCover(attempt.getPlacement().scaleCpuNanos(measuredCpuNanos))
+        != CostClass.MEDIUM) {
       costModel.recordHeavyAttempt(query.tenant(), attempt.getPlacement());
     }
   }
@@ -90,7 +91,7 @@ final class AttemptAdmission {
   /** Returns whether earlier executions of the statement predict that an attempt is light. */
   boolean isPredictedLight(Placement placement) {
     return query.pruned().tenant() != null
-        && measuredCpuNanos < PriorityLevels.MAX_LIGHT_CPU_NANOS
+        && placement.scaleCpuNanos(measuredCpuNanos) < PriorityLevels.MAX_LIGHT_CPU_NANOS
         && costModel.predictsLightAttempt(query.tenant(), placement);
   }
 
@@ -131,6 +132,8 @@ final class AttemptAdmission {
   }
 
   private CostClass predictCostClass(Placement placement) {
-    return costModel.predictCostClass(query.tenant(), placement).raiseToCover(measuredCpuNanos);
+    return costModel
+        .predictCostClass(query.tenant(), placement)
+        .raiseToCover(placement.scaleCpuNanos(measuredCpuNanos));
   }
 }

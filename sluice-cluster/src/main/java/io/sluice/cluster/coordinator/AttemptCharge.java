@@ -27,7 +27,6 @@ final class AttemptCharge {
   private int predictedLevel;
   private long peakMemoryBytes;
   private boolean isClientBlocked;
-  private boolean isComplete;
 
   AttemptCharge(AdmissionQueue queue, UsageHistory history, String tenant, Placement placement) {
     this.queue = queue;
@@ -91,17 +90,9 @@ final class AttemptCharge {
     }
   }
 
-  /** Records that the whole result has arrived. The workers' last reports may follow. */
-  void recordCompletion() {
-    isComplete = true;
-    releaseAll();
-  }
-
-  /** Records the sum of all workers' last reports. */
+  /** Records the sum of all workers' last reports, for an attempt that has completed. */
   void recordFinalUsage(long totalCpuNanos) {
-    if (isComplete) {
-      history.recordCompletion(tenant, meanRowCount, totalCpuNanos / workerCount, peakMemoryBytes);
-    }
+    history.recordCompletion(tenant, meanRowCount, totalCpuNanos / workerCount, peakMemoryBytes);
   }
 
   /** Releases the charges or withdraws the request. Idempotent. */

@@ -245,9 +245,21 @@ public final class Coordinator implements QueryService {
   public List<NodeMonitor.Metric> collectMetrics() {
     return Stream.of(
             collectOwnMetrics(),
+            collectWorkerMetrics(),
             TableMetrics.collectMetrics(context.catalog()),
             context.queries().getTenants().collectMetrics())
         .flatMap(List::stream)
+        .toList();
+  }
+
+  private List<NodeMonitor.Metric> collectWorkerMetrics() {
+    return getClusterView().listJoinedWorkers().stream()
+        .map(worker ->
+            new NodeMonitor.Metric(
+                "sluice_worker_slowdown",
+                "A worker's time for the same work, relative to an undisturbed median worker.",
+                worker.getSlowdown().getFactor(),
+                Map.of("node_id", worker.getNodeId())))
         .toList();
   }
 

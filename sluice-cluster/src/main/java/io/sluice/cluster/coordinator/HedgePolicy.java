@@ -77,7 +77,8 @@ final class HedgePolicy {
             .allMatch(attempt ->
                 attempt.waitsForSuspect()
                     && attempt.getPlacement().isInteractive()
-                    && attempt.getCpuNanos() <= MAX_HEDGED_CPU_NANOS);
+                    && attempt.getPlacement().scaleCpuNanos(attempt.getCpuNanos())
+                        <= MAX_HEDGED_CPU_NANOS);
   }
 
   /** Charges a hedge of {@code attempt} to the query's limit and the budget, if both allow it. */

@@ -27,7 +27,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
 
 /** One session of a node with this coordinator. A node that joins again is a new member. */
@@ -128,7 +128,8 @@ public final class Member {
   /** By priority level, the interactive attempts that run on background threads. */
   private final AtomicIntegerArray backgroundCounts = new AtomicIntegerArray(PriorityLevels.COUNT);
 
-  private final AtomicLong interactiveWork = new AtomicLong();
+  /** By priority level. */
+  private final AtomicLongArray interactiveWork = new AtomicLongArray(PriorityLevels.COUNT);
 
   Member(Transport transport, NodeAddress address, JoinMessage join, long sessionId) {
     this.transport = transport;
@@ -191,6 +192,10 @@ public final class Member {
   /** Returns what makes the worker much slower than most others, or null if it is not. */
   public @Nullable SlowResource getSlowResource() {
     return speed.getSlowResource();
+  }
+
+  public Slowdown getSlowdown() {
+    return speed.slowdown;
   }
 
   public boolean isSlow() {
@@ -308,7 +313,7 @@ public final class Member {
       backgroundCounts.addAndGet(level, count);
     }
     interactiveCount.addAndGet(count);
-    interactiveWork.addAndGet(work);
+    interactiveWork.addAndGet(level, work);
   }
 
   /** Returns whether this coordinator's interactive attempts leave a thread free. */
@@ -350,6 +355,7 @@ public final class Member {
 
   void recordTick() {
     detector.recordTick();
+    speed.slowdown.recordTick();
     backlogTickCount =
         countAttemptsPerThread() > BACKLOG_ATTEMPTS_PER_THREAD ? backlogTickCount + 1 : 0;
   }
@@ -367,9 +373,24 @@ public final class Member {
     return attemptCount.get() - interactiveCount.get();
   }
 
-  /** Returns the estimated work of this coordinator's interactive attempts, per thread. */
+  /**
+   * Returns the estimated work of this coordinator's interactive attempts, per thread, times the
+   * slowdown.
+   */
   public long getWorkPerThread() {
-    return interactiveWork.get() / description.threadCount();
+    return (long) (getSlowdown().getFactor() * (double) sumWorkPerThread(PriorityLevels.LOWEST));
+  }
+
+  /**
+   * Returns the part of that work that an attempt at priority {@code level} does not preempt,
+   * without the slowdown.
+   */
+  public long sumWorkPerThread(int level) {
+    long work = 0;
+    for (int higherLevel = 0; higherLevel <= level; higherLevel++) {
+      work += interactiveWork.get(higherLevel);
+    }
+    return work / description.threadCount();
   }
 
   /** Returns whether work waits for the node and is changing. Parked work needs no fast probes. */

@@ -23,6 +23,8 @@ final class WorkerSpeed {
 
   private static final long BUSY_SAMPLE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  final Slowdown slowdown = new Slowdown();
+
   private final List<DelaySamples> samples =
       Stream.of(SlowResource.values()).map(_ -> new DelaySamples()).toList();
 
@@ -78,6 +80,7 @@ final class WorkerSpeed {
     if (runNanos >= MIN_SAMPLED_RUN_NANOS) {
       long cpuNanos = Math.max(1, times.runs().cpuNanos() - sampledRuns.cpuNanos());
       receiver.accept(SlowResource.CPU, (double) runNanos / (double) cpuNanos);
+      slowdown.recordRuns(runNanos, cpuNanos);
       sampledRuns = times.runs();
     }
     long readCount = times.diskReadCount() - sampledReads.diskReadCount();

@@ -91,11 +91,12 @@ public final class CostModel {
       long firstWorkerCpuNanos,
       long cpuNanos,
       long firstWorkerRowCount) {
+    long scaledNanos = placement.scaleCpuNanos(cpuNanos);
     if (isKnownAsHeavy(tenant, placement)
-        && CostClass.SHORT.raiseToCover(cpuNanos) == CostClass.SHORT) {
+        && CostClass.SHORT.raiseToCover(scaledNanos) == CostClass.SHORT) {
       heavyRowCounts.remove(tenant);
     }
-    double lightShare = (double) PriorityLevels.MAX_LIGHT_CPU_NANOS / (double) cpuNanos;
+    double lightShare = (double) PriorityLevels.MAX_LIGHT_CPU_NANOS / (double) scaledNanos;
     // A small tenant in the row group of large ones has their estimate, and proves nothing for
     // them.
     double scannedShare =
@@ -140,9 +141,20 @@ public final class CostModel {
     return PriorityLevels.computeLevel(predictInteractiveCpuNanos(rowCount));
   }
 
+  /** Returns the priority level at which an interactive attempt ends. */
+  public int predictLevel(Placement placement) {
+    return PriorityLevels.computeLevel(predictPriorityCpuNanos(placement));
+  }
+
+  /** Returns the cost of one of the statement's rows, in ordinary rows. */
+  double getWorkPerRow() {
+    return workPerRow;
+  }
+
   public CostClass predictCostClass(String tenant, Placement placement) {
     boolean isShort = startsInForeground(placement) && !isKnownAsHeavy(tenant, placement);
-    return (isShort ? CostClass.SHORT : CostClass.MEDIUM).raiseToCover(predictCpuNanos(placement));
+    return (isShort ? CostClass.SHORT : CostClass.MEDIUM)
+        .raiseToCover(placement.scaleCpuNanos(predictCpuNanos(placement)));
   }
 
   /**
@@ -158,7 +170,7 @@ public final class CostModel {
     if (nanosPerRow == UNKNOWN) {
       return PriorityLevels.BACKGROUND_CPU_NANOS;
     }
-    long predictedNanos = predictCpuNanos(placement);
+    long predictedNanos = placement.scaleCpuNanos(predictCpuNanos(placement));
     return predictedNanos < PriorityLevels.HEAVY_CPU_NANOS
         ? predictedNanos / 2
         : Math.max(predictedNanos / 2, PriorityLevels.HEAVY_CPU_NANOS);
@@ -170,7 +182,8 @@ public final class CostModel {
     return placement.isInteractive()
         && rowCount < lightRowCountLimit
         && !isKnownAsHeavy(tenant, placement)
-        && predictInteractiveCpuNanos(rowCount) < PriorityLevels.MAX_LIGHT_CPU_NANOS;
+        && placement.scaleCpuNanos(predictInteractiveCpuNanos(rowCount))
+            < PriorityLevels.MAX_LIGHT_CPU_NANOS;
   }
 
   private boolean isKnownAsHeavy(String tenant, Placement placement) {
@@ -184,8 +197,7 @@ public final class CostModel {
 
   /** Returns the CPU time that will count toward the priority of an interactive attempt. */
   private long predictPriorityCpuNanos(Placement placement) {
-    long totalNanos = predictInteractiveCpuNanos(placement.countRows());
-    return totalNanos / (placement.usesLocalPriority(totalNanos) ? placement.shares().size() : 1);
+    return placement.computePriorityNanos(predictInteractiveCpuNanos(placement.countRows()));
   }
 
   private long predictInteractiveCpuNanos(long rowCount) {

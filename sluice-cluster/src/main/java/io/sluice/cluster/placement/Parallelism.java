@@ -10,9 +10,14 @@ import io.sluice.storage.catalog.Split;
  * latency, some that are idle.
  *
  * @param forcedPartitionCount the value of {@code sluice.partition_count}
+ * @param ownerCount the workers that own the query's shards, or 1 if it reads none
  */
 record Parallelism(
-    PrunedQuery query, int forcedPartitionCount, long rowsPerPartition, WorkerRing ring) {
+    PrunedQuery query,
+    int forcedPartitionCount,
+    long rowsPerPartition,
+    WorkerRing ring,
+    int ownerCount) {
   /** A query that would fill at most this many partitions requires only one instance. */
   private static final int SINGLE_INSTANCE_PARTITIONS = 4;
 
@@ -25,7 +30,10 @@ record Parallelism(
    */
   private static final int TENANT_PARTITION_FACTOR = 8;
 
-  /** A query for one tenant that would fill at most this many partitions is interactive. */
+  /**
+   * A query for one tenant that would fill at most this many partitions for each four owners is
+   * interactive.
+   */
   private static final int INTERACTIVE_TENANT_PARTITIONS = 16;
 
   /** An idle worker must get at least this many partitions, and one for each of its threads. */
@@ -33,8 +41,6 @@ record Parallelism(
 
   /** Bounds the peers of a worker. */
   private static final int MAX_WORKER_COUNT = 256;
-
-  private static final int MAX_PARTITION_COUNT = 1024;
 
   /**
    * A forced partition count takes at least this many workers, and more only for its rows: an
@@ -52,8 +58,19 @@ record Parallelism(
   }
 
   boolean isInteractive() {
+    int referenceCount = Placement.REFERENCE_WORKER_COUNT;
     return countFullPartitions()
-        <= (hasTenant() ? INTERACTIVE_TENANT_PARTITIONS : SINGLE_INSTANCE_PARTITIONS);
+        <= (hasTenant()
+            ? INTERACTIVE_TENANT_PARTITIONS * Math.max(ownerCount, referenceCount) / referenceCount
+            : SINGLE_INSTANCE_PARTITIONS);
+  }
+
+  /** Returns the priority level at which the attempt is expected to end on each worker. */
+  int predictLevel() {
+    long rowCount = query.estimatedRowCount() / (Placement.isWide(ownerCount) ? ownerCount : 1);
+    return isInteractive()
+        ? query.statement().getCostModel().predictLevel(rowCount)
+        : PriorityLevels.LOWEST;
   }
 
   /** A tenant's rows are cached on its owner, and those of all tenants on all workers. */
@@ -91,7 +108,7 @@ record Parallelism(
   int chooseMaxReaderCount(int startIndex, int scanWorkerCount) {
     return forcedPartitionCount > 0 && hasTenant() && isInteractive()
         ? chooseThreadCount(startIndex, scanWorkerCount)
-        : MAX_PARTITION_COUNT;
+        : Integer.MAX_VALUE;
   }
 
   private int chooseThreadCount(int startIndex, int workerCount) {
@@ -111,8 +128,7 @@ record Parallelism(
         localCount = Math.min(localCount, freeCount);
       }
     }
-    return Math.clamp(
-        localCount, 1, Math.min(getThreadsPerWorker(), MAX_PARTITION_COUNT / workerCount));
+    return Math.clamp(localCount, 1, getThreadsPerWorker());
   }
 
   /**
@@ -133,11 +149,7 @@ record Parallelism(
   }
 
   private int countFreeThreads(int workerIndex) {
-    int level =
-        isInteractive()
-            ? query.statement().getCostModel().predictLevel(query.estimatedRowCount())
-            : PriorityLevels.LOWEST;
-    return ring.getWorker(workerIndex).countFreeThreads(level);
+    return ring.getWorker(workerIndex).countFreeThreads(predictLevel());
   }
 
   private long countFullPartitions() {

@@ -34,7 +34,8 @@ public record Placement(
   private static final int MINIMUM_POOL_DIVISOR = 6;
   private static final int MINIMUM_GROWTH_FACTOR = 8;
 
-  private static final int MIN_WIDE_WORKER_COUNT = 5;
+  /** The limits of rows and CPU time that classify a query apply to each this many workers. */
+  static final int REFERENCE_WORKER_COUNT = 4;
 
   /** Two minimums of this share of the pool leave no room for a third heavy query. */
   private static final double EXCLUSIVE_POOL_SHARE = 0.45;
@@ -53,8 +54,30 @@ public record Placement(
    */
   public boolean usesLocalPriority(long totalCpuNanos) {
     return isInteractive
-        && shares.size() >= MIN_WIDE_WORKER_COUNT
-        && totalCpuNanos < PriorityLevels.MAX_LIGHT_CPU_NANOS;
+        && isWide(shares.size())
+        && scaleCpuNanos(totalCpuNanos) < PriorityLevels.MAX_LIGHT_CPU_NANOS;
+  }
+
+  /**
+   * Returns the part of {@code totalCpuNanos} that classifies the attempt. A query that takes each
+   * of 100 workers 50 ms burdens them no more than the same on four.
+   */
+  public long scaleCpuNanos(long totalCpuNanos) {
+    return isWide(shares.size())
+        ? totalCpuNanos / shares.size() * REFERENCE_WORKER_COUNT
+        : totalCpuNanos;
+  }
+
+  /** Returns the CPU time that sets the attempt's priority on a worker with a mean share. */
+  public long computePriorityNanos(long totalCpuNanos) {
+    return usesLocalPriority(totalCpuNanos)
+        ? totalCpuNanos / shares.size()
+        : scaleCpuNanos(totalCpuNanos);
+  }
+
+  /** Returns whether an attempt on {@code workerCount} workers is classified by their shares. */
+  public static boolean isWide(int workerCount) {
+    return workerCount > REFERENCE_WORKER_COUNT;
   }
 
   /**

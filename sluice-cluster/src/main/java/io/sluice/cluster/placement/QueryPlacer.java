@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the plan variant, the workers and the partition count of each attempt. Thread-safe.
@@ -22,6 +23,9 @@ import java.util.function.IntSupplier;
 public final class QueryPlacer {
   /** Forced partitions exchange the inputs of their joins even on one worker. */
   private static final Topology FORCED_SINGLE_WORKER = Topology.createParallel(4, 4);
+
+  /** A unit moves to another holder only to save the time of this many partitions' rows: 5 ms. */
+  private static final int MOVE_PARTITION_COUNT = 2;
 
   private final long rowsPerPartition;
   private final TenantTraffic traffic = new TenantTraffic();
@@ -44,21 +48,15 @@ public final class QueryPlacer {
   public Placement placeQuery(
       PrunedQuery query, int forcedPartitionCount, ClusterView view, long randomBits) {
     WorkerRing ring = view.connectedWorkers();
-    Parallelism parallelism = new Parallelism(query, forcedPartitionCount, rowsPerPartition, ring);
+    if (query.spansShards()
+        && placeOnHolders(query, forcedPartitionCount, view, randomBits)
+            instanceof Placement placement) {
+      return placement;
+    }
+    Parallelism parallelism =
+        new Parallelism(query, forcedPartitionCount, rowsPerPartition, ring, 1);
     boolean isInteractive = parallelism.isInteractive();
     WorkerRangeChooser ranges = isInteractive ? interactiveRanges : longRanges;
-    if (query.spansShards()) {
-      OwnerAssigner owners =
-          new OwnerAssigner(
-              query,
-              ring,
-              (key, rowCount) ->
-                  ring.getWorker(
-                      ranges.chooseStartIndex(key, rowCount, view, ring, 1, randomBits ^ key)));
-      if (owners.getWorkers().size() <= parallelism.getMaxWorkerCount()) {
-        return placeOnOwners(owners, parallelism, randomBits);
-      }
-    }
     if (parallelism.isSerial()) {
       return placeSingleInstance(query, view, randomBits);
     }
@@ -140,12 +138,45 @@ public final class QueryPlacer {
     return false;
   }
 
-  private static Placement placeOnOwners(
-      OwnerAssigner owners, Parallelism parallelism, long randomBits) {
+  /** Returns null if the query's shards are on more workers than it may use. */
+  private @Nullable Placement placeOnHolders(
+      PrunedQuery query, int forcedPartitionCount, ClusterView view, long randomBits) {
+    WorkerRing ring = view.connectedWorkers();
+    OwnerAssigner owners = new OwnerAssigner(query, ring);
+    Parallelism parallelism =
+        new Parallelism(
+            query, forcedPartitionCount, rowsPerPartition, ring, owners.getWorkers().size());
+    boolean isInteractive = parallelism.isInteractive();
+    if (query.tenant() != null) {
+      WorkerRangeChooser ranges = isInteractive ? interactiveRanges : longRanges;
+      owners.spreadHotUnits((key, rowCount) ->
+          ring.getWorker(ranges.chooseStartIndex(key, rowCount, view, ring, 1, randomBits ^ key)));
+    }
+    // The work in flight has ended long before a heavy attempt does.
+    int level = parallelism.predictLevel();
+    HolderBalancer balancer =
+        new HolderBalancer(
+            query.statement().getCostModel().getWorkPerRow(),
+            MOVE_PARTITION_COUNT * rowsPerPartition,
+            worker -> isInteractive ? worker.sumWorkPerThread(level) : 0);
+    owners.balanceUnits(balancer, parallelism.getMaxWorkerCount() == ring.getWorkerCount());
+    List<Member> workers = owners.getWorkers();
+    if (workers.size() > parallelism.getMaxWorkerCount()) {
+      return null;
+    }
+    // The better of two random workers runs the final stages, so that queries do not all take one.
+    Member first = workers.get(Math.floorMod(randomBits, workers.size()));
+    Member second = workers.get(Math.floorMod(randomBits >> Integer.SIZE, workers.size()));
+    boolean prefersSecond =
+        balancer.estimateMeanShareTime(second) < balancer.estimateMeanShareTime(first);
+    return createShardedPlacement(owners, parallelism, prefersSecond ? second : first);
+  }
+
+  private static Placement createShardedPlacement(
+      OwnerAssigner owners, Parallelism parallelism, Member firstWorker) {
     PrunedQuery query = parallelism.query();
     WorkerRing ring = parallelism.ring();
     int ownerCount = owners.getWorkers().size();
-    Member firstWorker = owners.getWorkers().get(Math.floorMod(randomBits, ownerCount));
     int firstIndex = ring.findIndex(firstWorker);
     int workerCount = Math.max(ownerCount, parallelism.getMinWorkerCount());
     int partitionCount = parallelism.choosePartitionCount(firstIndex, workerCount);

@@ -3,6 +3,7 @@ package io.sluice.cluster.worker;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.cluster.api.InstanceWait;
 import io.sluice.cluster.config.WorkerRuntime;
+import io.sluice.cluster.placement.Placement;
 import io.sluice.cluster.protocol.Assignment;
 import io.sluice.cluster.protocol.AttemptDefinition;
 import io.sluice.cluster.protocol.AttemptProfile;
@@ -125,6 +126,9 @@ final class WorkerAttempt implements InstanceListener {
 
     if (attempt.isLight()) {
       taskGroup.markLight();
+    }
+    if (Placement.isWide(attempt.workers().size())) {
+      taskGroup.markWide();
     }
     this.stallDetector =
         new StallDetector(taskGroup, worker.getClock(), this::waitsOnlyForOtherNodes);

@@ -237,13 +237,14 @@ final class RunQueue {
 
   /**
    * Beside heavy groups, a light one descends no further than the last foreground level. Their
-   * exchanges, spills and garbage collection would take the cores from a background thread.
+   * exchanges, spills and garbage collection would take the cores from a background thread. Nor
+   * does a wide one, because one of its many machines nearly always has such work.
    *
    * <p>That prediction can be wrong. So none stays there while many such groups wait, or beside a
    * group of its tenant that is there in its own right.
    */
-  private boolean mayKeepInForeground(TenantState tenant) {
-    return totalRunNanos < heavyEndNanos
+  private boolean mayKeepInForeground(ScheduledGroup group, TenantState tenant) {
+    return (group.isWide() || totalRunNanos < heavyEndNanos)
         && largeLightCount <= maxLargeLightCount
         && tenant.queuedCounts[LAST_FOREGROUND] == tenant.keptCount;
   }
@@ -252,7 +253,7 @@ final class RunQueue {
     int level = group.isExpedited() ? 0 : group.getPriority();
     group.isLargeLight = level > LAST_FOREGROUND && group.isLight();
     largeLightCount += group.isLargeLight ? 1 : 0;
-    group.isKept = group.isLargeLight && mayKeepInForeground(tenant);
+    group.isKept = group.isLargeLight && mayKeepInForeground(group, tenant);
     if (group.isKept) {
       level = LAST_FOREGROUND;
       tenant.keptCount++;

@@ -38,6 +38,7 @@ final class ScheduledGroup implements TaskGroup {
   private volatile boolean expedited;
   private volatile boolean backlogged;
   private volatile boolean markedLight;
+  private volatile boolean markedWide;
 
   ScheduledGroup(AbstractScheduler scheduler, String tenant) {
     this.scheduler = scheduler;
@@ -111,6 +112,11 @@ final class ScheduledGroup implements TaskGroup {
   }
 
   @Override
+  public void markWide() {
+    markedWide = true;
+  }
+
+  @Override
   public void markLight() {
     markedLight = true;
   }
@@ -118,6 +124,10 @@ final class ScheduledGroup implements TaskGroup {
   @Override
   public boolean isLight() {
     return markedLight && getTotalCpuNanos() < PriorityLevels.MAX_LIGHT_CPU_NANOS;
+  }
+
+  boolean isWide() {
+    return markedWide;
   }
 
   boolean isBacklogged() {

@@ -28,6 +28,12 @@ public interface TaskGroup {
    */
   void markLight();
 
+  /**
+   * Records that many nodes wait for the group, so that a light one is kept without heavy groups
+   * too.
+   */
+  void markWide();
+
   /** Returns whether the query is marked as light, and its CPU time has not disproved that. */
   boolean isLight();
 

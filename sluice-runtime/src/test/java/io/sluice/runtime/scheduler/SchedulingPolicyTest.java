@@ -54,6 +54,20 @@ class SchedulingPolicyTest {
     assertThat(heavy.getCpuNanos() / TURN_NANOS).isBetween(750L, 900L);
   }
 
+  @Test
+  void wideLightQueryStaysInTheForegroundWithoutHeavyOnes() {
+    TaskGroup local = scheduler.createGroup("local");
+    TaskGroup wide = scheduler.createGroup("wide");
+    wide.markWide();
+    for (TaskGroup group : List.of(local, wide)) {
+      group.markLight();
+      group.setInitialCpuNanos(PriorityLevels.BACKGROUND_CPU_NANOS);
+      group.createTask(_ -> TaskStatus.YIELDED).wake();
+    }
+    runTurns(200);
+    assertThat(wide.getCpuNanos()).isGreaterThan(3 * local.getCpuNanos());
+  }
+
   @ParameterizedTest
   @CsvSource({"3, 1", "24, 1", "24, 24"})
   void wronglyMarkedQueriesLeaveAThirdToALightOne(int joinCount, int tenantCount) {
