@@ -1,5 +1,21 @@
 package io.sluice.storage.segmentstore.index;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.Values;
+import io.sluice.storage.segment.ColumnRows;
+import io.sluice.storage.segmentstore.format.ColumnLoader;
+import io.sluice.storage.segmentstore.format.SectionDirectory;
+import io.sluice.storage.segmentstore.format.SectionDirectory.ColumnEntry;
+import io.sluice.storage.segmentstore.manifest.StoredColumn;
+import io.sluice.storage.segmentstore.manifest.StoredDictionary;
+import io.sluice.storage.source.Int64Range;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.VectorHasher;
 import io.sluice.storage.segmentstore.format.LoadedSection;
@@ -52,17 +68,25 @@ public final class Compactor {
     long maxDictionaryBytes =
         Math.min(MAX_DICTIONARY_BYTES, maxMemoryBytes / DICTIONARY_MEMORY_DIVISOR);
     long rowMemoryBytes = maxMemoryBytes - maxDictionaryBytes / 2;
-    List<Segment> replaced =
-        task.segments().stream()
-            .filter(segment ->
-                removedRows.overlapsSections(segment.sections())
-                    || measureInputs(segment.sections(), rowMemoryBytes) < MAX_MERGED_SHARE)
-            .toList();
+    List<Long> replacedIds = new ArrayList<>();
     List<Section> inputs = new ArrayList<>(task.level0());
-    replaced.forEach(segment -> inputs.addAll(segment.sections()));
+    Set<Value> purgedTenants = new HashSet<>();
+    for (Segment segment : task.segments()) {
+      List<Section> purged =
+          segment.sections().stream()
+              .filter(section -> hasRemovedRows(section, removedRows, budget))
+              .toList();
+      if (!purged.isEmpty()
+          || measureInputs(segment.sections(), rowMemoryBytes) < MAX_MERGED_SHARE) {
+        replacedIds.add(segment.getObjectId());
+        inputs.addAll(segment.sections());
+        purged.forEach(section -> purgedTenants.add(requireNonNullElse(section.tenant(), Values.NULL)));
+      }
+    }
     inputs.removeIf(section ->
         removedRows.containsRange(section.rowIds())
             || !section.overlapsPartition(task.partition()));
+    PartitionDelta delta;
     try (PartitionDictionaries dictionaries =
         new PartitionDictionaries(store, task.manifest(), objectIds, maxDictionaryBytes, budget)) {
       List<Segment> segments = new ArrayList<>();
@@ -73,16 +97,56 @@ public final class Compactor {
         }
       }
       TableSegments watermarks = task.watermarks();
-      return new PartitionDelta(
-          task.tableId(),
-          replaced.stream().map(Segment::getObjectId).toList(),
+      TableSegments added =
           new TableSegments(
               watermarks.consumedRowId(),
               watermarks.purgedVersion(),
               watermarks.cleanVersion(),
-              segments),
-          dictionaries.writeChanges());
+              segments);
+      delta = new PartitionDelta(task.tableId(), replacedIds, added, dictionaries.writeChanges());
     }
+    return purgedTenants.isEmpty() ? delta : eraseValues(task, delta, purgedTenants, budget);
+  }
+
+  /** The bounds of a section's row ids may span parts of which it has no row. */
+  private boolean hasRemovedRows(Section section, RowIdSet removedRows, MemoryBudget budget) {
+    Int64Range rowIds = section.rowIds();
+    if (removedRows.containsRowId(rowIds.low()) || !removedRows.overlapsRange(rowIds)) {
+      return removedRows.overlapsRange(rowIds);
+    }
+    try (ScratchBudget scratch = new ScratchBudget(budget)) {
+      ColumnLoader loader = new ColumnLoader(store, scratch);
+      ColumnEntry entry =
+          requireNonNull(loader.readDirectory(section).findColumn(SectionDirectory.ROW_ID_COLUMN));
+      int rowCount = section.rowCount();
+      ColumnRows distances =
+          SectionInput.decodeDistances(
+              loader.readColumn(entry, DataType.BIGINT, rowCount, null), rowCount, scratch);
+      return IntStream.range(0, rowCount)
+          .anyMatch(row -> removedRows.containsRowId(rowIds.low() + distances.getWord(row)));
+    }
+  }
+
+  /**
+   * Returns {@code delta} with dictionaries that lack the values of the purged rows. A merge may
+   * have moved those rows out of any dictionary of their tenant, so all of them are checked.
+   *
+   * @param purgedTenants has NULL for a section that mixes tenants or has none
+   */
+  private PartitionDelta eraseValues(
+      CompactionTask task, PartitionDelta delta, Set<Value> purgedTenants, MemoryBudget budget) {
+    Set<String> columnNames =
+        task.columns().stream().map(StoredColumn::name).collect(Collectors.toSet());
+    List<StoredDictionary> dictionaries =
+        new DictionaryEraser(store, objectIds, budget)
+            .eraseValues(
+                task.manifest().applyDelta(delta),
+                dictionary ->
+                    columnNames.contains(dictionary.columnName())
+                        && (purgedTenants.contains(dictionary.tenant())
+                            || purgedTenants.contains(Values.NULL)));
+    return new PartitionDelta(
+        delta.tableId(), delta.removedObjectIds(), delta.added(), dictionaries);
   }
 
   /** Divides {@code inputs} into the fewest groups of equal size that each make one segment. */

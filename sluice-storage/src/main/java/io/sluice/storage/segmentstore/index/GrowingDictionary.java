@@ -6,7 +6,7 @@ import io.sluice.columnar.Value;
 import io.sluice.storage.segment.DictionaryDomain;
 import io.sluice.storage.segment.EncodedColumn;
 import io.sluice.storage.segment.SegmentCodec;
-import io.sluice.storage.segmentstore.format.Extent;
+import io.sluice.storage.segmentstore.format.ColumnLoader;
 import io.sluice.storage.segmentstore.format.ObjectWriter;
 import io.sluice.storage.segmentstore.manifest.StoredDictionary;
 import io.sluice.storage.segmentstore.manifest.StoredDictionary.Chunk;
@@ -22,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A stored dictionary and the entries that one compaction adds. It is read on its first use. */
 final class GrowingDictionary {
-  private static final int MAX_MEAN_CHUNK_BYTES = 2 << 20;
   private static final int SLACK_DIVISOR = 8;
 
   private final SegmentStore store;
@@ -74,7 +73,7 @@ final class GrowingDictionary {
     if (domain == null) {
       try (ScratchBudget scratch = new ScratchBudget(budget)) {
         List<ByteBuffer> chunks =
-            stored.chunks().stream().map(chunk -> readChunk(chunk.extent(), scratch)).toList();
+            stored.chunks().stream().map(chunk -> new ColumnLoader(store, scratch).readExtent(chunk.extent())).toList();
         FlatVector entries =
             SegmentCodec.decodeVectors(chunks, stored.type(), SLACK_DIVISOR, scratch);
         domain = new DictionaryDomain(entries, Dictionary.Owner.NONE);
@@ -97,36 +96,20 @@ final class GrowingDictionary {
   }
 
   /**
-   * Appends the new entries to {@code object}, and returns the new version. The last chunks are
+   * Writes the new entries, and returns the new version. The last chunks are
    * written again while they are not much larger, so small chunks stay logarithmic in number.
    */
-  StoredDictionary appendChunks(ObjectWriter object, MemoryBudget scratch) {
+  StoredDictionary writeNewEntries(ChunkWriter writer) {
     FlatVector entries = getDomain().getDictionary().getValues();
-    int entryCount = entries.getRowCount();
-    int maxChunkEntryCount =
-        (int) Math.max(1, (long) MAX_MEAN_CHUNK_BYTES * entryCount / entries.getUsedBytes());
+    int maxMergedCount = ChunkWriter.countChunkEntries(entries) / 2;
     List<Chunk> chunks = new ArrayList<>(stored.chunks());
     int start = storedEntryCount;
     while (!chunks.isEmpty()
         && chunks.getLast().entryCount()
-            <= Math.min(maxChunkEntryCount / 2, 2L * (entryCount - start))) {
+            <= Math.min(maxMergedCount, 2 * (entries.getRowCount() - start))) {
       start -= chunks.removeLast().entryCount();
     }
-    for (; start < entryCount; start += maxChunkEntryCount) {
-      FlatVector values = stored.type().createVector();
-      values.appendRange(entries, start, Math.min(maxChunkEntryCount, entryCount - start));
-      ByteBuffer bytes = SegmentCodec.allocateBuffer(values.getRetainedBytes(), scratch);
-      SegmentCodec.encodeVector(values, bytes);
-      chunks.add(new Chunk(object.appendExtent(bytes.flip()), values.getRowCount()));
-    }
-    return new StoredDictionary(
-        stored.id(), stored.tenant(), stored.columnName(), stored.type(), List.copyOf(chunks));
-  }
-
-  private ByteBuffer readChunk(Extent extent, MemoryBudget scratch) {
-    ByteBuffer bytes = ByteBuffer.wrap(scratch.allocateBytes(extent.length()), 0, extent.length());
-    store.readRange(extent.createObjectKey(), extent.offset(), List.of(bytes));
-    extent.verifyBytes(bytes);
-    return bytes.order(ByteOrder.LITTLE_ENDIAN);
+    chunks.addAll(writer.writeEntries(entries, start));
+    return stored.withContent(stored.contentId(), chunks);
   }
 }

@@ -8,6 +8,7 @@ import io.sluice.columnar.Value;
 import io.sluice.columnar.Values;
 import io.sluice.storage.segment.DictionaryDomain;
 import io.sluice.storage.segment.EncodedColumn;
+import io.sluice.storage.segment.EntryEraser;
 import io.sluice.storage.segment.RunEncoder;
 import io.sluice.storage.segment.RunEncoder.DictionaryUse;
 import io.sluice.storage.segmentstore.format.ObjectWriter;
@@ -118,24 +119,23 @@ final class PartitionDictionaries implements ObjectBuilder.ColumnPolicy, AutoClo
       long id = ids.getAsLong() | 1;
       current =
           addDictionary(
-              new StoredDictionary(id, key.tenant(), key.columnName(), key.type(), List.of()));
+              new StoredDictionary(id, id, key.tenant(), key.columnName(), key.type(), List.of()));
     }
     EncodedColumn shared = current.adoptColumn(encoded, rowCount);
     section.addColumn(column.id(), shared, current.getId(), current.countEntries());
     usedIds.add(current.getId());
   }
 
-  /** Writes the new entries as one object, and returns the dictionaries that have any. Blocks. */
+  /** Writes the new entries, and returns the dictionaries that have any. Blocks. */
   List<StoredDictionary> writeChanges() {
-    ObjectWriter object = new ObjectWriter(ids.getAsLong());
     List<StoredDictionary> changed = new ArrayList<>();
-    try (ScratchBudget scratch = new ScratchBudget(budget)) {
+    try (ChunkWriter chunks = new ChunkWriter(store, ids, budget)) {
       for (GrowingDictionary dictionary : dictionariesById.values()) {
         if (dictionary.hasNewEntries()) {
-          changed.add(dictionary.appendChunks(object, scratch));
+          changed.add(dictionary.writeNewEntries(chunks));
         }
       }
-      object.writeObject(store);
+      chunks.flushChunks();
     }
     return changed;
   }
@@ -150,7 +150,7 @@ final class PartitionDictionaries implements ObjectBuilder.ColumnPolicy, AutoClo
     Value tenant = run.partition() instanceof PartitionId.Table ? Values.NULL : run.tenant();
     return tenant == null
             || column.role() == StoredColumn.Role.TIME
-            || !column.type().hasBitwiseEquality()
+ || !EntryEraser.hasPlaceholders(column.type())
         ? null
         : new Key(tenant, column.name(), column.type());
   }

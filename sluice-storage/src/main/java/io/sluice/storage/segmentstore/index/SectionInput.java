@@ -51,6 +51,13 @@ final class SectionInput implements RowInput {
     this.rowCount = sections.stream().mapToInt(loaded -> loaded.getSection().rowCount()).sum();
   }
 
+  /** Decodes a section's column of row ids. */
+  static ColumnRows decodeDistances(EncodedColumn column, int rowCount, MemoryBudget budget) {
+    ColumnRows distances = new ColumnRows(DataType.BIGINT, RowOrder.keepOrder(rowCount), 0, budget);
+    distances.appendColumn(column, rowCount);
+    return distances;
+  }
+
   @Override
   public int getRowCount() {
     return rowCount;
@@ -96,12 +103,9 @@ final class SectionInput implements RowInput {
       int count = loaded.getSection().rowCount();
       long lowestId = loaded.getSection().rowIds().low();
       try (ScratchBudget scratch = new ScratchBudget(budget)) {
-        ColumnRows distances =
-            new ColumnRows(DataType.BIGINT, RowOrder.keepOrder(count), 0, scratch);
-        distances.appendColumn(
-            requireNonNull(
-                loaded.findColumn(SectionDirectory.ROW_ID_COLUMN, DataType.BIGINT, domainsById)),
-            count);
+        EncodedColumn column =
+            loaded.findColumn(SectionDirectory.ROW_ID_COLUMN, DataType.BIGINT, domainsById);
+        ColumnRows distances = decodeDistances(requireNonNull(column), count, scratch);
         for (int row = 0; row < count; row++) {
           rowIds[order.getDestination(firstRow + row)] = lowestId + distances.getWord(row);
         }

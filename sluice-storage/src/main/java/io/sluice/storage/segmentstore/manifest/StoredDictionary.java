@@ -10,17 +10,22 @@ import java.util.List;
 
 /**
  * The distinct values that one partition has of one tenant, in the columns of all tables with one
- * name and type. It only grows: in every process and version, a code means the same value under the
- * same {@code id}.
+ * name and type. A code that a segment uses never changes its value.
  *
- * @param id random, and never 0
+ * @param id the name by which sections refer to it. It is random, and never 0
+ * @param contentId the key of cached entries: of any two versions with this id, one continues the
+ *     other. It changes when unused entries are erased
  * @param tenant SQL's NULL in a table without tenants
  * @param chunks the entries in the order of their codes. A later version may divide them otherwise
  */
 public record StoredDictionary(
-    long id, Value tenant, String columnName, DataType type, List<Chunk> chunks) {
+    long id, long contentId, Value tenant, String columnName, DataType type, List<Chunk> chunks) {
   /** Consecutive entries, as {@code SegmentCodec.encodeVector} writes them. */
   public record Chunk(Extent extent, int entryCount) {}
+
+  public StoredDictionary withContent(long newContentId, List<Chunk> newChunks) {
+    return new StoredDictionary(id, newContentId, tenant, columnName, type, List.copyOf(newChunks));
+  }
 
   public int countEntries() {
     return chunks.stream().mapToInt(Chunk::entryCount).sum();
@@ -31,7 +36,7 @@ public record StoredDictionary(
   }
 
   void encode(ByteBuf output) {
-    WirePrimitives.writeValue(output.writeLong(id), tenant);
+    WirePrimitives.writeValue(output.writeLong(id).writeLong(contentId), tenant);
     WirePrimitives.writeText(output, columnName);
     TableLayout.encodeType(output, type);
     WirePrimitives.writeList(
@@ -45,6 +50,7 @@ public record StoredDictionary(
 
   static StoredDictionary decode(ByteBuf input) {
     return new StoredDictionary(
+        input.readLong(),
         input.readLong(),
         WirePrimitives.readValue(input),
         WirePrimitives.readText(input),

@@ -191,7 +191,7 @@ final class PartitionViews {
 
   private SharedDictionary.Version selectDictionary(StoredDictionary stored) {
     return dictionaries
-        .get(stored.id(), _ -> new SharedDictionary(stored, pages))
+        .get(stored.contentId(), _ -> new SharedDictionary(stored, pages))
         .selectVersion(stored);
   }
 

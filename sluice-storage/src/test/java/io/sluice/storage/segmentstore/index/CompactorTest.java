@@ -15,6 +15,12 @@ import io.sluice.storage.segmentstore.manifest.StoredDictionary;
 import io.sluice.storage.segmentstore.manifest.TableDelta;
 import io.sluice.storage.segmentstore.object.SegmentStore;
 import io.sluice.storage.source.FilePart;
+import io.sluice.columnar.FlatVector;
+import io.sluice.storage.segmentstore.object.ObjectKey;
+import io.sluice.storage.store.UnlimitedBudget;
+import java.nio.charset.StandardCharsets;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -140,6 +146,67 @@ class CompactorTest extends IndexFixture {
   }
 
   @Test
+  void erasesTheValuesOfARemovedPartFromAllObjectsWithoutRecodingOtherTables() throws Exception {
+    String rows =
+        """
+        SELECT 1 AS tenant_id, %s AS name, [name] AS tags, md5(name)::UUID AS device,
+          CASE WHEN name < ':' THEN name::BIGINT ELSE (hash(name) >> 2)::BIGINT END AS user_id
+        FROM range(9000) t(i)
+        """;
+    // The kept values include those that placeholders would have.
+    String keptNames = "CASE WHEN i % 2 = 0 THEN (i % 100)::TEXT ELSE 'kept-' || i % 100 END";
+    files.writeFile("t/a.parquet", rows.formatted("'secret-' || i % 100"));
+    files.writeFile("t/b.parquet", rows.formatted(keptNames));
+    files.writeFile("u/a.parquet", rows.formatted("'secret-7'"));
+    CatalogSnapshot catalog = openCatalog().getSnapshot();
+    IndexedTable table = describeTable(catalog, "t");
+    IndexedTable other = describeTable(catalog, "u");
+    indexParts(table, listParts(catalog, "t"));
+    compactTable(table);
+    indexParts(other, listParts(catalog, "u"));
+    compactTable(other);
+    List<Section> otherSections = listSections(other, partition);
+    StoredDictionary names = listDictionaries("name").getFirst();
+    Map<Long, List<Value>> stored = readRows(table);
+    List<IndexedPart> removed =
+        getManifest(table)
+            .parts()
+            .streamParts()
+            .filter(part -> stored.get(part.firstRowId()).contains(Value.fromText("secret-0")))
+            .toList();
+    assertThat(readReferencedObjects()).contains("secret-8");
+
+    commitDelta(table, new TableDelta(removed, List.of(), 0, 0));
+    compactTable(table);
+
+    assertThat(readReferencedObjects()).contains("secret-7").doesNotContainPattern("secret-[^7]");
+    assertThat(listDictionaries("name").getFirst().contentId()).isNotEqualTo(names.contentId());
+    assertThat(getManifest(partition).dictionaries().values())
+        .hasSize(4)
+        .allSatisfy(dictionary -> {
+          FlatVector entries =
+              new GrowingDictionary(store, dictionary, new UnlimitedBudget())
+                  .getDomain()
+                  .getDictionary()
+                  .getValues();
+          assertThat(IntStream.range(0, entries.getRowCount()).mapToObj(entries::getValue))
+              .hasSize(200)
+              .doesNotHaveDuplicates()
+              .doesNotContainAnyElementsOf(stored.get(removed.getFirst().firstRowId()).subList(1, 5));
+        });
+    assertThat(listSections(other, partition)).isEqualTo(otherSections);
+    assertThat(readRows(table).values())
+        .containsExactlyElementsOf(
+            stored.entrySet().stream()
+                .filter(row -> !removed.getFirst().getRowIds().containsValue(row.getKey()))
+                .map(Map.Entry::getValue)
+                .toList());
+    assertThat(readRows(other).values())
+        .hasSize(9000)
+        .allMatch(row -> row.get(1).equals(Value.fromText("secret-7")));
+  }
+
+  @Test
   void dropsTheSecondCopyOfAPartThatWasIndexedTwice() throws Exception {
     files.writeFile("t/a.parquet", EVENTS.formatted(0, 9000));
     CatalogSnapshot catalog = openCatalog().getSnapshot();
@@ -182,6 +249,13 @@ class CompactorTest extends IndexFixture {
       assertThat(budget.reservedBytes).isZero();
       object[position] ^= 1;
     }
+  }
+
+  private String readReferencedObjects() {
+    return getManifest(partition).listObjectIds().stream()
+        .map(id -> store.readObject(ObjectKey.createDataKey(id)))
+        .map(bytes -> new String(bytes, StandardCharsets.ISO_8859_1))
+        .collect(Collectors.joining());
   }
 
   private List<StoredDictionary> listDictionaries(String columnName) {
