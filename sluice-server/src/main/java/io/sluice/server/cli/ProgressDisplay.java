@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** Keeps one terminal line up to date with the progress of a query that takes a while. */
 public final class ProgressDisplay implements AutoCloseable {
   private static final Duration REFRESH_INTERVAL = Duration.ofMillis(250);
-  private static final String CLEAR_LINE = "\r\u001B[K";
+  static final String CLEAR_LINE = "\r\u001B[K";
 
   private final QueryClient client;
   private final PrintWriter terminal;

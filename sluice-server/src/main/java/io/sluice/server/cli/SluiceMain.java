@@ -31,6 +31,7 @@ import picocli.CommandLine.ScopeType;
       NodeCommand.class,
       ClusterCommand.class,
       QueryCommand.class,
+      IndexCommand.class,
       SecurityCommand.class,
       AotCacheCommand.class
     })

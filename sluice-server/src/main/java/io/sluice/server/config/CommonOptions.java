@@ -1,67 +1,20 @@
 package io.sluice.server.config;
 
 import io.sluice.cluster.config.NodeSettings;
-import io.sluice.sql.catalog.CatalogSettings;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.event.Level;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options that {@code cluster start} passes unchanged to every node. */
-public final class CommonOptions {
+public final class CommonOptions extends DataOptions {
   @Mixin public LimitOptions limits = new LimitOptions();
-  @Mixin public StorageOptions storage = new StorageOptions();
 
   @Mixin public TokenOptions tokens = new TokenOptions();
-
-  @Option(
-      names = "--data",
-      paramLabel = "LOCATION",
-      description =
-          "A directory or s3://bucket/prefix with one subdirectory per table, or iceberg+https://...")
-  public @Nullable String dataLocation;
-
-  @Option(
-      names = "--schemas",
-      paramLabel = "NAME=LOCATION",
-      split = OptionSources.LIST_SEPARATOR,
-      splitSynopsisLabel = ",",
-      description = "Further locations like --data, each served as a schema.")
-  public Map<String, String> schemaLocations = Map.of();
-
-  @Option(
-      names = "--tenant-column",
-      paramLabel = "NAME",
-      description = "Column that identifies the tenant. Default: tenant_id.")
-  public String tenantColumn = "tenant_id";
-
-  @Option(
-      names = "--time-columns",
-      paramLabel = "TABLE=COLUMN",
-      split = OptionSources.LIST_SEPARATOR,
-      splitSynopsisLabel = ",",
-      description = "Columns by which cached rows are sorted. Default: learned from the queries.")
-  public Map<String, String> timeColumns = Map.of();
-
-  @Option(
-      names = "--shard-keys",
-      paramLabel = "TABLE=COLUMN",
-      split = OptionSources.LIST_SEPARATOR,
-      splitSynopsisLabel = ",",
-      description =
-          "Columns by which large tenants are divided. Default: inferred from the tables.")
-  public Map<String, String> shardKeys = Map.of();
 
   @Option(
       names = "--shared-tables",
@@ -185,12 +138,6 @@ public final class CommonOptions {
           "Part of a drain in which open sessions may start queries. Default: 40s in `cluster roll` and `cluster upgrade`, else 0s.")
   public @Nullable Duration sessionDrainTimeout;
 
-  @Option(
-      names = "--log-level",
-      paramLabel = "LEVEL",
-      description = "error, warn, info (default) or debug.")
-  public Level logLevel = Level.INFO;
-
   /**
    * Gives a durable record of every query. Off by default because it stores statement texts, which
    * may hold personal data (journal/operation.md); turn it on for billing or audits.
@@ -209,25 +156,12 @@ public final class CommonOptions {
       description = "standard (default), or small for hundreds of nodes on one machine.")
   public Profile profile = Profile.STANDARD;
 
-  @Option(
-      names = "--java-options",
-      paramLabel = "OPTIONS",
-      description = "Further JVM options, separated by spaces.")
-  public String javaOptions = "";
-
   /** What the JVM's options favor. */
   public enum Profile {
     /** Throughput and short collection pauses. */
     STANDARD,
     /** Few threads and little resident memory. */
     SMALL
-  }
-
-  public String getDataLocation() {
-    if (dataLocation == null) {
-      throw new ConfigurationException("--data is required");
-    }
-    return dataLocation;
   }
 
   /** Returns the host name or address that other nodes connect to. */
@@ -245,25 +179,13 @@ public final class CommonOptions {
 
   /** Throws a {@link ConfigurationException} for the first invalid option. */
   public void validateOptions() {
+    validateLocations();
     limits.validateOptions();
     tokens.validateOptions(securityDirectory != null);
     if (sharedConfigLocation != null) {
       checkReplacedSources();
     }
     ConfigurationException.checkRange("--rows-per-partition", rowsPerPartition, 1, Long.MAX_VALUE);
-    for (String name : schemaLocations.keySet()) {
-      if (!CatalogSettings.isValidSchemaName(name)) {
-        throw new ConfigurationException(
-            "--schemas has name=%s; expected a lowercase identifier of up to 63 characters that is not a built-in schema"
-                .formatted(name));
-      }
-    }
-    mapDataDirectories()
-        .forEach((flag, directory) -> {
-          if (!Files.isDirectory(directory)) {
-            throw new ConfigurationException(flag + " is not a directory");
-          }
-        });
     if (!listenAddress.isLoopbackAddress() && securityDirectory == null) {
       throw new ConfigurationException(
           "--listen-address=%s is not a loopback address, so it needs --security-directory;"
@@ -286,12 +208,6 @@ public final class CommonOptions {
         "--max-credential-staleness", maxCredentialStaleness.toMillis(), 1000, Integer.MAX_VALUE);
   }
 
-  /** Throws if a node would write its state into the data directory itself, or into a table. */
-  public void checkStateDirectory(Path stateDirectory) {
-    mapDataDirectories()
-        .forEach((flag, directory) -> checkOverlap(stateDirectory, flag, directory));
-  }
-
   /**
    * A file that nodes ignore would accept changes, such as the removal of a user, without effect.
    */
@@ -307,43 +223,6 @@ public final class CommonOptions {
           "--shared-config replaces %s; move that file to %s"
               .formatted(
                   securityDirectory.resolve(LiveConfig.USER_FILE_NAME), sharedConfigLocation));
-    }
-  }
-
-  /** Returns the locations that are directories, by the flag and value that name them. */
-  private Map<String, Path> mapDataDirectories() {
-    Map<String, String> locations = new HashMap<>(Map.of("--data=", getDataLocation()));
-    schemaLocations.forEach((name, location) -> locations.put("--schemas=" + name + "=", location));
-    return locations.entrySet().stream()
-        .filter(entry -> !entry.getValue().contains("://"))
-        .collect(
-            Collectors.toMap(
-                entry -> entry.getKey() + entry.getValue(), entry -> Path.of(entry.getValue())));
-  }
-
-  private static void checkOverlap(Path stateDirectory, String flag, Path dataDirectory) {
-    try {
-      Path data = dataDirectory.toRealPath();
-      Path state = stateDirectory.toFile().getCanonicalFile().toPath();
-      if (state.equals(data) || (state.startsWith(data) && isInTable(data, state))) {
-        throw new ConfigurationException(
-            "--state-directory=%s overlaps the tables of %s; choose another directory"
-                .formatted(stateDirectory, flag));
-      }
-    } catch (IOException | UncheckedIOException e) {
-      throw new ConfigurationException("cannot resolve --state-directory=" + stateDirectory, e);
-    }
-  }
-
-  private static boolean isInTable(Path data, Path path) throws IOException {
-    Path relativePath = data.relativize(path);
-    Path table = data.resolve(relativePath.getName(0));
-    boolean isHidden = ("/" + relativePath).matches(".*/[._].*");
-    if (isHidden || !Files.isDirectory(table)) {
-      return false;
-    }
-    try (Stream<Path> files = Files.walk(table)) {
-      return files.anyMatch(file -> file.toString().endsWith(".parquet"));
     }
   }
 }

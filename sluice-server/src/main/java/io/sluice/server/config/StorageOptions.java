@@ -115,6 +115,22 @@ public final class StorageOptions {
         segmentStoreLocation);
   }
 
+  /** Creates the configuration of a process that writes the segment store, and caches nothing. */
+  public StorageConfig createIndexingConfig(DataOptions data) {
+    if (segmentStoreLocation == null) {
+      throw new ConfigurationException("--segment-store is required");
+    }
+    return new StorageConfig(
+        data.getDataLocation(),
+        data.schemaLocations,
+        createS3Config(),
+        null,
+        0,
+        false,
+        guessesIcebergVersion,
+        segmentStoreLocation);
+  }
+
   /** Throws if {@code node} could not use its remote data locations with this environment. */
   public void checkAccess(NodeOptions node) {
     List<String> locations =

@@ -23,7 +23,6 @@ import io.sluice.server.security.SecurityDirectory;
 import io.sluice.server.security.TokenVerifier;
 import io.sluice.sql.catalog.CatalogSettings;
 import io.sluice.sql.catalog.View;
-import io.sluice.storage.catalog.PhysicalDesign;
 import io.sluice.storage.catalog.RefreshSchedule;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -371,7 +370,7 @@ public final class SluiceNode implements AutoCloseable {
         options.role,
         common.storage.createStorageConfig(options),
         common.tenantColumn,
-        new PhysicalDesign(common.timeColumns, common.shardKeys),
+        common.createDesign(),
         new RefreshSchedule(common.refreshInterval, common.maxStaleness),
         options.threadCount,
         MemoryLayout.divideCap(options.getMemoryCap()).poolBytes(),

@@ -37,7 +37,8 @@ public record ColumnLoader(SegmentStore store, MemoryBudget budget) {
     store.readRange(
         first.createObjectKey(), first.offset(), List.of(ByteBuffer.wrap(body, 0, length)));
     for (Extent page : column.pages()) {
-      page.verifyBytes(ByteBuffer.wrap(body, (int) (page.offset() - first.offset()), page.length()));
+      page.verifyBytes(
+          ByteBuffer.wrap(body, (int) (page.offset() - first.offset()), page.length()));
     }
     return SegmentCodec.decodeHead(readExtent(column.head()), type, rowCount, domain)
         .wrapBody(body, 0, new Interval(0, rowCount));

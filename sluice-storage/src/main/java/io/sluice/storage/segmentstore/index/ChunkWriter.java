@@ -55,7 +55,8 @@ final class ChunkWriter implements AutoCloseable {
     try (ScratchBudget scratch = new ScratchBudget(budget)) {
       for (int start = firstCode; start < entries.getRowCount(); start += chunkEntryCount) {
         FlatVector values = entries.getLayout().createVector();
-        values.appendRange(entries, start, Math.min(chunkEntryCount, entries.getRowCount() - start));
+        values.appendRange(
+            entries, start, Math.min(chunkEntryCount, entries.getRowCount() - start));
         ByteBuffer bytes = SegmentCodec.allocateBuffer(values.getRetainedBytes(), scratch);
         SegmentCodec.encodeVector(values, bytes);
         chunks.add(

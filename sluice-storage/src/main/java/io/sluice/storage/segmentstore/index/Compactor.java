@@ -4,35 +4,35 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.sluice.columnar.DataType;
+import io.sluice.columnar.Value;
 import io.sluice.columnar.Values;
+import io.sluice.columnar.VectorHasher;
 import io.sluice.storage.segment.ColumnRows;
 import io.sluice.storage.segmentstore.format.ColumnLoader;
-import io.sluice.storage.segmentstore.format.SectionDirectory;
-import io.sluice.storage.segmentstore.format.SectionDirectory.ColumnEntry;
-import io.sluice.storage.segmentstore.manifest.StoredColumn;
-import io.sluice.storage.segmentstore.manifest.StoredDictionary;
-import io.sluice.storage.source.Int64Range;
-import java.util.HashSet;
-import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import io.sluice.columnar.Value;
-import io.sluice.columnar.VectorHasher;
 import io.sluice.storage.segmentstore.format.LoadedSection;
 import io.sluice.storage.segmentstore.format.ObjectWriter;
 import io.sluice.storage.segmentstore.format.PartitionId;
 import io.sluice.storage.segmentstore.format.Section;
+import io.sluice.storage.segmentstore.format.SectionDirectory;
+import io.sluice.storage.segmentstore.format.SectionDirectory.ColumnEntry;
 import io.sluice.storage.segmentstore.manifest.PartitionDelta;
 import io.sluice.storage.segmentstore.manifest.Segment;
+import io.sluice.storage.segmentstore.manifest.StoredColumn;
+import io.sluice.storage.segmentstore.manifest.StoredDictionary;
 import io.sluice.storage.segmentstore.manifest.TableSegments;
 import io.sluice.storage.segmentstore.object.SegmentStore;
+import io.sluice.storage.source.Int64Range;
 import io.sluice.storage.source.Shard;
 import io.sluice.storage.store.MemoryBudget;
 import io.sluice.storage.store.ScratchBudget;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Rewrites sections as segments that have the partition's dictionaries. Thread-safe. */
 public final class Compactor {
@@ -80,7 +80,8 @@ public final class Compactor {
           || measureInputs(segment.sections(), rowMemoryBytes) < MAX_MERGED_SHARE) {
         replacedIds.add(segment.getObjectId());
         inputs.addAll(segment.sections());
-        purged.forEach(section -> purgedTenants.add(requireNonNullElse(section.tenant(), Values.NULL)));
+        purged.forEach(
+            section -> purgedTenants.add(requireNonNullElse(section.tenant(), Values.NULL)));
       }
     }
     inputs.removeIf(section ->

@@ -73,7 +73,8 @@ record DictionaryEraser(SegmentStore store, LongSupplier ids, MemoryBudget budge
     }
     for (Section section : segment.sections()) {
       try (ScratchBudget scratch = new ScratchBudget(budget)) {
-        for (ColumnEntry entry : new ColumnLoader(store, scratch).readDirectory(section).columns()) {
+        for (ColumnEntry entry :
+            new ColumnLoader(store, scratch).readDirectory(section).columns()) {
           if (usages.get(entry.dictionaryId()) instanceof Usage usage && !usage.isComplete()) {
             markCodes(section, entry, usage);
           }

@@ -7,7 +7,6 @@ import io.sluice.storage.segment.DictionaryDomain;
 import io.sluice.storage.segment.EncodedColumn;
 import io.sluice.storage.segment.SegmentCodec;
 import io.sluice.storage.segmentstore.format.ColumnLoader;
-import io.sluice.storage.segmentstore.format.ObjectWriter;
 import io.sluice.storage.segmentstore.manifest.StoredDictionary;
 import io.sluice.storage.segmentstore.manifest.StoredDictionary.Chunk;
 import io.sluice.storage.segmentstore.object.SegmentStore;
@@ -15,7 +14,6 @@ import io.sluice.storage.store.MemoryBudget;
 import io.sluice.storage.store.ScopedBudget;
 import io.sluice.storage.store.ScratchBudget;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -73,7 +71,9 @@ final class GrowingDictionary {
     if (domain == null) {
       try (ScratchBudget scratch = new ScratchBudget(budget)) {
         List<ByteBuffer> chunks =
-            stored.chunks().stream().map(chunk -> new ColumnLoader(store, scratch).readExtent(chunk.extent())).toList();
+            stored.chunks().stream()
+                .map(chunk -> new ColumnLoader(store, scratch).readExtent(chunk.extent()))
+                .toList();
         FlatVector entries =
             SegmentCodec.decodeVectors(chunks, stored.type(), SLACK_DIVISOR, scratch);
         domain = new DictionaryDomain(entries, Dictionary.Owner.NONE);
@@ -96,8 +96,8 @@ final class GrowingDictionary {
   }
 
   /**
-   * Writes the new entries, and returns the new version. The last chunks are
-   * written again while they are not much larger, so small chunks stay logarithmic in number.
+   * Writes the new entries, and returns the new version. The last chunks are written again while
+   * they are not much larger, so small chunks stay logarithmic in number.
    */
   StoredDictionary writeNewEntries(ChunkWriter writer) {
     FlatVector entries = getDomain().getDictionary().getValues();

@@ -11,7 +11,6 @@ import io.sluice.storage.segment.EncodedColumn;
 import io.sluice.storage.segment.EntryEraser;
 import io.sluice.storage.segment.RunEncoder;
 import io.sluice.storage.segment.RunEncoder.DictionaryUse;
-import io.sluice.storage.segmentstore.format.ObjectWriter;
 import io.sluice.storage.segmentstore.format.PartitionId;
 import io.sluice.storage.segmentstore.format.Section;
 import io.sluice.storage.segmentstore.format.SectionWriter;
@@ -23,7 +22,6 @@ import io.sluice.storage.segmentstore.manifest.TableSegments;
 import io.sluice.storage.segmentstore.object.SegmentStore;
 import io.sluice.storage.store.MemoryBudget;
 import io.sluice.storage.store.ScopedBudget;
-import io.sluice.storage.store.ScratchBudget;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -150,7 +148,7 @@ final class PartitionDictionaries implements ObjectBuilder.ColumnPolicy, AutoClo
     Value tenant = run.partition() instanceof PartitionId.Table ? Values.NULL : run.tenant();
     return tenant == null
             || column.role() == StoredColumn.Role.TIME
- || !EntryEraser.hasPlaceholders(column.type())
+            || !EntryEraser.hasPlaceholders(column.type())
         ? null
         : new Key(tenant, column.name(), column.type());
   }

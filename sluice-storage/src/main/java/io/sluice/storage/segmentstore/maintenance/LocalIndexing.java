@@ -15,6 +15,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** Builds a store in this process, without a cluster. It continues what an earlier run has left. */
@@ -24,7 +25,8 @@ public record LocalIndexing(
   private static final long PASS_INTERVAL_MILLIS = 200;
 
   /** It is listed once for each worker of the cluster, for which the partitions are planned. */
-  private record LocalWorker(TaskRunner runner, Executor threads, int workerCount)
+  private record LocalWorker(
+      TaskRunner runner, Executor threads, int workerCount, AtomicInteger failureStreak)
       implements IndexWorkers, IndexWorkers.Worker {
     @Override
     public int getSlotCount() {
@@ -33,7 +35,12 @@ public record LocalIndexing(
 
     @Override
     public CompletableFuture<TaskResult> startTask(IndexTask task) {
-      return CompletableFuture.supplyAsync(() -> runner.runTask(task), threads);
+      return CompletableFuture.supplyAsync(() -> runner.runTask(task), threads)
+          .thenApply(result -> {
+            failureStreak.updateAndGet(
+                count -> result instanceof TaskResult.Failed ? count + 1 : 0);
+            return result;
+          });
     }
 
     @Override
@@ -65,11 +72,14 @@ public record LocalIndexing(
     try (ExecutorService threads =
         Executors.newCachedThreadPool(
             Thread.ofPlatform().name("sluice-indexer-", 0).daemon().factory())) {
-      LocalWorker worker = new LocalWorker(runner, threads, workerCount);
+      LocalWorker worker = new LocalWorker(runner, threads, workerCount, new AtomicInteger());
       while (true) {
         scheduler.runPass(catalog, worker);
         onPass.run();
-        if (scheduler.isSettled(MAX_FAILURE_COUNT)) {
+        // A store that is full or unwritable would fail every further task too.
+        if (scheduler.isSettled(MAX_FAILURE_COUNT)
+            || (worker.failureStreak().get() > MAX_FAILURE_COUNT * runner.getSlotCount()
+                && scheduler.getLastError() != null)) {
           return scheduler.getLastError();
         }
         var _ = completions.tryAcquire(PASS_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);

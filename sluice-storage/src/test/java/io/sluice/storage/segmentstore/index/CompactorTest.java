@@ -3,6 +3,7 @@ package io.sluice.storage.segmentstore.index;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Value;
 import io.sluice.storage.catalog.CatalogSnapshot;
 import io.sluice.storage.segmentstore.format.PartitionId;
@@ -13,16 +14,15 @@ import io.sluice.storage.segmentstore.manifest.PartitionManifest;
 import io.sluice.storage.segmentstore.manifest.PartitionMap;
 import io.sluice.storage.segmentstore.manifest.StoredDictionary;
 import io.sluice.storage.segmentstore.manifest.TableDelta;
+import io.sluice.storage.segmentstore.object.ObjectKey;
 import io.sluice.storage.segmentstore.object.SegmentStore;
 import io.sluice.storage.source.FilePart;
-import io.sluice.columnar.FlatVector;
-import io.sluice.storage.segmentstore.object.ObjectKey;
 import io.sluice.storage.store.UnlimitedBudget;
 import java.nio.charset.StandardCharsets;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -192,7 +192,8 @@ class CompactorTest extends IndexFixture {
           assertThat(IntStream.range(0, entries.getRowCount()).mapToObj(entries::getValue))
               .hasSize(200)
               .doesNotHaveDuplicates()
-              .doesNotContainAnyElementsOf(stored.get(removed.getFirst().firstRowId()).subList(1, 5));
+              .doesNotContainAnyElementsOf(
+                  stored.get(removed.getFirst().firstRowId()).subList(1, 5));
         });
     assertThat(listSections(other, partition)).isEqualTo(otherSections);
     assertThat(readRows(table).values())
