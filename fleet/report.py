@@ -18,7 +18,7 @@ def read_samples(role: str) -> dict[str, list[Sample]]:
     samples = {}
     for path in (directory / f"{role}.jsonl" for directory in directories if (directory / f"{role}.jsonl").exists()):
         latest: Sample = {}
-        samples[path.parent.name] = [latest := latest | json.loads(line) for line in path.read_text().splitlines() if line.endswith("}")]
+        samples[str(path.parent)] = [latest := latest | json.loads(line) for line in path.read_text().splitlines() if line.endswith("}")]
     return samples
 
 
@@ -63,6 +63,21 @@ def print_fill(workers: dict[str, list[Sample]], stores: dict[str, list[Sample]]
     print_machines("stores", stores, start_time, end_time)
 
 
+def print_indexing(coordinator: list[Sample], workers: dict[str, list[Sample]], stores: dict[str, list[Sample]]) -> None:
+    """Prints how the segment store filled, until the backlog was under a hundredth of the rows."""
+    samples = [sample for sample in coordinator if "table_unindexed_rows" in sample]
+    start = max(samples, key=lambda sample: sample["table_unindexed_rows"])
+    samples = [sample for sample in samples if sample["time"] >= start["time"]]
+    end_time = start["time"]
+    for label, names in (("INDEXING", ["table_unindexed_rows"]), ("COMPACTION", ["table_unindexed_rows", "table_uncompacted_rows"])):
+        times = [next((sample["time"] for sample in samples if sum(sample[name] for name in names) <= share * start["table_unindexed_rows"]),
+                      samples[-1]["time"]) for share in (0.5, 0.1, 0.01)]
+        print(f"{label} from time={start['time']:.0f}: seconds (half / 90% / 99% of the rows):", *(f"{time - start['time']:.0f}" for time in times))
+        print_machines("workers", workers, end_time, times[-1])
+        print_machines("stores", stores, end_time, times[-1])
+        end_time = times[-1]
+
+
 def print_queries(label: str, queries: list[dict[str, str]], seconds: float) -> None:
     def get_values(column: str) -> list[float]:
         return [float(query[column]) for query in queries]
@@ -96,7 +111,11 @@ def main() -> None:
     queries = [query for directory in directories for path in directory.glob("queries.tsv.gz") for query in csv.DictReader(gzip.open(path, "rt"), delimiter="\t")]
     phases = {name: (int(start), int(end)) for directory in directories for path in directory.glob("phases.txt")
               for name, start, end in map(str.split, path.read_text().splitlines())}
-    print_fill(workers, stores)
+    coordinator = next(iter(coordinators.values()))
+    if any(sample.get("table_unindexed_rows") for sample in coordinator):
+        print_indexing(coordinator, workers, stores)
+    else:
+        print_fill(workers, stores)
     for name, (start_time, end_time) in phases.items():
         print(f"\n{name} from time={start_time} for {end_time - start_time} s; queries that ended in it, as the coordinators timed them")
         print_machines("workers", workers, start_time, end_time)
