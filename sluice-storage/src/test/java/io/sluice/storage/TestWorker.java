@@ -22,6 +22,7 @@ import io.sluice.storage.catalog.TableSnapshot;
 import io.sluice.storage.scan.MorselCursor;
 import io.sluice.storage.scan.ScanConditions;
 import io.sluice.storage.scan.ScanRequest;
+import io.sluice.storage.scan.TableReader;
 import io.sluice.storage.scan.TableScan;
 import io.sluice.storage.segment.ColumnBuffer;
 import io.sluice.storage.segment.PeerRequest;
@@ -61,6 +62,7 @@ public final class TestWorker implements Clock {
   private final Storage storage;
   private long priorNanos;
   private final AtomicLong servedSourceBytes = new AtomicLong();
+  private @Nullable TableReader tableReader;
   private long nanos;
   private Runnable scanInterleaving = () -> {};
 
@@ -95,6 +97,11 @@ public final class TestWorker implements Clock {
         diskBytes,
         false,
         true);
+  }
+
+  /** Makes later scans use {@code reader} instead of that of the storage. */
+  public void setTableReader(TableReader reader) {
+    tableReader = reader;
   }
 
   public Storage getStorage() {
@@ -200,7 +207,7 @@ public final class TestWorker implements Clock {
       QueryMemory memory) {
     ScanConditions conditions = new ScanConditions(columns, constraints);
     return new TableScan(
-        storage.getTableReader(),
+        tableReader != null ? tableReader : storage.getTableReader(),
         new ScanRequest(
             splits, conditions, false, memory, executor, null, new ReadProgress(), priorNanos));
   }

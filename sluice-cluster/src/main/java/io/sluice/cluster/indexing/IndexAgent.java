@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Runs the coordinators' tasks on a worker, in the order of their arrival. Thread-safe. */
 public final class IndexAgent {
@@ -30,6 +31,7 @@ public final class IndexAgent {
   private final NodeRuntime runtime;
   private final Function<IndexTask, TaskResult> runner;
   private final List<Executor> slots;
+  private final int largeSlotCount;
   private final Cache<TaskKey, CompletableFuture<TaskResult>> results;
 
   @GuardedBy("this")
@@ -40,13 +42,18 @@ public final class IndexAgent {
 
   /**
    * @param runner blocks, and reports any failure in its result
-   * @param slots each runs one task at a time. A task takes the first that is free
+   * @param largeSlots each runs one task at a time. A task takes the first that is free
+   * @param smallSlots the same for {@linkplain IndexTask#isSmall small} tasks
    */
   public IndexAgent(
-      NodeRuntime runtime, Function<IndexTask, TaskResult> runner, List<Executor> slots) {
+      NodeRuntime runtime,
+      Function<IndexTask, TaskResult> runner,
+      List<Executor> largeSlots,
+      List<Executor> smallSlots) {
     this.runtime = runtime;
     this.runner = runner;
-    this.slots = slots;
+    this.slots = Stream.concat(largeSlots.stream(), smallSlots.stream()).toList();
+    this.largeSlotCount = largeSlots.size();
     this.isSlotBusy = new boolean[slots.size()];
     this.results =
         Caffeine.newBuilder()
@@ -83,10 +90,16 @@ public final class IndexAgent {
   private synchronized void startTasks() {
     queue.removeIf(queued -> results.policy().getIfPresentQuietly(queued.key()) != queued.result());
     for (int index = 0; index < isSlotBusy.length && !queue.isEmpty(); index++) {
-      if (!isSlotBusy[index]) {
+      boolean isSmall = index >= largeSlotCount;
+      if (!isSlotBusy[index]
+          && queue.stream()
+                  .filter(each -> each.task().isSmall() == isSmall)
+                  .findFirst()
+                  .orElse(null)
+              instanceof QueuedTask queued) {
+        queue.removeIf(each -> each == queued);
         isSlotBusy[index] = true;
         int slotIndex = index;
-        QueuedTask queued = queue.remove();
         slots.get(index).execute(() -> runTask(queued, slotIndex));
       }
     }

@@ -17,12 +17,12 @@ import io.sluice.storage.segmentstore.maintenance.StoreMaintainer;
 import io.sluice.storage.segmentstore.maintenance.TaskRunner;
 import io.sluice.storage.segmentstore.object.MeteredStore;
 import io.sluice.storage.segmentstore.page.TieredPageCache;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadFactory;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -62,12 +62,14 @@ public final class NodeIndexing implements AutoCloseable {
     TaskRunner runner =
         new TaskRunner(
             root, pages.getWriteThroughStore(), storage.getFooters(), runtime.pool(), threadCount);
-    List<Executor> slots = new ArrayList<>();
-    while (slots.size() < runner.getSlotCount()) {
-      boolean isGuaranteed = slots.size() < Math.ceilDiv(threadCount, GUARANTEED_SHARE_DIVISOR);
-      slots.add(startThread("sluice-indexer-" + slots.size(), !isGuaranteed));
-    }
-    new IndexAgent(runtime, runner::runTask, slots).registerProcedures(calls);
+    int slotCount = runner.getSlotCount();
+    int guaranteedCount = Math.ceilDiv(threadCount, GUARANTEED_SHARE_DIVISOR);
+    new IndexAgent(
+            runtime,
+            runner::runTask,
+            startSlots("sluice-indexer-", slotCount, guaranteedCount),
+            startSlots("sluice-indexer-small-", TaskRunner.countSmallSlots(slotCount), 1))
+        .registerProcedures(calls);
     scheduleSweep(startThread("sluice-page-sweeper", true));
   }
 
@@ -158,6 +160,12 @@ public final class NodeIndexing implements AutoCloseable {
     } finally {
       scheduleSweep(executor);
     }
+  }
+
+  private List<Executor> startSlots(String namePrefix, int slotCount, int guaranteedCount) {
+    return IntStream.range(0, slotCount)
+        .mapToObj(index -> startThread(namePrefix + index, index >= guaranteedCount))
+        .toList();
   }
 
   private Executor startThread(String name, boolean givesWay) {

@@ -19,6 +19,8 @@ import java.util.stream.Collectors;
  * reported. A new instance assumes all that the table's log has not retired. Not thread-safe.
  */
 final class CompactionQueue {
+  private static final long MAX_SMALL_TASK_BYTES = 4 << 20;
+
   private record PendingBatch(long firstRowId, long nanos, List<Section> sections) {}
 
   private record RemovalTime(long version, long nanos) {}
@@ -26,6 +28,7 @@ final class CompactionQueue {
   private static final class Backlog {
     final Deque<PendingBatch> batches = new ArrayDeque<>();
     long rowCount;
+    long byteCount;
     boolean isFull;
     long consumedRowId;
     long purgedVersion;
@@ -36,6 +39,7 @@ final class CompactionQueue {
       List<Section> sections =
           batches.stream().flatMap(batch -> batch.sections().stream()).toList();
       rowCount = sections.stream().mapToLong(Section::rowCount).sum();
+      byteCount = sections.stream().mapToLong(Section::byteCount).sum();
       isFull = CompactionPolicy.isFull(sections);
     }
   }
@@ -94,8 +98,12 @@ final class CompactionQueue {
     return due.stream().map(Map.Entry::getKey).toList();
   }
 
-  long getPurgeVersion() {
-    return purgeVersion;
+  IndexTask.CompactPartition createTask(long generationId, long tableId, PartitionId partition) {
+    Backlog backlog = getBacklog(partition);
+    boolean isSmall =
+        backlog.byteCount <= MAX_SMALL_TASK_BYTES && backlog.purgedVersion >= purgeVersion;
+    return new IndexTask.CompactPartition(
+        generationId, partition, tableId, manifest.version(), purgeVersion, isSmall);
   }
 
   void recordSuccess(IndexTask.CompactPartition task, long consumedRowId) {

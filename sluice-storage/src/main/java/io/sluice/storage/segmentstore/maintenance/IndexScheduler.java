@@ -42,6 +42,8 @@ public final class IndexScheduler {
   /** One report of damage may come from a task that was paused while its inputs were collected. */
   private static final int DAMAGE_REPORT_COUNT = 2;
 
+  private record SlotGroup(Worker worker, boolean isSmall) {}
+
   private record Completion(
       Worker worker, TableIndexing table, IndexTask task, long startNanos, TaskResult result) {}
 
@@ -58,7 +60,7 @@ public final class IndexScheduler {
   private final Map<Long, Long> presenceNanos = new HashMap<>();
 
   private final List<Long> runningStartNanos = new ArrayList<>();
-  private final Map<Worker, Integer> runningCounts = new HashMap<>();
+  private final Map<SlotGroup, Integer> runningCounts = new HashMap<>();
   private final Set<PartitionId> compactingPartitions = new HashSet<>();
   private final Queue<Completion> completions = new ConcurrentLinkedQueue<>();
   private final Map<Object, Integer> damageCounts = new HashMap<>();
@@ -218,16 +220,10 @@ public final class IndexScheduler {
       table.updateQueues(clock.getNanos());
       for (PartitionId partition : table.compactions.listDuePartitions(clock.getNanos())) {
         Worker owner = workers.findOwner(partition);
-        if (countFreeSlots(owner) > 0 && compactingPartitions.add(partition)) {
-          startTask(
-              owner,
-              table,
-              new IndexTask.CompactPartition(
-                  generation.getId(),
-                  partition,
-                  table.tableId,
-                  table.getManifest().version(),
-                  table.compactions.getPurgeVersion()));
+        IndexTask task = table.compactions.createTask(generation.getId(), table.tableId, partition);
+        if (countFreeSlots(new SlotGroup(owner, task.isSmall())) > 0
+            && compactingPartitions.add(partition)) {
+          startTask(owner, table, task);
         }
       }
     }
@@ -259,13 +255,19 @@ public final class IndexScheduler {
   }
 
   private int countFreeSlots(Worker worker) {
-    return worker.getSlotCount() - runningCounts.getOrDefault(worker, 0);
+    return countFreeSlots(new SlotGroup(worker, false));
+  }
+
+  private int countFreeSlots(SlotGroup group) {
+    int slotCount = group.worker().getSlotCount();
+    return (group.isSmall() ? TaskRunner.countSmallSlots(slotCount) : slotCount)
+        - runningCounts.getOrDefault(group, 0);
   }
 
   private void startTask(Worker worker, TableIndexing table, IndexTask task) {
     long startNanos = clock.getNanos();
     runningStartNanos.add(startNanos);
-    runningCounts.merge(worker, 1, Integer::sum);
+    runningCounts.merge(new SlotGroup(worker, task.isSmall()), 1, Integer::sum);
     worker
         .startTask(task)
         .exceptionally(failure -> new TaskResult.Failed(failure.toString(), false))
@@ -277,7 +279,8 @@ public final class IndexScheduler {
 
   private void finishTask(Completion completion) {
     runningCounts.compute(
-        completion.worker(), (_, count) -> count == null || count == 1 ? null : count - 1);
+        new SlotGroup(completion.worker(), completion.task().isSmall()),
+        (_, count) -> count == null || count == 1 ? null : count - 1);
     runningStartNanos.remove(Long.valueOf(completion.startNanos()));
     TableIndexing table = completion.table();
     TaskResult result = completion.result();

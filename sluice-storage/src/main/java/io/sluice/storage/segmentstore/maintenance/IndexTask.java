@@ -11,6 +11,11 @@ import java.util.List;
 public sealed interface IndexTask {
   long generationId();
 
+  /** Returns whether the task has so little input that it mostly waits for the store. */
+  default boolean isSmall() {
+    return false;
+  }
+
   /** Writes level 0 for {@code parts}. The scheduler commits it. */
   record IndexParts(long generationId, long mapVersion, IndexedTable table, List<FilePart> parts)
       implements IndexTask {}
@@ -20,7 +25,12 @@ public sealed interface IndexTask {
    * the rows of the removals up to {@code purgeVersion}.
    */
   record CompactPartition(
-      long generationId, PartitionId partition, long tableId, long tableVersion, long purgeVersion)
+      long generationId,
+      PartitionId partition,
+      long tableId,
+      long tableVersion,
+      long purgeVersion,
+      boolean isSmall)
       implements IndexTask {}
 
   default void encode(ByteBuf output) {
@@ -33,6 +43,7 @@ public sealed interface IndexTask {
       case CompactPartition task -> {
         task.partition.encode(output.writeBoolean(false));
         output.writeLong(task.tableId).writeLong(task.tableVersion).writeLong(task.purgeVersion);
+        output.writeBoolean(task.isSmall);
       }
     }
   }
@@ -50,6 +61,7 @@ public sealed interface IndexTask {
             PartitionId.decode(input),
             input.readLong(),
             input.readLong(),
-            input.readLong());
+            input.readLong(),
+            input.readBoolean());
   }
 }

@@ -8,7 +8,9 @@ import java.util.concurrent.CompletableFuture;
 public interface IndexWorkers {
   /** Instances for one process are equal. */
   interface Worker {
-    /** Returns how many tasks it runs at once. */
+    /**
+     * Returns how many tasks it runs at once, apart from {@linkplain IndexTask#isSmall small} ones.
+     */
     int getSlotCount();
 
     /** The future completes in any case, with a failed result if the worker is lost. */

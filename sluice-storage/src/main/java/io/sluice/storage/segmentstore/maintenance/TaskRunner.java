@@ -34,6 +34,9 @@ public final class TaskRunner {
 
   private static final long MAX_TASK_BYTES = 1 << 30;
 
+  private static final int SMALL_SLOTS_PER_SLOT = 4;
+  private static final int MAX_SMALL_SLOT_COUNT = 32;
+
   private final StoreRoot root;
   private final SegmentStore segmentStore;
   private final FooterCache footers;
@@ -59,6 +62,11 @@ public final class TaskRunner {
   /** Returns how many tasks a worker runs at once. The extra one uses the others' waits. */
   public static int countSlots(int threadCount, long poolBytes) {
     return Math.clamp(poolBytes / POOL_DIVISOR / MIN_TASK_BYTES, 1, threadCount + 1);
+  }
+
+  /** Returns how many {@linkplain IndexTask#isSmall small} tasks run beside those. */
+  public static int countSmallSlots(int slotCount) {
+    return Math.min(MAX_SMALL_SLOT_COUNT, SMALL_SLOTS_PER_SLOT * slotCount);
   }
 
   public int getSlotCount() {

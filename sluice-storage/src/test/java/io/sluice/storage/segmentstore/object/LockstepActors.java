@@ -15,6 +15,7 @@ public final class LockstepActors {
   private static final class Actor {
     final Semaphore turn = new Semaphore(0);
     long resumeStep;
+    boolean isAtomic;
   }
 
   private final RandomGenerator random;
@@ -43,15 +44,35 @@ public final class LockstepActors {
     });
   }
 
+  /** Returns whether the caller is an actor outside {@link #runWithoutYielding}. */
+  public boolean isActor() {
+    return CURRENT.isBound() && !CURRENT.get().isAtomic;
+  }
+
+  /** Runs {@code body}, in which only {@link #forceYield} lets other actors run. */
+  public void runWithoutYielding(Runnable body) {
+    CURRENT.get().isAtomic = true;
+    body.run();
+    CURRENT.get().isAtomic = false;
+  }
+
   /** Lets other actors run, if the caller is one. */
   public void yieldTurn() {
-    if (CURRENT.isBound()) {
-      Actor actor = CURRENT.get();
-      actor.resumeStep =
-          step + (random.nextInt(40) == 0 ? random.nextInt(1500) : random.nextInt(4));
-      stepEnd.release();
-      actor.turn.acquireUninterruptibly();
+    if (isActor()) {
+      waitForSteps(random.nextInt(40) == 0 ? random.nextInt(1500) : random.nextInt(4));
     }
+  }
+
+  /** Lets the others run for some steps, and never pauses the calling actor. */
+  public void forceYield() {
+    waitForSteps(20);
+  }
+
+  private void waitForSteps(int stepCount) {
+    Actor actor = CURRENT.get();
+    actor.resumeStep = step + stepCount;
+    stepEnd.release();
+    actor.turn.acquireUninterruptibly();
   }
 
   /** Runs all actors to their ends, and throws the first failure. */

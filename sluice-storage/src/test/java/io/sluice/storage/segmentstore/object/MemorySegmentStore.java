@@ -12,7 +12,7 @@ import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** A remote store in memory, in which a test can pause or fail each request, or lose its reply. */
+/** A store in memory, in which a test can pause or fail each request, or lose its reply. */
 public final class MemorySegmentStore implements SegmentStore {
   public enum Operation {
     PUT,
@@ -29,7 +29,17 @@ public final class MemorySegmentStore implements SegmentStore {
   private final NavigableMap<String, byte[]> objects = new ConcurrentSkipListMap<>();
   private final AtomicIntegerArray requestCounts =
       new AtomicIntegerArray(Operation.values().length);
+  private final boolean isRemote;
   private volatile FaultInjector injector = (_, _, _) -> {};
+
+  public MemorySegmentStore() {
+    this(true);
+  }
+
+  /** Callers read a remote store from several threads at once. */
+  public MemorySegmentStore(boolean isRemote) {
+    this.isRemote = isRemote;
+  }
 
   public static QueryException createFault() {
     return new QueryException(SqlState.IO_ERROR, "the segment store has an injected fault");
@@ -55,7 +65,7 @@ public final class MemorySegmentStore implements SegmentStore {
 
   @Override
   public boolean isRemote() {
-    return true;
+    return isRemote;
   }
 
   @Override
