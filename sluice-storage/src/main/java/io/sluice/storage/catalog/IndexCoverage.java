@@ -11,6 +11,7 @@ import io.sluice.storage.segmentstore.manifest.IndexedPart;
 import io.sluice.storage.segmentstore.manifest.PartIndex;
 import io.sluice.storage.segmentstore.manifest.TableManifest;
 import io.sluice.storage.source.ColumnConstraint;
+import io.sluice.storage.source.ColumnIdentity;
 import io.sluice.storage.source.FilePart;
 import io.sluice.storage.source.Int64Range;
 import io.sluice.storage.source.Manifest;
@@ -45,7 +46,7 @@ public final class IndexCoverage {
   private final Log log;
 
   /** An indexed part without one of these columns is read from its file. */
-  private final Set<Long> requiredColumnIds;
+  private final Set<ColumnIdentity> requiredColumns;
 
   /** For each manifest that has any, its parts that are read from their files. */
   private final Map<ManifestSummary, Manifest> unindexedParts;
@@ -62,8 +63,8 @@ public final class IndexCoverage {
 
   /** Compares {@code table}, which has files, with {@code log}. This visits all parts. */
   public static IndexCoverage compareParts(
-      TableSnapshot table, int keyColumnIndex, Log log, Set<Long> requiredColumnIds) {
-    Builder builder = new Builder(log, requiredColumnIds, table.getTree().createEmptyTree());
+      TableSnapshot table, int keyColumnIndex, Log log, Set<ColumnIdentity> requiredColumns) {
+    Builder builder = new Builder(log, requiredColumns, table.getTree().createEmptyTree());
     log.manifest().parts().streamParts().forEach(builder::maskPart);
     table.getTree().streamManifests().forEach(builder::addManifest);
     return new IndexCoverage(table, keyColumnIndex, builder, null);
@@ -74,7 +75,7 @@ public final class IndexCoverage {
     this.table = table;
     this.keyColumnIndex = keyColumnIndex;
     this.log = builder.log;
-    this.requiredColumnIds = builder.requiredColumnIds;
+    this.requiredColumns = builder.requiredColumns;
     this.unindexedParts = builder.unindexedParts;
     this.deletedParts = builder.deletedParts;
     this.maskedParts = builder.maskedParts;
@@ -127,7 +128,7 @@ public final class IndexCoverage {
     if (next == table) {
       return this;
     } else if (next.getDefinition().getId() != table.getDefinition().getId()) {
-      return compareParts(next, keyColumnIndex, log, requiredColumnIds);
+      return compareParts(next, keyColumnIndex, log, requiredColumns);
     }
 
     ManifestTree.Difference difference =
@@ -149,7 +150,7 @@ public final class IndexCoverage {
     for (IndexedPart removed : parts.listPartsAbsentFrom(next.manifest().parts())) {
       // Only a search finds the manifest of a part that the snapshot still has.
       if (builder.maskedParts.remove(removed.partId()) == null) {
-        return compareParts(table, keyColumnIndex, next, requiredColumnIds);
+        return compareParts(table, keyColumnIndex, next, requiredColumns);
       }
     }
     next.manifest().parts().listPartsAbsentFrom(parts).forEach(builder::maskPart);
@@ -248,21 +249,21 @@ public final class IndexCoverage {
 
   private static final class Builder {
     final Log log;
-    final Set<Long> requiredColumnIds;
+    final Set<ColumnIdentity> requiredColumns;
     final Map<ManifestSummary, Manifest> unindexedParts = new LinkedHashMap<>();
     final Map<ManifestSummary, List<DeletedPart>> deletedParts = new LinkedHashMap<>();
     final Map<Long, IndexedPart> maskedParts = new HashMap<>();
     private final ManifestTree previousTree;
     private Set<ManifestSummary> previousLeaves = Set.of();
 
-    Builder(Log log, Set<Long> requiredColumnIds, ManifestTree previousTree) {
+    Builder(Log log, Set<ColumnIdentity> requiredColumns, ManifestTree previousTree) {
       this.log = log;
-      this.requiredColumnIds = requiredColumnIds;
+      this.requiredColumns = requiredColumns;
       this.previousTree = previousTree;
     }
 
     Builder(IndexCoverage previous, Log log) {
-      this(log, previous.requiredColumnIds, previous.unindexedTree);
+      this(log, previous.requiredColumns, previous.unindexedTree);
       previousLeaves = previous.unindexedParts.keySet();
       unindexedParts.putAll(previous.unindexedParts);
       deletedParts.putAll(previous.deletedParts);
@@ -280,7 +281,7 @@ public final class IndexCoverage {
       List<DeletedPart> deleted = new ArrayList<>(0);
       for (FilePart part : manifest.parts()) {
         IndexedPart stored = log.manifest().parts().findPart(part.id());
-        if (stored == null || !stored.columns().columnIds().containsAll(requiredColumnIds)) {
+        if (stored == null || !stored.columns().coversColumns(requiredColumns)) {
           unindexed.add(part);
           continue;
         }

@@ -48,7 +48,7 @@ public final class ColumnBuffer {
     return version;
   }
 
-  FlatVector getFlatVector() {
+  public FlatVector getFlatVector() {
     if (flat == null) {
       flat = layout.createVector();
     }

@@ -87,7 +87,7 @@ public final class FooterCache {
     return verificationMemory;
   }
 
-  MemoryPool getPool() {
+  public MemoryPool getPool() {
     return pool;
   }
 

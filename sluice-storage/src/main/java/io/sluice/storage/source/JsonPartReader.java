@@ -2,6 +2,7 @@ package io.sluice.storage.source;
 
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.BytesVector;
+import io.sluice.columnar.Column;
 import io.sluice.columnar.ColumnPath;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DataType;
@@ -15,6 +16,7 @@ import io.sluice.columnar.text.JsonScanner;
 import io.sluice.columnar.text.JsonTree;
 import io.sluice.columnar.text.TextParser;
 import io.sluice.runtime.error.QueryException;
+import io.sluice.storage.parquet.ColumnCursor;
 import io.sluice.storage.parquet.ColumnReader;
 import io.sluice.storage.parquet.RowGroup;
 import io.sluice.storage.store.MemoryBudget;
@@ -22,10 +24,11 @@ import io.sluice.storage.store.ScopedBudget;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.Objects;
 
 /** Reads the part at a path of each document of another reader. */
-final class JsonPartReader implements ColumnReader {
-  private final ColumnReader documents;
+public final class JsonPartReader implements ColumnReader {
+  private final ColumnCursor documents;
   private final List<JsonMemberFinder> finders;
   private final boolean isTyped;
   private final boolean keepsOnlyKeys;
@@ -42,7 +45,7 @@ final class JsonPartReader implements ColumnReader {
   private int pendingRow;
   private byte[] keyBuffer = {};
 
-  JsonPartReader(ColumnReader documents, ColumnPath path, DataType type, MemoryBudget budget) {
+  JsonPartReader(ColumnCursor documents, ColumnPath path, DataType type, MemoryBudget budget) {
     budget.reserve(2L * Integer.BYTES * MAX_ROW_COUNT);
     this.documents = documents;
     this.finders =
@@ -57,10 +60,17 @@ final class JsonPartReader implements ColumnReader {
     this.parts = type.createVector();
   }
 
+  /** Returns a cursor of the derived {@code column}, given one of its base column. */
+  public static ColumnCursor createCursor(
+      ColumnCursor documents, Column column, MemoryBudget budget) {
+    return new JsonPartReader(
+        documents, Objects.requireNonNull(column.path()), column.type(), budget);
+  }
+
   @Override
   public void openRowGroup(RowGroup rowGroup) {
     pendingRow = pending.getRowCount();
-    documents.openRowGroup(rowGroup);
+    ((ColumnReader) documents).openRowGroup(rowGroup);
   }
 
   @Override

@@ -125,6 +125,26 @@ public final class TableDefinition {
             baseId, VectorHasher.hashValue(Value.fromText(column.type() + " " + column.name())));
   }
 
+  /** Identifies {@code column}, or its base column if it is derived. */
+  public ColumnIdentity identifyBaseColumn(Column column) {
+    Column base = column.findBaseColumn();
+    return new ColumnIdentity(
+        computeColumnId(base),
+        binder == null
+            ? Set.of(ColumnIdentity.UNIVERSAL_KEY)
+            : ColumnIdentity.listColumnKeys(binder, layout.getColumnIndex(base)));
+  }
+
+  /** Returns the {@linkplain ColumnIdentity#fieldKeys keys} of the file of {@code part}. Blocks. */
+  public Set<Long> readFieldKeys(FilePart part, FooterCache footers) {
+    if (binder == null) {
+      return Set.of(ColumnIdentity.UNIVERSAL_KEY);
+    }
+    RowGroupRange range = decodeRange(part);
+    return ColumnIdentity.listFileKeys(
+        binder, range, ParquetSource.readFooter(binder, range, footers));
+  }
+
   /** Returns whether {@code other} defines the same table, with any schema and in any shard. */
   public boolean isSameTable(TableDefinition other) {
     return (binder == null || other.binder == null)

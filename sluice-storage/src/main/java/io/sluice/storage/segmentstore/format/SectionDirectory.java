@@ -11,8 +11,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The location of each column of a section. A column that it lacks was not indexed for any of its
- * rows, unless it is the section's only tenant.
+ * The location of each column of a section. A column that it lacks is NULL, or is the section's
+ * only tenant.
  *
  * <p>It is stored as the format version, the length of all heads, and for each column: its id, its
  * dictionary's id and entry count, its rows per page, and the length and checksum of its head and

@@ -16,6 +16,8 @@ import io.sluice.storage.source.FooterCache;
 import io.sluice.storage.source.RowGroupIndex;
 import io.sluice.storage.source.SourceData;
 import io.sluice.storage.source.SourceReader;
+import io.sluice.storage.source.TableDefinition;
+import io.sluice.storage.store.CatalogReads;
 import io.sluice.storage.store.MemoryBudget;
 import io.sluice.storage.store.ScopedBudget;
 import java.util.ArrayList;
@@ -25,6 +27,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -36,8 +39,11 @@ import org.jspecify.annotations.Nullable;
  * does not list it. Any other error of a file throws {@link SourceException}.
  */
 final class PartReader implements AutoCloseable {
+  private static final int CONCURRENT_FOOTER_READS = 32;
+
   private final List<FilePart> parts;
   private final List<StoredColumn> columns;
+  private final List<Set<Long>> fieldKeys;
   private final SourceData data;
   private final RowGroupIndex index;
   private final ScopedBudget budget;
@@ -83,6 +89,7 @@ final class PartReader implements AutoCloseable {
             .toList();
     try {
       this.data = table.definition().openParts(parts, footers);
+      this.fieldKeys = readFieldKeys(table.definition(), parts, footers);
     } catch (QueryException failure) {
       throw classifyFailure(failure);
     }
@@ -113,10 +120,10 @@ final class PartReader implements AutoCloseable {
 
   /** Describes the parts, once all their rows have been read. */
   List<IndexedPart> describeParts() {
-    Map<BitSet, ColumnSet> sets = new HashMap<>();
+    Map<ColumnSet, ColumnSet> sets = new HashMap<>();
     List<IndexedPart> described = new ArrayList<>();
     for (int part = 0; part < parts.size(); part++) {
-      ColumnSet set = sets.computeIfAbsent(failedColumns.get(part), this::listOtherColumns);
+      ColumnSet set = sets.computeIfAbsent(describeColumns(part), first -> first);
       described.add(
           new IndexedPart(parts.get(part).id(), firstRows[part], parts.get(part).rowCount(), set));
     }
@@ -214,13 +221,23 @@ final class PartReader implements AutoCloseable {
     return position >= 0 ? position : ~position - 1;
   }
 
-  private ColumnSet listOtherColumns(BitSet excluded) {
+  private ColumnSet describeColumns(int part) {
     Set<Long> ids =
         IntStream.range(0, columns.size())
-            .filter(columnIndex -> !excluded.get(columnIndex))
+            .filter(columnIndex -> !failedColumns.get(part).get(columnIndex))
             .mapToObj(columnIndex -> columns.get(columnIndex).id())
             .collect(Collectors.toUnmodifiableSet());
-    return new ColumnSet(ids);
+    return new ColumnSet(ids, fieldKeys.get(part));
+  }
+
+  private static List<Set<Long>> readFieldKeys(
+      TableDefinition table, List<FilePart> parts, FooterCache footers) {
+    Function<FilePart, Set<Long>> reader = part -> table.readFieldKeys(part, footers);
+    return table.isRemote(footers)
+        ? parts.stream()
+            .gather(CatalogReads.mapNestedReads(CONCURRENT_FOOTER_READS, reader))
+            .toList()
+        : parts.stream().map(reader).toList();
   }
 
   /** Returns whether every read of the same column would end with {@code failure}. */

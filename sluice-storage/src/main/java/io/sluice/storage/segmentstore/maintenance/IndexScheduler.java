@@ -15,6 +15,7 @@ import io.sluice.storage.segmentstore.manifest.IndexedTable;
 import io.sluice.storage.segmentstore.manifest.PartitionMap;
 import io.sluice.storage.source.FilePart;
 import io.sluice.storage.source.FooterCache;
+import io.sluice.storage.store.TaskBudget;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -9,6 +9,7 @@ import io.sluice.storage.segmentstore.manifest.IndexedPart;
 import io.sluice.storage.segmentstore.manifest.IndexedTable;
 import io.sluice.storage.segmentstore.manifest.TableDelta;
 import io.sluice.storage.segmentstore.manifest.TableManifest;
+import io.sluice.storage.source.ColumnIdentity;
 import io.sluice.storage.source.FilePart;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -16,7 +17,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +46,7 @@ final class TableIndexing {
   private @Nullable TableSnapshot snapshot;
 
   private @Nullable IndexedTable table;
-  private Set<Long> columnIds = Set.of();
+  private Set<ColumnIdentity> columns = Set.of();
 
   /** The version with which the queues agree. Null if they must be derived anew. */
   private @Nullable Versioned<TableManifest> base;
@@ -75,23 +75,23 @@ final class TableIndexing {
 
   /** Sets the table's present files. Both arguments are null if it has none. */
   void followTable(@Nullable TableSnapshot latest, @Nullable IndexedTable described, long nanos) {
-    Set<Long> latestIds =
+    Set<ColumnIdentity> latestColumns =
         latest == null || described == null
             ? Set.of()
-            : IntStream.range(0, latest.getColumns().size())
-                .mapToObj(index -> described.describeColumn(index).id())
+            : latest.getColumns().stream()
+                .map(described.definition()::identifyBaseColumn)
                 .collect(Collectors.toSet());
     if (latest == snapshot) {
       table = described;
       return;
-    } else if (latest == null || base == null || !latestIds.equals(columnIds)) {
+    } else if (latest == null || base == null || !latestColumns.equals(columns)) {
       base = null;
     } else {
       applyChanges(latest.findChangesSince(snapshot), nanos);
     }
     snapshot = latest;
     table = described;
-    columnIds = latestIds;
+    columns = latestColumns;
   }
 
   /** Updates what is due. Blocks if the log has to be read. */
@@ -191,7 +191,7 @@ final class TableIndexing {
         snapshot == null ? List.<FilePart>of() : snapshot.findChangesSince(null).addedParts()) {
       presentIds.add(part.id());
       IndexedPart indexed = manifest.parts().findPart(part.id());
-      if (indexed == null || !indexed.columns().columnIds().containsAll(columnIds)) {
+      if (indexed == null || !indexed.columns().coversColumns(columns)) {
         parts.addBacklog(part, indexed == null, nanos);
       }
     }

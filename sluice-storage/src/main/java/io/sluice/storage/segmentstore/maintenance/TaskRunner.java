@@ -19,6 +19,7 @@ import io.sluice.storage.segmentstore.object.SegmentStore;
 import io.sluice.storage.source.FooterCache;
 import io.sluice.storage.store.MemoryBudget;
 import io.sluice.storage.store.SharedBackoff;
+import io.sluice.storage.store.TaskBudget;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -9,8 +9,8 @@ import io.sluice.storage.source.Int64Range;
  * position {@code p} of the part has the id {@code firstRowId + p}.
  *
  * @param partId the {@link FilePart#id}
- * @param columns those that were indexed. A query that needs another one, which is newer or was
- *     unreadable, masks the part and reads its file
+ * @param columns a query that needs one that they do not cover, because it has another type now or
+ *     was unreadable, masks the part and reads its file
  */
 public record IndexedPart(long partId, long firstRowId, int rowCount, ColumnSet columns) {
   public Int64Range getRowIds() {

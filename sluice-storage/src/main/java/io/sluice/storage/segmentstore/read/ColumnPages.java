@@ -69,6 +69,14 @@ final class ColumnPages {
         : null;
   }
 
+  /** Like {@link #tryOpenColumn}, for a reader that does not cache the pages. */
+  ColumnDeriver.@Nullable Documents tryOpenDocuments(
+      PinSet pins, @Nullable DictionaryDomain domain) {
+    return pins.tryPinValue(head) instanceof Head found
+        ? new ColumnDeriver.Documents(entry, found.head(), domain, rowCount)
+        : null;
+  }
+
   private final class PagedColumn implements OpenColumn {
     private final ColumnHead columnHead;
     private final @Nullable DictionaryDomain domain;

@@ -24,7 +24,6 @@ record OpenRows(
     @Nullable ColumnConstraint tenantConstraint,
     @Nullable SegmentIdentity identity,
     int timePosition) {
-  static final OpenRows EMPTY = new OpenRows(0, List.of(), null, null, null, -1);
 
   /** Returns the power of two whose aligned ranges of rows lie in one page of each column. */
   int getStripeRowCount() {

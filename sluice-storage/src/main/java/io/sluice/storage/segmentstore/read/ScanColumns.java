@@ -25,6 +25,10 @@ final class ScanColumns {
 
   final List<Column> columns;
   final long[] ids;
+
+  /** The columns of sections from which they are read or derived. */
+  final long[] storedIds;
+
   final boolean[] isIdentifier;
 
   /** Hashes the table's schema, which determines the decoded values. */
@@ -40,7 +44,9 @@ final class ScanColumns {
   ScanColumns(TableDefinition table, int keyColumnIndex, List<Column> columns) {
     TableLayout layout = table.getLayout();
     this.columns = columns;
-    this.ids = columns.stream().mapToLong(column -> computeStoredId(table, column)).toArray();
+    this.ids = columns.stream().mapToLong(column -> computeValuesId(table, column)).toArray();
+    this.storedIds =
+        columns.stream().map(Column::findBaseColumn).mapToLong(table::computeColumnId).toArray();
     this.isIdentifier = new boolean[ids.length];
     for (int position = 0; position < ids.length; position++) {
       isIdentifier[position] = TableLayout.isIdentifierName(columns.get(position).name());
@@ -52,16 +58,16 @@ final class ScanColumns {
     this.key = tenant == null ? null : Source.findSource(table, keyColumnIndex);
   }
 
-  /** Adds the ids to {@code usedIds}, the first time. */
+  /** Adds the stored ids to {@code usedIds}, the first time. */
   void recordUse(Set<Long> usedIds) {
     if (!isRecorded) {
       isRecorded = true;
-      Arrays.stream(ids).forEach(usedIds::add);
+      Arrays.stream(storedIds).forEach(usedIds::add);
     }
   }
 
   /** A column under another name has the values of its base column. */
-  static long computeStoredId(TableDefinition table, Column column) {
+  private static long computeValuesId(TableDefinition table, Column column) {
     return table.computeColumnId(isAlias(column) ? column.findBaseColumn() : column);
   }
 

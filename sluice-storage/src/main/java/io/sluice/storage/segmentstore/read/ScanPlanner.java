@@ -124,7 +124,8 @@ final class ScanPlanner {
                 view,
                 snapshot,
                 mask,
-                reader.getDeletes()));
+                reader.getDeletes(),
+                reader.getDeriver()));
       }
     }
     return contexts;

@@ -9,6 +9,7 @@ import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.Value;
+import io.sluice.columnar.Values;
 import io.sluice.columnar.VectorHasher;
 import io.sluice.plan.ScanPredicate;
 import io.sluice.storage.catalog.IndexedSnapshot;
@@ -16,6 +17,7 @@ import io.sluice.storage.catalog.IndexedSnapshot.DeletedPart;
 import io.sluice.storage.segment.DictionaryDomain;
 import io.sluice.storage.segment.EncodedColumn;
 import io.sluice.storage.segment.RowMask;
+import io.sluice.storage.segment.SegmentBuilder;
 import io.sluice.storage.segment.SegmentIdentity;
 import io.sluice.storage.segment.SegmentKey;
 import io.sluice.storage.segment.Translation;
@@ -28,6 +30,7 @@ import io.sluice.storage.source.Shard;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
@@ -47,7 +50,8 @@ final class SectionInput implements RowInput {
       PartitionView view,
       IndexedSnapshot snapshot,
       SnapshotMask mask,
-      DeleteCache deletes) {}
+      DeleteCache deletes,
+      ColumnDeriver deriver) {}
 
   /**
    * See {@link SegmentIdentity}.
@@ -59,6 +63,8 @@ final class SectionInput implements RowInput {
       implements SegmentIdentity {}
 
   private record MaskKey(Extent section, long selectionHash, @Nullable RowScope filter) {}
+
+  private record DerivedKey(Extent section, long columnId) {}
 
   private record TranslationKey(Extent section, long columnId, Object dictionaryToken) {}
 
@@ -106,14 +112,6 @@ final class SectionInput implements RowInput {
     }
 
     ScanColumns scan = context.columns();
-    for (int position = 0; position < scan.ids.length; position++) {
-      // The coordinator has masked the parts that lack a column of the scan.
-      if (!isConstant(scan.ids[position])
-          && pages.findColumn(scan.ids[position], scan.columns.get(position).type()) == null) {
-        return tryConfirmMasked(pins, pages, scan.ids[position]);
-      }
-    }
-
     List<OpenColumn> columns = new ArrayList<>(scan.ids.length);
     List<Object> translations = new ArrayList<>(0);
     for (int position = 0; position < scan.ids.length; position++) {
@@ -141,17 +139,6 @@ final class SectionInput implements RowInput {
         scan.timePosition);
   }
 
-  /** Returns no rows, once the mask has shown that the snapshot has none of the section. */
-  private @Nullable OpenRows tryConfirmMasked(PinSet pins, SectionPages pages, long columnId) {
-    Mask mask = tryPinMask(pins, pages, false);
-    if (mask == null) {
-      return null;
-    } else if (mask.rows() == null || mask.rows().countRows() < section.rowCount()) {
-      throw StoreErrors.createMissingColumnError(section, columnId);
-    }
-    return OpenRows.EMPTY;
-  }
-
   private boolean isConstant(long columnId) {
     return section.tenant() != null && requireNonNull(context.columns().tenant).id() == columnId;
   }
@@ -170,6 +157,15 @@ final class SectionInput implements RowInput {
       PinSet pins, SectionPages pages, int position, List<Object> translations) {
     Column column = context.columns().columns.get(position);
     long columnId = context.columns().ids[position];
+    long storedId = context.columns().storedIds[position];
+    ColumnPages base = pages.findColumn(storedId, column.findBaseColumn().type());
+    if (base == null && !isConstant(storedId)) {
+      // The coordinator has masked the parts whose files have values of it.
+      return new OpenColumn.Resident(
+          SegmentBuilder.buildTenantColumn(column.type(), Values.NULL, section.rowCount()));
+    } else if (column.selectsPart()) {
+      return tryPinDerivedColumn(pins, base, column, columnId);
+    }
     SharedDictionary.Version target = findTargetDictionary(pages, position);
     OpenColumn stored = tryOpenColumn(pins, pages, columnId, column.type());
     if (target == null
@@ -202,6 +198,26 @@ final class SectionInput implements RowInput {
       translations.add(dictionary.token);
       return new OpenColumn.Resident(codes.createColumn(dictionary.domain, codes.getMaxCode()));
     }
+  }
+
+  /** {@code base} is null if it is the section's only tenant. */
+  private @Nullable OpenColumn tryPinDerivedColumn(
+      PinSet pins, @Nullable ColumnPages base, Column column, long columnId) {
+    if (base == null) {
+      return new OpenColumn.Resident(
+          ColumnDeriver.deriveConstant(
+              requireNonNull(section.tenant()), column, section.rowCount()));
+    }
+    EncodedColumn derived =
+        pins.tryPinDerivedValue(
+            new DerivedKey(section.directory(), columnId),
+            EncodedColumn::getRetainedBytes,
+            () ->
+                tryOpenWithDictionary(pins, base, base::tryOpenDocuments)
+                        instanceof ColumnDeriver.Documents documents
+                    ? () -> context.deriver().deriveColumn(documents, column)
+                    : null);
+    return derived == null ? null : new OpenColumn.Resident(derived);
   }
 
   /**
@@ -239,12 +255,20 @@ final class SectionInput implements RowInput {
       throw StoreErrors.createMissingColumnError(section, columnId);
     }
 
+    return tryOpenWithDictionary(pins, column, column::tryOpenColumn);
+  }
+
+  /** Calls {@code opener} also after a miss of the dictionary, so that both load together. */
+  private <T> @Nullable T tryOpenWithDictionary(
+      PinSet pins,
+      ColumnPages column,
+      BiFunction<PinSet, @Nullable DictionaryDomain, @Nullable T> opener) {
     long dictionaryId = column.getEntry().dictionaryId();
     if (dictionaryId == SectionDirectory.NO_DICTIONARY) {
-      return column.tryOpenColumn(pins, null);
+      return opener.apply(pins, null);
     }
     SharedDictionary.Loaded dictionary = context.view().getDictionary(dictionaryId).tryPin(pins);
-    OpenColumn open = column.tryOpenColumn(pins, dictionary == null ? null : dictionary.domain);
+    T open = opener.apply(pins, dictionary == null ? null : dictionary.domain);
     return dictionary == null ? null : open;
   }
 

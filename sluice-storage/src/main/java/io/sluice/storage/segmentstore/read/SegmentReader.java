@@ -188,6 +188,10 @@ public final class SegmentReader implements TableReader {
     return tail;
   }
 
+  ColumnDeriver getDeriver() {
+    return new ColumnDeriver(pages, footers.getPool());
+  }
+
   long getPoolBytes() {
     return poolBytes;
   }

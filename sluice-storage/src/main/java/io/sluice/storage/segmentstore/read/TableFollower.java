@@ -14,6 +14,7 @@ import io.sluice.storage.segmentstore.manifest.IndexedPart;
 import io.sluice.storage.segmentstore.manifest.IndexedTable;
 import io.sluice.storage.segmentstore.manifest.PartitionMap;
 import io.sluice.storage.segmentstore.manifest.TableManifest;
+import io.sluice.storage.source.ColumnIdentity;
 import io.sluice.storage.source.TableDefinition;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -43,11 +44,11 @@ final class TableFollower {
   private final long rowOrderId;
   private final int keyColumnIndex;
   private final Map<Long, Long> tableIdsByDefinition = new ConcurrentHashMap<>();
-  private final Cache<List<Object>, Long> columnIds =
+  private final Cache<List<Object>, ColumnIdentity> identities =
       Caffeine.newBuilder().executor(Runnable::run).maximumSize(4096).build();
 
   /** By the required columns. Each is advanced by the queries that need it. */
-  private final Cache<Set<Long>, IndexCoverage> variants =
+  private final Cache<Set<ColumnIdentity>, IndexCoverage> variants =
       Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_VARIANT_COUNT).build();
 
   /** Null while the log is empty. */
@@ -143,34 +144,33 @@ final class TableFollower {
     }
 
     TableDefinition definition = table.getDefinition();
-    Set<Long> requiredIds = new HashSet<>(0);
+    Set<ColumnIdentity> required = new HashSet<>(0);
     for (Column column : columns) {
-      long columnId =
-          columnIds.get(
-              List.of(definition.getId(), column),
-              _ -> ScanColumns.computeStoredId(definition, column));
-      if (!current.commonColumnIds().contains(columnId)) {
-        requiredIds.add(columnId);
+      ColumnIdentity identity =
+          identities.get(
+              List.of(definition.getId(), column), _ -> definition.identifyBaseColumn(column));
+      if (!current.commonColumnIds().contains(identity.id())
+          && !current.partCounts().keySet().stream().allMatch(set -> set.coversColumn(identity))) {
+        required.add(identity);
       }
     }
-
     IndexCoverage base = current.coverage();
-    if (requiredIds.isEmpty() && base.getTable() == table && !current.partCounts().isEmpty()) {
+    if (required.isEmpty() && base.getTable() == table && !current.partCounts().isEmpty()) {
       return base;
     } else if (current.partCounts().keySet().stream()
-        .noneMatch(set -> set.columnIds().containsAll(requiredIds))) {
+        .noneMatch(set -> set.coversColumns(required))) {
       return null;
     }
     return variants
         .asMap()
         .compute(
-            requiredIds,
+            required,
             (_, known) -> {
-              if (requiredIds.isEmpty() && (known == null || known.getLog() != base.getLog())) {
+              if (required.isEmpty() && (known == null || known.getLog() != base.getLog())) {
                 return base.followSnapshot(table);
               }
               return known == null
-                  ? IndexCoverage.compareParts(table, keyColumnIndex, base.getLog(), requiredIds)
+                  ? IndexCoverage.compareParts(table, keyColumnIndex, base.getLog(), required)
                   : known.followSnapshot(table).followLog(base.getLog());
             });
   }

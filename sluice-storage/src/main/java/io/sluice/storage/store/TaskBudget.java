@@ -1,13 +1,12 @@
-package io.sluice.storage.segmentstore.maintenance;
+package io.sluice.storage.store;
 
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.runtime.memory.MemoryPool;
 import io.sluice.runtime.memory.PinnedMemory;
-import io.sluice.storage.store.MemoryBudget;
 
 /** The memory of one task, which displaces cache entries. Thread-safe. */
-final class TaskBudget implements MemoryBudget, AutoCloseable {
+public final class TaskBudget implements MemoryBudget, AutoCloseable {
   /** The pool's lock is taken once for this many bytes. */
   private static final long STEP_BYTES = 1 << 20;
 
@@ -15,7 +14,7 @@ final class TaskBudget implements MemoryBudget, AutoCloseable {
   private long grantedBytes;
   private long usedBytes;
 
-  TaskBudget(MemoryPool pool) {
+  public TaskBudget(MemoryPool pool) {
     this.memory = new PinnedMemory(pool);
   }
 
@@ -24,7 +23,7 @@ final class TaskBudget implements MemoryBudget, AutoCloseable {
     if (usedBytes + bytes > grantedBytes && !tryResize(usedBytes + bytes + STEP_BYTES)) {
       throw new QueryException(
           SqlState.OUT_OF_MEMORY,
-          "no memory to index: requested_bytes=%d, reserved_bytes=%d, limit_bytes=%d"
+          "no memory to encode columns: requested_bytes=%d, reserved_bytes=%d, limit_bytes=%d"
               .formatted(bytes, usedBytes, memory.getLimitBytes()));
     }
     usedBytes += bytes;
