@@ -5,6 +5,7 @@ import io.sluice.cluster.config.TenantPolicy;
 import io.sluice.cluster.protocol.LoadMessage.LevelLoad;
 import io.sluice.cluster.protocol.NodeDescription;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -98,6 +99,11 @@ public final class AdmissionQueue {
     for (Ticket.Part part : ticket.parts) {
       part.isRunnable = isRunnable;
     }
+    // The backlog may have ended while the attempt waited for memory.
+    ticket.hasBacklog =
+        ticket.hasBacklog
+            && Arrays.stream(ticket.parts)
+                .anyMatch(part -> ticket.getQueue(part).hasBacklog(ticket.demand.tenant()));
     updateCharges(ticket);
   }
 
