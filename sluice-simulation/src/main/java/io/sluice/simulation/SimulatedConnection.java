@@ -8,6 +8,7 @@ import io.sluice.runtime.transport.NodeAddress;
 import io.sluice.runtime.transport.TransportConfig;
 import java.util.Comparator;
 import java.util.PriorityQueue;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +43,10 @@ final class SimulatedConnection {
 
   boolean hasEnd(NodeAddress address) {
     return dialerEnd.address.equals(address) || acceptorEnd.address.equals(address);
+  }
+
+  Set<NodeAddress> getAddresses() {
+    return Set.of(dialerEnd.address, acceptorEnd.address);
   }
 
   End getEnd(NodeAddress address) {

@@ -5,7 +5,7 @@ import io.sluice.runtime.transport.MessageType;
 import io.sluice.runtime.transport.NodeAddress;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -15,7 +15,7 @@ import java.util.function.BiConsumer;
 public final class SimulatedNetwork {
   private final Simulation simulation;
   private final Map<NodeAddress, SimulatedTransport> transports = new HashMap<>();
-  private final Set<SimulatedConnection> connections = new LinkedHashSet<>();
+  private final Map<Set<NodeAddress>, SimulatedConnection> connections = new LinkedHashMap<>();
   private final Set<List<NodeAddress>> cutDirections = new HashSet<>();
   private final Map<NodeAddress, Long> delayNanos = new HashMap<>();
   private long messageCount;
@@ -53,7 +53,7 @@ public final class SimulatedNetwork {
 
   /** Resets the connection between two nodes, which loses the messages in transit. */
   public void resetConnection(NodeAddress first, NodeAddress second) {
-    for (SimulatedConnection connection : List.copyOf(connections)) {
+    for (SimulatedConnection connection : List.copyOf(connections.values())) {
       if (connection.hasEnd(first) && connection.hasEnd(second)) {
         connection.breakConnection("connection reset");
       }
@@ -73,7 +73,7 @@ public final class SimulatedNetwork {
 
   void removeTransport(SimulatedTransport transport) {
     if (transports.remove(transport.getLocalAddress(), transport)) {
-      for (SimulatedConnection connection : List.copyOf(connections)) {
+      for (SimulatedConnection connection : List.copyOf(connections.values())) {
         if (connection.hasEnd(transport.getLocalAddress())) {
           connection.breakConnection("connection closed");
         }
@@ -83,14 +83,13 @@ public final class SimulatedNetwork {
 
   /** Returns the caller's end of a connection to {@code peer}, dialing if the peer has not. */
   SimulatedConnection.End connect(SimulatedTransport dialer, NodeAddress peer) {
-    for (SimulatedConnection connection : connections) {
-      if (connection.hasEnd(dialer.getLocalAddress()) && connection.hasEnd(peer)) {
-        return connection.getEnd(dialer.getLocalAddress());
-      }
+    Set<NodeAddress> ends = Set.of(dialer.getLocalAddress(), peer);
+    if (connections.get(ends) instanceof SimulatedConnection existing) {
+      return existing.getEnd(dialer.getLocalAddress());
     }
     SimulatedTransport acceptor = transports.get(peer);
     SimulatedConnection connection = new SimulatedConnection(simulation, dialer, peer, acceptor);
-    connections.add(connection);
+    connections.put(ends, connection);
     if (acceptor == null) {
       connection.breakConnection("connection refused");
     } else {
@@ -100,11 +99,11 @@ public final class SimulatedNetwork {
   }
 
   void removeConnection(SimulatedConnection connection) {
-    connections.remove(connection);
+    connections.remove(connection.getAddresses(), connection);
   }
 
   void checkConnections() {
-    List.copyOf(connections).forEach(SimulatedConnection::checkReachability);
+    List.copyOf(connections.values()).forEach(SimulatedConnection::checkReachability);
   }
 
   boolean isCut(NodeAddress sender, NodeAddress receiver) {

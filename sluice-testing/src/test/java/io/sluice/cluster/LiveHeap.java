@@ -61,8 +61,12 @@ public final class LiveHeap {
   private final List<Reference> largeArrays = new ArrayList<>();
   private long byteCount;
 
-  /** Visits what {@code root} reaches, apart from the simulator, the clients and the tables. */
-  public LiveHeap(Object root) {
+  /**
+   * Visits what {@code root} reaches, apart from the simulator, the clients, the tables and {@code
+   * excludedObjects}.
+   */
+  public LiveHeap(Object root, Object... excludedObjects) {
+    visited.addAll(List.of(excludedObjects));
     addReference(root, null, null);
     while (!pending.isEmpty()) {
       visitObject(pending.remove());

@@ -6,6 +6,10 @@ import io.sluice.cluster.api.ClientMemory;
 import io.sluice.cluster.api.QueryRequest;
 import io.sluice.cluster.api.QueryService;
 import io.sluice.cluster.api.SessionState;
+import io.sluice.cluster.cache.CacheAgent;
+import io.sluice.cluster.cache.ExtractService;
+import io.sluice.cluster.cache.HintSender;
+import io.sluice.cluster.cache.PublishedCatalog;
 import io.sluice.cluster.config.NodeRole;
 import io.sluice.cluster.config.NodeRuntime;
 import io.sluice.cluster.config.NodeSettings;
@@ -45,6 +49,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -73,6 +78,7 @@ public final class SimulatedCluster {
   private long poolBytes = 256 << 20;
 
   private int threadCount = 2;
+  private boolean sendsHints;
   private UnaryOperator<String> getDomain = nodeId -> nodeId;
   private StorageConfig storageConfig = StorageConfig.forDirectory("simulated");
   private int rowsPerPartition = ROW_GROUP_SIZE;
@@ -102,6 +108,12 @@ public final class SimulatedCluster {
 
   public SimulatedCluster setCatalog(Catalog catalog) {
     this.catalog = catalog;
+    return this;
+  }
+
+  /** Makes the coordinators keep the workers' caches in step with the catalog, as real ones do. */
+  public SimulatedCluster enableHints() {
+    sendsHints = true;
     return this;
   }
 
@@ -144,18 +156,23 @@ public final class SimulatedCluster {
    * Starts nodes {@code c0..} and {@code w0..}; without workers, the coordinators have both roles.
    */
   public SimulatedCluster startNodes(int coordinatorCount, int workerCount) {
-    IntStream.range(0, coordinatorCount)
-        .forEach(index -> coordinatorAddresses.add(getAddress("c" + index)));
-    for (NodeAddress address : coordinatorAddresses) {
-      startNode(address.host(), workerCount == 0 ? NodeRole.BOTH : NodeRole.COORDINATOR);
-    }
-    IntStream.range(0, workerCount).forEach(index -> startNode("w" + index, NodeRole.WORKER));
+    launchNodes(coordinatorCount, workerCount);
     runUntil(() ->
         coordinatorAddresses.stream()
             .allMatch(
                 address -> getService(address.host()).listNodes().size() == processes.size()));
     simulation.runFor(Duration.ofMillis(1));
     return this;
+  }
+
+  /** The same, without waiting for the nodes to join. */
+  public void launchNodes(int coordinatorCount, int workerCount) {
+    IntStream.range(0, coordinatorCount)
+        .forEach(index -> coordinatorAddresses.add(getAddress("c" + index)));
+    for (NodeAddress address : coordinatorAddresses) {
+      startNode(address.host(), workerCount == 0 ? NodeRole.BOTH : NodeRole.COORDINATOR);
+    }
+    IntStream.range(0, workerCount).forEach(index -> startNode("w" + index, NodeRole.WORKER));
   }
 
   /** Starts a new incarnation of {@code nodeId}, which must not be running. */
@@ -204,12 +221,25 @@ public final class SimulatedCluster {
         new SpoolSpace(spillSpace, action -> host.getIoExecutor().execute(null, action));
     WorkerRuntime services = role.isWorker() ? createWorkerRuntime(host, pool, spillSpace) : null;
     initializer.accept(services);
+    PublishedCatalog published = new PublishedCatalog(catalog, simulation);
     Node node =
         new Node(
             settings,
             runtime,
-            role.isCoordinator() ? new CoordinatorRuntime(catalog, spoolSpace) : null,
+            role.isCoordinator()
+                ? new CoordinatorRuntime(sendsHints ? published : catalog, spoolSpace)
+                : null,
             services);
+    if (sendsHints && role.isCoordinator()) {
+      new HintSender(runtime, published, node::getClusterView).startSending();
+    }
+    if (sendsHints && role.isWorker()) {
+      Executor executor = runtime.planningExecutor();
+      SegmentCache cache = services.segmentCache();
+      new CacheAgent(
+              runtime, cache, new ExtractService(runtime, cache, executor, executor, executor))
+          .registerHandlers();
+    }
     processes.put(nodeId, new Incarnation(nodeId, role, node, host, pool, new ClientMemory(pool)));
   }
 

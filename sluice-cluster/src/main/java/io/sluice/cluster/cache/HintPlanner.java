@@ -40,6 +40,11 @@ final class HintPlanner {
   /** What exceeds the workers' memory is loaded for their disk tiers. */
   private static final int DISK_BYTES_PER_POOL_BYTE = 8;
 
+  /**
+   * Each directory of peers goes to all workers, so in a large cluster several changes share one.
+   */
+  private static final long DIRECTORY_NANOS_PER_WORKER = 5_000_000;
+
   private static final long[] NO_IDS = {};
 
   private final PartInventory inventory = new PartInventory();
@@ -47,6 +52,8 @@ final class HintPlanner {
   private Map<String, CacheHint.Target> targets = Map.of();
   private PeerDirectory peers = PeerDirectory.EMPTY;
   private @Nullable ClusterView describedView;
+  private long describedNanos;
+  private long meanPoolBytes;
   private Set<Long> unknownTableIds = Set.of();
 
   /** Records a worker's report, unless the table's definition has changed since. */
@@ -68,12 +75,16 @@ final class HintPlanner {
             .filter(TableSnapshot::mayRecover)
             .map(TableSnapshot::getLocationId)
             .collect(Collectors.toSet());
-    List<Member> workers = view.workers().listWorkers();
     PeerDirectory previousPeers = peers;
     Map<String, CacheHint.Target> previousTargets = targets;
-    peers = view == describedView ? peers : describePeers(view);
-    describedView = view;
-    targets = selectTargets(snapshot, workers);
+    if (view != describedView
+        && (describedView == null
+            || nanos - describedNanos >= DIRECTORY_NANOS_PER_WORKER * peers.workers().size())) {
+      peers = describePeers(view);
+      describedView = view;
+      describedNanos = nanos;
+    }
+    targets = selectTargets(snapshot, view);
     Set<Long> removedKeys = collectKeys(previousTargets);
     removedKeys.removeAll(collectKeys(targets));
     return new CacheHint(
@@ -86,6 +97,11 @@ final class HintPlanner {
             .map(entry -> subtractTarget(entry.getValue(), previousTargets.get(entry.getKey())))
             .filter(target -> !target.manifests().isEmpty())
             .toList());
+  }
+
+  /** Returns whether the hints so far describe the peers of {@code view}. */
+  boolean hasDescribedView(ClusterView view) {
+    return view == describedView;
   }
 
   /** See {@link PartInventory#addLateManifests}. */
@@ -150,12 +166,18 @@ final class HintPlanner {
         ownerIndexes);
   }
 
-  private Map<String, CacheHint.Target> selectTargets(
-      CatalogSnapshot snapshot, List<Member> workers) {
+  private Map<String, CacheHint.Target> selectTargets(CatalogSnapshot snapshot, ClusterView view) {
+    // Absent workers count, or each lost session would change the targets of all others twice.
+    List<Member> workers = view.listJoinedWorkers();
+    meanPoolBytes =
+        (long)
+            workers.stream()
+                .mapToLong(worker -> worker.getDescription().poolBytes())
+                .average()
+                .orElse((double) meanPoolBytes);
     long capacityBytes =
-        workers.stream().mapToLong(worker -> worker.getDescription().poolBytes()).sum();
-    long descriptorBytes =
-        capacityBytes / Math.max(1, workers.size()) / DESCRIPTOR_CAPACITY_DIVISOR;
+        meanPoolBytes * Math.max(workers.size(), view.workers().getMap().getWorkerHashes().size());
+    long descriptorBytes = meanPoolBytes / DESCRIPTOR_CAPACITY_DIVISOR;
     Map<String, CacheHint.Target> selected = new LinkedHashMap<>();
     for (TableSnapshot table : snapshot.listTables()) {
       Set<Column> hot = hotColumns.getOrDefault(table.getName(), Set.of());

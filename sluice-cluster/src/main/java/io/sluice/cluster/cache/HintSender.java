@@ -75,7 +75,6 @@ public final class HintSender implements AutoCloseable {
   private final Map<Member, Set<Long>> unsweptTableIds = new LinkedHashMap<>();
 
   private @Nullable CatalogSnapshot hintedSnapshot;
-  private @Nullable ClusterView hintedView;
   private volatile boolean isClosed;
 
   public HintSender(
@@ -116,7 +115,7 @@ public final class HintSender implements AutoCloseable {
 
   private void handleTick() {
     if (catalog.observeLatest() != hintedSnapshot
-        || viewSupplier.get() != hintedView
+        || !planner.hasDescribedView(viewSupplier.get())
         || !reports.isEmpty()
         || !requests.isEmpty()
         || runtime.clock().getNanos() - lastRoundNanos >= IDLE_ROUND_INTERVAL_NANOS) {
@@ -145,7 +144,6 @@ public final class HintSender implements AutoCloseable {
               .toList());
       planner.addLateManifests(catalog.takeLateManifests(), lastRoundNanos);
       hintedSnapshot = snapshot;
-      hintedView = view;
       heldSnapshots.put(arrivalSequence, snapshot);
       publishLoadedSnapshot();
     } finally {

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,6 +34,11 @@ public final class Membership {
   private static final int MAX_PROBE_TICKS = 80;
   private static final int BUSY_PROBES_PER_TICK = 40;
   private static final int IDLE_PROBES_PER_TICK = 12;
+
+  /**
+   * A refresh visits all members, so its delay grows with them and bounds its share of the time.
+   */
+  private static final int MEMBERS_PER_REFRESH_MILLI = 50;
 
   private final NodeRuntime runtime;
   private final MembershipListener listener;
@@ -193,6 +199,7 @@ public final class Membership {
         Math.clamp(members.size() / BUSY_PROBES_PER_TICK, BUSY_PROBE_TICKS, MAX_PROBE_TICKS);
     int idleTicks =
         Math.clamp(members.size() / IDLE_PROBES_PER_TICK, IDLE_PROBE_TICKS, MAX_PROBE_TICKS);
+    List<Member> failedMembers = new ArrayList<>();
     List<Member> newSuspects = new ArrayList<>();
     List<Member> rejudgedWorkers = new ArrayList<>();
     for (Member member : List.copyOf(members.values())) {
@@ -213,9 +220,7 @@ public final class Membership {
             hasData,
             runtime.clock().getNanos());
       } else if (member.detector.hasFailed()) {
-        long timeoutMillis =
-            FailureDetector.EVICTION_TICKS * FailureDetector.TICK_NANOS / 1_000_000;
-        removeMember(member, "it answered no probe within timeout_millis=" + timeoutMillis);
+        failedMembers.add(member);
       } else if (member.detector.isSuspected()
           && (member.state == Member.State.ACTIVE || member.state == Member.State.DRAINING)) {
         LOGGER.info("Node {} at {} is SUSPECTED", member.getNodeId(), member.getAddress());
@@ -223,6 +228,11 @@ public final class Membership {
         newSuspects.add(member);
       }
     }
+    if (!failedMembers.isEmpty()) {
+      long timeoutMillis = FailureDetector.EVICTION_TICKS * FailureDetector.TICK_NANOS / 1_000_000;
+      removeMembers(failedMembers, "it answered no probe within timeout_millis=" + timeoutMillis);
+    }
+
     boolean hasExpiredLinks =
         ++tickCount % IDLE_PROBE_TICKS == 0
             && failedLinks.removeStaleLinks(runtime.clock().getNanos());
@@ -263,12 +273,18 @@ public final class Membership {
     if (member == null || isClosed) {
       return;
     }
-    LOGGER.info("Node {} at {} has left: {}", member.getNodeId(), member.getAddress(), reason);
-    members.remove(member.getAddress());
-    membersById.remove(member.getNodeId());
-    member.state = Member.State.LEFT;
+    removeMembers(List.of(member), reason);
+  }
+
+  private void removeMembers(List<Member> leavers, String reason) {
+    for (Member member : leavers) {
+      LOGGER.info("Node {} at {} has left: {}", member.getNodeId(), member.getAddress(), reason);
+      members.remove(member.getAddress());
+      membersById.remove(member.getNodeId());
+      member.state = Member.State.LEFT;
+    }
     refreshView();
-    listener.handleMemberFailure(member, reason);
+    leavers.forEach(member -> listener.handleMemberFailure(member, reason));
   }
 
   /** Combines the refreshes for nodes that join at the same time. */
@@ -277,10 +293,12 @@ public final class Membership {
       isViewRefreshPending = true;
       runtime
           .eventLoop()
-          .execute(() -> {
-            isViewRefreshPending = false;
-            refreshView();
-          });
+          .scheduleAction(
+              TimeUnit.MILLISECONDS.toNanos(members.size() / MEMBERS_PER_REFRESH_MILLI),
+              () -> {
+                isViewRefreshPending = false;
+                refreshView();
+              });
     }
   }
 

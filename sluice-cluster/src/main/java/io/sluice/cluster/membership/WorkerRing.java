@@ -2,15 +2,16 @@ package io.sluice.cluster.membership;
 
 import io.sluice.cluster.protocol.PlacementMap;
 import io.sluice.columnar.VectorHasher;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +57,9 @@ public final class WorkerRing {
 
   /** For each hot key, the indexes of the workers besides its owners, by descending score. */
   private final Map<Owners, int[]> replicaIndexes = new ConcurrentHashMap<>();
+
+  /** The inverse of {@link #heldKeys}, built when an owner first lacks its unit. */
+  private volatile @Nullable Map<Long, List<Integer>> holderIndexes;
 
   /** Direct-mapped. Its entries are immutable, so a race costs only a repeated computation. */
   private final @Nullable Owners[] cachedOwners;
@@ -185,28 +189,51 @@ public final class WorkerRing {
         nextMap.findEntry(key) instanceof PlacementMap.Entry next
             ? Arrays.binarySearch(hashes, next.firstOwner())
             : -1;
-    int[] holderIndexes =
-        IntStream.concat(
-                IntStream.of(nextIndex, assigned.firstIndex, assigned.secondIndex),
-                IntStream.range(0, workers.length))
-            .filter(index -> index >= 0 && holdsUnit(index, key))
-            .distinct()
-            .limit(2)
-            .toArray();
-    if (holderIndexes.length == 0) {
+    int firstIndex = findHolder(key, nextIndex, assigned, -1);
+    if (firstIndex < 0) {
       return assigned;
     }
-    int firstIndex = holderIndexes[0];
-    boolean hasStandby = holderIndexes.length > 1;
+    int standbyIndex = findHolder(key, nextIndex, assigned, firstIndex);
+    boolean hasStandby = standbyIndex >= 0;
     int otherIndex = firstIndex == assigned.firstIndex ? assigned.secondIndex : assigned.firstIndex;
     return new Owners(
         key,
         firstIndex,
-        hasStandby ? holderIndexes[1] : otherIndex,
+        hasStandby ? standbyIndex : otherIndex,
         hasStandby,
         assigned.isReplicable,
         assigned.replicaCount,
         assigned.copyCount);
+  }
+
+  /** Returns the most preferred holder of a unit other than {@code excludedIndex}, or -1. */
+  private int findHolder(long key, int nextIndex, Owners assigned, int excludedIndex) {
+    for (int index : new int[] {nextIndex, assigned.firstIndex, assigned.secondIndex}) {
+      if (index >= 0 && index != excludedIndex && holdsUnit(index, key)) {
+        return index;
+      }
+    }
+    for (int index : getHolderIndexes().getOrDefault(key, List.of())) {
+      if (index != excludedIndex) {
+        return index;
+      }
+    }
+    return -1;
+  }
+
+  /** A race costs only a repeated computation. */
+  private Map<Long, List<Integer>> getHolderIndexes() {
+    Map<Long, List<Integer>> indexes = holderIndexes;
+    if (indexes == null) {
+      indexes = new HashMap<>();
+      for (int index = 0; index < workers.length; index++) {
+        for (Long key : heldKeys.get(index)) {
+          indexes.computeIfAbsent(key, _ -> new ArrayList<>(2)).add(index);
+        }
+      }
+      holderIndexes = indexes;
+    }
+    return indexes;
   }
 
   /** Returns the owners of {@code key} by the map alone. They are the ones that load its rows. */
@@ -219,10 +246,9 @@ public final class WorkerRing {
     }
     // The worker that replaces an absent one has yet to load the rows.
     boolean hasStandby = hashes[secondIndex] == entry.secondOwner();
-    long ownerCount =
-        LongStream.of(entry.firstOwner(), entry.secondOwner())
-            .filter(hash -> Arrays.binarySearch(hashes, hash) >= 0)
-            .count();
+    int ownerCount =
+        (Arrays.binarySearch(hashes, entry.firstOwner()) >= 0 ? 1 : 0)
+            + (Arrays.binarySearch(hashes, entry.secondOwner()) >= 0 ? 1 : 0);
     return new Owners(
         key,
         firstIndex,
@@ -230,7 +256,7 @@ public final class WorkerRing {
         hasStandby,
         entry.unit().isReplicable(),
         entry.unit().replicaCount(),
-        (int) ownerCount + listPlannedReplicas(entry).length);
+        ownerCount + listPlannedReplicas(entry).length);
   }
 
   /**

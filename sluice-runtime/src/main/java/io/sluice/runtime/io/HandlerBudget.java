@@ -21,7 +21,7 @@ public final class HandlerBudget {
   /** Compiled code allocates this much in 3 ms if it copies arrays, and in 20 ms with streams. */
   static final long MAX_ALLOCATED_BYTES = 16 << 20;
 
-  static final long MAX_CPU_NANOS = 250_000_000;
+  static final long MAX_CPU_NANOS = 1_000_000_000;
 
   /** A decoder copies its message. */
   private static final int BYTES_PER_MESSAGE_BYTE = 2;

@@ -38,7 +38,7 @@ class HandlerBudgetTest {
     ThreadMXBean threads = ManagementFactory.getThreadMXBean();
     Runnable loop =
         () -> {
-          long endNanos = threads.getCurrentThreadCpuTime() + 2 * HandlerBudget.MAX_CPU_NANOS;
+          long endNanos = threads.getCurrentThreadCpuTime() + HandlerBudget.MAX_CPU_NANOS * 3 / 2;
           while (threads.getCurrentThreadCpuTime() < endNanos) {
             Thread.onSpinWait();
           }

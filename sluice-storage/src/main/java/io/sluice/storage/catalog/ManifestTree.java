@@ -250,10 +250,12 @@ final class ManifestTree {
             .max()
             .orElse(0);
     for (int height = maxHeight; height >= 0; height--) {
-      Set<Node> shared = new HashSet<>(oldNodes);
-      shared.retainAll(new HashSet<>(newNodes));
-      oldNodes.removeIf(shared::contains);
-      newNodes.removeIf(shared::contains);
+      if (!oldNodes.isEmpty() && !newNodes.isEmpty()) {
+        Set<Node> shared = new HashSet<>(oldNodes);
+        shared.retainAll(new HashSet<>(newNodes));
+        oldNodes.removeIf(shared::contains);
+        newNodes.removeIf(shared::contains);
+      }
       for (Node node : oldNodes) {
         if (node instanceof Branch branch && branch.height == height) {
           branchCount++;

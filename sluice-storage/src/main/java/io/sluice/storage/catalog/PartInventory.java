@@ -30,6 +30,9 @@ public final class PartInventory {
   /** The last readable snapshot of each table. */
   private Map<String, TableSnapshot> tables = Map.of();
 
+  /** The first snapshot is no change. */
+  private boolean hasSnapshot;
+
   /** The time at which each retained part was removed, the earliest first. */
   private final SequencedMap<Long, Long> removalNanos = new LinkedHashMap<>();
 
@@ -52,7 +55,7 @@ public final class PartInventory {
     Stream.concat(tables.keySet().stream(), current.keySet().stream())
         .distinct()
         .forEach(name -> {
-          if (tables.get(name) != current.get(name)) {
+          if (hasSnapshot && tables.get(name) != current.get(name)) {
             ManifestTree.Difference difference =
                 TableSnapshot.compareManifests(tables.get(name), current.get(name));
             compareManifests(
@@ -62,6 +65,7 @@ public final class PartInventory {
           }
         });
     tables = current;
+    hasSnapshot = true;
   }
 
   /**

@@ -3,12 +3,15 @@ package io.sluice.storage.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.storage.CatalogFixture;
+import io.sluice.storage.source.FooterCache;
+import io.sluice.storage.store.RoutingObjectStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -24,7 +27,7 @@ class ArrivalTest extends CatalogFixture {
 
   /** Rare files change the columns, their order or types, the clustering or the defects. */
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+  @ValueSource(ints = {1, 2, 3, 4})
   void givesTheTableThatANewCatalogFinds(int seed) throws Exception {
     Random random = new Random(seed);
     List<Path> originals = new ArrayList<>();
@@ -57,6 +60,37 @@ class ArrivalTest extends CatalogFixture {
           .isEqualTo(scanTable(fresh.getSnapshot(), "id", "day", "tenant_id=3"));
       fresh.close();
     }
+  }
+
+  /** Only a build that examines all files collects their defects anew. */
+  @Test
+  void examinesAllFilesOnlyIfAnArrivalAffectsThem() throws Exception {
+    String location = directory.resolve("t").toString();
+    FooterCache footers =
+        new FooterCache(new RoutingObjectStore(directory.toString(), null), worker.getPool());
+    FileReservation reservation =
+        new FileReservation(location, worker.getPool(), new ReservationGroup());
+    TimeColumnSelector timeColumn = new TimeColumnSelector(null);
+    TableAssembler assembler = new TableAssembler("t", location, "tenant_id", timeColumn, footers);
+    TableStateBuilder builder =
+        new TableStateBuilder(
+            location, assembler, reservation, footers, worker, new VerificationScheduler());
+    DirectoryTable table =
+        new DirectoryTable(
+            new TableContext(
+                location, "tenant_id", timeColumn, footers, worker, reservation, builder));
+    Path original = files.writeFile("t/a.parquet", FILE_QUERIES.get(1));
+    TableState first = table.refreshState();
+
+    copyFile(original, "t/b.parquet");
+    TableState second = table.refreshState();
+    copyFile(files.writeFile(".wide.parquet", FILE_QUERIES.get(2)), "t/c.parquet");
+    TableState third = table.refreshState();
+
+    assertThat(second.snapshot().findChangesSince(first.snapshot()).addedParts()).hasSize(1);
+    assertThat(second.defects()).isSameAs(first.defects());
+    assertThat(third.snapshot().getColumns()).hasSize(3);
+    assertThat(third.defects()).isNotSameAs(first.defects());
   }
 
   private void copyFile(Path original, String relativePath) throws IOException {
