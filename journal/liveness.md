@@ -31,6 +31,9 @@ That is a model; real noisy machines were not measured again.
 
 A quarter of 200 or 1,000 workers are active again 0.5 s after a pause of 20 s, and all 200 are 0.5 s after a restart of all coordinators. An arrival allocates 130 kB in the packer, the tree and the inventory.
 
+With 500,000 small local files on three busy cores, a build that visits all files took 2.2 to 5.0 s, the listing 4 to 7 s, and the start 306 s. That run also showed that the path for arrivals was never
+taken, because layouts compare by identity; the tests of equal results had passed without it. `ArrivalTest` now checks that it is taken. It has not been timed on those files.
+
 ## What still grows with the files
 
 - A removal, a new schema, a table with conflicting types and any Iceberg commit still pass over all files, though the tree changes only where they do.

@@ -14,6 +14,7 @@ import io.sluice.storage.source.FileSchema;
 import io.sluice.storage.source.FooterCache;
 import io.sluice.storage.source.StatisticsContradiction;
 import io.sluice.storage.source.TableDefects;
+import io.sluice.storage.source.TableDefinition;
 import io.sluice.storage.source.TableLayout;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -46,8 +47,8 @@ final class TableStateBuilder {
   private final Set<Long> untrustedWriters = new ConcurrentSkipListSet<>();
   private int builtUntrustedWriterCount;
 
-  /** The binder of the last state, and the rows of its readable files. */
-  private @Nullable FileBinder builtBinder;
+  /** The id of the definition of the last state, and the rows of its readable files. */
+  private long builtTableId;
 
   private long builtRowCount;
 
@@ -147,7 +148,7 @@ final class TableStateBuilder {
     }
     TableSnapshot snapshot = assembler.assembleTable(binder, summaries, upcoming, reservation);
     builtUntrustedWriterCount = writerHashes.size();
-    builtBinder = binder;
+    builtTableId = TableDefinition.defineFileTable(binder).getId();
     builtRowCount = rowCount;
     TableState state = new TableState(snapshot, tableDefects, 0);
     if (recentError != null) {
@@ -175,7 +176,7 @@ final class TableStateBuilder {
             finder.binder().identities(),
             untrustedWriters.stream().toList(),
             rowCount);
-    if (!binder.equals(builtBinder)) {
+    if (TableDefinition.defineFileTable(binder).getId() != builtTableId) {
       return null;
     }
     for (TableFile.Parsed file : newFiles) {
@@ -194,7 +195,6 @@ final class TableStateBuilder {
 
   /** Forgets all files. */
   void clearFiles() {
-    builtBinder = null;
     defectsByFile = new IdentityHashMap<>();
     publishedScopes = null;
     deniedFiles.clear();
