@@ -15,7 +15,8 @@ import java.util.function.IntSupplier;
  * @param omittedIndex a position in {@code peers} that has no stream, or -1
  * @param memory backs the frames that this end holds
  * @param bufferBytes returns the bytes at which a sender stops being writable, or a receiver stops
- *     granting credit. One frame always passes, whatever its size
+ *     granting credit, without a {@link LoanBudget.Loan}. One frame always passes, whatever its
+ *     size
  * @param failureHandler called at most once, without locks, if a link fails, a stream does not
  *     verify or memory runs out
  */

@@ -50,7 +50,7 @@ record DataMessage(
   @Override
   public void handleDequeue() {
     if (owner != null && frame.length() > 0) {
-      owner.releaseSentBytes(frame.measureHeapBytes());
+      owner.releaseSentFrame(streamId.receiverIndex(), frame);
     }
   }
 

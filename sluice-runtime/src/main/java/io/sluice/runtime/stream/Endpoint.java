@@ -24,6 +24,7 @@ abstract sealed class Endpoint permits FrameSender, FrameReceiver {
   final BitSet openPeers;
 
   final MemoryAccount memory;
+  final LoanBudget.Loan loan;
 
   /** Whether the endpoint has failed or was closed, so that it ignores messages. */
   boolean stopped;
@@ -35,6 +36,7 @@ abstract sealed class Endpoint permits FrameSender, FrameReceiver {
     this.service = service;
     this.end = end;
     this.memory = end.memory().createAccount();
+    this.loan = service.getLoanBudget().new Loan(end);
     this.openPeers = new BitSet(end.peers().size());
     openPeers.set(0, end.peers().size());
     if (end.omittedIndex() >= 0) {

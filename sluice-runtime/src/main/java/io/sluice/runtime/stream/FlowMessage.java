@@ -4,7 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.sluice.runtime.transport.MessageType;
 import java.util.List;
 
-/** A control message of a stream. Offsets are cumulative bytes of the frames that need credit. */
+/** A control message of a stream. Offsets are cumulative bytes of its frames. */
 record FlowMessage(Kind kind, StreamId streamId, long offset) implements StreamMessage {
   static final MessageType<FlowMessage> TYPE = new MessageType<>(3, FlowMessage::decode);
 

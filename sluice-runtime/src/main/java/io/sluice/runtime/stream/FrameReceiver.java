@@ -6,32 +6,53 @@ import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The receiving end of a channel: one stream from each sender, with a shared window. Thread-safe.
+ * The receiving end of a channel: one stream from each sender. Thread-safe.
  *
- * <p>Invariant: the reservation covers every frame that was granted or received and is not yet
- * released. Senders get credit in the order of their announcements, always for whole frames, so
- * partial grants cannot exhaust the window.
+ * <p>Invariant: the reservation covers all credit, and every frame that is not yet released. Of
+ * that, the frames that have arrived, or were announced and have all their credit, are
+ * <em>due</em>: they reach the listener without a further grant. Streams get credit in the order of
+ * their need while the due bytes are below the buffer size, so credit that a sender cannot use
+ * stops no stream.
+ *
+ * <p>A grant also reaches a <em>window</em> beyond the frames that have arrived. It doubles
+ * whenever the sender runs out of credit while the listener is short of frames, and so grows to the
+ * stream's rate times its round trip. The windows are a {@link LoanBudget.Loan}.
  */
 public final class FrameReceiver extends Endpoint implements AutoCloseable {
+  /** A first window has room for this many frames of the size that has opened it. */
+  private static final int INITIAL_WINDOW_FRAME_COUNT = 4;
+
   /** Created when the stream is first used, and dropped at its end. */
   private static final class Stream {
     final int senderIndex;
     long frameCount;
     long rowCount;
     long checksum;
+    long receivedOffset;
+
     long announcedOffset;
     long grantedOffset;
+    long dueOffset;
+    long windowBytes;
+    boolean isWaiting;
 
     Stream(int senderIndex) {
       this.senderIndex = senderIndex;
+    }
+
+    long getUnusedCredit() {
+      return grantedOffset - dueOffset;
     }
   }
 
   private final FrameListener listener;
   private final @Nullable Stream[] streams;
 
-  /** The streams whose announced offset exceeds their granted offset. */
+  /** The streams that lack credit for their announced frames, or for half of their window. */
   private final ArrayDeque<Stream> waitingStreams = new ArrayDeque<>(0);
+
+  /** The sum of {@link Stream#getUnusedCredit}. */
+  private long unusedCreditBytes;
 
   FrameReceiver(StreamService service, ChannelEnd end, FrameListener listener) {
     super(service, end);
@@ -65,6 +86,7 @@ public final class FrameReceiver extends Endpoint implements AutoCloseable {
       waitingStreams.clear();
       stopped = true;
       memory.releaseAll();
+      loan.resizeLoan(0);
     }
     service.removeReceiver(this, endedEarly);
     runDeferredCalls();
@@ -93,11 +115,12 @@ public final class FrameReceiver extends Endpoint implements AutoCloseable {
       return;
     }
     Stream stream = getStream(senderIndex);
-    if (stream.announcedOffset == stream.grantedOffset) {
-      waitingStreams.add(stream);
+    if (getDueBytes() < end.bufferBytes().getAsInt() / 2) {
+      widenWindow(stream, message.offset() - Math.max(stream.announcedOffset, stream.dueOffset));
     }
     stream.announcedOffset = message.offset();
-    grantCredit();
+    advanceCredit(stream, stream.grantedOffset);
+    requestCredit(stream);
   }
 
   private void acceptData(DataMessage message) {
@@ -108,10 +131,13 @@ public final class FrameReceiver extends Endpoint implements AutoCloseable {
       failStream(senderIndex, "sequence=" + message.sequence() + ", expected=" + stream.frameCount);
       return;
     }
-    // Credit covers the frame's length, but not the rounding of its array.
-    if (!tryReserve(frame.measureHeapBytes() - (message.onAllowance() ? 0 : frame.length()))) {
+    // Credit covers neither the rounding of a frame's array, nor a frame on the allowance.
+    long creditedBytes = Math.min(frame.length(), stream.grantedOffset - stream.receivedOffset);
+    if (!tryReserve(frame.measureHeapBytes() - creditedBytes)) {
       return;
     }
+    stream.receivedOffset += frame.length();
+    advanceCredit(stream, Math.max(stream.grantedOffset, stream.receivedOffset));
     stream.frameCount++;
     stream.rowCount += frame.rowCount();
     stream.checksum += frame.checksum();
@@ -122,8 +148,12 @@ public final class FrameReceiver extends Endpoint implements AutoCloseable {
         failStream(senderIndex, "received=" + totals + ", expected=" + message.end());
         return;
       }
-      openPeers.clear(senderIndex);
-      streams[senderIndex] = null;
+      removeStream(stream);
+    } else {
+      if (stream.windowBytes == 0) {
+        widenWindow(stream, frame.length());
+      }
+      requestCredit(stream);
     }
     deferCall(() -> listener.handleFrame(this, senderIndex, frame, last));
     if (last) {
@@ -131,14 +161,72 @@ public final class FrameReceiver extends Endpoint implements AutoCloseable {
     }
   }
 
+  private void removeStream(Stream stream) {
+    openPeers.clear(stream.senderIndex);
+    streams[stream.senderIndex] = null;
+    if (stream.isWaiting) {
+      waitingStreams.remove(stream);
+    }
+    unusedCreditBytes -= stream.getUnusedCredit();
+    memory.release(stream.grantedOffset - stream.receivedOffset);
+    resizeWindow(stream, 0);
+  }
+
+  private long getDueBytes() {
+    return memory.getReservedBytes() - unusedCreditBytes;
+  }
+
+  /** Sets the granted offset of {@code stream}, and updates which of its bytes are due. */
+  private void advanceCredit(Stream stream, long grantedOffset) {
+    unusedCreditBytes -= stream.getUnusedCredit();
+    stream.grantedOffset = grantedOffset;
+    stream.dueOffset = Math.max(stream.dueOffset, stream.receivedOffset);
+    if (stream.announcedOffset <= grantedOffset) {
+      stream.dueOffset = Math.max(stream.dueOffset, stream.announcedOffset);
+    }
+    unusedCreditBytes += stream.getUnusedCredit();
+  }
+
+  private void widenWindow(Stream stream, long frameBytes) {
+    resizeWindow(stream, Math.max(2 * stream.windowBytes, INITIAL_WINDOW_FRAME_COUNT * frameBytes));
+  }
+
+  /** The open streams have equal shares of the loan. */
+  private void resizeWindow(Stream stream, long requestedBytes) {
+    long otherBytes = loan.getBytes() - stream.windowBytes;
+    stream.windowBytes =
+        Math.min(requestedBytes, loan.computeLimitBytes() / Math.max(1, openPeers.cardinality()));
+    loan.resizeLoan(otherBytes + stream.windowBytes);
+  }
+
+  private void requestCredit(Stream stream) {
+    if (!stream.isWaiting
+        && (stream.grantedOffset < stream.announcedOffset
+            || stream.grantedOffset - stream.receivedOffset < stream.windowBytes / 2)) {
+      stream.isWaiting = true;
+      waitingStreams.add(stream);
+    }
+    grantCredit();
+  }
+
   private void grantCredit() {
-    while (!waitingStreams.isEmpty() && memory.getReservedBytes() < end.bufferBytes().getAsInt()) {
+    while (!waitingStreams.isEmpty() && getDueBytes() < end.bufferBytes().getAsInt()) {
       Stream stream = waitingStreams.remove();
-      if (!tryReserve(stream.announcedOffset - stream.grantedOffset)) {
+      stream.isWaiting = false;
+      long offset = Math.max(stream.grantedOffset, stream.announcedOffset);
+      if (!tryReserve(offset - stream.grantedOffset)) {
         return;
       }
-      stream.grantedOffset = stream.announcedOffset;
-      deferFlowMessage(FlowMessage.Kind.CREDIT, stream.senderIndex, stream.grantedOffset);
+      // The limit of the loan falls when other ends need theirs.
+      resizeWindow(stream, stream.windowBytes);
+      long windowEnd = stream.receivedOffset + stream.windowBytes;
+      if (windowEnd > offset && memory.tryReserve(windowEnd - offset)) {
+        offset = windowEnd;
+      }
+      if (offset > stream.grantedOffset) {
+        advanceCredit(stream, offset);
+        deferFlowMessage(FlowMessage.Kind.CREDIT, stream.senderIndex, offset);
+      }
     }
   }
 

@@ -10,20 +10,27 @@ import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The sending end of a channel: one stream to each receiver, with a shared bound on the frames that
- * wait for credit or for the socket. Thread-safe.
+ * The sending end of a channel: one stream to each receiver. Thread-safe.
+ *
+ * <p>The frames that wait for credit or for the socket share one buffer. While any stream has no
+ * such frame, its receiver may be idle, so a full buffer extends into a {@link LoanBudget.Loan}.
  */
 public final class FrameSender extends Endpoint implements AutoCloseable {
 
+  private record QueuedFrame(Frame frame, DataMessage.@Nullable Totals end) {}
+
   /** Created when the stream is first used, and dropped when its receiver closes it. */
   private static final class Stream {
-    final ArrayDeque<DataMessage> backlog = new ArrayDeque<>(0);
-    long frameCount;
+    final ArrayDeque<QueuedFrame> backlog = new ArrayDeque<>(0);
+    long sentFrameCount;
     long rowCount;
     long checksum;
-    long initialBytes;
-    long queuedOffset;
     long sentOffset;
+    long announcedOffset;
+    long grantedOffset;
+
+    /** The frames with content that are in the backlog, or that the transport holds. */
+    int pendingFrameCount;
   }
 
   private final IntSupplier priority;
@@ -33,6 +40,9 @@ public final class FrameSender extends Endpoint implements AutoCloseable {
 
   /** The bytes of the frames that the transport holds. They stay reserved after a close. */
   private long transportBytes;
+
+  /** The open streams that have pending frames. */
+  private int busyStreamCount;
 
   FrameSender(StreamService service, ChannelEnd end, IntSupplier priority) {
     super(service, end);
@@ -51,6 +61,7 @@ public final class FrameSender extends Endpoint implements AutoCloseable {
       if (!stopped && openPeers.get(receiverIndex)) {
         memory.reserve(frame.measureHeapBytes());
         queueFrame(receiverIndex, frame, last);
+        updateLoan();
       }
     }
     runDeferredCalls();
@@ -58,7 +69,7 @@ public final class FrameSender extends Endpoint implements AutoCloseable {
 
   /** Returns whether to send more; if not, calls {@code waker} when that may have changed. */
   public synchronized boolean isWritable(Waker waker) {
-    return checkOrWait(memory.getReservedBytes() < end.bufferBytes().getAsInt(), waker);
+    return checkOrWait(hasCapacity(), waker);
   }
 
   /** Returns whether every receiver has verified its stream or has closed it early. */
@@ -95,6 +106,7 @@ public final class FrameSender extends Endpoint implements AutoCloseable {
       Arrays.fill(streams, null);
       waiters.clear();
       memory.resizeReservation(transportBytes);
+      loan.resizeLoan(0);
     }
     service.removeSender(this);
   }
@@ -117,26 +129,43 @@ public final class FrameSender extends Endpoint implements AutoCloseable {
       streams[receiverIndex] = null;
       if (stream != null) {
         stream.backlog.forEach(unsent -> memory.release(unsent.frame().measureHeapBytes()));
+        busyStreamCount -= stream.pendingFrameCount > 0 ? 1 : 0;
+        updateLoan();
       }
       if (openPeers.isEmpty()) {
         deferCall(completionListener);
       }
       wakeWaiters();
     } else if (stream != null) {
-      sendBacklog(receiverIndex, stream, flow.offset());
+      stream.grantedOffset = flow.offset();
+      sendBacklog(receiverIndex, stream);
     }
   }
 
-  /** Called when the transport no longer holds a frame of {@code byteCount} bytes. */
-  void releaseSentBytes(long byteCount) {
+  /** Called when the transport no longer holds {@code frame}. */
+  void releaseSentFrame(int receiverIndex, Frame frame) {
     synchronized (this) {
-      transportBytes -= byteCount;
-      memory.release(byteCount);
+      transportBytes -= frame.measureHeapBytes();
+      memory.release(frame.measureHeapBytes());
+      if (streams[receiverIndex] instanceof Stream stream && --stream.pendingFrameCount == 0) {
+        busyStreamCount--;
+      }
       if (!stopped) {
+        updateLoan();
         wakeWaiters();
       }
     }
     runDeferredCalls();
+  }
+
+  private boolean hasCapacity() {
+    long excessBytes = memory.getReservedBytes() - end.bufferBytes().getAsInt();
+    return excessBytes < 0
+        || (busyStreamCount < openPeers.cardinality() && excessBytes < loan.computeLimitBytes());
+  }
+
+  private void updateLoan() {
+    loan.resizeLoan(Math.max(0, memory.getReservedBytes() - end.bufferBytes().getAsInt()));
   }
 
   private void queueFrame(int receiverIndex, Frame frame, boolean last) {
@@ -147,43 +176,63 @@ public final class FrameSender extends Endpoint implements AutoCloseable {
     }
     stream.rowCount += frame.rowCount();
     stream.checksum += frame.checksum();
-    boolean onAllowance = tryUseAllowance(receiverIndex, stream, frame.length());
-    DataMessage.Totals totals =
-        last ? new DataMessage.Totals(stream.rowCount, stream.checksum) : null;
-    DataMessage message =
-        new DataMessage(
-            createStreamId(receiverIndex), stream.frameCount++, onAllowance, frame, totals, this);
-    if (onAllowance || (frame.length() == 0 && stream.backlog.isEmpty())) {
-      deferData(receiverIndex, message);
-      return;
+    if (frame.length() > 0 && stream.pendingFrameCount++ == 0) {
+      busyStreamCount++;
     }
-    stream.backlog.add(message);
-    if (frame.length() > 0) {
-      stream.queuedOffset += frame.length();
-      deferFlowMessage(FlowMessage.Kind.BACKLOG, receiverIndex, stream.queuedOffset);
+    stream.backlog.add(
+        new QueuedFrame(
+            frame, last ? new DataMessage.Totals(stream.rowCount, stream.checksum) : null));
+    sendBacklog(receiverIndex, stream);
+  }
+
+  /** Sends the frames that need no further credit, and announces the next. */
+  private void sendBacklog(int receiverIndex, Stream stream) {
+    while (stream.backlog.peek() instanceof QueuedFrame(Frame frame, var totals)) {
+      long endOffset = stream.sentOffset + frame.length();
+      boolean lacksCredit = frame.length() > 0 && endOffset > stream.grantedOffset;
+      if (lacksCredit && !tryUseAllowance(receiverIndex, stream, frame.length())) {
+        if (stream.announcedOffset < endOffset) {
+          announceBacklog(receiverIndex, stream);
+        }
+        return;
+      }
+      stream.backlog.remove();
+      stream.sentOffset = endOffset;
+      deferData(
+          receiverIndex,
+          new DataMessage(
+              createStreamId(receiverIndex),
+              stream.sentFrameCount++,
+              lacksCredit,
+              frame,
+              totals,
+              this));
     }
+  }
+
+  /** A receiver grants an announcement whole, so that ends with the stream's share of a buffer. */
+  private void announceBacklog(int receiverIndex, Stream stream) {
+    long byteCount = 0;
+    for (QueuedFrame queued : stream.backlog) {
+      if (byteCount > 0 && byteCount + queued.frame().length() > getShareBytes()) {
+        break;
+      }
+      byteCount += queued.frame().length();
+    }
+    stream.announcedOffset = stream.sentOffset + byteCount;
+    deferFlowMessage(FlowMessage.Kind.BACKLOG, receiverIndex, stream.announcedOffset);
   }
 
   private boolean tryUseAllowance(int receiverIndex, Stream stream, int byteCount) {
-    int limitBytes = end.bufferBytes().getAsInt() / streams.length;
-    if (stream.queuedOffset > 0
-        || stream.initialBytes + byteCount > limitBytes
-        || !service
+    return stream.announcedOffset == 0
+        && stream.sentOffset + byteCount <= getShareBytes()
+        && service
             .getAllowances()
-            .tryAcquire(end.peers().get(receiverIndex), byteCount, stream.initialBytes)) {
-      return false;
-    }
-    stream.initialBytes += byteCount;
-    return true;
+            .tryAcquire(end.peers().get(receiverIndex), byteCount, stream.sentOffset);
   }
 
-  private void sendBacklog(int receiverIndex, Stream stream, long grantedOffset) {
-    while (!stream.backlog.isEmpty()
-        && stream.sentOffset + stream.backlog.element().frame().length() <= grantedOffset) {
-      DataMessage message = stream.backlog.remove();
-      stream.sentOffset += message.frame().length();
-      deferData(receiverIndex, message);
-    }
+  private int getShareBytes() {
+    return end.bufferBytes().getAsInt() / streams.length;
   }
 
   /**
@@ -204,8 +253,7 @@ public final class FrameSender extends Endpoint implements AutoCloseable {
 
   /** Wakes the waiters once the sender is complete, or writable. */
   private void wakeWaiters() {
-    if (!waiters.isEmpty()
-        && (openPeers.isEmpty() || memory.getReservedBytes() < end.bufferBytes().getAsInt())) {
+    if (!waiters.isEmpty() && (openPeers.isEmpty() || hasCapacity())) {
       List<Waker> wakers = List.copyOf(waiters);
       waiters.clear();
       deferCall(() -> wakers.forEach(Waker::wake));

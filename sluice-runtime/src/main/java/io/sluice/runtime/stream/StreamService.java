@@ -21,7 +21,10 @@ public final class StreamService {
 
   private static final int ALLOWANCE_POOL_DIVISOR = 128;
 
+  private static final int LOAN_POOL_DIVISOR = 8;
+
   private final Transport transport;
+  private final LoanBudget loanBudget;
   private final Timer timer;
   private final PeerAllowances allowances;
   private final EndpointTable senders = new EndpointTable();
@@ -32,6 +35,7 @@ public final class StreamService {
   public StreamService(Transport transport, Timer timer, MemoryPool pool) {
     this.transport = transport;
     this.timer = timer;
+    this.loanBudget = new LoanBudget(pool.getCapacityBytes() / LOAN_POOL_DIVISOR);
     this.allowances =
         new PeerAllowances(transport, pool.getCapacityBytes() / ALLOWANCE_POOL_DIVISOR);
     transport.registerHandler(DataMessage.TYPE, this::handleData);
@@ -71,6 +75,10 @@ public final class StreamService {
 
   Transport getTransport() {
     return transport;
+  }
+
+  LoanBudget getLoanBudget() {
+    return loanBudget;
   }
 
   PeerAllowances getAllowances() {

@@ -85,6 +85,86 @@ class StreamServiceTest {
     assertNoLeak(sender, receiver);
   }
 
+  @Test
+  void longStreamGetsCreditAheadOfItsFrames() {
+    bufferBytes = 1 << 20;
+    simulation.getNetwork().setDelay(SENDER, Duration.ofMillis(2).toNanos());
+    FrameSender sender = openSender(1);
+    FrameReceiver receiver =
+        receiverService.openReceiver(
+            createEnd(1, SENDER), (source, _, frame, _) -> source.releaseFrame(frame));
+    int frameCount = 2_000;
+    for (int index = 0; index < frameCount; index++) {
+      assertThat(sender.isWritable(() -> {})).isTrue();
+      sender.sendFrame(0, createFrame(20_000, index), index == frameCount - 1);
+      simulation.runFor(Duration.ofNanos(400_000));
+    }
+    simulation.runFor(SETTLE_TIME);
+
+    assertThat(sender.isComplete()).isTrue();
+    assertThat(simulation.getNetwork().getMessageCount()).isLessThan(frameCount * 5L / 4);
+    assertNoLeak(sender, receiver);
+  }
+
+  /** Deadlock shape 19. The window is smaller than the second frame, and fills the buffer. */
+  @Test
+  void creditThatIsTooSmallForTheNextFrameStopsNoGrant() {
+    FrameSender sender = openSender(1);
+    FrameReceiver receiver = openReceiver(1);
+    sender.sendFrame(0, createFrame(BUFFER_BYTES / 2, 0), false);
+    simulation.runFor(SETTLE_TIME);
+    receiver.releaseFrame(receivedFrames.getFirst());
+    assertThat(pool.getQueryBytes()).as("unused credit").isGreaterThan(BUFFER_BYTES);
+
+    sender.sendFrame(0, createFrame(100 * BUFFER_BYTES, 1), true);
+    simulation.runFor(SETTLE_TIME);
+
+    assertThat(ended).isTrue();
+    assertNoLeak(sender, receiver);
+  }
+
+  @Test
+  void stalledReceiverStopsItsSenderOnlyAtTheLimitOfTheLoan() {
+    NodeAddress stalledAddress = new NodeAddress("stalled", 1);
+    ChannelId id = new ChannelId(1, 0);
+    FrameSender sender =
+        senderService.openSender(
+            new ChannelEnd(
+                id,
+                List.of(RECEIVER, stalledAddress),
+                0,
+                -1,
+                pool.createQueryMemory(),
+                () -> BUFFER_BYTES,
+                failures::add),
+            () -> 0);
+    FrameReceiver stalled =
+        startService(stalledAddress)
+            .openReceiver(
+                new ChannelEnd(
+                    id,
+                    List.of(SENDER),
+                    1,
+                    -1,
+                    pool.createQueryMemory(),
+                    () -> BUFFER_BYTES,
+                    failures::add),
+                (_, _, _, _) -> {});
+    FrameReceiver receiver =
+        receiverService.openReceiver(
+            createEnd(1, SENDER), (source, _, frame, _) -> source.releaseFrame(frame));
+    int sentBytes = 0;
+    for (; sender.isWritable(() -> {}); sentBytes += 1_000) {
+      sender.sendFrame(0, createFrame(1_000, 0), false);
+      sender.sendFrame(1, createFrame(1_000, 0), false);
+      simulation.runFor(SETTLE_TIME);
+    }
+
+    assertThat(sentBytes).isBetween(9 * BUFFER_BYTES, 12 * BUFFER_BYTES);
+    stalled.close();
+    assertNoLeak(sender, receiver);
+  }
+
   /** This module's pom.xml sets heap regions of 8 MB. */
   @Test
   void reservesTheHeapRegionsOfALargeFrameAtBothEnds() {
