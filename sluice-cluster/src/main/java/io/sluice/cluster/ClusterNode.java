@@ -400,7 +400,7 @@ public final class ClusterNode implements AutoCloseable {
     return new WorkerRuntime(
         scheduler,
         ioExecutor,
-        new ExchangeService(new StreamService(transport, timer, pool), pool, config.threadCount()),
+        new ExchangeService(new StreamService(transport, timer, pool), pool),
         spillSpace,
         new DiskProbe(
             spillSpace.getStorage(),

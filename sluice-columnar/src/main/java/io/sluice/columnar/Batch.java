@@ -109,11 +109,7 @@ public final class Batch {
         copy.setCodeBounds(source.getMinCode(), source.getMaxCode());
         copies[index] = copy;
       } else {
-        FlatVector copy =
-            reusable[index] instanceof FlatVector flat
-                ? flat
-                : columns[index].getLayout().createVector();
-        copy.clear();
+        FlatVector copy = reuseFlatVector(index, reusable);
         copy.appendRange(columns[index], 0, rowCount);
         copies[index] = copy;
       }
@@ -121,6 +117,37 @@ public final class Batch {
     Batch batch = new Batch(rowCount, copies);
     batch.hasUniqueKeys = hasUniqueKeys;
     return batch;
+  }
+
+  /**
+   * Like {@link #copyBatch(ColumnVector[])}, for the rows at {@code rows[offset, offset + count)}.
+   */
+  public Batch copyRows(int[] rows, int offset, int count, @Nullable ColumnVector[] reusable) {
+    ColumnVector[] copies = new ColumnVector[columns.length];
+    for (int index = 0; index < copies.length; index++) {
+      if (columns[index] instanceof DictionaryVector source) {
+        DictionaryVector copy =
+            reusable[index] instanceof DictionaryVector codes ? codes : new DictionaryVector();
+        copy.selectRows(source, rows, offset, count);
+        copies[index] = copy;
+      } else {
+        FlatVector copy = reuseFlatVector(index, reusable);
+        copy.appendRows(columns[index], rows, offset, count);
+        copies[index] = copy;
+      }
+    }
+    Batch batch = new Batch(count, copies);
+    batch.hasUniqueKeys = hasUniqueKeys;
+    return batch;
+  }
+
+  private FlatVector reuseFlatVector(int index, @Nullable ColumnVector[] reusable) {
+    FlatVector vector =
+        reusable[index] instanceof FlatVector flat
+            ? flat
+            : columns[index].getLayout().createVector();
+    vector.clear();
+    return vector;
   }
 
   /**

@@ -25,6 +25,8 @@ public final class Dictionary {
   private final Owner owner;
   private final long domainId;
   private final boolean distinct;
+  private final @Nullable GrowingDictionary source;
+  private final long @Nullable [] hashes;
 
   /** Negative until it is computed. Threads that race write the same value. */
   private int maxStringBytes = -1;
@@ -52,6 +54,45 @@ public final class Dictionary {
     this.domainId = domainId;
     this.values = values;
     this.distinct = distinct;
+    this.source = null;
+    this.hashes = null;
+  }
+
+  /** Creates a version of {@code source}, with the hash of each entry. */
+  Dictionary(BytesVector values, GrowingDictionary source, long[] hashes, int maxStringBytes) {
+    this.owner = Owner.NONE;
+    this.domainId = NO_DOMAIN;
+    this.values = values;
+    this.distinct = true;
+    this.source = source;
+    this.hashes = hashes;
+    this.maxStringBytes = maxStringBytes;
+  }
+
+  /**
+   * Returns whether this is a version of a {@link GrowingDictionary}. The memory of all versions is
+   * reserved until their attempt ends.
+   */
+  public boolean isGrowing() {
+    return source != null;
+  }
+
+  /**
+   * Returns whether a code has the same value in both dictionaries. An operator that mixes their
+   * codes decodes them with {@link #getLatestVersion}, and sizes nothing by one entry count.
+   */
+  public boolean sharesCodes(@Nullable Dictionary other) {
+    return other == this || (source != null && other != null && other.source == source);
+  }
+
+  /** Returns a dictionary with every code that those that share its codes have had so far. */
+  public Dictionary getLatestVersion() {
+    return source == null ? this : source.getLatestVersion();
+  }
+
+  /** Returns the {@link VectorHasher#hashRow} of each entry, if they are known. */
+  long @Nullable [] findHashes() {
+    return hashes;
   }
 
   public FlatVector getValues() {

@@ -46,11 +46,9 @@ public final class DictionaryVector extends ColumnVector {
     setCodeBounds(source.minCode, source.maxCode);
   }
 
-  /** Appends the listed rows of {@code source}, which has the same dictionary. */
+  /** Appends the listed rows of {@code source}, whose dictionary shares this one's codes. */
   public void appendRows(DictionaryVector source, int[] rows, int offset, int count) {
-    if (rowCount + count > codes.length) {
-      codes = Arrays.copyOf(codes, growCapacity(codes.length, rowCount + count));
-    }
+    prepareAppend(source, count);
     int[] target = codes;
     int[] sourceCodes = source.codes;
     int firstRow = rowCount;
@@ -58,6 +56,20 @@ public final class DictionaryVector extends ColumnVector {
       target[firstRow + index] = sourceCodes[rows[offset + index]];
     }
     rowCount += count;
+  }
+
+  /** Like {@link #appendRows}, for {@code count} consecutive rows from {@code startRow}. */
+  public void appendRange(DictionaryVector source, int startRow, int count) {
+    prepareAppend(source, count);
+    System.arraycopy(source.codes, startRow, codes, rowCount, count);
+    rowCount += count;
+  }
+
+  private void prepareAppend(DictionaryVector source, int count) {
+    if (rowCount + count > codes.length) {
+      codes = Arrays.copyOf(codes, growCapacity(codes.length, rowCount + count));
+    }
+    dictionary = dictionary.getLatestVersion();
     setCodeBounds(Math.min(minCode, source.minCode), Math.max(maxCode, source.maxCode));
   }
 

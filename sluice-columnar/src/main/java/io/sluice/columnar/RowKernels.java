@@ -150,7 +150,8 @@ public final class RowKernels {
   }
 
   /** Writes {@code table[indexes[offset + row]]} for each row. */
-  static void gatherInts(int[] table, int[] indexes, int offset, int rowCount, int[] target) {
+  public static void gatherInts(
+      int[] table, int[] indexes, int offset, int rowCount, int[] target) {
     for (int row = 0; row < rowCount; row++) {
       target[row] = table[indexes[offset + row]];
     }

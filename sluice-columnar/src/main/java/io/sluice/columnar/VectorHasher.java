@@ -83,6 +83,7 @@ public final class VectorHasher {
     }
     for (int keyIndex : keyIndexes) {
       if (batch.getColumn(keyIndex) instanceof DictionaryVector encoded
+          && encoded.getDictionary().findHashes() == null
           && encoded.getDictionary().getValues() instanceof BytesVector entries) {
         prefetchStrings(entries, encoded.getCodes(), rowCount, hashes);
       }
@@ -94,7 +95,7 @@ public final class VectorHasher {
   }
 
   /** Loads the last byte of each string, in loops without branches, whose cache misses overlap. */
-  private static void prefetchStrings(BytesVector entries, int[] codes, int count, long[] scratch) {
+  static void prefetchStrings(BytesVector entries, int[] codes, int count, long[] scratch) {
     int[] offsets = entries.getOffsets();
     byte[] data = entries.getData();
     for (int row = 0; row < count; row++) {
@@ -107,6 +108,13 @@ public final class VectorHasher {
 
   private static void combineColumn(ColumnVector column, int rowCount, long[] hashes) {
     switch (column) {
+      case DictionaryVector encoded
+          when encoded.getDictionary().findHashes() instanceof long[] entryHashes -> {
+        int[] codes = encoded.getCodes();
+        for (int row = 0; row < rowCount; row++) {
+          hashes[row] = combineHashes(hashes[row], entryHashes[codes[row]]);
+        }
+      }
       case DictionaryVector encoded
           when encoded.getDictionary().getValues() instanceof Int64Vector entries
               && !entries.mayHaveNulls() -> {

@@ -2,6 +2,7 @@ package io.sluice.columnar;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sluice.columnar.wire.WireColumn;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -43,6 +44,43 @@ class FlatVectorTest {
         }
       }
       assertThat(listValues(vector)).isEqualTo(expected);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void rangesOfWireColumnsMatchTheirRows(Layout layout) {
+    for (int rowCount = 1; rowCount < 100; rowCount++) {
+      assertWireRanges(createSource(layout, rowCount).flattenInto(layout.createVector()));
+    }
+  }
+
+  @Test
+  void wireColumnsKeepIntegersOfEveryWidth() {
+    for (int bitCount = 0; bitCount <= Long.SIZE; bitCount++) {
+      long base = bitCount % 2 == 0 ? Long.MIN_VALUE : random.nextInt();
+      long mask = bitCount == Long.SIZE ? -1 : (1L << bitCount) - 1;
+      assertWireRanges(
+          new Int64Vector(
+              random.longs(60 + bitCount).map(value -> base + (value & mask)).toArray()));
+    }
+  }
+
+  /** The column is written twice, because each write may overwrite the bytes after it. */
+  private void assertWireRanges(FlatVector source) {
+    int rowCount = source.getRowCount();
+    WireColumn.Writer writer = new WireColumn.Writer(source);
+    byte[] data = new byte[2 * (int) writer.getEncodedBytes() + WireColumn.PADDING_BYTES];
+    writer.writeColumn(data, writer.writeColumn(data, 0));
+    FlatVector target = source.getLayout().createVector();
+    for (int offset : List.of(0, (int) writer.getEncodedBytes())) {
+      WireColumn column = new WireColumn(data, offset, rowCount, source.getLayout());
+      assertThat(column.getEndOffset()).isEqualTo(offset + writer.getEncodedBytes());
+      for (int startRow : List.of(0, random.nextInt(rowCount))) {
+        int endRow = startRow == 0 ? rowCount : random.nextInt(startRow, rowCount + 1);
+        column.readRows(startRow, endRow - startRow, target);
+        assertThat(listValues(target)).isEqualTo(listValues(source).subList(startRow, endRow));
+      }
     }
   }
 

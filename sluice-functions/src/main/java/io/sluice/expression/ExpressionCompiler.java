@@ -167,6 +167,14 @@ public final class ExpressionCompiler {
   /** Adds the evaluators that use the encoding of the only column within one query. */
   private static CompiledExpression compileForColumn(
       Call call, CompiledExpression inner, int[] columns) {
+    if (NullTestEvaluator.acceptsCall(call)) {
+      return new CompiledExpression(
+          call,
+          columns,
+          false,
+          true,
+          (self, context) -> new NullTestEvaluator(self, context, inner));
+    }
     if (isTextWithDefault(call)) {
       CompiledExpression perCode = cacheByCode(call, inner);
       CompiledExpression defaultValue = compileNode(call.getArgument(1), Scope.SCALAR);

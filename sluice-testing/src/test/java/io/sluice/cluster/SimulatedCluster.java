@@ -324,10 +324,7 @@ public final class SimulatedCluster {
         host.getScheduler(),
         ioExecutor,
         new ExchangeService(
-            new StreamService(host.getTransport(), host, pool),
-            pool,
-            threadCount,
-            exchangeBufferBytes),
+            new StreamService(host.getTransport(), host, pool), pool, exchangeBufferBytes),
         spillSpace,
         new DiskProbe(host.getDisk(), action -> ioExecutor.execute(null, action)),
         new CacheReader(segments),

@@ -27,7 +27,7 @@ public record InstanceWait(
     List<Integer> awaitedStageIds =
         switch (reason) {
           case EXCHANGE_DATA -> listProducers(plan.stages().get(stageId));
-          case EXCHANGE_CREDIT ->
+          case EXCHANGE_CREDIT, EXCHANGE_ACKNOWLEDGEMENT ->
               plan.stages().stream()
                   .filter(stage -> listProducers(stage).contains(stageId))
                   .map(Stage::id)

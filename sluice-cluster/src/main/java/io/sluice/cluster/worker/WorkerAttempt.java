@@ -281,7 +281,9 @@ final class WorkerAttempt implements InstanceListener {
   /** Returns whether it has long been waiting for its client or for a consumer on another node. */
   boolean isIdle() {
     return stallDetector.getStalledNanos() > IDLE_DELAY_NANOS
-        && (hasWaitReason(WaitReason.RESULT_CREDIT) || hasWaitReason(WaitReason.EXCHANGE_CREDIT));
+        && (hasWaitReason(WaitReason.RESULT_CREDIT)
+            || hasWaitReason(WaitReason.EXCHANGE_CREDIT)
+            || hasWaitReason(WaitReason.EXCHANGE_ACKNOWLEDGEMENT));
   }
 
   /** Returns for how many consecutive ticks the attempt has waited for I/O without any CPU time. */

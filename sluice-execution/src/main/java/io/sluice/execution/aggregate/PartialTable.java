@@ -27,6 +27,9 @@ final class PartialTable extends AggregationTable {
   /** One thread merges larger tables more slowly than several emit them. */
   static final int MAX_MERGED_GROUP_COUNT = 1 << 15;
 
+  /** A larger table with under two rows for each group shares few of them with another table. */
+  private static final int MAX_UNREDUCED_GROUP_COUNT = 1 << 12;
+
   private final MemoryAccount memory;
 
   /** The lists of percentiles leave while they are in the cache. */
@@ -69,6 +72,9 @@ final class PartialTable extends AggregationTable {
   boolean isCheapToMerge() {
     return !plan.collectsRows
         && getGroupCount() <= MAX_MERGED_GROUP_COUNT
+        && (getGroupCount() <= MAX_UNREDUCED_GROUP_COUNT
+            || addedRowCount == 0
+            || addedRowCount >= 2L * getGroupCount())
         && !hasLoggedValues()
         && !arena.isExhausted();
   }
@@ -94,6 +100,7 @@ final class PartialTable extends AggregationTable {
       bitmaps[index].moveBitmaps(other.bitmaps[index], startGroup, grouper.getGroups());
     }
     other.mergedGroupCount += states.getRowCount();
+    addedRowCount += startGroup == 0 ? other.addedRowCount : 0;
     other.unmergedStates = null;
     return false;
   }

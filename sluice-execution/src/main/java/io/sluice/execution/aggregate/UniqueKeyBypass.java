@@ -159,7 +159,7 @@ final class UniqueKeyBypass implements MergingAggregation {
       if (column instanceof DictionaryVector encoded) {
         firstDictionaries[key] =
             inputRowCount == 0 ? encoded.getDictionary() : firstDictionaries[key];
-        hashesValues |= encoded.getDictionary() != firstDictionaries[key];
+        hashesValues |= !encoded.getDictionary().sharesCodes(firstDictionaries[key]);
       } else {
         // Integers may be dense enough for an array, unless an exchange has divided them.
         hashesValues |= plan.readsStates || column.getLayout() != Layout.INT64;

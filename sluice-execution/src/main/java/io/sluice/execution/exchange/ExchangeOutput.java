@@ -4,27 +4,38 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.columnar.Batch;
 import io.sluice.runtime.memory.QueryMemory;
 import io.sluice.runtime.scheduler.Waker;
-import io.sluice.runtime.stream.FrameSender;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntSupplier;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The output that the sinks of one stage share on one node. Thread-safe.
  *
- * <p>A sink borrows a set of {@link PartitionBuffers} for one batch at a time. There are only as
- * many sets as sinks ever ran at once, a parked sink holds none, and the rows of small producers
- * leave together. The last sink to finish sends what remains.
+ * <p>A sink borrows a {@link Writer} for one batch, or a sealed {@link PartitionBuffer} for one
+ * step of sending it. Every sink sends the sealed buffers before it asks for input. Buffers thus
+ * number about as many as sinks ever ran at once, a parked sink holds none, and the rows of small
+ * producers leave together. The last sink to finish sends what remains.
  */
 final class ExchangeOutput {
-  private final IntSupplier bufferBytes;
+  /** The frames that wait in a sender may fill this many buffers. */
+  static final int SENDER_BUFFER_COUNT = 2;
+
+  private final BufferBudget.Share share;
   private final ExchangeDefinition definition;
   private final ExchangeTargets targets;
+  private final @Nullable ExchangeDictionaries dictionaries;
   private final QueryMemory memory;
 
-  /** The buffers that are not borrowed, each with the thread that last used it. */
   @GuardedBy("this")
-  private final List<FreeBuffers> freeBuffers = new ArrayList<>(0);
+  private final List<Writer> freeWriters = new ArrayList<>(0);
+
+  @GuardedBy("this")
+  private final ArrayDeque<PartitionBuffer> sealedBuffers = new ArrayDeque<>(0);
+
+  @GuardedBy("this")
+  private final ArrayDeque<PartitionBuffer> emptyBuffers = new ArrayDeque<>(0);
 
   @GuardedBy("this")
   private final List<Waker> producers = new ArrayList<>(0);
@@ -35,17 +46,36 @@ final class ExchangeOutput {
   @GuardedBy("this")
   private int openSinkCount;
 
-  private record FreeBuffers(PartitionBuffers buffers, Thread lastThread) {}
+  @GuardedBy("this")
+  private boolean isSenderCounted;
+
+  private final class Writer {
+    final Partitioner partitioner =
+        new Partitioner(
+            definition,
+            targets,
+            dictionaries == null
+                ? null
+                : new StringEncoder(dictionaries, definition.types().size(), memory));
+
+    /** Null while the writer has no rows. */
+    @Nullable PartitionBuffer buffer;
+
+    @Nullable Thread lastThread;
+    boolean isCounted;
+  }
 
   ExchangeOutput(
-      IntSupplier bufferBytes,
+      BufferBudget.Share share,
       ExchangeDefinition definition,
       int sinkCount,
       ExchangeTargets targets,
+      @Nullable ExchangeDictionaries dictionaries,
       QueryMemory memory) {
-    this.bufferBytes = bufferBytes;
+    this.share = share;
     this.definition = definition;
     this.targets = targets;
+    this.dictionaries = dictionaries;
     this.memory = memory;
     this.unfinishedSinkCount = sinkCount;
     this.openSinkCount = sinkCount;
@@ -68,38 +98,63 @@ final class ExchangeOutput {
   }
 
   void appendBatch(Batch batch) {
-    if (targets.keepsCodes()) {
-      targets.sendCodedBatch(batch);
-      if (targets.sender() == null) {
+    if (definition.broadcastScan() != null) {
+      targets.addScannedBatch(batch);
+      if (targets.getSender() == null) {
         return;
       }
     }
-    PartitionBuffers buffers = borrowBuffers();
+    Writer writer = borrowWriter();
     try {
-      buffers.appendBatch(batch, bufferBytes.getAsInt());
-    } finally {
-      synchronized (this) {
-        freeBuffers.add(new FreeBuffers(buffers, Thread.currentThread()));
+      Batch rows = writer.partitioner.encodeBatch(batch);
+      if (writer.buffer != null && !writer.buffer.acceptsBatch(rows)) {
+        sealBuffer(writer);
       }
+      PartitionBuffer buffer = Objects.requireNonNullElseGet(writer.buffer, this::takeEmptyBuffer);
+      writer.buffer = buffer;
+      writer.partitioner.appendBatch(rows, buffer);
+      if (!writer.isCounted && buffer.getUsedBytes() >= BufferBudget.MIN_BUFFER_BYTES) {
+        countBuffers(writer);
+      }
+      if (definition.eager() || buffer.isFull(share.getBufferBytes())) {
+        sealBuffer(writer);
+      }
+    } finally {
+      returnWriter(writer);
     }
+  }
+
+  /** Sends a part of a sealed buffer, or returns false if no buffer waits for that. */
+  boolean trySendRows() {
+    PartitionBuffer buffer = pollSealedBuffer();
+    if (buffer != null) {
+      sendRows(buffer, ExchangeTargets.Flush.PARTIAL);
+    }
+    return buffer != null;
   }
 
   /** Records the end of one sink's input; returns whether that sink must send what remains. */
   synchronized boolean finishSink() {
-    return --unfinishedSinkCount == 0;
+    if (--unfinishedSinkCount > 0) {
+      return false;
+    }
+    closeWriters();
+    if (sealedBuffers.isEmpty()) {
+      sealedBuffers.add(takeEmptyBuffer());
+    }
+    return true;
   }
 
-  /**
-   * Sends one set of buffers after all sinks have finished; returns whether the streams have ended.
-   */
-  boolean flushNextBuffers() {
-    PartitionBuffers buffers = borrowBuffers();
-    boolean last;
+  /** Sends a part of what remains after all sinks have finished; returns whether that was all. */
+  boolean sendRemainingRows() {
+    PartitionBuffer buffer;
+    boolean isLast;
     synchronized (this) {
-      last = freeBuffers.isEmpty();
+      buffer = sealedBuffers.remove();
+      isLast = sealedBuffers.isEmpty();
     }
-    buffers.flushAll(last ? ExchangeTargets.Flush.LAST : ExchangeTargets.Flush.FINAL);
-    return last;
+    return sendRows(buffer, isLast ? ExchangeTargets.Flush.LAST : ExchangeTargets.Flush.FINAL)
+        && isLast;
   }
 
   void closeSink() {
@@ -114,13 +169,14 @@ final class ExchangeOutput {
   /** Drops the unsent rows. Streams that have not ended never end. Idempotent. */
   void close() {
     synchronized (this) {
-      freeBuffers.forEach(free -> free.buffers().close());
-      freeBuffers.clear();
+      closeWriters();
+      sealedBuffers.forEach(PartitionBuffer::close);
+      sealedBuffers.clear();
+      emptyBuffers.forEach(PartitionBuffer::close);
+      emptyBuffers.clear();
     }
-    FrameSender sender = targets.sender();
-    if (sender != null) {
-      sender.close();
-    }
+    targets.close();
+    share.close();
   }
 
   private void stopProducersIfClosed() {
@@ -135,15 +191,65 @@ final class ExchangeOutput {
     wakers.forEach(Waker::wake);
   }
 
-  /** Prefers the buffers that this thread used last, which are still in its core's cache. */
-  private synchronized PartitionBuffers borrowBuffers() {
-    if (freeBuffers.isEmpty()) {
-      return new PartitionBuffers(definition, targets, memory.createAccount());
+  /** Returns whether {@code buffer} is now empty. */
+  private boolean sendRows(PartitionBuffer buffer, ExchangeTargets.Flush flush) {
+    boolean isEmpty = false;
+    try {
+      isEmpty = buffer.sendRows(flush, share.getBufferBytes());
+    } finally {
+      synchronized (this) {
+        (isEmpty ? emptyBuffers : sealedBuffers).push(buffer);
+      }
     }
-    int index = freeBuffers.size() - 1;
-    while (index > 0 && freeBuffers.get(index).lastThread() != Thread.currentThread()) {
+    return isEmpty;
+  }
+
+  private synchronized void closeWriters() {
+    for (Writer writer : freeWriters) {
+      writer.partitioner.close();
+      sealBuffer(writer);
+    }
+    freeWriters.clear();
+  }
+
+  private synchronized void countBuffers(Writer writer) {
+    share.addBuffers(
+        1 + (isSenderCounted || targets.getSender() == null ? 0 : SENDER_BUFFER_COUNT));
+    writer.isCounted = true;
+    isSenderCounted = true;
+  }
+
+  private synchronized void sealBuffer(Writer writer) {
+    if (writer.buffer != null) {
+      sealedBuffers.add(writer.buffer);
+      writer.buffer = null;
+    }
+  }
+
+  private synchronized @Nullable PartitionBuffer pollSealedBuffer() {
+    return sealedBuffers.poll();
+  }
+
+  private synchronized PartitionBuffer takeEmptyBuffer() {
+    return emptyBuffers.isEmpty()
+        ? new PartitionBuffer(definition, targets, memory.createAccount())
+        : emptyBuffers.pop();
+  }
+
+  /** Prefers the writer that this thread used last, which is still in its core's cache. */
+  private synchronized Writer borrowWriter() {
+    if (freeWriters.isEmpty()) {
+      return new Writer();
+    }
+    int index = freeWriters.size() - 1;
+    while (index > 0 && freeWriters.get(index).lastThread != Thread.currentThread()) {
       index--;
     }
-    return freeBuffers.remove(index).buffers();
+    return freeWriters.remove(index);
+  }
+
+  private synchronized void returnWriter(Writer writer) {
+    writer.lastThread = Thread.currentThread();
+    freeWriters.add(writer);
   }
 }

@@ -4,47 +4,29 @@ import io.sluice.execution.operator.QueryContext;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.memory.MemoryPool;
 import io.sluice.runtime.stream.StreamService;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
-/**
- * Opens the exchanges of the attempts on one node, and sizes their buffers. Thread-safe.
- *
- * <p>An exchange holds about {@code 4 + threads} buffers on a node. The buffer size shrinks as
- * exchanges open, so that together they stay near a quarter of the memory cap.
- */
+/** Opens the exchanges of the attempts on one node. Thread-safe. */
 public final class ExchangeService {
   /** Larger buffers no longer fit in the L2 cache, and delay urgent frames on a link. */
   private static final int MAX_BUFFER_BYTES = 1 << 20;
 
-  private static final int MIN_BUFFER_BYTES = 8 << 10;
-
-  /** Buffers are sized for at least this many exchanges, so that a burst of queries finds room. */
-  private static final int MIN_EXCHANGE_COUNT = 64;
-
-  /**
-   * An exchange counts as one for each such number of nodes, and gets as many times the buffers. A
-   * buffer is divided among the nodes, and each frame costs three messages whatever its size.
-   */
-  private static final int NODES_PER_WEIGHT = 32;
+  /** Streams borrow as much again, so exchanges stay near a quarter of the pool. */
+  private static final int BUFFER_POOL_DIVISOR = 8;
 
   private final StreamService streams;
-  private final long budgetBytes;
-  private final int maxBufferBytes;
-  private final AtomicInteger openExchangeCount = new AtomicInteger();
+  private final BufferBudget budget;
 
-  public ExchangeService(StreamService streams, MemoryPool pool, int threadCount) {
-    this(streams, pool, threadCount, MAX_BUFFER_BYTES);
+  public ExchangeService(StreamService streams, MemoryPool pool) {
+    this(streams, pool, MAX_BUFFER_BYTES);
   }
 
   /**
    * Creates a service with smaller buffers. With {@code maxBufferBytes} 1, each holds one batch.
    */
-  public ExchangeService(
-      StreamService streams, MemoryPool pool, int threadCount, int maxBufferBytes) {
+  public ExchangeService(StreamService streams, MemoryPool pool, int maxBufferBytes) {
     this.streams = streams;
-    this.budgetBytes = pool.getCapacityBytes() / 4 / (4 + threadCount);
-    this.maxBufferBytes = maxBufferBytes;
+    this.budget = new BufferBudget(pool.getCapacityBytes() / BUFFER_POOL_DIVISOR, maxBufferBytes);
   }
 
   /**
@@ -63,10 +45,7 @@ public final class ExchangeService {
       PartitionPlacement placement,
       QueryContext query,
       Consumer<QueryException> failureHandler) {
-    int weight = Math.ceilDiv(placement.workers().size(), NODES_PER_WEIGHT);
-    openExchangeCount.addAndGet(weight * plan.getDefinitions().size());
-    QueryExchanges exchanges =
-        new QueryExchanges(this, attemptId, plan, weight, query, failureHandler);
+    QueryExchanges exchanges = new QueryExchanges(this, attemptId, plan, query, failureHandler);
     try {
       exchanges.openEnds(placement);
     } catch (RuntimeException exception) {
@@ -81,14 +60,8 @@ public final class ExchangeService {
     return streams;
   }
 
-  /** Returns the current buffer size. */
-  int getBufferBytes() {
-    long shareBytes = budgetBytes / Math.max(MIN_EXCHANGE_COUNT, openExchangeCount.get());
-    return (int)
-        Math.min(maxBufferBytes, Math.max(MIN_BUFFER_BYTES, Long.highestOneBit(shareBytes)));
-  }
-
-  void removeExchanges(int exchangeCount) {
-    openExchangeCount.addAndGet(-exchangeCount);
+  /** Returns the share of an output or an inbox whose other end has {@code nodeCount} nodes. */
+  BufferBudget.Share createShare(int nodeCount) {
+    return budget.new Share(nodeCount);
   }
 }

@@ -38,15 +38,15 @@ final class ExchangeSinkOperator implements Operator {
     if (state == State.AWAITING_DELIVERY) {
       return targets.isDelivered(context.getWaker())
           ? OperatorStatus.FINISHED
-          : context.blockOn(WaitReason.EXCHANGE_CREDIT);
+          : context.blockOn(WaitReason.EXCHANGE_ACKNOWLEDGEMENT);
     }
     if (!targets.isWritable(context.getWaker())) {
       return context.blockOn(WaitReason.EXCHANGE_CREDIT);
     }
     if (state == State.ACCEPTING) {
-      return OperatorStatus.NEEDS_INPUT;
+      return output.trySendRows() ? OperatorStatus.IN_PROGRESS : OperatorStatus.NEEDS_INPUT;
     }
-    if (output.flushNextBuffers()) {
+    if (output.sendRemainingRows()) {
       state = State.AWAITING_DELIVERY;
     }
     return OperatorStatus.IN_PROGRESS;

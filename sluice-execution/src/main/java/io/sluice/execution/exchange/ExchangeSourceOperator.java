@@ -1,7 +1,8 @@
 package io.sluice.execution.exchange;
 
 import io.sluice.columnar.Batch;
-import io.sluice.columnar.BatchBuilder;
+import io.sluice.columnar.Dictionary;
+import io.sluice.columnar.DictionaryVector;
 import io.sluice.execution.operator.Operator;
 import io.sluice.execution.operator.OperatorContext;
 import io.sluice.execution.operator.OperatorStatus;
@@ -10,7 +11,7 @@ import io.sluice.runtime.scheduler.WaitReason;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Reads one queue of an inbox, and concatenates small flat batches that are available together. */
+/** Reads one queue of an inbox, and concatenates small batches that are available together. */
 final class ExchangeSourceOperator implements Operator {
   /** A batch of this many rows amortizes the per-batch cost of the operators above. */
   private static final int TARGET_ROW_COUNT = Batch.MAX_ROW_COUNT / 8;
@@ -19,12 +20,21 @@ final class ExchangeSourceOperator implements Operator {
   private final Inbox inbox;
   private final int queueIndex;
   private final MemoryAccount memory;
+
+  /** Gives codes to the strings that have arrived flat, so that the consumer sees one encoding. */
+  private final @Nullable StringEncoder encoder;
+
+  /** The batch that {@link #output} was made from, which the inbox may reuse. */
+  private @Nullable Batch received;
+
   private @Nullable Batch output;
 
   /** A batch that was taken from the queue but did not fit into the output. */
   private @Nullable Batch nextBatch;
 
-  ExchangeSourceOperator(OperatorContext context, Inbox inbox, int queueIndex) {
+  ExchangeSourceOperator(
+      OperatorContext context, Inbox inbox, int queueIndex, @Nullable StringEncoder encoder) {
+    this.encoder = encoder;
     this.context = context;
     this.inbox = inbox;
     this.queueIndex = queueIndex;
@@ -33,11 +43,12 @@ final class ExchangeSourceOperator implements Operator {
 
   @Override
   public OperatorStatus advance() {
-    if (output != null) {
-      inbox.getRecycler().recycleBatch(output, inbox.getLimitBytes());
+    if (received != null) {
+      inbox.getRecycler().recycleBatch(received, inbox.getLimitBytes());
     }
     Batch batch = nextBatch != null ? nextBatch : inbox.pollBatch(queueIndex, context.getWaker());
     nextBatch = null;
+    received = null;
     output = null;
     if (batch == null) {
       memory.releaseAll();
@@ -45,10 +56,11 @@ final class ExchangeSourceOperator implements Operator {
           ? OperatorStatus.FINISHED
           : context.blockOn(WaitReason.EXCHANGE_DATA);
     }
-    output = batch.hasCodes() ? batch : concatenateBatches(batch);
-    output.setUniqueKeys(batch.hasUniqueKeys());
+    received = concatenateBatches(batch);
+    received.setUniqueKeys(batch.hasUniqueKeys());
     memory.resizeReservation(
-        output.getRetainedBytes() + (nextBatch == null ? 0 : nextBatch.getRetainedBytes()));
+        received.getRetainedBytes() + (nextBatch == null ? 0 : nextBatch.getRetainedBytes()));
+    output = encoder == null ? received : encoder.encodeBatch(received);
     return OperatorStatus.HAS_OUTPUT;
   }
 
@@ -60,30 +72,46 @@ final class ExchangeSourceOperator implements Operator {
   @Override
   public void close() {
     memory.releaseAll();
+    if (encoder != null) {
+      encoder.close();
+    }
     inbox.closeReader(queueIndex);
   }
 
   private Batch concatenateBatches(Batch first) {
-    BatchBuilder builder = null;
+    RowBuffer builder = null;
     int rowCount = first.getRowCount();
     long byteCount = first.getRetainedBytes();
     while (rowCount < TARGET_ROW_COUNT && byteCount < Batch.TARGET_BYTE_COUNT) {
       Batch batch = inbox.pollBatch(queueIndex, context.getWaker());
       if (batch == null
           || batch.getRowCount() >= TARGET_ROW_COUNT
-          || batch.hasCodes()
+          || !hasSameEncodings(first, batch)
           || batch.hasUniqueKeys() != first.hasUniqueKeys()) {
         nextBatch = batch;
         break;
       }
       if (builder == null) {
-        builder = new BatchBuilder(inbox.getTypes());
-        builder.appendBatch(first);
+        builder = new RowBuffer(inbox.getTypes());
+        builder.appendBatch(first, _ -> true);
       }
-      builder.appendBatch(batch);
+      builder.appendBatch(batch, _ -> true);
       rowCount += batch.getRowCount();
       byteCount += batch.getRetainedBytes();
     }
     return builder == null ? first : builder.viewBatch();
+  }
+
+  private static boolean hasSameEncodings(Batch first, Batch second) {
+    for (int index = 0; index < first.getColumnCount(); index++) {
+      Dictionary dictionary =
+          second.getColumn(index) instanceof DictionaryVector codes ? codes.getDictionary() : null;
+      if (first.getColumn(index) instanceof DictionaryVector codes
+          ? !codes.getDictionary().sharesCodes(dictionary)
+          : dictionary != null) {
+        return false;
+      }
+    }
+    return true;
   }
 }

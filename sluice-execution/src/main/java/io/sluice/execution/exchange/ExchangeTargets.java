@@ -1,44 +1,86 @@
 package io.sluice.execution.exchange;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.columnar.Batch;
+import io.sluice.columnar.ColumnVector;
 import io.sluice.runtime.scheduler.Waker;
 import io.sluice.runtime.stream.Frame;
 import io.sluice.runtime.stream.FrameSender;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The consumer nodes of one output. A target is a consumer node with its partitions or, for a
  * broadcast, all consumer nodes with one queue each. Thread-safe.
- *
- * @param keepsCodes whether the inbox gets its rows through {@link #sendCodedBatch}
- * @param inbox the inbox on this node, if it has consumers
- * @param sender the streams to the other consumer nodes, if there are any
  */
-record ExchangeTargets(
-    boolean broadcast,
-    boolean keepsCodes,
-    StageLocation consumers,
-    @Nullable Inbox inbox,
-    @Nullable FrameSender sender) {
-
-  /** Why buffered rows are sent. */
+final class ExchangeTargets {
+  /** What follows the rows that are sent. */
   enum Flush {
-    /** More rows follow, so the buffers are kept. */
+    /** More rows. */
     PARTIAL,
-    /** More rows follow, and the buffers are given up. */
-    HANDOVER,
-    /** The producers have ended, and other buffers remain. */
+    /** Only the rows of other buffers, since the producers have ended. */
     FINAL,
-    /** These are the last rows of this node. */
+    /** No rows of this node. */
     LAST
   }
 
+  private final ExchangeDefinition definition;
+  private final StageLocation consumers;
+  private final @Nullable Inbox inbox;
+  private final @Nullable FrameSender sender;
+  private final Supplier<FrameEncoder> encoderFactory;
+
+  /** By target. The monitor of an encoder keeps its frames in order until the sender has them. */
+  @GuardedBy("this")
+  private final @Nullable FrameEncoder[] encoders;
+
+  /**
+   * Creates the targets of one output.
+   *
+   * @param inbox the inbox on this node, if it has consumers
+   * @param sender the streams to the other consumer nodes, if there are any
+   */
+  ExchangeTargets(
+      ExchangeDefinition definition,
+      StageLocation consumers,
+      @Nullable Inbox inbox,
+      @Nullable FrameSender sender,
+      Supplier<FrameEncoder> encoderFactory) {
+    this.definition = definition;
+    this.consumers = consumers;
+    this.inbox = inbox;
+    this.sender = sender;
+    this.encoderFactory = encoderFactory;
+    this.encoders = new FrameEncoder[getTargetCount()];
+  }
+
   int getTargetCount() {
-    return broadcast ? 1 : consumers.nodes().size();
+    return definition.broadcast() ? 1 : consumers.nodes().size();
   }
 
   int getPartitionCount() {
-    return broadcast ? 1 : consumers.partitionCount();
+    return definition.broadcast() ? 1 : consumers.partitionCount();
+  }
+
+  /** Returns this node's position among the consumer nodes, or -1. */
+  int getOwnIndex() {
+    return consumers.ownIndex();
+  }
+
+  @Nullable FrameSender getSender() {
+    return sender;
+  }
+
+  boolean hasStreams(int targetIndex) {
+    return sender != null && (definition.broadcast() || targetIndex != getOwnIndex());
+  }
+
+  boolean hasInbox(int targetIndex) {
+    return inbox != null && (definition.broadcast() || targetIndex == getOwnIndex());
   }
 
   /** Returns whether to send more; if not, calls {@code waker} when that may have changed. */
@@ -67,43 +109,75 @@ record ExchangeTargets(
     return sender == null || sender.isComplete(waker);
   }
 
-  /**
-   * Sends the non-null {@code batches}, whose positions are their queue indexes at the target.
-   * After a {@link Flush#PARTIAL} flush the caller may reuse them.
-   */
-  void sendBatches(int targetIndex, @Nullable Batch[] batches, Flush flush) {
-    int ownIndex = consumers.ownIndex();
-    if (sender != null && (broadcast || targetIndex != ownIndex) && !sender.isComplete()) {
-      Frame frame = FrameLayout.encodeFrame(batches);
-      int endIndex = broadcast ? consumers.nodes().size() : targetIndex + 1;
-      for (int nodeIndex = targetIndex; nodeIndex < endIndex; nodeIndex++) {
-        if (nodeIndex != ownIndex && (frame.length() > 0 || flush == Flush.LAST)) {
-          sender.sendFrame(nodeIndex, frame, flush == Flush.LAST);
-        }
-      }
+  /** Sends {@code rows}, which {@code sections} cover in order, or no rows if there are none. */
+  void sendFrame(int targetIndex, Batch rows, List<Section> sections, Flush flush) {
+    FrameSender streams = Objects.requireNonNull(sender);
+    if (streams.isComplete()) {
+      return;
     }
-    if (inbox != null && (broadcast || targetIndex == ownIndex)) {
-      if (!keepsCodes) {
-        if (flush == Flush.PARTIAL) {
-          for (int index = 0; index < batches.length; index++) {
-            if (batches[index] instanceof Batch batch) {
-              batches[index] = batch.copyBatch(inbox.getRecycler().acquireColumns());
-            }
-          }
-        }
-
-        inbox.addBatches(batches, flush == Flush.FINAL || flush == Flush.LAST);
-      }
+    if (sections.isEmpty()) {
       if (flush == Flush.LAST) {
-        inbox.finishLocalProducer();
+        queueFrame(streams, targetIndex, Frame.EMPTY, flush);
+      }
+    } else if (!rows.hasCodes()) {
+      queueFrame(streams, targetIndex, getEncoder(targetIndex).encodeFrame(rows, sections), flush);
+    } else {
+      FrameEncoder encoder = getEncoder(targetIndex);
+      synchronized (encoder) {
+        queueFrame(streams, targetIndex, encoder.encodeFrame(rows, sections), flush);
       }
     }
   }
 
-  /** Gives this node's consumers of a broadcast a copy of {@code batch}. */
-  void sendCodedBatch(Batch batch) {
-    if (inbox != null) {
-      inbox.addBatches(new Batch[] {batch.copyBatch(inbox.getRecycler().acquireColumns())}, false);
+  /** Gives this node's consumers the batch that {@code batchFactory} returns for each section. */
+  void addBatches(List<Section> sections, Function<Section, Batch> batchFactory, Flush flush) {
+    Inbox target = Objects.requireNonNull(inbox);
+    if (definition.broadcastScan() == null) {
+      target.addBatches(
+          sections, sections.stream().map(batchFactory).toList(), flush != Flush.PARTIAL);
     }
+    if (flush == Flush.LAST) {
+      target.finishLocalProducer();
+    }
+  }
+
+  /** Gives this node's consumers a copy of a batch of a broadcast scan, with its codes. */
+  void addScannedBatch(Batch batch) {
+    if (inbox != null) {
+      inbox.addBatches(
+          List.of(new Section(0, 0, batch.getRowCount())),
+          List.of(batch.copyBatch(acquireColumns())),
+          false);
+    }
+  }
+
+  /** Returns vectors to overwrite with a batch for this node's consumers. */
+  @Nullable ColumnVector[] acquireColumns() {
+    return Objects.requireNonNull(inbox).getRecycler().acquireColumns();
+  }
+
+  /** Drops the unsent frames. Idempotent. */
+  void close() {
+    synchronized (this) {
+      Arrays.stream(encoders).filter(Objects::nonNull).forEach(FrameEncoder::close);
+    }
+    if (sender != null) {
+      sender.close();
+    }
+  }
+
+  private void queueFrame(FrameSender streams, int targetIndex, Frame frame, Flush flush) {
+    int endIndex = definition.broadcast() ? consumers.nodes().size() : targetIndex + 1;
+    for (int nodeIndex = targetIndex; nodeIndex < endIndex; nodeIndex++) {
+      if (nodeIndex != getOwnIndex()) {
+        streams.sendFrame(nodeIndex, frame, flush == Flush.LAST);
+      }
+    }
+  }
+
+  private synchronized FrameEncoder getEncoder(int targetIndex) {
+    FrameEncoder encoder = Objects.requireNonNullElseGet(encoders[targetIndex], encoderFactory);
+    encoders[targetIndex] = encoder;
+    return encoder;
   }
 }

@@ -12,7 +12,7 @@ import io.sluice.runtime.stream.FrameReceiver;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntSupplier;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,17 +29,19 @@ final class Inbox implements FrameListener {
 
   private record LocalPacket(Batch batch, long byteCount) implements Packet {}
 
-  private record RemotePacket(SharedFrame source, FrameLayout.Section section) implements Packet {}
+  private record RemotePacket(SharedFrame source, Section section) implements Packet {}
 
   /** A received frame, which holds credit until its last section is taken. */
   private static final class SharedFrame {
     final FrameReceiver receiver;
     final Frame frame;
+    final FrameDecoder.ParsedFrame content;
     int sectionCount;
 
-    SharedFrame(FrameReceiver receiver, Frame frame) {
+    SharedFrame(FrameReceiver receiver, Frame frame, FrameDecoder.ParsedFrame content) {
       this.receiver = receiver;
       this.frame = frame;
+      this.content = content;
     }
   }
 
@@ -52,8 +54,17 @@ final class Inbox implements FrameListener {
   /** An empty {@link PacketQueue} with one waiter. */
   private static final long BYTES_PER_QUEUE = 128;
 
+  /** Local batches may fill this many buffers, and so may received frames. */
+  private static final int BUFFER_COUNT = 2;
+
   private final List<DataType> types;
-  private final IntSupplier limitSupplier;
+  private final BufferBudget.Share share;
+  private final int inboxCount;
+  private final @Nullable ExchangeDictionaries dictionaries;
+
+  /** By sender index. Only {@link #handleFrame} uses the array, one call at a time. */
+  private final @Nullable FrameDecoder[] decoders;
+
   private final PacketQueue[] queues;
   private final BatchRecycler recycler;
 
@@ -75,6 +86,9 @@ final class Inbox implements FrameListener {
   @GuardedBy("this")
   private long remoteBytes;
 
+  @GuardedBy("this")
+  private boolean isCounted;
+
   private volatile @Nullable FrameReceiver receiver;
   private volatile Runnable closeListener = () -> {};
   private volatile int limitBytes;
@@ -85,6 +99,7 @@ final class Inbox implements FrameListener {
    *
    * @param readerCount the readers of each queue
    * @param producerCount the nodes that write to it, this one included
+   * @param inboxCount the inboxes that divide the space of one
    */
   Inbox(
       List<DataType> types,
@@ -92,10 +107,15 @@ final class Inbox implements FrameListener {
       int readerCount,
       int producerCount,
       QueryMemory memory,
-      IntSupplier limitSupplier) {
+      BufferBudget.Share share,
+      int inboxCount,
+      @Nullable ExchangeDictionaries dictionaries) {
     this.types = types;
-    this.limitSupplier = limitSupplier;
-    this.limitBytes = limitSupplier.getAsInt();
+    this.share = share;
+    this.inboxCount = inboxCount;
+    this.dictionaries = dictionaries;
+    this.decoders = new FrameDecoder[producerCount];
+    this.limitBytes = computeLimitBytes();
     this.localMemory = memory.createAccount();
     this.recycler = new BatchRecycler(types.size(), memory.createAccount());
     this.activeProducerCount = producerCount;
@@ -140,16 +160,16 @@ final class Inbox implements FrameListener {
     return localMemory.getReservedBytes() < limitBytes || addWaiter(producerWaiters, waker);
   }
 
-  /** Takes over the non-null {@code batches}, whose positions are their queue indexes. */
-  void addBatches(@Nullable Batch[] batches, boolean finalRows) {
+  /** Takes over {@code batches}, each for the queue of the section at the same position. */
+  void addBatches(List<Section> sections, List<Batch> batches, boolean finalRows) {
     List<Waker> wakers = new ArrayList<>();
     synchronized (this) {
-      for (int index = 0; index < batches.length; index++) {
-        Batch batch = batches[index];
-        if (batch != null && !closed && queues[index].readerCount > 0) {
-          long byteCount = batch.estimateHeapBytes();
+      for (int index = 0; index < batches.size(); index++) {
+        PacketQueue queue = queues[sections.get(index).queueIndex()];
+        if (!closed && queue.readerCount > 0) {
+          long byteCount = batches.get(index).estimateHeapBytes();
           localMemory.reserve(byteCount);
-          queues[index].packets.add(new LocalPacket(batch, byteCount));
+          queue.packets.add(new LocalPacket(batches.get(index), byteCount));
         }
       }
       collectReaders(finalRows, wakers);
@@ -159,18 +179,14 @@ final class Inbox implements FrameListener {
 
   @Override
   public void handleFrame(FrameReceiver receiver, int senderIndex, Frame frame, boolean last) {
-    SharedFrame source = new SharedFrame(receiver, frame);
+    SharedFrame source =
+        frame.length() == 0
+            ? null
+            : new SharedFrame(receiver, frame, getDecoder(senderIndex).parseFrame(frame));
     List<Waker> wakers = new ArrayList<>();
     boolean retained;
     synchronized (this) {
-      for (FrameLayout.Section section : FrameLayout.listSections(frame)) {
-        PacketQueue queue = queues[section.queueIndex()];
-        if (!closed && queue.readerCount > 0) {
-          queue.packets.add(new RemotePacket(source, section));
-          source.sectionCount++;
-        }
-      }
-      retained = source.sectionCount > 0;
+      retained = source != null && !closed && queueSections(source);
       remoteBytes += retained ? frame.length() : 0;
       activeProducerCount -= last ? 1 : 0;
       collectReaders(last, wakers);
@@ -179,6 +195,28 @@ final class Inbox implements FrameListener {
       receiver.releaseFrame(frame);
     }
     wakers.forEach(Waker::wake);
+  }
+
+  /** Returns whether any section has a reader. */
+  @GuardedBy("this")
+  private boolean queueSections(SharedFrame source) {
+    queueMemory.reserve(source.content.getEntryBytes());
+    for (Section section : source.content.getSections()) {
+      PacketQueue queue = queues[section.queueIndex()];
+      if (queue.readerCount > 0) {
+        queue.packets.add(new RemotePacket(source, section));
+        source.sectionCount++;
+      }
+    }
+    return source.sectionCount > 0;
+  }
+
+  private FrameDecoder getDecoder(int senderIndex) {
+    FrameDecoder decoder =
+        Objects.requireNonNullElseGet(
+            decoders[senderIndex], () -> new FrameDecoder(types, dictionaries));
+    decoders[senderIndex] = decoder;
+    return decoder;
   }
 
   /** Reports the end of this node's rows. */
@@ -212,11 +250,11 @@ final class Inbox implements FrameListener {
     wakers.forEach(Waker::wake);
     return switch (packet) {
       case LocalPacket local -> local.batch();
-      case RemotePacket(SharedFrame source, FrameLayout.Section section) -> {
+      case RemotePacket(SharedFrame source, Section section) -> {
         if (frameEmptied) {
           source.receiver.releaseFrame(source.frame);
         }
-        yield FrameLayout.decodeSection(source.frame, section, types, recycler.acquireColumns());
+        yield source.content.readSection(section, recycler.acquireColumns());
       }
     };
   }
@@ -279,6 +317,7 @@ final class Inbox implements FrameListener {
       collectProducers(wakers);
     }
     recycler.close();
+    share.close();
     FrameReceiver openReceiver = receiver;
     if (openReceiver != null) {
       openReceiver.close();
@@ -303,9 +342,13 @@ final class Inbox implements FrameListener {
     };
   }
 
+  private int computeLimitBytes() {
+    return Math.ceilDiv(BUFFER_COUNT * share.getBufferBytes(), inboxCount);
+  }
+
   @GuardedBy("this")
   private void refreshLimit(List<Waker> wakers) {
-    int currentBytes = limitSupplier.getAsInt();
+    int currentBytes = computeLimitBytes();
     if (currentBytes != limitBytes) {
       limitBytes = currentBytes;
       collectReaders(false, wakers);
@@ -314,6 +357,12 @@ final class Inbox implements FrameListener {
 
   @GuardedBy("this")
   private void collectReaders(boolean finalRows, List<Waker> wakers) {
+    if (!isCounted
+        && localMemory.getReservedBytes() + remoteBytes >= BufferBudget.MIN_BUFFER_BYTES) {
+      isCounted = true;
+      share.addBuffers(
+          Math.ceilDiv(receiver == null ? BUFFER_COUNT : 2 * BUFFER_COUNT, inboxCount));
+    }
     boolean ended = activeProducerCount == 0;
     if (finalRows && !ended && localMemory.getReservedBytes() + remoteBytes < limitBytes / 2) {
       return;

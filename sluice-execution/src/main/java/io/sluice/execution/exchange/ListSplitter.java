@@ -17,11 +17,6 @@ import java.util.Objects;
  * Distribution.DistinctValues} specifies. It holds only scratch arrays, for one thread.
  */
 final class ListSplitter {
-  /** Supplies a partition's builder with room for {@code rowCount} more rows. */
-  interface BuilderSupplier {
-    PartitionBuilder prepareBuilder(int partition, int rowCount);
-  }
-
   private final RowGrouper grouper = new RowGrouper(0);
   private final int[] valueOffsets = new int[Batch.MAX_ROW_COUNT + 1];
 
@@ -64,7 +59,7 @@ final class ListSplitter {
       Distribution.DistinctValues layout,
       int listIndex,
       int partitionCount,
-      BuilderSupplier builders) {
+      PartitionBuffer buffer) {
     BytesVector lists = (BytesVector) batch.getColumn(listIndex);
     grouper.setPartitionCount(partitionCount);
     Layout valueLayout = Objects.requireNonNull(layout.lists().get(listIndex));
@@ -102,7 +97,7 @@ final class ListSplitter {
       for (int partition = 0; partition < partitionCount; partition++) {
         int maxRowCount = Math.min(grouper.getCount(partition), batch.getRowCount());
         if (maxRowCount > 0) {
-          PartitionBuilder builder = builders.prepareBuilder(partition, maxRowCount);
+          RowBuffer builder = buffer.prepareRows(maxRowCount);
           int rowCount =
               appendLists(
                   valueLayout,
@@ -113,7 +108,7 @@ final class ListSplitter {
           for (int key = 0; key < layout.keyCount(); key++) {
             builder.getFlatColumn(key).appendRows(batch.getColumn(key), listRows, 0, rowCount);
           }
-          builder.completeRows(rowCount);
+          buffer.completeRows(rowCount, partition);
         }
       }
     }
@@ -141,7 +136,7 @@ final class ListSplitter {
           length == Long.BYTES
               ? VectorHasher.hashLong(LittleEndian.readLong(data, offset))
               : VectorHasher.hashBytes(data, offset, length);
-      partitions[index] = PartitionBuffers.computePartition(hash, partitionCount);
+      partitions[index] = Partitioner.computePartition(hash, partitionCount);
       offsets[index] = offset;
       offset += length;
     }

@@ -41,11 +41,13 @@ public final class QueryExchanges implements AutoCloseable {
 
     /** Where the local consumers read: one inbox, or for a merge one for each producer node. */
     List<Inbox> inboxes = List.of();
+
+    /** Null unless text columns cross between nodes as codes. */
+    @Nullable ExchangeDictionaries dictionaries;
   }
 
   private final ExchangeService service;
   private final ExchangePlan plan;
-  private final int weight;
   private final long attemptId;
   private final List<ExchangeDefinition> definitions;
   private final QueryContext query;
@@ -59,12 +61,10 @@ public final class QueryExchanges implements AutoCloseable {
       ExchangeService service,
       long attemptId,
       ExchangePlan plan,
-      int weight,
       QueryContext query,
       Consumer<QueryException> failureHandler) {
     this.service = service;
     this.plan = plan;
-    this.weight = weight;
     this.attemptId = attemptId;
     this.definitions = plan.getDefinitions();
     this.query = query;
@@ -107,8 +107,10 @@ public final class QueryExchanges implements AutoCloseable {
         ends.outputs.forEach(ExchangeOutput::close);
         ends.localRuns.forEach(Inbox::close);
         ends.inboxes.forEach(Inbox::close);
+        if (ends.dictionaries != null) {
+          ends.dictionaries.close();
+        }
       }
-      service.removeExchanges(weight * definitions.size());
     }
   }
 
@@ -179,8 +181,14 @@ public final class QueryExchanges implements AutoCloseable {
     if (definition.order() != null && inboxes.size() > 1) {
       return new RunMergeOperator(context, definition.order(), false, inboxes);
     }
+    ExchangeDictionaries dictionaries = endsByStage.get(producerStageId).dictionaries;
     return new ExchangeSourceOperator(
-        context, inboxes.getFirst(), getQueueIndex(producerStageId, context.getInstanceId()));
+        context,
+        inboxes.getFirst(),
+        getQueueIndex(producerStageId, context.getInstanceId()),
+        dictionaries == null || definition.hasStatesOfOneKey()
+            ? null
+            : new StringEncoder(dictionaries, definition.types().size(), query.getMemory()));
   }
 
   private ExchangeOutput getOutput(InstanceId producer) {
@@ -194,21 +202,33 @@ public final class QueryExchanges implements AutoCloseable {
 
   private void openUnordered(
       Ends ends, ExchangeDefinition definition, StageLocation producers, StageLocation consumers) {
+    if (!definition.codedColumns().isEmpty()
+        && (producers.hasRemoteNodes() || consumers.hasRemoteNodes())) {
+      ends.dictionaries = new ExchangeDictionaries(definition, query.getMemory());
+    }
     ChannelId channelId = createChannelId(definition, 0);
     Inbox inbox = null;
     if (consumers.isLocal()) {
-      int queueCount = definition.broadcast() ? 1 : consumers.localCount();
-      int readerCount = definition.broadcast() ? consumers.localCount() : 1;
-      inbox = createInbox(definition, queueCount, readerCount, producers.nodes().size(), 1);
+      int producerCount = producers.nodes().size();
+      inbox =
+          new Inbox(
+              definition.types(),
+              definition.broadcast() ? 1 : consumers.localCount(),
+              definition.broadcast() ? consumers.localCount() : 1,
+              producerCount,
+              query.getMemory(),
+              service.createShare(producerCount),
+              1,
+              ends.dictionaries);
       ends.inboxes = List.of(inbox);
       if (producers.hasRemoteNodes()) {
         openReceiver(inbox, channelId, producers, consumers.ownIndex());
       }
     }
     if (producers.isLocal()) {
-      FrameSender sender = openSender(channelId, consumers, producers.ownIndex());
       ends.outputs =
-          List.of(createOutput(definition, producers.localCount(), consumers, inbox, sender));
+          List.of(
+              openOutput(definition, channelId, producers, consumers, inbox, ends.dictionaries));
     }
   }
 
@@ -218,7 +238,7 @@ public final class QueryExchanges implements AutoCloseable {
       ends.inboxes = new ArrayList<>();
       for (NodeAddress node : producers.nodes()) {
         int runIndex = ends.inboxes.size();
-        Inbox inbox = createInbox(definition, 1, 1, 1, producers.nodes().size());
+        Inbox inbox = createRunInbox(definition, producers.nodes().size());
         ends.inboxes.add(inbox);
         if (runIndex != producers.ownIndex()) {
           StageLocation producer = StageLocation.createSingle(node, false);
@@ -230,62 +250,64 @@ public final class QueryExchanges implements AutoCloseable {
       return;
     }
     Inbox nodeRun = consumers.isLocal() ? ends.inboxes.get(producers.ownIndex()) : null;
-    FrameSender sender =
-        openSender(createChannelId(definition, producers.ownIndex()), consumers, 0);
+    ChannelId channelId = createChannelId(definition, producers.ownIndex());
+    StageLocation ownNode =
+        StageLocation.createSingle(service.getStreams().getLocalAddress(), true);
     ends.outputs =
-        new ArrayList<>(List.of(createOutput(definition, 1, consumers, nodeRun, sender)));
+        new ArrayList<>(
+            List.of(openOutput(definition, channelId, ownNode, consumers, nodeRun, null)));
     ends.localRuns = new ArrayList<>();
-    StageLocation merger = StageLocation.createSingle(service.getStreams().getLocalAddress(), true);
     for (int localIndex = 1; localIndex < producers.localCount(); localIndex++) {
-      Inbox run = createInbox(definition, 1, 1, 1, producers.localCount());
+      Inbox run = createRunInbox(definition, producers.localCount());
       ends.localRuns.add(run);
-      ends.outputs.add(createOutput(definition, 1, merger, run, null));
+      ends.outputs.add(openOutput(definition, channelId, ownNode, ownNode, run, null));
     }
   }
 
-  /** Creates one of {@code inboxCount} inboxes that share the space of two buffers. */
-  private Inbox createInbox(
-      ExchangeDefinition definition,
-      int queueCount,
-      int readerCount,
-      int producerCount,
-      int inboxCount) {
+  /** Creates the inbox of one of {@code runCount} runs, which divide the space of one inbox. */
+  private Inbox createRunInbox(ExchangeDefinition definition, int runCount) {
     return new Inbox(
-        definition.types(),
-        queueCount,
-        readerCount,
-        producerCount,
-        query.getMemory(),
-        () -> Math.ceilDiv(2 * getBufferBytes(), inboxCount));
+        definition.types(), 1, 1, 1, query.getMemory(), service.createShare(1), runCount, null);
   }
 
-  private ExchangeOutput createOutput(
+  private ExchangeOutput openOutput(
       ExchangeDefinition definition,
-      int sinkCount,
+      ChannelId id,
+      StageLocation producers,
       StageLocation consumers,
       @Nullable Inbox inbox,
-      @Nullable FrameSender sender) {
+      @Nullable ExchangeDictionaries dictionaries) {
+    BufferBudget.Share share = service.createShare(consumers.nodes().size());
+    FrameSender sender = null;
+    if (consumers.hasRemoteNodes()) {
+      IntSupplier bufferBytes = () -> ExchangeOutput.SENDER_BUFFER_COUNT * share.getBufferBytes();
+      ChannelEnd end = createEnd(id, consumers, producers.ownIndex(), bufferBytes);
+      sender = service.getStreams().openSender(end, query.getTaskGroup()::getPriority);
+      senders.add(sender);
+    }
+    long streamLimitBytes =
+        dictionaries == null
+            ? 0
+            : dictionaries.getStreamLimitBytes()
+                / Math.max(producers.nodes().size(), consumers.nodes().size());
     ExchangeTargets targets =
         new ExchangeTargets(
-            definition.broadcast(), definition.broadcastScan() != null, consumers, inbox, sender);
-
+            definition,
+            consumers,
+            inbox,
+            sender,
+            () ->
+                new FrameEncoder(
+                    definition.types().size(),
+                    streamLimitBytes,
+                    query.getMemory().createAccount()));
     return new ExchangeOutput(
-        this::getBufferBytes, definition, sinkCount, targets, query.getMemory());
+        share, definition, producers.localCount(), targets, dictionaries, query.getMemory());
   }
 
   private void openReceiver(Inbox inbox, ChannelId id, StageLocation producers, int ownIndex) {
     ChannelEnd end = createEnd(id, producers, ownIndex, inbox::getLimitBytes);
     inbox.setReceiver(service.getStreams().openReceiver(end, inbox));
-  }
-
-  private @Nullable FrameSender openSender(ChannelId id, StageLocation consumers, int ownIndex) {
-    if (!consumers.hasRemoteNodes()) {
-      return null;
-    }
-    ChannelEnd end = createEnd(id, consumers, ownIndex, () -> 2 * getBufferBytes());
-    FrameSender sender = service.getStreams().openSender(end, query.getTaskGroup()::getPriority);
-    senders.add(sender);
-    return sender;
   }
 
   private ChannelEnd createEnd(
@@ -298,10 +320,6 @@ public final class QueryExchanges implements AutoCloseable {
         query.getMemory(),
         bufferBytes,
         failureHandler);
-  }
-
-  private int getBufferBytes() {
-    return weight * service.getBufferBytes();
   }
 
   private ChannelId createChannelId(ExchangeDefinition definition, int runIndex) {

@@ -214,7 +214,9 @@ public final class CodeCache {
 
   private boolean resetToDictionary(CodeRange required) {
     Dictionary dictionary = required.dictionary();
-    if (dictionary == null || dictionary.getEntryCount() <= 1 << CHUNK_SHIFT) {
+    if (dictionary == null
+        || dictionary.isGrowing()
+        || dictionary.getEntryCount() <= 1 << CHUNK_SHIFT) {
       return false;
     }
     int codeCount = dictionary.getEntryCount();

@@ -22,13 +22,14 @@ final class CodeKeyColumn implements KeyColumn {
     this.codes = new PagedInts(arena, 0);
   }
 
-  int getCodeCount() {
-    return dictionary.getEntryCount();
+  /** Returns a bound on the codes, which is infinite if the dictionary may grow. */
+  double getMaxCodeCount() {
+    return dictionary.isGrowing() ? Double.POSITIVE_INFINITY : dictionary.getEntryCount();
   }
 
   @Override
   public boolean acceptsDictionary(@Nullable Dictionary other) {
-    return other == dictionary;
+    return dictionary.sharesCodes(other);
   }
 
   @Override
@@ -69,7 +70,7 @@ final class CodeKeyColumn implements KeyColumn {
 
   @Override
   public ColumnVector readKeys(int[] ids, int count) {
-    codes.gatherElements(ids, count, output.resetRows(dictionary, count));
+    codes.gatherElements(ids, count, output.resetRows(dictionary.getLatestVersion(), count));
     return output;
   }
 

@@ -80,7 +80,11 @@ record CodeRange(
 
   /** Returns whether a code has the same meaning in both ranges. */
   boolean sharesCodes(CodeRange other) {
-    return dictionary == other.dictionary && step == other.step && phase == other.phase;
+    return (dictionary == null
+            ? other.dictionary == null
+            : dictionary.sharesCodes(other.dictionary))
+        && step == other.step
+        && phase == other.phase;
   }
 
   boolean containsRange(CodeRange other) {
@@ -101,7 +105,10 @@ record CodeRange(
    */
   CodeRange widenRange(CodeRange other, long margin) {
     long lowest = dictionary == null ? -MAX_MAGNITUDE : 0;
-    long highest = dictionary == null ? MAX_MAGNITUDE : dictionary.getEntryCount() - 1;
+    long highest =
+        dictionary == null || dictionary.isGrowing()
+            ? MAX_MAGNITUDE
+            : dictionary.getEntryCount() - 1;
     return new CodeRange(
         dictionary,
         other.min < min ? Math.max(lowest, Math.min(other.min, min - margin)) : min,
@@ -153,11 +160,11 @@ record CodeRange(
   void decodeOffsets(int[] offsets, int count, ColumnVector target) {
     if (dictionary != null) {
       DictionaryVector encoded = (DictionaryVector) target;
-      int[] codes = encoded.resetRows(dictionary, count);
+      int[] codes = encoded.resetRows(dictionary.getLatestVersion(), count);
       for (int index = 0; index < count; index++) {
         codes[index] = offsets[index] + (int) min;
       }
-      encoded.setCodeBounds((int) min, (int) max);
+      encoded.setCodeBounds((int) min, (int) Math.min(max, encoded.getMaxCode()));
       return;
     }
     Int64Vector longs = (Int64Vector) target;

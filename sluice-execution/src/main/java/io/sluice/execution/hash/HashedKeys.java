@@ -37,7 +37,7 @@ final class HashedKeys {
         Arrays.stream(columns)
                 .mapToDouble(column ->
                     column instanceof CodeKeyColumn codes
-                        ? codes.getCodeCount()
+                        ? codes.getMaxCodeCount()
                         : Double.POSITIVE_INFINITY)
                 .reduce(1, (left, right) -> left * right)
             <= 0x1p32;

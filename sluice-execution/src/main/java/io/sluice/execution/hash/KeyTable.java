@@ -171,7 +171,10 @@ public final class KeyTable {
     boolean mayKeepCodes = keyCount <= arena.getMaxArrayBytes() / Long.BYTES;
     for (int column = 0; column < dictionaries.length; column++) {
       Dictionary dictionary = mayKeepCodes ? KeyColumn.findDistinctDictionary(keys[column]) : null;
-      dictionaries[column] = !hasInput || dictionaries[column] == dictionary ? dictionary : null;
+      dictionaries[column] =
+          dictionary != null && (!hasInput || dictionary.sharesCodes(dictionaries[column]))
+              ? dictionary
+              : null;
     }
     hasInput = true;
   }

@@ -52,6 +52,7 @@ final class RunKeys implements ProvisionalKeys {
   static @Nullable RunKeys tryCreate(ColumnVector[] keys, int rowCount, StateArena arena) {
     int codeIndex = keys[0] instanceof DictionaryVector ? 0 : 1;
     return KeyColumn.findDistinctDictionary(keys[codeIndex]) instanceof Dictionary dictionary
+            && !dictionary.isGrowing()
             && dictionary.getEntryCount() >= MIN_ENTRY_COUNT
             && dictionary.getEntryCount() <= MAX_ENTRIES_PER_FIRST_ROW * rowCount
             && keys[1 - codeIndex] instanceof Int64Vector integers

@@ -112,6 +112,7 @@ public final class SlotLayout {
     CodeRange[] completed = ranges.clone();
     for (int column = 0; column < ranges.length; column++) {
       if (ranges[column].dictionary() instanceof Dictionary dictionary
+          && !dictionary.isGrowing()
           && dictionary.getEntryCount() <= 2 * ranges[column].getSize()) {
         completed[column] = CodeRange.coverDictionary(dictionary);
       }
@@ -134,7 +135,9 @@ public final class SlotLayout {
     long byteCount = 0;
     for (CodeRange range : ranges) {
       byteCount +=
-          range.dictionary() instanceof Dictionary entries ? entries.getMaxStringBytes() : 0;
+          range.dictionary() instanceof Dictionary entries
+              ? entries.getLatestVersion().getMaxStringBytes()
+              : 0;
     }
     return byteCount;
   }

@@ -69,7 +69,7 @@ public final class InputDictionaries {
   private boolean tryReserveDictionary(int columnIndex, Dictionary dictionary) {
     long bytes = dictionary.getValues().getRetainedBytes();
     // A constant is no larger than one decoded row.
-    if (bytes <= UNRESERVED_BYTES || dictionary.getEntryCount() == 1) {
+    if (bytes <= UNRESERVED_BYTES || dictionary.getEntryCount() == 1 || dictionary.isGrowing()) {
       return true;
     }
     if (columnIndex >= firstKeys.length) {

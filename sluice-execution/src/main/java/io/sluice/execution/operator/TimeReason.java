@@ -70,6 +70,7 @@ public enum TimeReason {
     return switch (reason) {
       case EXCHANGE_DATA -> EXCHANGE_INPUT;
       case EXCHANGE_CREDIT -> CREDIT;
+      case EXCHANGE_ACKNOWLEDGEMENT -> NETWORK;
       case RESULT_CREDIT -> CLIENT;
       case STORAGE_READ -> STORAGE;
       case SPILL -> SPILL;

@@ -111,7 +111,7 @@ public final class BatchLog {
       return new StoredVector(flatColumn.rowCount - count, null, 0, 0);
     }
     Dictionary dictionary = encoded.getDictionary();
-    if (dictionaries.add(dictionary)) {
+    if (!dictionary.isGrowing() && dictionaries.add(dictionary)) {
       arena.reserveBytes(dictionary.getValues().getRetainedBytes() / dictionaryHolderCount);
     }
     codes.ensureLength(codeCount + count);

@@ -73,7 +73,8 @@ public final class CodedColumn implements StoredColumn {
 
   /** Returns whether {@code vector} has codes of this column's dictionary. */
   public boolean sharesDictionary(ColumnVector vector) {
-    return vector instanceof DictionaryVector encoded && encoded.getDictionary() == dictionary;
+    return vector instanceof DictionaryVector encoded
+        && dictionary.sharesCodes(encoded.getDictionary());
   }
 
   /**
@@ -125,6 +126,7 @@ public final class CodedColumn implements StoredColumn {
   @Override
   public void appendVector(ColumnVector source, int count, ArrayCopier copier) {
     int[] sourceCodes = ((DictionaryVector) source).getCodes();
+    dictionary = dictionary.getLatestVersion();
     codes.ensureLength(rowCount + count);
     codes.writeRange(rowCount, count, sourceCodes);
     rowCount += count;

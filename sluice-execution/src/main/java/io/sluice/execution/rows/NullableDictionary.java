@@ -2,6 +2,7 @@ package io.sluice.execution.rows;
 
 import io.sluice.columnar.Dictionary;
 import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.GrowingDictionary;
 import io.sluice.execution.state.StateArena;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,9 @@ public record NullableDictionary(Dictionary source, Dictionary dictionary, int n
   /** Returns null if memory is short, or if {@code rowCount} rows do not repay a copy. */
   public static @Nullable NullableDictionary tryCreate(
       Dictionary source, long rowCount, StateArena arena) {
+    if (source.isGrowing()) {
+      return new NullableDictionary(source, source, GrowingDictionary.NULL_CODE);
+    }
     FlatVector entries = source.getValues();
     int entryCount = source.getEntryCount();
     if (entries.getUsedBytes() > MAX_COPIED_BYTES_PER_ROW * rowCount) {

@@ -32,6 +32,15 @@ public final class RowGrouper {
     return partitions;
   }
 
+  /** Like {@link #getPartitionBuffer}, but keeps the partitions that the array already has. */
+  public int[] extendPartitionBuffer(int rowCount) {
+    if (partitions.length < rowCount) {
+      partitions = Arrays.copyOf(partitions, Math.max(rowCount, 2 * partitions.length));
+      rows = new int[partitions.length];
+    }
+    return partitions;
+  }
+
   /** Returns the row indexes ordered by partition. */
   public int[] groupRows(int rowCount) {
     if (endOffsets.length < partitionCount) {

@@ -105,7 +105,7 @@ public final class SpoolWriter implements Operator {
 
   private ColumnVector copyColumn(Batch input, int index) {
     if (input.getColumn(index) instanceof DictionaryVector encoded
-        && (batches.isEmpty() || firstDictionaries[index] == encoded.getDictionary())) {
+        && (batches.isEmpty() || encoded.getDictionary().sharesCodes(firstDictionaries[index]))) {
       firstDictionaries[index] = encoded.getDictionary();
       DictionaryVector codes = new DictionaryVector();
       codes.copyCodes(encoded, encoded.getDictionary());

@@ -31,7 +31,7 @@ record SimulatedWorker(
               node,
               pool,
               streams,
-              new ExchangeService(streams, pool, threadCount, bufferBytes),
+              new ExchangeService(streams, pool, bufferBytes),
               new SpillSpace(node.getDisk(), node.getIoExecutor(), Long.MAX_VALUE)));
     }
     return workers;

@@ -4,6 +4,8 @@ package io.sluice.runtime.scheduler;
 public enum WaitReason {
   EXCHANGE_DATA,
   EXCHANGE_CREDIT,
+  /** A producer has sent all its rows, and waits for the consumers to acknowledge them. */
+  EXCHANGE_ACKNOWLEDGEMENT,
   RESULT_CREDIT,
   STORAGE_READ,
   SPILL,

@@ -54,7 +54,10 @@ public final class KeyClustering {
           batch.getColumn(keyIndexes[key]) instanceof DictionaryVector encoded
               ? encoded.getDictionary()
               : null;
-      endsSection |= dictionary != dictionaries[key];
+      endsSection |=
+          dictionary == null
+              ? dictionaries[key] != null
+              : !dictionary.sharesCodes(dictionaries[key]);
       dictionaries[key] = dictionary;
     }
     sectionStartGroup = endsSection ? groupCount : sectionStartGroup;
