@@ -57,7 +57,6 @@ final class FailureDetector {
   private int ticksSinceSilence;
 
   private boolean isMostlySilent;
-  private boolean isLatestRoundTripLong;
   private boolean isProbePending;
   private double peakRoundTripTicks;
 
@@ -95,8 +94,7 @@ final class FailureDetector {
   void recordAnswer() {
     if (isProbePending) {
       isProbePending = false;
-      isLatestRoundTripLong = ticksSinceProbe >= MIN_SUSPICION_TICKS;
-      if (!isLatestRoundTripLong) {
+      if (ticksSinceProbe < MIN_SUSPICION_TICKS) {
         addResponsiveTicks(ticksSinceProbe);
       }
       int sampleTicks = ticksSinceProbe > MAX_SAMPLE_TICKS ? 0 : ticksSinceProbe;
@@ -124,11 +122,11 @@ final class FailureDetector {
   }
 
   /**
-   * A probe follows a long round trip at once, so that the verdict on a node does not depend on
-   * {@code intervalTicks}, which is longer for an idle one.
+   * During a series of long round trips, each probe follows the last answer at once. Otherwise one
+   * quick answer would make all of {@code intervalTicks} count as responsive, and end the series.
    */
   boolean isProbeDue(int intervalTicks) {
-    return !isProbePending && (isLatestRoundTripLong || ticksSinceProbe >= intervalTicks);
+    return !isProbePending && (silentTicks > 0 || ticksSinceProbe >= intervalTicks);
   }
 
   boolean isSuspected() {
