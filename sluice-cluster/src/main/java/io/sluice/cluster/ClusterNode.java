@@ -319,7 +319,6 @@ public final class ClusterNode implements AutoCloseable {
       return new PublishedCatalog(catalog, Clock.SYSTEM);
     }
 
-    var _ = root.openGeneration(storage.describeStore(config.tenantColumn()));
     IndexedCatalog indexed = new IndexedCatalog(catalog, root);
     closeActions.push(indexed::close);
     indexed.startFollowing(

@@ -104,8 +104,20 @@ public final class Storage implements AutoCloseable {
     return openCatalog(tenantColumn, PhysicalDesign.INFERRED);
   }
 
-  /** The same, with a declared {@code design}. */
-  public RefreshingCatalog openCatalog(String tenantColumn, PhysicalDesign design) {
+  /**
+   * The same, with a {@code declared} design. A segment store adds the columns by which it is
+   * built, and is refused if it is for other data.
+   */
+  public RefreshingCatalog openCatalog(String tenantColumn, PhysicalDesign declared) {
+    PhysicalDesign design =
+        storeRoot == null
+            ? declared
+            : declared.withDefaults(
+                storeRoot
+                    .openGeneration(describeStore(tenantColumn))
+                    .getDesignLog()
+                    .readLatest()
+                    .state());
     return RefreshingCatalog.openCatalog(
         locations, store, guessesIcebergVersion, tenantColumn, design, footers, pool, clock);
   }

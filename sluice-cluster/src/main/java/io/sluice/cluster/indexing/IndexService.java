@@ -5,6 +5,7 @@ import io.sluice.cluster.membership.ClusterView;
 import io.sluice.cluster.membership.Member;
 import io.sluice.cluster.protocol.RemoteCalls;
 import io.sluice.storage.catalog.Catalog;
+import io.sluice.storage.catalog.PhysicalDesign;
 import io.sluice.storage.segmentstore.maintenance.StoreMaintainer;
 import java.time.Duration;
 import java.util.concurrent.Executor;
@@ -30,6 +31,7 @@ public final class IndexService implements AutoCloseable {
   private final StoreMaintainer maintainer;
   private final AtomicBoolean isPassQueued = new AtomicBoolean();
   private volatile boolean isClosed;
+  private PhysicalDesign pinnedDesign = PhysicalDesign.INFERRED;
 
   /**
    * @param executor one thread that may block
@@ -90,6 +92,10 @@ public final class IndexService implements AutoCloseable {
       maintainer.followStore();
     } else if (view.hasActiveWorker()) {
       maintainer.leadStore(catalog.getSnapshot(), new ClusterWorkers(view, caller));
+    }
+    if (maintainer.getPinnedDesign() != pinnedDesign) {
+      pinnedDesign = maintainer.getPinnedDesign();
+      catalog.pinDesign(pinnedDesign);
     }
   }
 }

@@ -64,6 +64,11 @@ public interface Catalog {
   /** Forgets the values of {@code partIds}, which have left their tables. */
   default void removeParts(LongPredicate partIds) {}
 
+  /**
+   * Makes later snapshots treat {@code pins} as declared, for the tables that have no declaration.
+   */
+  default void pinDesign(PhysicalDesign pins) {}
+
   /** Returns the lag of each table by name, or nothing without a segment store. */
   default Map<String, IndexLag> measureIndexLags() {
     return Map.of();

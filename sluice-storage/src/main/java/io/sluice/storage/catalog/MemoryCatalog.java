@@ -82,7 +82,7 @@ public final class MemoryCatalog implements Catalog {
             layout.tenantColumnIndex(),
             emptyTree.replaceManifests(List.of(), summaries),
             emptyTree,
-            new TimeColumnSelector(null),
+            new TimeColumnSelector(() -> null),
             null));
     snapshot = new CatalogSnapshot(tables);
   }

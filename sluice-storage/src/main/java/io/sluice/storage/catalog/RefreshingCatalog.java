@@ -64,7 +64,7 @@ public final class RefreshingCatalog implements Catalog, AutoCloseable {
   private final Map<String, NamespaceLister> listers = new HashMap<>();
 
   private final String tenantColumn;
-  private final PhysicalDesign design;
+  private volatile PhysicalDesign design;
   private final FooterCache footers;
   private final ReservationGroup reservations = new ReservationGroup();
   private final VerificationScheduler verifications = new VerificationScheduler();
@@ -183,6 +183,15 @@ public final class RefreshingCatalog implements Catalog, AutoCloseable {
   @Override
   public void distrustWriter(StatisticsContradiction contradiction) {
     trackers.values().forEach(tracker -> tracker.distrustWriter(contradiction));
+  }
+
+  @Override
+  public void pinDesign(PhysicalDesign pins) {
+    PhysicalDesign pinned = design.withDefaults(pins);
+    if (!pinned.equals(design)) {
+      design = pinned;
+      publishSnapshot();
+    }
   }
 
   @Override
@@ -433,7 +442,7 @@ public final class RefreshingCatalog implements Catalog, AutoCloseable {
       String name, TableNamespace namespace, String localName, RefreshTiming previousListing) {
     String location = namespace.getTableLocation(localName);
     FileReservation reservation = new FileReservation(location, pool, reservations);
-    TimeColumnSelector timeColumn = new TimeColumnSelector(design.timeColumns().get(name));
+    TimeColumnSelector timeColumn = new TimeColumnSelector(() -> design.timeColumns().get(name));
     TableAssembler assembler =
         new TableAssembler(name, location, tenantColumn, timeColumn, footers);
     TableContext context =

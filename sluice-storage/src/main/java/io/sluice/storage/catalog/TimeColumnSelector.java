@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,17 +24,21 @@ final class TimeColumnSelector {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(TimeColumnSelector.class);
 
-  private final @Nullable String declaredName;
+  private final Supplier<@Nullable String> declaration;
   private final Map<String, LongAdder> scanCountsByColumn = new ConcurrentHashMap<>();
   private volatile @Nullable String currentName;
 
-  TimeColumnSelector(@Nullable String declaredName) {
-    this.declaredName = declaredName;
+  /** The declaration at the last {@link #selectLayout}. */
+  private volatile @Nullable String appliedName;
+
+  /** Creates a selector whose column may be declared later. */
+  TimeColumnSelector(Supplier<@Nullable String> declaration) {
+    this.declaration = declaration;
   }
 
   /** Counts a scan that restricts {@code column} to a range. */
   void recordRestriction(Column column) {
-    if (declaredName == null && isTime(column)) {
+    if (declaration.get() == null && isTime(column)) {
       scanCountsByColumn.computeIfAbsent(column.name(), _ -> new LongAdder()).increment();
     }
   }
@@ -41,11 +46,17 @@ final class TimeColumnSelector {
   /** Returns whether {@link #selectLayout} would now select another column. */
   boolean isOutdated() {
     String current = currentName;
-    return current != null && declaredName == null && !findLeader(current).equals(current);
+    String declaredName = declaration.get();
+    return current != null
+        && (declaredName == null
+            ? !findLeader(current).equals(current)
+            : !declaredName.equals(appliedName));
   }
 
   /** Returns {@code defaultLayout} with the selected time column. */
   TableLayout selectLayout(TableLayout defaultLayout) {
+    String declaredName = declaration.get();
+    appliedName = declaredName;
     if (defaultLayout.timeColumnIndex() < 0) {
       currentName = null;
       return defaultLayout;
@@ -65,7 +76,7 @@ final class TimeColumnSelector {
       }
       current = names.get(defaultLayout.timeColumnIndex());
     }
-    String selected = findLeader(current);
+    String selected = declaredName == null ? findLeader(current) : current;
     currentName = selected;
     return new TableLayout(columns, defaultLayout.tenantColumnIndex(), names.indexOf(selected));
   }

@@ -13,11 +13,14 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Hides the latency of a remote store by fetching announced ranges concurrently, in a bounded
- * window ahead of one reader. Each request waits on a thread of its own. Not thread-safe.
+ * window ahead of one reader. The rest of a long range is fetched, in a second such window, once
+ * the reader has passed its first request. Each request waits on a thread of its own. Not
+ * thread-safe.
  */
 public final class ReadAhead {
   private static final int MAX_REQUEST_COUNT = 32;
@@ -33,6 +36,29 @@ public final class ReadAhead {
   private final NavigableMap<Integer, Deque<Range>> rangesByStep = new TreeMap<>();
   private final List<Request> window = new ArrayList<>();
   private long windowBytes;
+
+  private final List<LongRange> longRanges = new ArrayList<>();
+
+  /** The bytes in the pieces of {@link #longRanges}. */
+  private long pieceBytes;
+
+  /** An announced range that needs several requests. */
+  private static final class LongRange {
+    final int step;
+    final StoredObject object;
+    final long start;
+    final long end;
+
+    /** Adjacent requests ahead of the reader. */
+    final Deque<Request> pieces = new ArrayDeque<>();
+
+    LongRange(int step, StoredObject object, long start, long end) {
+      this.step = step;
+      this.object = object;
+      this.start = start;
+      this.end = end;
+    }
+  }
 
   /** Bytes that {@code readCount} calls will read during {@code step}. */
   private record Range(int step, StoredObject object, long position, int length, int readCount) {
@@ -58,12 +84,17 @@ public final class ReadAhead {
     this.budget = budget;
   }
 
-  /** Announces a read of up to {@code length} bytes, of which the first request's are fetched. */
+  /**
+   * Announces a read of up to {@code length} bytes, of which the first request's are fetched first.
+   */
   public void announceRange(int step, StoredObject object, long position, long length) {
     try (ReadableObject input = store.openObject(object)) {
       Range range =
           new Range(
               step, object, position, (int) Math.min(length, input.getPreferredReadBytes()), 1);
+      if (length > range.length()) {
+        longRanges.add(new LongRange(step, object, position, position + length));
+      }
       Deque<Range> announcedRanges = rangesByStep.computeIfAbsent(step, _ -> new ArrayDeque<>(1));
       while (!announcedRanges.isEmpty()
           && announcedRanges.getLast().tryJoinRange(range) instanceof Range joined) {
@@ -76,6 +107,10 @@ public final class ReadAhead {
 
   /** Drops the ranges of earlier steps and starts further requests. */
   public void advanceTo(int step) {
+    longRanges.stream()
+        .filter(range -> range.step < step)
+        .forEach(range -> dropPieces(range, range.end));
+    longRanges.removeIf(range -> range.step < step);
     while (!window.isEmpty() && window.getFirst().range().step() < step) {
       removeRequest(0).content().cancel(false);
     }
@@ -90,10 +125,7 @@ public final class ReadAhead {
       if (range.step() >= step) {
         budget.reserve(range.length());
         windowBytes += range.length();
-        FutureTask<byte[]> content =
-            new FutureTask<>(ReadCancellation.inheritCancellation(() -> fetchRange(range)));
-        window.add(new Request(range, content, 0));
-        LongQueryIo.startRequest(content);
+        window.add(startRequest(range));
       }
     }
   }
@@ -106,7 +138,12 @@ public final class ReadAhead {
       public void readFully(long position, byte[] target, int offset, int length) {
         int index = findRequest(object, position, length);
         if (index < 0) {
-          input.readFully(position, target, offset, length);
+          int copiedBytes =
+              copyPieces(object, position, target, offset, length, getPreferredReadBytes());
+          if (copiedBytes < length) {
+            input.readFully(
+                position + copiedBytes, target, offset + copiedBytes, length - copiedBytes);
+          }
         } else {
           int start = (int) (position - window.get(index).range().position());
           System.arraycopy(takeContent(index), start, target, offset, length);
@@ -125,6 +162,71 @@ public final class ReadAhead {
     };
   }
 
+  /** Returns how many of the first bytes the pieces of a long range have supplied. */
+  private int copyPieces(
+      StoredObject object, long position, byte[] target, int offset, int length, int pieceLength) {
+    LongRange range =
+        longRanges.stream()
+            .filter(
+                each -> each.start < position && position < each.end && each.object.equals(object))
+            .findFirst()
+            .orElse(null);
+    int copiedBytes = 0;
+    while (range != null && copiedBytes < length) {
+      long next = position + copiedBytes;
+      dropPieces(range, next);
+      startPieces(
+          range,
+          range.pieces.isEmpty() ? next : range.pieces.getLast().range().getEnd(),
+          pieceLength);
+      if (!(range.pieces.peek() instanceof Request piece) || piece.range().position() > next) {
+        break;
+      }
+      int count = (int) Math.min(length - copiedBytes, piece.range().getEnd() - next);
+      System.arraycopy(
+          awaitContent(piece),
+          (int) (next - piece.range().position()),
+          target,
+          offset + copiedBytes,
+          count);
+      copiedBytes += count;
+      dropPieces(range, next + count);
+    }
+    return copiedBytes;
+  }
+
+  /** The reader can do without these requests, so a refusal of their memory is no failure. */
+  private void startPieces(LongRange range, long start, int pieceLength) {
+    for (long position = start;
+        position < range.end && pieceBytes < MAX_WINDOW_BYTES;
+        position += pieceLength) {
+      int length = (int) Math.min(pieceLength, range.end - position);
+      try {
+        budget.reserve(length);
+      } catch (QueryException _) {
+        return;
+      }
+      pieceBytes += length;
+      range.pieces.add(startRequest(new Range(range.step, range.object, position, length, 1)));
+    }
+  }
+
+  private void dropPieces(LongRange range, long endPosition) {
+    while (range.pieces.peek() instanceof Request piece && piece.range().getEnd() <= endPosition) {
+      range.pieces.remove().content().cancel(false);
+      pieceBytes -= piece.range().length();
+      budget.release(piece.range().length());
+    }
+  }
+
+  private Request startRequest(Range range) {
+    Function<Range, byte[]> fetcher = ReadProgress.bindCurrent(this::fetchRange);
+    FutureTask<byte[]> content =
+        new FutureTask<>(ReadCancellation.inheritCancellation(() -> fetcher.apply(range)));
+    LongQueryIo.startRequest(content);
+    return new Request(range, content, 0);
+  }
+
   private int findRequest(StoredObject object, long position, int length) {
     for (int index = 0; index < window.size(); index++) {
       Range range = window.get(index).range();
@@ -139,13 +241,17 @@ public final class ReadAhead {
 
   /** Waits for a request, which leaves the window with its last read. */
   private byte[] takeContent(int index) {
-    BlockingCalls.checkMonitors();
     Request request = window.get(index);
     if (request.servedCount() + 1 == request.range().readCount()) {
       removeRequest(index);
     } else {
       window.set(index, new Request(request.range(), request.content(), request.servedCount() + 1));
     }
+    return awaitContent(request);
+  }
+
+  private static byte[] awaitContent(Request request) {
+    BlockingCalls.checkMonitors();
     try {
       byte[] content = request.content().get();
       ReadProgress.recordOperation();

@@ -24,7 +24,7 @@ class TableTrackerTest extends CatalogFixture {
     files.writeFile("t/a.parquet", "SELECT 1 AS id");
     state =
         new TableState(openCatalog().getSnapshot().findTable("t"), TableState.EMPTY.defects(), 0);
-    TimeColumnSelector timeColumn = new TimeColumnSelector(null);
+    TimeColumnSelector timeColumn = new TimeColumnSelector(() -> null);
     TableAssembler assembler = new TableAssembler("t", "t", "tenant_id", timeColumn, null);
     TableStateBuilder builder =
         new TableStateBuilder("t", assembler, null, null, worker, new VerificationScheduler());

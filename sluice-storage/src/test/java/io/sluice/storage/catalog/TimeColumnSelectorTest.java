@@ -35,6 +35,15 @@ class TimeColumnSelectorTest extends CatalogFixture {
     assertThat(restrictAndRefresh(catalog, 1, 1000)).isEqualTo(2);
   }
 
+  @Test
+  void adoptsAPinnedColumnAndThenLearnsNoOther() throws Exception {
+    files.writeFile("t/a.parquet", ROWS);
+    RefreshingCatalog catalog = openCatalog();
+    catalog.pinDesign(new PhysicalDesign(Map.of("t", "day"), Map.of()));
+    assertThat(restrictAndRefresh(catalog, 1, 0)).isEqualTo(2);
+    assertThat(restrictAndRefresh(catalog, 1, 1000)).isEqualTo(2);
+  }
+
   /**
    * Returns the index of the time column after scans that restrict the column at {@code
    * columnIndex}.

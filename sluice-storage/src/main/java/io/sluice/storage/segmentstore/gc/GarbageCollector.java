@@ -33,7 +33,7 @@ public final class GarbageCollector {
       Pattern.compile(
           "("
               + StoreGeneration.LOG_PREFIX
-              + "\\p{XDigit}{16}/(?:map|(tables|partitions)/(\\p{XDigit}{16}))/)(?:b/|c|d)\\p{XDigit}{16}");
+              + "\\p{XDigit}{16}/(?:map|design|(tables|partitions)/(\\p{XDigit}{16}))/)(?:b/|c|d)\\p{XDigit}{16}");
   private static final Pattern OTHER_KEY =
       Pattern.compile(
           "%s\\p{XDigit}{2}/\\p{XDigit}{14}|%s[\\p{XDigit}-]{36}|%s\\p{XDigit}{16}"

@@ -1,5 +1,6 @@
 package io.sluice.storage.segmentstore.generation;
 
+import io.sluice.storage.catalog.PhysicalDesign;
 import io.sluice.storage.segmentstore.format.PartitionId;
 import io.sluice.storage.segmentstore.generation.BufferManifestType.Codec;
 import io.sluice.storage.segmentstore.log.ManifestLog;
@@ -26,6 +27,9 @@ public final class StoreGeneration {
   private static final ManifestType<PartitionMap, PartitionMap> MAP_TYPE =
       BufferManifestType.createReplacing(
           PartitionMap.UNDIVIDED, new Codec<>(PartitionMap::encode, PartitionMap::decode));
+  private static final ManifestType<PhysicalDesign, PhysicalDesign> DESIGN_TYPE =
+      BufferManifestType.createReplacing(
+          PhysicalDesign.INFERRED, new Codec<>(PhysicalDesign::encode, PhysicalDesign::decode));
   private static final ManifestType<TableManifest, TableDelta> TABLE_TYPE =
       new BufferManifestType<>(
           TableManifest.EMPTY,
@@ -43,6 +47,7 @@ public final class StoreGeneration {
   private final long id;
   private final LongSupplier randomIds;
   private final ManifestLog<PartitionMap, PartitionMap> mapLog;
+  private final ManifestLog<PhysicalDesign, PhysicalDesign> designLog;
   private final Map<Long, ManifestLog<TableManifest, TableDelta>> tableLogs =
       new ConcurrentHashMap<>();
   private final Map<Long, ManifestLog<PartitionManifest, PartitionDelta>> partitionLogs =
@@ -56,6 +61,7 @@ public final class StoreGeneration {
     this.id = id;
     this.randomIds = randomIds;
     this.mapLog = new ManifestLog<>(store, getPrefix() + "map/", MAP_TYPE, randomIds);
+    this.designLog = new ManifestLog<>(store, getPrefix() + "design/", DESIGN_TYPE, randomIds);
   }
 
   public long getId() {
@@ -74,6 +80,14 @@ public final class StoreGeneration {
   /** Returns the log of the partitions. Its version is 0 until they have been planned. */
   public ManifestLog<PartitionMap, PartitionMap> getMapLog() {
     return mapLog;
+  }
+
+  /**
+   * Returns the log of the time column and shard key that each table had when it was first indexed.
+   * Coordinators keep those, since inferring others would mean indexing the table again.
+   */
+  public ManifestLog<PhysicalDesign, PhysicalDesign> getDesignLog() {
+    return designLog;
   }
 
   public ManifestLog<TableManifest, TableDelta> getTableLog(long tableId) {

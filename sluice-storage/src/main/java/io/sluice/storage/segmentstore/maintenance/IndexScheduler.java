@@ -4,6 +4,7 @@ import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.io.Clock;
 import io.sluice.runtime.memory.MemoryPool;
 import io.sluice.storage.catalog.CatalogSnapshot;
+import io.sluice.storage.catalog.PhysicalDesign;
 import io.sluice.storage.catalog.TableSnapshot;
 import io.sluice.storage.segmentstore.format.PartitionId;
 import io.sluice.storage.segmentstore.generation.StoreGeneration;
@@ -26,6 +27,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -159,6 +161,7 @@ public final class IndexScheduler {
     if (catalog == followedCatalog) {
       return;
     }
+    pinDesign(catalog);
     long nanos = clock.getNanos();
     Set<Long> tableIds = new HashSet<>();
     for (TableSnapshot snapshot : catalog.listTables()) {
@@ -175,6 +178,27 @@ public final class IndexScheduler {
     presenceNanos.keySet().removeAll(tableIds);
     addStoredTables(previousIds);
     followedCatalog = catalog;
+  }
+
+  private void pinDesign(CatalogSnapshot catalog) {
+    Map<String, String> timeColumns = new HashMap<>();
+    Map<String, String> shardKeys = new HashMap<>();
+    for (TableSnapshot table : catalog.listTables()) {
+      int timeIndex = table.getTimeColumnIndex();
+      int keyIndex = catalog.getShardKeyIndex(table.getName());
+      if (table.getRowCount() > 0 && timeIndex >= 0) {
+        timeColumns.put(table.getName(), table.getColumns().get(timeIndex).name());
+      }
+      if (table.getRowCount() > 0 && keyIndex >= 0) {
+        shardKeys.put(table.getName(), table.getColumns().get(keyIndex).name());
+      }
+    }
+    PhysicalDesign current = new PhysicalDesign(timeColumns, shardKeys);
+    Function<PhysicalDesign, @Nullable PhysicalDesign> planner =
+        pins -> pins.withDefaults(current).equals(pins) ? null : pins.withDefaults(current);
+    if (planner.apply(generation.getDesignLog().getCached().state()) != null) {
+      generation.getDesignLog().commitDelta(planner);
+    }
   }
 
   /** A table's rows outlast a short absence, such as the replacement of its directory. */

@@ -5,6 +5,7 @@ import io.sluice.runtime.error.SqlState;
 import io.sluice.runtime.io.Clock;
 import io.sluice.runtime.memory.MemoryPool;
 import io.sluice.storage.catalog.CatalogSnapshot;
+import io.sluice.storage.catalog.PhysicalDesign;
 import io.sluice.storage.catalog.TableSnapshot;
 import io.sluice.storage.segmentstore.gc.GarbageCollector;
 import io.sluice.storage.segmentstore.generation.StoreDescriptor;
@@ -98,6 +99,13 @@ public final class StoreMaintainer {
     runStep(() -> runScheduler(catalog, workers));
   }
 
+  /** Returns the columns that the catalog should keep. Does not block. */
+  public PhysicalDesign getPinnedDesign() {
+    return root.findCurrent() instanceof StoreGeneration generation
+        ? generation.getDesignLog().getCached().state()
+        : PhysicalDesign.INFERRED;
+  }
+
   /** Returns why the latest step has failed, or null if it has not. Any thread may call this. */
   public @Nullable String getLastError() {
     return lastError;
@@ -142,6 +150,7 @@ public final class StoreMaintainer {
         || failureCount > 0
         || clock.getNanos() - generationNanos >= GENERATION_INTERVAL.toNanos()) {
       generation = root.openGeneration(descriptor);
+      generation.getDesignLog().readLatest();
       generationNanos = clock.getNanos();
     }
     return generation;

@@ -47,6 +47,9 @@ public final class DiskPageTier {
 
     /** Guarded by the tier. */
     long usedBytes = BLOCK_BYTES;
+
+    /** The file is known to have no hole before this offset of its object. */
+    volatile long completeBytes;
   }
 
   private final Path directory;
@@ -91,6 +94,12 @@ public final class DiskPageTier {
     return files.get(object) != null;
   }
 
+  /** Returns whether this process has written {@code page} and all that precedes it. */
+  synchronized boolean hasWritten(PageKey page) {
+    return files.get(page.object()) instanceof CachedFile file
+        && page.getEndOffset() <= file.completeBytes;
+  }
+
   synchronized List<ObjectKey> listObjects() {
     return List.copyOf(files.keySet());
   }
@@ -127,6 +136,10 @@ public final class DiskPageTier {
       long fileBytes = addUsage(object, file, addedBytes);
       if (fileBytes > 0) {
         writeFile(resolveFile(object), fileBytes, offset, parts);
+        file.completeBytes =
+            offset <= file.completeBytes
+                ? Math.max(endOffset, file.completeBytes)
+                : file.completeBytes;
       }
     } catch (IOException failure) {
       reportFailure(failure);

@@ -141,7 +141,11 @@ public final class TieredPageCache implements PageCache {
     return disk == null
         ? CompletableFuture.allOf()
         : CompletableFuture.allOf(
-            source.groupRuns(keys, Function.identity()).stream()
+            source
+                .groupRuns(
+                    keys.stream().filter(Predicate.not(disk::hasWritten)).toList(),
+                    Function.identity())
+                .stream()
                 .map(run ->
                     CompletableFuture.runAsync(
                         () -> prefetchRun(run),

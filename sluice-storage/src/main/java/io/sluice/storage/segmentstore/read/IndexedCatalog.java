@@ -10,6 +10,7 @@ import io.sluice.storage.catalog.Catalog;
 import io.sluice.storage.catalog.CatalogSnapshot;
 import io.sluice.storage.catalog.IndexCoverage;
 import io.sluice.storage.catalog.IndexLag;
+import io.sluice.storage.catalog.PhysicalDesign;
 import io.sluice.storage.catalog.Split;
 import io.sluice.storage.catalog.TableSnapshot;
 import io.sluice.storage.catalog.TableStatus;
@@ -162,6 +163,11 @@ public final class IndexedCatalog implements Catalog, AutoCloseable {
   @Override
   public void distrustWriter(StatisticsContradiction contradiction) {
     source.distrustWriter(contradiction);
+  }
+
+  @Override
+  public void pinDesign(PhysicalDesign pins) {
+    source.pinDesign(pins);
   }
 
   @Override

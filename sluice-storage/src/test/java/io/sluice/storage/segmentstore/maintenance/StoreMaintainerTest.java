@@ -18,6 +18,7 @@ import io.sluice.storage.catalog.Catalog;
 import io.sluice.storage.catalog.CatalogSnapshot;
 import io.sluice.storage.catalog.IndexLag;
 import io.sluice.storage.catalog.MemoryCatalog;
+import io.sluice.storage.catalog.PhysicalDesign;
 import io.sluice.storage.catalog.Split;
 import io.sluice.storage.segmentstore.format.PartitionId;
 import io.sluice.storage.segmentstore.generation.StoreDescriptor;
@@ -100,6 +101,8 @@ class StoreMaintainerTest {
     StoreMaintainer maintainer = startCoordinator();
     leadFor(maintainer, Duration.ofSeconds(40));
     assertThat(listIndexedParts()).containsExactlyElementsOf(parts.reversed());
+    assertThat(maintainer.getPinnedDesign())
+        .isEqualTo(new PhysicalDesign(Map.of("events", "event_time"), Map.of("events", "user_id")));
     assertCaughtUp();
 
     startedTasks.clear();
