@@ -5,7 +5,6 @@ import java.time.Duration;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -15,11 +14,10 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe.
  */
 final class RequestWatch {
-  /** A first byte is late after this multiple of the usual time, within these bounds. */
-  private static final int LATE_FACTOR = 8;
+  /** A reply is slow if it takes this multiple of the usual time. */
+  private static final int SLOW_FACTOR = 8;
 
   private static final long MIN_LATE_NANOS = Duration.ofMillis(500).toNanos();
-  private static final long MAX_LATE_NANOS = Duration.ofSeconds(2).toNanos();
 
   /** The interval of the first check of a body. Each abort multiplies all intervals. */
   private static final long BODY_NANOS = Duration.ofSeconds(2).toNanos();
@@ -29,9 +27,7 @@ final class RequestWatch {
   private static final ScopedValue<RequestWatch> CURRENT = ScopedValue.newInstance();
   private static final ScheduledThreadPoolExecutor TIMER = createTimer();
 
-  /** The moving average of the client's times to a first byte. */
-  private final AtomicLong usualNanos;
-
+  private final UsualTimes usualTimes;
   private final long byteCount;
   private volatile long receivedBytes;
   private volatile long lastProgressNanos = System.nanoTime();
@@ -46,13 +42,19 @@ final class RequestWatch {
   private long attemptStartNanos;
 
   @GuardedBy("this")
+  private long bodyStartNanos;
+
+  @GuardedBy("this")
+  private long bodyStartBytes;
+
+  @GuardedBy("this")
   private long intervalFactor = 1;
 
   @GuardedBy("this")
   private boolean hasAborted;
 
-  RequestWatch(AtomicLong usualNanos, long byteCount) {
-    this.usualNanos = usualNanos;
+  RequestWatch(UsualTimes usualTimes, long byteCount) {
+    this.usualTimes = usualTimes;
     this.byteCount = byteCount;
   }
 
@@ -60,8 +62,9 @@ final class RequestWatch {
   <T> T awaitReply(Supplier<T> request) {
     T reply = ScopedValue.where(CURRENT, this).call(request::get);
     synchronized (this) {
-      long nanos = System.nanoTime() - attemptStartNanos;
-      usualNanos.updateAndGet(usual -> usual + (nanos - usual) / 16);
+      bodyStartNanos = System.nanoTime();
+      bodyStartBytes = receivedBytes;
+      usualTimes.recordFirstByte(bodyStartNanos - attemptStartNanos);
       scheduleBodyCheck();
     }
     return reply;
@@ -81,6 +84,8 @@ final class RequestWatch {
 
   /** Stops watching, and returns whether the attempt was aborted. */
   synchronized boolean finishAttempt() {
+    usualTimes.recordBody(receivedBytes - bodyStartBytes, System.nanoTime() - bodyStartNanos);
+    bodyStartBytes = receivedBytes;
     replaceCheck(null);
     abortAction = () -> {};
     boolean wasAborted = hasAborted;
@@ -101,13 +106,14 @@ final class RequestWatch {
   private synchronized void watchAttempt(Runnable action) {
     abortAction = action;
     attemptStartNanos = System.nanoTime();
-    long lateNanos = Math.clamp(LATE_FACTOR * usualNanos.get(), MIN_LATE_NANOS, MAX_LATE_NANOS);
+    long lateNanos =
+        Math.max(MIN_LATE_NANOS, (long) (SLOW_FACTOR * usualTimes.getFirstByteNanos()));
     replaceCheck(
         TIMER.schedule(
             () -> abortAttempt(action), intervalFactor * lateNanos, TimeUnit.NANOSECONDS));
   }
 
-  /** A body is slow if it needs longer than another interval at the rate of the last. */
+  /** A slow body is aborted if it needs longer than another interval at the rate of the last. */
   @GuardedBy("this")
   private void scheduleBodyCheck() {
     Runnable action = abortAction;
@@ -120,7 +126,10 @@ final class RequestWatch {
   }
 
   private synchronized void checkBody(Runnable action, long startBytes) {
-    if (receivedBytes - startBytes < byteCount - receivedBytes) {
+    long intervalBytes = receivedBytes - startBytes;
+    double usualNanos = (double) intervalBytes * usualTimes.getNanosPerByte();
+    if (intervalBytes < byteCount - receivedBytes
+        && SLOW_FACTOR * usualNanos < (double) (intervalFactor * BODY_NANOS)) {
       abortAttempt(action);
     } else if (action == abortAction) {
       scheduleBodyCheck();

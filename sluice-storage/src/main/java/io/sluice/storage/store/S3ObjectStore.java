@@ -13,7 +13,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.regex.Pattern;
@@ -83,8 +82,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
 
   private final Set<S3RangeRead> runningReads = ConcurrentHashMap.newKeySet();
 
-  /** See {@link RequestWatch}. */
-  private final AtomicLong firstByteNanos = new AtomicLong(CALL_TIMEOUT.toNanos() / 100);
+  private final UsualTimes usualTimes = new UsualTimes();
 
   /** A location's parts. {@code root} is the scheme and the bucket, with a final slash. */
   private record Address(String root, String bucket, String key) {
@@ -325,7 +323,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
             .bucket(address.bucket())
             .key(address.key())
             .ifMatch(object.isImmutable() ? null : object.version());
-    S3RangeRead read = new S3RangeRead(object, position, targets, firstByteNanos);
+    S3RangeRead read = new S3RangeRead(object, position, targets, usualTimes);
     runningReads.add(read);
     try {
       read.runRead(

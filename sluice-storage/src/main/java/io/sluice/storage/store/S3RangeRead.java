@@ -7,7 +7,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import software.amazon.awssdk.core.ResponseInputStream;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
@@ -27,7 +26,7 @@ final class S3RangeRead {
   /**
    * @param targets heap buffers, whose positions do not move
    */
-  S3RangeRead(StoredObject object, long position, List<ByteBuffer> targets, AtomicLong usualNanos) {
+  S3RangeRead(StoredObject object, long position, List<ByteBuffer> targets, UsualTimes usualTimes) {
     this.object = object;
     targets.stream()
         .filter(ByteBuffer::hasRemaining)
@@ -35,7 +34,7 @@ final class S3RangeRead {
     this.byteCount = targets.stream().mapToLong(ByteBuffer::remaining).sum();
     this.remainingBytes = byteCount;
     this.endPosition = position + byteCount;
-    this.watch = new RequestWatch(usualNanos, byteCount);
+    this.watch = new RequestWatch(usualTimes, byteCount);
   }
 
   /** Returns when the read started, or last received a byte. Any thread may call this. */

@@ -20,6 +20,7 @@ import io.sluice.storage.source.FooterCache;
 import io.sluice.storage.store.MemoryBudget;
 import io.sluice.storage.store.SharedBackoff;
 import io.sluice.storage.store.TaskBudget;
+import java.time.Duration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,6 +35,9 @@ public final class TaskRunner {
   private static final long MIN_TASK_BYTES = 96 << 20;
 
   private static final long MAX_TASK_BYTES = 1 << 30;
+
+  /** Ends the wait of tasks that hold each other's memory. */
+  private static final Duration MEMORY_TIMEOUT = Duration.ofSeconds(20);
 
   private static final int SMALL_SLOTS_PER_SLOT = 4;
   private static final int MAX_SMALL_SLOT_COUNT = 32;
@@ -76,7 +80,7 @@ public final class TaskRunner {
 
   /** Blocks, and reports any failure in its result. */
   public TaskResult runTask(IndexTask task) {
-    try (TaskBudget budget = new TaskBudget(pool)) {
+    try (TaskBudget budget = new TaskBudget(pool, MEMORY_TIMEOUT)) {
       StoreGeneration generation = root.getGeneration(task.generationId());
       return SharedBackoff.runInBackground(() ->
           switch (task) {
